@@ -13,5 +13,5 @@ mod snapshots;
 mod synchronizer;
 
 pub use interface::*;
-pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Manifest, Message};
+pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Manifest, Message, Shard};
 pub use open::open_engine;

@@ -4,22 +4,48 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_consensus::{Certificates, Proposal, Timeout, Vote};
+use handoff_crypto::Signature;
 use handoff_types::*;
 
 /// A full payload with its header and certificates.
 pub const MAX_REPLICA_MESSAGE_BYTES: usize = limits::MAX_PAYLOAD_BYTES + (256 << 10);
 
-/// Describes the shards of a payload. It is trusted only as coming from the leader's connection.
+/// Describes a batch: a part of a payload, itself encoded as a [`Payload`], that travels as shards.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
-    pub payload_bytes: u32,
+    /// The identity key of the leader.
+    pub origin: PublicKey,
+    /// Where the leader's consensus was when it sent the batch. It limits replays.
+    pub epoch: Epoch,
+    pub round: Round,
+    pub batch_bytes: u32,
     pub shard_hashes: Vec<Hash>,
+}
+
+impl Manifest {
+    /// Returns the batch's id, which its origin signs.
+    pub fn compute_id(&self, chain_id: &ChainId) -> Hash {
+        Domain::Batch.hash(&(chain_id, self))
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Shard {
+    pub manifest: Manifest,
+    pub signature: Signature,
+    pub bytes: Vec<u8>,
+    /// The peers that the receiver must pass it on to.
+    pub recipients: Vec<PublicKey>,
 }
 
 /// How a proposal's payload travels.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Delivery {
-    Shards(Manifest),
+    /// The payload is the concatenation of the batches and the remainder.
+    Batches {
+        ids: Vec<Hash>,
+        remainder: Payload,
+    },
     Inline(Arc<Payload>),
 }
 
@@ -29,11 +55,7 @@ pub enum Message {
         proposal: Box<Proposal>,
         payload: Delivery,
     },
-    /// A shard of a payload, and the peers that the receiver must pass it on to.
-    Shard {
-        bytes: Vec<u8>,
-        recipients: Vec<PublicKey>,
-    },
+    Shard(Box<Shard>),
     Vote(Vote),
     Timeout(Box<Timeout>),
     /// A certificate that commits a block, when no proposal carries it at once.

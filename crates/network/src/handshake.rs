@@ -20,7 +20,7 @@ use crate::framing::MAX_CONTROL_BYTES;
 use crate::mesh::Mesh;
 
 /// Covers the framing and every message of every channel.
-const WIRE_VERSION: u16 = 2;
+const WIRE_VERSION: u16 = 3;
 const PROOF_TAG: &[u8] = b"handoff/connection/v1";
 /// RFC 9266.
 const CHANNEL_BINDING_LABEL: &[u8] = b"EXPORTER-Channel-Binding";

@@ -34,6 +34,8 @@ pub enum Misbehavior {
     Equivocator,
     /// Proposes forged or repeated transactions, forged handoff steps and bad timestamps.
     InvalidProposer,
+    /// Sends each proposal's payload, forged or not, as batches that it may reorder or repeat.
+    Batcher,
     /// Sends a forged copy of each new transcript or switch to everyone, ahead of the valid one.
     StepForger,
     /// Proposes on old certificates, and hides its highest one in timeouts.
@@ -48,12 +50,13 @@ pub enum Misbehavior {
 }
 
 impl Misbehavior {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Dealer,
         Self::Aggregator,
         Self::Signer,
         Self::Equivocator,
         Self::InvalidProposer,
+        Self::Batcher,
         Self::StepForger,
         Self::Forker,
         Self::Liar,
@@ -68,6 +71,7 @@ impl Misbehavior {
             Self::Signer => "Byzantine: signatures",
             Self::Equivocator => "Byzantine: equivocations",
             Self::InvalidProposer => "Byzantine: invalid proposals",
+            Self::Batcher => "Byzantine: batches",
             Self::StepForger => "Byzantine: forged handoff steps",
             Self::Forker => "Byzantine: forks",
             Self::Liar => "Byzantine: false progress and catch-up data",
@@ -129,16 +133,25 @@ impl Simulation {
         let Some(mut rewriter) = self.create_rewriter(sender) else { return vec![Some(bytes)] };
         let mut misbehaviors = rewriter.adversary.misbehaviors.clone();
         misbehaviors.retain(|_| rewriter.randomness.sample_chance(rewriter.adversary.percent));
+        let is_batcher = misbehaviors.contains(&Misbehavior::Batcher);
         let start = rewriter.randomness.sample_index(misbehaviors.len());
         misbehaviors.rotate_left(start);
         let rewrite = |misbehavior| {
             Some((misbehavior, rewriter.rewrite_message(misbehavior, channel, content, &bytes)?))
         };
-        let Some((misbehavior, variants)) = misbehaviors.into_iter().find_map(rewrite) else {
-            return vec![Some(bytes)];
+        let mut variants = match misbehaviors.into_iter().find_map(rewrite) {
+            Some((misbehavior, variants)) => {
+                tracing::debug!(?misbehavior, "rewriting a message");
+                self.count_event(misbehavior.get_name());
+                variants
+            }
+            None => vec![Some(bytes)],
         };
-        tracing::debug!(?misbehavior, "rewriting a message");
-        self.count_event(misbehavior.get_name());
+        if is_batcher && channel == Channel::Consensus {
+            for variant in variants.iter_mut().flatten() {
+                self.move_payload_into_batches(sender, variant);
+            }
+        }
         variants
     }
 
@@ -151,18 +164,16 @@ impl Simulation {
                 && let Some(forged) = rewriter.forge_step(Some(step))
             {
                 self.count_event(Misbehavior::StepForger.get_name());
-                let bytes = encode(&Message::Step(forged)).into();
-                for node in 0..self.nodes.len() {
-                    if self.network.is_connected(sender, node, self.now) {
-                        self.transmit_bytes(
-                            sender,
-                            node,
-                            Channel::Consensus,
-                            &bytes,
-                            Duration::ZERO,
-                        );
-                    }
-                }
+                self.broadcast_forgery(sender, &Message::Step(forged));
+            }
+        }
+    }
+
+    pub(crate) fn broadcast_forgery(&mut self, sender: NodeIndex, message: &Message) {
+        let bytes = encode(message).into();
+        for node in 0..self.nodes.len() {
+            if self.network.is_connected(sender, node, self.now) {
+                self.transmit_bytes(sender, node, Channel::Consensus, &bytes, Duration::ZERO);
             }
         }
     }
@@ -358,6 +369,10 @@ impl Rewriter<'_> {
             (_, Message::Proposal { proposal, payload: Delivery::Inline(payload) }) => {
                 self.forge_proposal(misbehavior, proposal, Arc::make_mut(payload))?;
                 proposal.header.payload_hash = payload.compute_hash();
+            }
+            // A changed remainder no longer matches the header, so its recipients fetch the block.
+            (_, Message::Proposal { proposal, payload: Delivery::Batches { remainder, .. } }) => {
+                self.forge_proposal(misbehavior, proposal, remainder)?;
             }
             _ => return None,
         }

@@ -35,6 +35,8 @@ pub fn run_seed(seed: u64, validator_count: Option<usize>) -> Result<Report, Vio
     kinds.retain(|_| campaign.randomness.sample_chance(kind_percent));
     let mean_gap = Duration::from_millis(campaign.randomness.sample_choice([100, 300, 700]));
     let change_percent = campaign.randomness.sample_choice([0, 30, 100]);
+    // A burst makes a leader that is far from its quorum send batches ahead of its proposal.
+    let burst_percent = campaign.randomness.sample_choice([0, 0, 40]);
     let is_long_epoch = campaign.simulation.config.chain.epoch_duration_ms > 2000;
     let last_epoch =
         Epoch(if is_long_epoch { 1 } else { campaign.randomness.sample_choice([1, 2, 3]) });
@@ -57,6 +59,10 @@ pub fn run_seed(seed: u64, validator_count: Option<usize>) -> Result<Report, Vio
         {
             let node = campaign.randomness.sample_index(MIN_RELAY_NODE_COUNT);
             campaign.simulation.submit_burst(node, campaign.randomness.sample_choice([300, 900]));
+        }
+        if campaign.randomness.sample_chance(burst_percent) {
+            let node = campaign.randomness.sample_index(campaign.simulation.get_node_count());
+            campaign.simulation.submit_burst(node, campaign.randomness.sample_choice([60, 150]));
         }
         if campaign.randomness.sample_chance(change_percent) {
             campaign.change_membership()?;

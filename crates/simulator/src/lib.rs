@@ -5,6 +5,7 @@
 //! checked after every step, and liveness by [`Simulation::finish`]. [`run_seed`] derives the
 //! configuration and a sequence of faults from one number.
 
+mod batcher;
 mod byzantine;
 mod campaign;
 mod chain;
@@ -22,6 +23,7 @@ mod simulation;
 mod staking;
 mod violation;
 
+pub use batcher::create_single_shard;
 pub use byzantine::Misbehavior;
 pub use campaign::run_seed;
 pub use chain::{ChainConfig, GENESIS_TIME_MS};

@@ -377,6 +377,9 @@ impl Simulation {
         );
         if let Content::Consensus(message) = &content {
             self.check_signing(sender, message)?;
+            if matches!(message, Message::Proposal { payload: Delivery::Batches { .. }, .. }) {
+                self.count_event("proposals that name batches");
+            }
         }
         let find_nodes = |identity| self.network.iter_connected(sender, identity, self.now);
         let recipients: Vec<_> = identities.iter().flat_map(find_nodes).collect();

@@ -20,6 +20,7 @@ impl ChainId {
 pub enum Domain {
     Attestation,
     Balances,
+    Batch,
     Block,
     Checkpoint,
     Genesis,
@@ -41,6 +42,7 @@ impl Domain {
         match self {
             Self::Attestation => b"handoff/attestation/v1",
             Self::Balances => b"handoff/balances/v1",
+            Self::Batch => b"handoff/batch/v1",
             Self::Block => b"handoff/block/v1",
             Self::Checkpoint => b"handoff/checkpoint/v1",
             Self::Genesis => b"handoff/genesis/v1",

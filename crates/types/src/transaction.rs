@@ -84,9 +84,13 @@ impl TransactionBody {
     }
 
     pub fn compute_id(&self, chain_id: &ChainId) -> TransactionId {
+        self.build_id(&self.compute_digest(chain_id))
+    }
+
+    fn build_id(&self, digest: &Hash) -> TransactionId {
         let mut id = [0; 32];
         id[..6].copy_from_slice(&self.expires_at_ms.to_be_bytes()[2..]);
-        id[6..].copy_from_slice(&self.compute_digest(chain_id).0[..26]);
+        id[6..].copy_from_slice(&digest.0[..26]);
         TransactionId(id)
     }
 
@@ -145,12 +149,50 @@ pub enum TransactionError {
 
 impl Transaction {
     pub fn verify(self, chain_id: &ChainId) -> Result<VerifiedTransaction, TransactionError> {
-        self.body.check_form()?;
-        let digest = self.body.compute_digest(chain_id);
-        let result = self.body.sender.verify(&digest.0, &self.signature);
-        result.map_err(|_| TransactionError::Signature)?;
-        Ok(VerifiedTransaction::new(chain_id, self))
+        HashedTransaction::new(chain_id, self).verify()
     }
+}
+
+/// An unverified transaction with its digest, so that its id and its verification share one hash.
+pub struct HashedTransaction {
+    digest: Hash,
+    transaction: Transaction,
+}
+
+impl HashedTransaction {
+    pub fn new(chain_id: &ChainId, transaction: Transaction) -> Self {
+        Self { digest: transaction.body.compute_digest(chain_id), transaction }
+    }
+
+    pub fn get_id(&self) -> TransactionId {
+        self.transaction.body.build_id(&self.digest)
+    }
+
+    pub fn get_transaction(&self) -> &Transaction {
+        &self.transaction
+    }
+
+    fn verify(self) -> Result<VerifiedTransaction, TransactionError> {
+        let Transaction { body, signature } = &self.transaction;
+        body.check_form()?;
+        body.sender.verify(&self.digest.0, signature).map_err(|_| TransactionError::Signature)?;
+        Ok(self.into_verified())
+    }
+
+    fn into_verified(self) -> VerifiedTransaction {
+        VerifiedTransaction { id: self.get_id(), transaction: self.transaction }
+    }
+}
+
+fn verify_with_digests<'a>(
+    items: impl Iterator<Item = (&'a Transaction, &'a Hash)> + Clone,
+    randomness: &mut Randomness,
+) -> Result<(), TransactionError> {
+    items.clone().try_for_each(|(transaction, _)| transaction.body.check_form())?;
+    let items = items.map(|(transaction, digest)| {
+        (&transaction.body.sender, &digest.0[..], &transaction.signature)
+    });
+    if verify_batch(items, randomness) { Ok(()) } else { Err(TransactionError::Signature) }
 }
 
 /// Checks the form and the signature of all `transactions` in one batch.
@@ -159,32 +201,35 @@ pub fn verify_all_transactions(
     transactions: &[Transaction],
     randomness: &mut Randomness,
 ) -> Result<(), TransactionError> {
-    transactions.iter().try_for_each(|transaction| transaction.body.check_form())?;
     let digests: Vec<_> = transactions.iter().map(|t| t.body.compute_digest(chain_id)).collect();
-    let items = transactions.iter().zip(&digests).map(|(transaction, digest)| {
-        (&transaction.body.sender, &digest.0[..], &transaction.signature)
-    });
-    if verify_batch(items, randomness) { Ok(()) } else { Err(TransactionError::Signature) }
+    verify_with_digests(transactions.iter().zip(&digests), randomness)
 }
 
 /// Returns one result for each transaction: one batch if all are valid, and bisection otherwise.
 pub fn verify_each_transaction(
     chain_id: &ChainId,
-    mut transactions: Vec<Transaction>,
+    transactions: Vec<Transaction>,
+    randomness: &mut Randomness,
+) -> Vec<Result<VerifiedTransaction, TransactionError>> {
+    let hashed = transactions.into_iter().map(|t| HashedTransaction::new(chain_id, t));
+    verify_hashed_transactions(hashed.collect(), randomness)
+}
+
+/// Like [`verify_each_transaction`], for a caller that needed the ids first.
+pub fn verify_hashed_transactions(
+    mut transactions: Vec<HashedTransaction>,
     randomness: &mut Randomness,
 ) -> Vec<Result<VerifiedTransaction, TransactionError>> {
     if transactions.len() <= 1 {
-        return transactions.into_iter().map(|transaction| transaction.verify(chain_id)).collect();
+        return transactions.into_iter().map(HashedTransaction::verify).collect();
     }
-    if verify_all_transactions(chain_id, &transactions, randomness).is_ok() {
-        return transactions
-            .into_iter()
-            .map(|t| Ok(VerifiedTransaction::new(chain_id, t)))
-            .collect();
+    let items = transactions.iter().map(|hashed| (&hashed.transaction, &hashed.digest));
+    if verify_with_digests(items, randomness).is_ok() {
+        return transactions.into_iter().map(|hashed| Ok(hashed.into_verified())).collect();
     }
     let second_half = transactions.split_off(transactions.len() / 2);
-    let mut results = verify_each_transaction(chain_id, transactions, randomness);
-    results.extend(verify_each_transaction(chain_id, second_half, randomness));
+    let mut results = verify_hashed_transactions(transactions, randomness);
+    results.extend(verify_hashed_transactions(second_half, randomness));
     results
 }
 
@@ -196,10 +241,6 @@ pub struct VerifiedTransaction {
 }
 
 impl VerifiedTransaction {
-    fn new(chain_id: &ChainId, transaction: Transaction) -> Self {
-        Self { id: transaction.body.compute_id(chain_id), transaction }
-    }
-
     pub fn get_id(&self) -> TransactionId {
         self.id
     }

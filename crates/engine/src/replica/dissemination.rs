@@ -1,26 +1,27 @@
 //! Sending proposals and assembling them again.
 //!
 //! The header always goes directly from the leader to everyone, which authenticates it and spreads
-//! its certificate at once. A small payload goes with it. A large one goes through relays as
-//! [`shards`], whose hashes go with the header. A node that gets too few fetches the block.
+//! its certificate at once. A small payload goes with it. Of a larger one, the header names the
+//! [`super::batches`], which go through relays. A node that lacks one of them fetches the block.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_consensus::{ConsensusError, Proposal, Term};
-use handoff_types::limits::MAX_VALIDATORS;
+use handoff_types::limits::{MAX_PAYLOAD_BYTES, MAX_VALIDATORS};
 use handoff_types::*;
 
 use super::Replica;
-use super::shards::{self, Assignment, DIRECT_BUDGET_BYTES, Decoder, Layout, MAX_SHARD_BYTES};
+use super::batch_cache::{BatchCache, MAX_BATCHES_PER_PAYLOAD};
+use super::shards::{DIRECT_BUDGET_BYTES, MAX_UNCODED_BYTES};
 use crate::{Delivery, Host, Message};
 
 const MAX_ASSEMBLIES: usize = 6;
-/// Of shards that overtook their header.
-const MAX_EARLY_SHARDS: usize = 32;
-const MAX_EARLY_SHARDS_PER_PEER: usize = 4;
+/// Replaces [`DIRECT_BUDGET_BYTES`] for the remainder of a pipelined payload: 4 ms at 1 Gbit/s.
+const REMAINDER_BUDGET_BYTES: usize = 512 << 10;
 /// Each repeated fetch is this many times as likely to go to the proposer.
 const FETCH_ESCALATION: usize = 4;
 /// Peers within this round trip of one node form a locality.
@@ -28,29 +29,25 @@ const LOCALITY_ROUND_TRIP: Duration = Duration::from_millis(15);
 const LOCALITY_INTERVAL: Duration = Duration::from_secs(10);
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// An uncommitted proposal whose payload comes in shards. It stays after the payload has arrived,
-/// because this node may have yet to relay a shard.
+/// An uncommitted proposal whose payload comes in batches.
 struct Assembly {
     proposal: Proposal,
-    decoder: Decoder,
+    /// Empty once the payload is assembled or fetched, or the batches do not match the header.
+    batch_ids: Vec<Hash>,
+    remainder: Payload,
+    /// The transactions of the assembled payload that this node had not verified by then.
+    unverified_ranges: Option<Vec<Range<usize>>>,
     /// When the header or a shard last arrived, or a fetch was sent. `None` with the payload.
     waiting_since: Option<Duration>,
     fetch_count: u32,
-}
-
-struct Shard {
-    sender: Peer,
-    hash: Hash,
-    bytes: Vec<u8>,
-    recipients: Vec<PublicKey>,
 }
 
 #[derive(Default)]
 pub(super) struct Dissemination {
     /// Ordered by round and proposer.
     assemblies: VecDeque<Assembly>,
-    early_shards: VecDeque<Shard>,
-    quorum_round_trip: Duration,
+    pub batches: BatchCache,
+    pub quorum_round_trip: Duration,
     localities: BTreeMap<PublicKey, PublicKey>,
     /// The locality that this node last announced, and when to repeat it.
     announced: Option<(PublicKey, Duration)>,
@@ -78,12 +75,25 @@ impl Dissemination {
 
     /// Keeps one assembly for each round and proposer, and evicts the lowest round. A round has at
     /// most four candidates, so nothing displaces an assembly of the current round.
-    fn add_assembly(&mut self, proposal: Proposal, decoder: Decoder, now: Duration) {
+    fn add_assembly(
+        &mut self,
+        proposal: Proposal,
+        batch_ids: Vec<Hash>,
+        remainder: Payload,
+        now: Duration,
+    ) {
         let get_key = |proposal: &Proposal| (proposal.header.round, proposal.header.proposer);
         let assemblies = &mut self.assemblies;
         let key = get_key(&proposal);
         if let Err(index) = assemblies.binary_search_by_key(&key, |it| get_key(&it.proposal)) {
-            let assembly = Assembly { proposal, decoder, waiting_since: Some(now), fetch_count: 0 };
+            let assembly = Assembly {
+                proposal,
+                batch_ids,
+                remainder,
+                unverified_ranges: None,
+                waiting_since: Some(now),
+                fetch_count: 0,
+            };
             assemblies.insert(index, assembly);
         }
         if assemblies.len() > MAX_ASSEMBLIES {
@@ -91,21 +101,46 @@ impl Dissemination {
         }
     }
 
-    /// Several if a faulty candidate has copied the leader's manifest.
-    fn list_expecting_assemblies(&self, hash: &Hash) -> Vec<usize> {
-        let indices = 0..self.assemblies.len();
-        indices.filter(|index| self.assemblies[*index].decoder.expects_shard(hash)).collect()
+    pub fn iter_headers(&self) -> impl Iterator<Item = &Header> {
+        self.assemblies.iter().map(|assembly| &assembly.proposal.header)
     }
 
-    /// Only its sender's own shards make room, unless several senders fill the queue.
-    fn hold_early_shard(&mut self, shard: Shard) {
-        let shards = &mut self.early_shards;
-        let is_own = |other: &Shard| other.sender == shard.sender;
-        let own_count = shards.iter().filter(|other| is_own(other)).count();
-        if own_count >= MAX_EARLY_SHARDS_PER_PEER || shards.len() == MAX_EARLY_SHARDS {
-            shards.remove(shards.iter().position(is_own).unwrap_or(0));
-        }
-        shards.push_back(shard);
+    /// The proposers whose incomplete payloads include the batch.
+    pub fn iter_naming_proposers(&self, id: &Hash) -> impl Iterator<Item = ValidatorIndex> {
+        let naming = self.assemblies.iter().filter(|assembly| assembly.batch_ids.contains(id));
+        naming.map(|assembly| assembly.proposal.header.proposer)
+    }
+
+    /// Postpones the fetch of the payloads that include the batch.
+    pub fn record_shard(&mut self, id: &Hash, now: Duration) {
+        let naming = self.assemblies.iter_mut().filter(|assembly| assembly.batch_ids.contains(id));
+        naming.for_each(|assembly| assembly.waiting_since = Some(now));
+    }
+
+    /// Returns the indices of the transactions that still need verification, if the payload with
+    /// `payload_hash` was assembled from batches.
+    pub fn find_unverified_ranges(&self, payload_hash: &Hash) -> Option<&[Range<usize>]> {
+        let mut matching = self.assemblies.iter();
+        let assembly = matching.find(|other| other.proposal.header.payload_hash == *payload_hash);
+        assembly?.unverified_ranges.as_deref()
+    }
+
+    /// Returns the blocks whose batches have all arrived and match their header, each once.
+    fn assemble_blocks(&mut self) -> Vec<(Proposal, Arc<Payload>)> {
+        let assemble_block = |assembly: &mut Assembly| {
+            let Assembly { proposal, batch_ids, remainder, .. } = assembly;
+            if batch_ids.is_empty() || !self.batches.has_all(batch_ids) {
+                return None;
+            }
+            let (batch_ids, remainder) = (std::mem::take(batch_ids), std::mem::take(remainder));
+            let (payload, unverified_ranges) = self.batches.concatenate(&batch_ids, remainder)?;
+            if payload.compute_hash() != proposal.header.payload_hash {
+                return None;
+            }
+            (assembly.unverified_ranges, assembly.waiting_since) = (Some(unverified_ranges), None);
+            Some((proposal.clone(), Arc::new(payload)))
+        };
+        self.assemblies.iter_mut().filter_map(assemble_block).collect()
     }
 }
 
@@ -125,38 +160,44 @@ impl Replica {
             .collect()
     }
 
+    /// `ids` are the batches sent ahead, and `remainder` is the rest of `payload`.
     pub(super) fn broadcast_proposal(
         &self,
         proposal: &Proposal,
         payload: &Arc<Payload>,
+        (mut ids, remainder): (Vec<Hash>, Payload),
         host: &mut dyn Host,
     ) {
         let audience = self.list_audience(host);
-        let proposal = Box::new(proposal.clone());
-        let payload_bytes = get_encoded_size(payload);
-        if payload_bytes * audience.len() <= DIRECT_BUDGET_BYTES {
-            let payload = Delivery::Inline(payload.clone());
-            return Message::Proposal { proposal, payload }.send(&audience, host);
+        let create_header =
+            |payload| Message::Proposal { proposal: Box::new(proposal.clone()), payload };
+        let remainder_bytes = get_encoded_size(&remainder);
+        let demand_bytes = remainder_bytes * audience.len();
+        if ids.is_empty() && demand_bytes <= DIRECT_BUDGET_BYTES {
+            return create_header(Delivery::Inline(payload.clone())).send(&audience, host);
         }
-        let (manifest, shards) = shards::encode_shards(encode(payload));
-        let header = Message::Proposal { proposal, payload: Delivery::Shards(manifest) };
         let localities = self.group_by_locality(audience, host);
-        let assignments = Layout::new(payload_bytes).assign_relays(&localities);
-        let mut assignments = assignments.into_iter().peekable();
+        if demand_bytes <= REMAINDER_BUDGET_BYTES {
+            let header = create_header(Delivery::Batches { ids, remainder });
+            return header.send(&localities.concat(), host);
+        }
+        // A small block is cheap to fetch, so it does without parity and its messages.
+        let has_parity = !ids.is_empty() || remainder_bytes > MAX_UNCODED_BYTES;
+        let origin = self.get_identity(proposal.header.proposer);
+        let mut batch = self.create_batch(origin, &remainder, has_parity, &localities);
+        ids.push(batch.id);
+        let header = create_header(Delivery::Batches { ids, remainder: Payload::default() });
         // The first locality completes the quorum, so its shards overtake the others' headers.
         for recipients in [localities[0].clone(), localities[1..].concat()] {
             header.send(&recipients, host);
-            let is_due = |next: &Assignment| recipients.contains(&next.relay);
-            while let Some(assignment) = assignments.next_if(is_due) {
-                send_shard(assignment, &shards, host);
-            }
+            batch.send_shards_while(|relay| recipients.contains(relay), host);
         }
-        assignments.for_each(|assignment| send_shard(assignment, &shards, host));
+        batch.send_shards_while(|_| true, host);
     }
 
     /// The farthest locality that the quorum needs comes first, and those beyond it come last.
     /// Within one, recent voters come first, and otherwise the audience keeps its order.
-    fn group_by_locality(
+    pub(super) fn group_by_locality(
         &self,
         mut audience: Vec<PublicKey>,
         host: &dyn Host,
@@ -199,65 +240,24 @@ impl Replica {
         self.consensus.handle_proposal(sender, &proposal, now)?;
         match payload {
             Delivery::Inline(payload) => self.add_block(proposal, payload, now),
-            Delivery::Shards(manifest) => {
-                let decoder = Decoder::new(manifest).ok_or(ConsensusError::PayloadHash)?;
-                self.start_assembly(proposal, decoder, host);
+            Delivery::Batches { ids, .. }
+                if !(1..=MAX_BATCHES_PER_PAYLOAD).contains(&ids.len()) =>
+            {
+                return Err(ConsensusError::PayloadHash);
             }
+            Delivery::Batches { ids, remainder } if round > self.ledger.get_head().round => {
+                self.dissemination.add_assembly(proposal, ids, remainder, now);
+                self.add_assembled_blocks(now);
+            }
+            Delivery::Batches { .. } => {}
         }
         Ok(())
     }
 
-    fn start_assembly(&mut self, proposal: Proposal, decoder: Decoder, host: &mut dyn Host) {
-        if proposal.header.round > self.ledger.get_head().round {
-            self.dissemination.add_assembly(proposal, decoder, host.get_time().monotonic);
-            for shard in std::mem::take(&mut self.dissemination.early_shards) {
-                self.handle_shard(shard, host);
-            }
-        }
-    }
-
-    pub(super) fn receive_shard(
-        &mut self,
-        peer: &Peer,
-        bytes: Vec<u8>,
-        recipients: Vec<PublicKey>,
-        host: &mut dyn Host,
-    ) {
-        let is_known = self.view.iter_sets().any(|set| set.find_peer(peer).is_some());
-        if is_known && bytes.len() <= MAX_SHARD_BYTES && recipients.len() <= 3 * MAX_VALIDATORS {
-            let hash = shards::hash_shard(&bytes);
-            self.handle_shard(Shard { sender: peer.clone(), hash, bytes, recipients }, host);
-        }
-    }
-
-    fn handle_shard(&mut self, shard: Shard, host: &mut dyn Host) {
-        let indices = self.dissemination.list_expecting_assemblies(&shard.hash);
-        if indices.is_empty() {
-            return self.dissemination.hold_early_shard(shard);
-        }
-        indices.into_iter().for_each(|index| self.add_shard(index, &shard, host));
-    }
-
-    fn add_shard(&mut self, assembly_index: usize, shard: &Shard, host: &mut dyn Host) {
-        let assembly = &mut self.dissemination.assemblies[assembly_index];
-        let Shard { sender, hash, bytes, recipients } = shard;
-        let Header { epoch, round, proposer, payload_hash, .. } = assembly.proposal.header;
-        if self.view.get_validators().find_peer(sender) == Some(proposer)
-            && assembly.decoder.acquire_copies(recipients.len())
-        {
-            tracing::trace!(%epoch, %round, recipient_count = recipients.len(), "relaying");
-            Message::Shard { bytes: bytes.clone(), recipients: Vec::new() }.send(recipients, host);
-        }
-        let now = host.get_time().monotonic;
-        let shard_count = assembly.decoder.count_received_shards();
-        let decoded = assembly.decoder.add_shard(hash, bytes);
-        if assembly.decoder.count_received_shards() > shard_count {
-            assembly.waiting_since = Some(now);
-        }
-        let payload = decoded.and_then(|bytes| decode::<Arc<Payload>>(&bytes).ok());
-        if let Some(payload) = payload.filter(|payload| payload.compute_hash() == payload_hash) {
-            assembly.waiting_since = None;
-            let proposal = assembly.proposal.clone();
+    pub(super) fn add_assembled_blocks(&mut self, now: Duration) {
+        for (proposal, payload) in self.dissemination.assemble_blocks() {
+            let Header { epoch, round, .. } = proposal.header;
+            tracing::trace!(%epoch, %round, "assembled a payload");
             self.add_block(proposal, payload, now);
         }
     }
@@ -274,7 +274,7 @@ impl Replica {
                 return Err(ConsensusError::PayloadHash);
             }
             assembly.waiting_since = None;
-            assembly.decoder.discard_shards();
+            assembly.batch_ids.clear();
             let proposal = assembly.proposal.clone();
             self.add_block(proposal, block.payload.clone(), host.get_time().monotonic);
         }
@@ -295,14 +295,16 @@ impl Replica {
         let head_round = self.ledger.get_head().round;
         let mut assemblies = std::mem::take(&mut self.dissemination.assemblies);
         assemblies.retain(|assembly| assembly.proposal.header.round > head_round);
-        for Assembly { proposal, decoder, waiting_since, fetch_count } in &mut assemblies {
+        for Assembly { proposal, batch_ids, waiting_since, fetch_count, .. } in &mut assemblies {
             if waiting_since.is_none_or(|since| now < since + timeout) {
                 continue;
             }
             let header = &proposal.header;
             tracing::debug!(epoch = %header.epoch, round = %header.round, "a payload is overdue");
             let member_count = self.view.get_validators().get_members().len();
-            let demand_bytes = decoder.get_payload_bytes().max(1) * member_count;
+            let payload_bytes = self.dissemination.batches.estimate_bytes(batch_ids);
+            let demand_bytes =
+                payload_bytes.clamp(MAX_UNCODED_BYTES, MAX_PAYLOAD_BYTES) * member_count;
             let budget_bytes =
                 DIRECT_BUDGET_BYTES.saturating_mul(FETCH_ESCALATION.saturating_pow(*fetch_count));
             let is_within_budget = self.randomness.sample_index(demand_bytes) < budget_bytes;
@@ -374,25 +376,25 @@ impl Replica {
     }
 }
 
-fn send_shard(assignment: Assignment, shards: &[Vec<u8>], host: &mut dyn Host) {
-    let Assignment { index, relay, recipients } = assignment;
-    Message::Shard { bytes: shards[index].clone(), recipients }.send(&[relay], host);
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn old_and_repeated_headers_neither_evict_the_current_one_nor_take_its_shards() {
-        let (manifest, _) = shards::encode_shards(vec![1; 100]);
+        let batch_id = Hash([1; 32]);
         let mut dissemination = Dissemination::default();
         let mut add_header = |round, proposer, timestamp_ms| {
             let header =
                 Header { round: Round(round), proposer, timestamp_ms, ..Header::default() };
-            let (hash, decoder) = (header.compute_hash(), Decoder::new(manifest.clone()).unwrap());
+            let hash = header.compute_hash();
             let proposal = Proposal { header, timeout_certificate: None };
-            dissemination.add_assembly(proposal, decoder, Duration::ZERO);
+            dissemination.add_assembly(
+                proposal,
+                vec![batch_id],
+                Payload::default(),
+                Duration::ZERO,
+            );
             hash
         };
         let current_hash = add_header(100, 0, 0);
@@ -401,7 +403,6 @@ mod tests {
             add_header(100, 1, index);
         }
         assert!(dissemination.is_awaiting_payload(&current_hash));
-        let indices = dissemination.list_expecting_assemblies(&manifest.shard_hashes[0]);
-        assert_eq!(indices.len(), MAX_ASSEMBLIES);
+        assert_eq!(dissemination.iter_naming_proposers(&batch_id).count(), MAX_ASSEMBLIES);
     }
 }

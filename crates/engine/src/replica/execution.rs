@@ -24,7 +24,7 @@ impl Replica {
     pub(super) fn verify_and_approve(&mut self, block: &Block) {
         // The leader verified each part of its own payload when it queued that part.
         let is_own = Some(block.header.proposer) == self.consensus.get_own_index();
-        match if is_own { Ok(()) } else { self.verify_payload(&block.payload) } {
+        match if is_own { Ok(()) } else { self.verify_payload(block) } {
             Ok(()) => {
                 self.consensus.approve_payload(block.header.round);
                 tracing::trace!(epoch = %block.header.epoch, round = %block.header.round, "verified");
@@ -33,7 +33,7 @@ impl Replica {
         }
     }
 
-    fn verify_payload(&mut self, payload: &Payload) -> Result<(), PayloadError> {
+    fn verify_payload(&mut self, Block { header, payload }: &Block) -> Result<(), PayloadError> {
         let actions = payload.transactions.iter().map(|transaction| &transaction.body.action);
         let stake_change_count = actions.filter(|action| action.is_stake_change()).count();
         for (name, actual, limit) in [
@@ -48,7 +48,13 @@ impl Replica {
         if let Some(step) = &payload.handoff_step {
             self.view.verify_step(step)?;
         }
-        Ok(verify_all_transactions(&self.chain_id, &payload.transactions, &mut self.randomness)?)
+        let whole_range = 0..payload.transactions.len();
+        let ranges = self.dissemination.find_unverified_ranges(&header.payload_hash);
+        for range in ranges.unwrap_or(std::slice::from_ref(&whole_range)) {
+            let transactions = &payload.transactions[range.clone()];
+            verify_all_transactions(&self.chain_id, transactions, &mut self.randomness)?;
+        }
+        Ok(())
     }
 
     /// `is_live` is false for a page of blocks that may have committed long ago.
@@ -105,7 +111,7 @@ impl Replica {
         // The status goes out first, so that no answer is ahead of the headers that come with it.
         self.adopt_ledger_state(host);
         for executed in executed_blocks {
-            self.pending.resolve_executed(&executed, host);
+            self.admission.record_commits(self.pending.resolve_executed(&executed, host));
             host.notify(Notification::Executed(executed));
         }
         if let Some(last_read_id) = last_read_id {

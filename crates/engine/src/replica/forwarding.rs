@@ -1,15 +1,14 @@
-//! Admitting this node's transactions, and getting them, its barrier and the handoff step to
-//! whoever proposes next. All three are resent to each new leader, and periodically, until they
-//! commit.
+//! Getting this node's transactions, its barrier and the handoff step to whoever proposes next.
+//! All three are resent to each new leader, and periodically, until they commit.
 
 use std::time::Duration;
 
-use handoff_consensus::{MAX_CLOCK_DRIFT_MS, Term};
+use handoff_consensus::Term;
 use handoff_ledger::select_first_leader;
 use handoff_types::*;
 
 use super::Replica;
-use crate::{Host, Message, Notification, Resolution};
+use crate::{Host, Message};
 
 /// How long one `Overloaded` message makes this node refuse new transactions.
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
@@ -54,59 +53,6 @@ impl Forwarding {
 }
 
 impl Replica {
-    pub(super) fn accept_transactions(
-        &mut self,
-        transactions: Vec<VerifiedTransaction>,
-        host: &mut dyn Host,
-    ) {
-        let now = host.get_time();
-        self.update_currency(host);
-        let mut refusals = Vec::new();
-        for transaction in transactions {
-            let id = transaction.get_id();
-            match self.check_admission(&transaction, now) {
-                Err(resolution) => refusals.push((id, resolution)),
-                Ok(()) if self.pending.contains(&id) => {}
-                Ok(()) => self.pending.add_transaction(transaction, now.monotonic),
-            }
-        }
-        if !refusals.is_empty() {
-            host.notify(Notification::Resolved(refusals));
-        }
-    }
-
-    fn check_admission(
-        &self,
-        transaction: &VerifiedTransaction,
-        now: Time,
-    ) -> Result<(), Resolution> {
-        let id = transaction.get_id();
-        let chain_time_ms = self.ledger.get_head().timestamp_ms;
-        // The head may be older than it seems: the process may just have been resumed.
-        let latest_time_ms = chain_time_ms.max(now.wall_ms) + MAX_CLOCK_DRIFT_MS;
-        let max_expiry_ms = latest_time_ms + self.spec.parameters.max_expiry_ms;
-        // Any peer can fill the queue of a node that does not lead, and nothing drains it.
-        let is_backing_off = now.monotonic < self.forwarding.overloaded_until
-            || (self.is_forwarding_to_self() && self.leading.queue.is_congested());
-        let is_stake_change = transaction.get_transaction().body.action.is_stake_change();
-        if let Some(position) = self.ledger.find_position(&id) {
-            Err(Resolution::Duplicate { position })
-        } else if !self.is_current {
-            Err(Resolution::Stale)
-        } else if id.get_expiry_ms() <= chain_time_ms {
-            Err(Resolution::Expired)
-        } else if id.get_expiry_ms() > max_expiry_ms {
-            Err(Resolution::ExpiryTooFar)
-        } else if !self.pending.contains(&id)
-            && (self.pending.count() >= self.options.max_pending_transactions
-                || (is_backing_off && !is_stake_change))
-        {
-            Err(Resolution::Overloaded)
-        } else {
-            Ok(())
-        }
-    }
-
     /// Takes a verified step from this node's own key manager.
     pub(super) fn accept_step(&mut self, step: HandoffStep) {
         if self.leading.step.is_none() && self.view.match_step(&step).is_ok() {
@@ -135,6 +81,7 @@ impl Replica {
             if !is_own && previous.is_some_and(|previous| self.keyring.has_identity(&previous)) {
                 self.leading.queue.clear();
             }
+            self.leading.queue.requeue_batches();
             if has_timed_out {
                 forwarding.last_timeout = timeout;
             }
@@ -182,17 +129,24 @@ impl Replica {
             self.pending.mark_unsent(time);
         }
         self.forward_to_leader(host);
-        if !self.is_forwarding_to_self() {
+        if self.get_proposing_identity().is_none() {
             self.leading.queue.clear_if_idle(now.saturating_sub(4 * timeout));
         }
     }
 
-    fn is_forwarding_to_self(&self) -> bool {
-        self.forwarding.leader.is_some_and(|leader| self.keyring.has_identity(&leader))
+    /// The identity under which this node proposes next, if it does.
+    pub(super) fn get_proposing_identity(&self) -> Option<PublicKey> {
+        self.forwarding.leader.filter(|leader| self.keyring.has_identity(leader))
+    }
+
+    pub(super) fn is_leader_congested(&self, now: Duration) -> bool {
+        // Any peer can fill the queue of a node that does not lead, and nothing drains it.
+        now < self.forwarding.overloaded_until
+            || (self.get_proposing_identity().is_some() && self.leading.queue.is_congested())
     }
 
     /// The next proposer of a block that can carry a payload: after a switch, the next epoch's.
-    fn find_next_proposer(&self) -> Option<PublicKey> {
+    pub(super) fn find_next_proposer(&self) -> Option<PublicKey> {
         if let Phase::KeyCommitted { session, .. } = &self.view.phase {
             for Block { header, payload } in self.consensus.list_uncommitted_blocks() {
                 if let Some(switch) = payload.get_switch() {

@@ -112,9 +112,7 @@ impl Replica {
             (Message::Proposal { proposal, payload }, _) => {
                 self.receive_proposal(peer, *proposal, payload, host)?;
             }
-            (Message::Shard { bytes, recipients }, _) => {
-                self.receive_shard(peer, bytes, recipients, host);
-            }
+            (Message::Shard(shard), _) => self.receive_shard(peer, *shard, host),
             (Message::Vote(vote), Some(voter)) => self.consensus.handle_vote(voter, vote)?,
             (Message::Timeout(timeout), Some(signer)) => {
                 self.consensus.handle_timeout(signer, &timeout, now)?;

@@ -6,13 +6,16 @@ use std::time::Duration;
 use handoff_types::*;
 
 use super::Replica;
+use super::batch_cache::append_payload;
+use super::batches::BATCH_INTERVAL;
 use super::proposal_queue::{Filter, ProposalQueue};
 use crate::{Host, Message};
 
 /// Forwarded transactions are verified in batches of this size while the leader waits for votes.
 const VERIFICATION_BATCH_SIZE: usize = 64;
-/// A block has at most this many transfers, or twice as many as a recent block, so that the round
-/// timeout has time to adapt to larger blocks. The empty block after a switch does not reset that.
+/// A block that is not pipelined has at most this many transfers, or twice as many as a recent
+/// block, so that the round timeout has time to adapt to larger blocks. The empty block after a
+/// switch does not reset that.
 const MIN_TRANSFER_LIMIT: usize = 4096;
 /// Past this many uncommitted blocks, payloads are empty. That bounds a page of committed blocks.
 const MAX_UNCOMMITTED_PAYLOADS: usize = 6;
@@ -26,6 +29,8 @@ pub(super) struct Leading {
     pub step: Option<HandoffStep>,
     /// When the last proposal was sent or received.
     pub last_proposal_at: Duration,
+    /// No batch is sent ahead before this time.
+    pub next_batch_at: Duration,
     last_announced_round: Round,
 }
 
@@ -102,7 +107,7 @@ impl Replica {
     }
 
     /// Verifies the queue, then calls `operation` on it.
-    fn use_queue<T>(
+    pub(super) fn use_queue<T>(
         &mut self,
         now: Duration,
         excludes_proposed: bool,
@@ -131,15 +136,21 @@ impl Replica {
         let has_step = payloads().any(|payload| payload.handoff_step.is_some());
         let must_be_empty = payloads().any(|payload| payload.get_switch().is_some())
             || payloads().filter(|payload| !payload.is_empty()).count() >= MAX_UNCOMMITTED_PAYLOADS;
-        let payload = Arc::new(if must_be_empty {
-            Payload::default()
+        let (batches, remainder) = if must_be_empty {
+            Default::default()
         } else {
             let step = self.leading.step.clone().filter(|_| !has_step);
             let max_count = MIN_TRANSFER_LIMIT.max(2 * recent_count.unwrap_or(0));
             self.use_queue(now.monotonic, true, |queue, filter| {
-                queue.build_payload(filter, step, max_count)
+                queue.take_payload(filter, step, max_count)
             })
-        });
+        };
+        let batch_ids = batches.iter().map(|batch| batch.id).collect();
+        let transfers = batches.into_iter().flat_map(|batch| batch.transfers);
+        let transactions = transfers.map(VerifiedTransaction::into_transaction).collect();
+        let mut payload = Payload { transactions, ..Payload::default() };
+        append_payload(&mut payload, &remainder);
+        let payload = Arc::new(payload);
         let validators = self.view.get_validators();
         let proposal = self.consensus.propose(payload.clone(), now.wall_ms, |index| {
             host.is_connected(&validators[index].keys.identity_key)
@@ -147,7 +158,8 @@ impl Replica {
         self.leading.last_announced_round = proposal.header.parent.target.round;
         let Header { epoch, round, .. } = proposal.header;
         tracing::debug!(%epoch, %round, transaction_count = payload.transactions.len(), "proposing");
-        self.broadcast_proposal(&proposal, &payload, host);
+        self.broadcast_proposal(&proposal, &payload, (batch_ids, remainder), host);
+        self.leading.next_batch_at = now.monotonic + BATCH_INTERVAL;
         tracing::trace!(%epoch, %round, "proposed");
         self.record_proposed_block(proposal, payload, now.monotonic);
     }

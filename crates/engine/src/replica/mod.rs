@@ -3,7 +3,10 @@
 //! It never blocks and never touches the disk. Each file in this module holds one of its duties,
 //! with the state that only that duty needs.
 
+mod admission;
 mod barriers;
+mod batch_cache;
+mod batches;
 mod dissemination;
 mod execution;
 mod following;
@@ -42,6 +45,7 @@ pub(crate) struct Replica {
     view: Arc<EpochView>,
     consensus: Consensus,
 
+    admission: admission::Admission,
     barriers: barriers::Barriers,
     dissemination: dissemination::Dissemination,
     following: following::Following,
@@ -88,6 +92,7 @@ impl Replica {
             options,
             ledger,
             consensus,
+            admission: Default::default(),
             barriers: Default::default(),
             dissemination: Default::default(),
             following: Default::default(),
@@ -263,7 +268,9 @@ impl Actor for Replica {
         self.drive_consensus(host);
         self.forward_to_leader(host);
         let proposal_deadline = self.lead_round(host);
+        let batch_deadline = self.send_batch_if_due(host);
         self.feed_subscribers(host);
+        let has_verified = self.verify_next_batch();
         let now = host.get_time().monotonic;
         let fetch_deadline = self.fetch_missing_blocks(now, host);
         if self.next_tick_at.is_none_or(|at| now >= at) {
@@ -276,6 +283,8 @@ impl Actor for Replica {
             self.barriers.get_deadline(),
             self.forwarding.get_deadline(),
             proposal_deadline,
+            batch_deadline,
+            has_verified.then_some(now),
             fetch_deadline,
         ];
         Ok(deadlines.into_iter().flatten().min())

@@ -63,7 +63,8 @@ impl PendingTransactions {
         self.unsent_ids.drain(..).filter_map(take_transaction).collect()
     }
 
-    pub fn resolve_executed(&mut self, executed: &ExecutedBlock, host: &mut dyn Host) {
+    /// Returns how many of this node's transactions committed.
+    pub fn resolve_executed(&mut self, executed: &ExecutedBlock, host: &mut dyn Host) -> usize {
         let mut resolutions = Vec::new();
         for (id, entry) in executed.ids.iter().zip(&executed.entries) {
             if self.transactions.remove(id).is_some() {
@@ -71,12 +72,14 @@ impl PendingTransactions {
                 resolutions.push((*id, Resolution::Committed { position, epoch, outcome }));
             }
         }
+        let commit_count = resolutions.len();
         while let Some(first) = self.transactions.first_entry()
             && first.key().get_expiry_ms() <= executed.head.timestamp_ms
         {
             resolutions.push((first.remove_entry().0, Resolution::Expired));
         }
         notify_resolved(resolutions, host);
+        commit_count
     }
 
     /// Resolves the transactions that committed in blocks that a snapshot skipped.

@@ -138,7 +138,7 @@ fn large_payloads_commit_despite_relays_that_withhold_and_corrupt_shards() -> Ou
         simulation.make_byzantine(node, &[misbehavior], 90);
     }
     let shard_count = filter_with_state(&mut simulation, |count: &mut usize, packet| {
-        let is_shard = matches!(packet.content, Content::Consensus(Message::Shard { .. }));
+        let is_shard = matches!(packet.content, Content::Consensus(Message::Shard(_)));
         *count += usize::from(is_shard && (1..=4).contains(&packet.sender));
         Verdict::Deliver
     });

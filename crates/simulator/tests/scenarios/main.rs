@@ -7,6 +7,7 @@ mod agreement;
 mod boundary;
 mod catch_up;
 mod injection;
+mod pipelining;
 mod restart;
 mod seeds;
 
