@@ -22,6 +22,8 @@ pub enum ConsensusError {
     Timestamp { actual: u64, min: u64, max: u64 },
     #[error("a descendant of a switch block has a payload")]
     PayloadAfterSwitch,
+    #[error("round {round} is too many terms after parent round {parent_round} to have a payload")]
+    PayloadAfterTimeouts { round: Round, parent_round: Round },
     #[error("the payload does not match the header's payload_hash")]
     PayloadHash,
     #[error("the blocks do not form a chain from the committed head to their commit proof")]

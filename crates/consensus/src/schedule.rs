@@ -12,6 +12,8 @@ use handoff_types::{ChainId, Domain, Epoch, Round, ValidatorIndex, ValidatorSet}
 use crate::Term;
 
 const CANDIDATES_PER_TERM: usize = 4;
+/// See [`Schedule::allows_payload`]. The payloads of this many terms fit the block tree.
+const MAX_PAYLOAD_TERM_DISTANCE: u64 = 8;
 
 #[derive(Clone)]
 pub struct Schedule {
@@ -35,6 +37,15 @@ impl Schedule {
 
     pub fn is_last_round(&self, round: Round) -> bool {
         round == self.get_last_round(self.get_term(round))
+    }
+
+    /// Whether a block of `round` on a parent of `parent_round` may have a payload.
+    ///
+    /// A voter keeps each block until a later one is certified, since it may have a certificate
+    /// that the voter has not seen. So a long run of timeouts continues with empty blocks.
+    pub fn allows_payload(&self, round: Round, parent_round: Round) -> bool {
+        let term_distance = self.get_term(round).0.saturating_sub(self.get_term(parent_round).0);
+        term_distance <= MAX_PAYLOAD_TERM_DISTANCE
     }
 
     pub fn list_candidates(&self, term: Term) -> [ValidatorIndex; CANDIDATES_PER_TERM] {

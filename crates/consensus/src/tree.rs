@@ -81,6 +81,9 @@ impl BlockTree {
 
     /// Evicts the lowest rounds first, but the ancestors of the given certified block last, and
     /// only while they do not reach the head.
+    ///
+    /// Above `round`, it keeps the newest round and the journaled blocks: this node voted for
+    /// those, so it must serve them if their certificate appears.
     pub fn enforce_limits(&mut self, hash: Hash, round: Round) {
         let mut bytes: usize = self.nodes.values().map(|node| node.size).sum();
         if self.nodes.len() <= MAX_BLOCKS && bytes <= MAX_BYTES {
@@ -89,13 +92,15 @@ impl BlockTree {
         let has_path = self.find_path(hash, round).is_ok();
         let find_parent = |hash: &Hash| Some(self.nodes.get(hash)?.block.header.get_parent_hash());
         let ancestors: BTreeSet<_> = std::iter::successors(Some(hash), find_parent).collect();
+        let get_round = |node: &Node| node.block.header.round;
+        let newest_round = self.nodes.values().map(get_round).max();
         let mut evictable: Vec<_> = (self.nodes.iter())
-            .map(|(hash, node)| {
-                (ancestors.contains(hash), node.block.header.round, *hash, node.size)
+            .filter(|(_, node)| {
+                get_round(node) <= round
+                    || (!node.is_journaled && Some(get_round(node)) < newest_round)
             })
-            .filter(|(is_ancestor, node_round, ..)| {
-                *node_round <= round && !(has_path && *is_ancestor)
-            })
+            .map(|(hash, node)| (ancestors.contains(hash), get_round(node), *hash, node.size))
+            .filter(|(is_ancestor, ..)| !(has_path && *is_ancestor))
             .collect();
         evictable.sort_unstable();
         for (_, _, hash, size) in evictable {

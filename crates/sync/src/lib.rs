@@ -6,6 +6,7 @@
 mod backfill;
 mod catch_up;
 mod download;
+mod local_blocks;
 mod message;
 mod requests;
 mod retention;

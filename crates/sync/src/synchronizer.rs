@@ -9,6 +9,7 @@ use handoff_types::*;
 
 use crate::backfill::Backfill;
 use crate::catch_up::CatchUp;
+use crate::local_blocks::LocalBlocks;
 use crate::requests::{Context, Requests};
 use crate::retirement::Retirement;
 use crate::server::Server;
@@ -65,6 +66,7 @@ pub struct Synchronizer {
     requests: Requests,
     server: Server,
     catch_up: CatchUp,
+    local_blocks: LocalBlocks,
     backfill: Backfill,
     retirement: Retirement,
 }
@@ -95,6 +97,7 @@ impl Synchronizer {
             requests: Requests::new(randomness),
             server,
             catch_up: CatchUp::new(),
+            local_blocks: LocalBlocks::new(storage.journal.clone(), head.height),
             backfill: Backfill::new(storage),
             retirement: Retirement::default(),
         }
@@ -190,6 +193,9 @@ impl Synchronizer {
         let context = &mut Context { now, transport };
         self.server.release_resources(now.monotonic);
         requests.take_timeouts(context).iter().for_each(|sent| self.catch_up.handle_timeout(sent));
+        if let Some(page) = self.local_blocks.read_page(local.head.height)? {
+            self.catch_up.events.push(SyncEvent::Blocks(Box::new(page)));
+        }
         let catch_up_deadline = self.catch_up.advance_state(local, requests, context);
         let is_paused = self.catch_up.is_fetching_snapshot();
         let backfill_deadline = self.backfill.run_pass(is_paused, local, requests, context)?;

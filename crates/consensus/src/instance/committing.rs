@@ -37,6 +37,8 @@ impl Consensus {
     pub fn add_journaled_block(&mut self, block: Block) {
         if block.header.epoch == self.schedule.epoch {
             self.tree.insert_block(block.header.compute_hash(), block, true);
+        } else if block.header.epoch > self.schedule.epoch {
+            self.later_blocks.push(block);
         }
     }
 

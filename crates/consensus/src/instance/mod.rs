@@ -58,6 +58,9 @@ pub struct Consensus {
     safety: SafetyRules,
     pacemaker: Pacemaker,
     tree: BlockTree,
+    /// Journaled blocks of later epochs: a crash can lose an installed snapshot, but not the votes
+    /// that followed it.
+    later_blocks: Vec<Block>,
     /// All verified. `highest` is at least as high as `timeout` requires.
     certificates: Certificates,
     /// The round that `certificates` justifies.
@@ -90,6 +93,7 @@ impl Consensus {
         let mut next = Self::from_parts(config, safety, self.pacemaker.clone(), now);
         self.effects.retain(|effect| matches!(effect, Effect::Sync { .. }));
         next.effects = std::mem::take(&mut self.effects);
+        self.later_blocks.drain(..).for_each(|block| next.add_journaled_block(block));
         *self = next;
     }
 
@@ -117,6 +121,7 @@ impl Consensus {
             safety,
             pacemaker,
             tree: BlockTree::new(head),
+            later_blocks: Vec::new(),
             round: Round(1),
             proposals: Vec::new(),
             votes: VoteCollector::default(),

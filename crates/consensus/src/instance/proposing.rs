@@ -43,6 +43,11 @@ impl Consensus {
             && self.find_certified_path().is_ok()
     }
 
+    /// [`crate::Schedule::allows_payload`] for the current round's proposal.
+    pub fn allows_payload(&self) -> bool {
+        self.schedule.allows_payload(self.round, self.certificates.highest.target.round)
+    }
+
     /// Whether this node, as the leader, has lately received a vote from `voter`.
     pub fn has_voted_lately(&self, voter: ValidatorIndex) -> bool {
         self.votes.has_voted_lately(voter, self.round)

@@ -126,6 +126,10 @@ impl Consensus {
         if follows_switch && !block.payload.is_empty() {
             return Err(ConsensusError::PayloadAfterSwitch);
         }
+        let parent_round = block.header.parent.target.round;
+        if !self.schedule.allows_payload(round, parent_round) && !block.payload.is_empty() {
+            return Err(ConsensusError::PayloadAfterTimeouts { round, parent_round });
+        }
         Ok(())
     }
 }

@@ -22,12 +22,14 @@ impl Committee {
     pub fn new() -> Self {
         let mut committee = Self::start_with_record(Epoch(0), SafetyRecord::default());
         committee.node.finish_recovery(NOW.monotonic);
-        committee.schedule.epoch = Epoch(1);
-        committee
-            .node
-            .enter_epoch(build_config(&committee.schedule, &committee.keys), NOW.monotonic);
+        committee.enter_epoch(Epoch(1));
         committee.run_node(NOW);
         committee
+    }
+
+    pub fn enter_epoch(&mut self, epoch: Epoch) {
+        self.schedule.epoch = epoch;
+        self.node.enter_epoch(build_config(&self.schedule, &self.keys), NOW.monotonic);
     }
 
     pub fn start_with_record(epoch: Epoch, record: SafetyRecord) -> Self {

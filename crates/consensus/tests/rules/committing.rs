@@ -92,3 +92,34 @@ fn blocks_without_a_certificate_do_not_evict_fetched_ancestors() {
     }
     assert_eq!(committee.node.find_missing_block(), None);
 }
+
+#[test]
+fn a_journaled_block_of_a_later_epoch_is_available_in_that_epoch() {
+    let block = Committee::new().build_block(None, 1, Payload::default());
+    let mut committee = Committee::start_with_record(Epoch(0), SafetyRecord::default());
+    committee.node.add_journaled_block(block.clone());
+    committee.enter_epoch(Epoch(1));
+    assert!(committee.node.get_block(&block.header.compute_hash()).is_some());
+}
+
+#[test]
+fn terms_without_a_certificate_add_a_limited_number_of_payloads() {
+    let mut committee = Committee::new();
+    let payload = Payload { barriers: vec![Barrier([0; 16]); 120_000], ..Payload::default() };
+    let (mut voted_count, mut hashes) = (0, Vec::new());
+    for term in 1..30 {
+        let block = committee.build_block(None, term * TERM_ROUNDS + 1, payload.clone());
+        let timeout = committee.certify_timeout(term - 1, 0);
+        voted_count += usize::from(committee.is_voted_for(&block, Some(timeout)));
+        hashes.push(block.header.compute_hash());
+    }
+    let is_stored = |hash: &&Hash| committee.node.get_block(hash).is_some();
+    assert_eq!(voted_count, 8);
+    assert!(hashes[..voted_count].iter().all(|hash| is_stored(&hash)), "each may be certified");
+    assert_eq!(hashes.iter().filter(is_stored).count(), (32 << 20) / get_encoded_size(&payload));
+
+    let empty = committee.build_block(None, 30 * TERM_ROUNDS + 1, Payload::default());
+    assert!(committee.is_voted_for(&empty, Some(committee.certify_timeout(29, 0))));
+    let child = committee.build_block(Some(&empty), 30 * TERM_ROUNDS + 2, payload);
+    assert!(committee.is_voted_for(&child, None));
+}

@@ -93,11 +93,13 @@ impl Replica {
 
     /// While commits do not arrive by themselves, asks a few peers for their progress.
     pub(super) fn probe_peers(&mut self, now: Duration, host: &mut dyn Host) {
-        if self.following.claim.is_some() {
+        let timeout = self.consensus.get_base_timeout();
+        let is_stalled = self.last_live_commit_at.is_none_or(|at| now >= at + timeout);
+        // The synchronizer may have the next blocks in this node's own journal.
+        if is_stalled || self.following.claim.is_some() {
             self.report_progress(now, host);
         }
-        let timeout = self.consensus.get_base_timeout();
-        if self.last_live_commit_at.is_none_or(|at| now >= at + timeout) {
+        if is_stalled {
             let mut peers = self.list_unanswered_members(now);
             peers.extend((0..PROBED_PEER_COUNT).filter_map(|_| self.sample_peer(host)));
             Message::Probe { challenge: self.recovery.challenge }.send(&peers, host);

@@ -135,6 +135,7 @@ impl Replica {
         let recent_count = recent_payloads.map(|payload| payload.transactions.len()).max();
         let has_step = payloads().any(|payload| payload.handoff_step.is_some());
         let must_be_empty = payloads().any(|payload| payload.get_switch().is_some())
+            || !self.consensus.allows_payload()
             || payloads().filter(|payload| !payload.is_empty()).count() >= MAX_UNCOMMITTED_PAYLOADS;
         let (batches, remainder) = if must_be_empty {
             Default::default()

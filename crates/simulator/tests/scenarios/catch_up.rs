@@ -1,5 +1,8 @@
 //! Nodes that are behind: they catch up, and answer no read until they have.
 
+use std::collections::BTreeMap;
+
+use handoff_engine::Lane;
 use handoff_sync::{Message, Response};
 
 use crate::*;
@@ -135,5 +138,48 @@ fn the_history_survives_the_removal_of_every_genesis_validator() -> Outcome {
         })?;
         simulation.remove_node(node)?;
     }
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn blocks_voted_for_before_an_installed_snapshot_is_written_survive_a_crash() -> Outcome {
+    for block_count in [1, 4, 12] {
+        let mut simulation = start_network(block_count, vec![1; 4])?;
+        let stall = Fault::SlowLane { lane: Lane::Snapshots, max_delay: INDEFINITELY };
+        simulation.inject_fault(&[1, 2], stall, INDEFINITELY)?;
+        for node in [1, 2] {
+            simulation.inject_fault(&[node], Fault::Kill, INDEFINITELY)?;
+            wait_for_handoffs(&mut simulation, 3)?;
+            simulation.start_node(node)?;
+            let epoch = get_phase(&simulation).0;
+            simulation.run_until(TIMEOUT, |simulation| is_current_in(simulation, node, epoch))?;
+        }
+        // Only the journals of nodes 1 and 2 will hold the following blocks.
+        simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
+        wait_for_blocks(&mut simulation, block_count)?;
+        simulation.inject_fault(&[0], Fault::Kill, INDEFINITELY)?;
+        simulation.inject_fault(&[1, 2], Fault::PowerLoss, SECOND)?;
+        simulation.start_node(3)?;
+        wait_for_blocks(&mut simulation, 5)?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn payloads_stop_while_terms_time_out_without_a_certificate() -> Outcome {
+    use handoff_engine::Message::{Proposal, Vote};
+
+    let mut simulation = start_network(1, vec![1; 4])?;
+    let empty_hash = handoff_types::Payload::default().compute_hash();
+    // Whether each round's proposal has a payload.
+    let rounds = filter_with_state(&mut simulation, move |rounds: &mut BTreeMap<_, _>, packet| {
+        if let Content::Consensus(Proposal { proposal, .. }) = &packet.content {
+            rounds.insert(proposal.header.round, proposal.header.payload_hash != empty_hash);
+        }
+        drop_if(matches!(packet.content, Content::Consensus(Vote(_))))
+    });
+    simulation.run_until(20 * TIMEOUT, |_| rounds.borrow().len() >= 14)?;
+    assert!(rounds.borrow().values().skip(11).all(|has_payload| !has_payload), "{rounds:?}");
     simulation.finish().map(drop)
 }

@@ -113,6 +113,11 @@ impl Journal {
         Ok(())
     }
 
+    /// The highest height that [`Journal::read_committed`] has a block for, or 0.
+    pub fn get_last_height(&self) -> Height {
+        self.0.committed.read().last_key_value().map_or(Height(0), |(height, _)| *height)
+    }
+
     /// Returns consecutive committed blocks of one epoch, from height `from` up to a commit record,
     /// or `None` if the journal lacks that height.
     ///
