@@ -43,7 +43,9 @@ pub fn open_engine(mut setup: Setup) -> Result<Engine, EngineError> {
         }
     };
     archive.skip_to_state(ledger.take_snapshot())?;
+    tracing::info!(height = %ledger.get_head().height, "loaded the snapshot or genesis");
     replay_journal(&storage, &mut ledger, &mut archive)?;
+    tracing::info!(height = %ledger.get_head().height, "replayed the journal");
     archive.skip_to_state(ledger.take_snapshot())?;
 
     let Setup { genesis, keyring, options, mut randomness, .. } = setup;

@@ -9,6 +9,7 @@ use handoff_types::{AccountId, Amount, Rejection};
 use parking_lot::RwLock;
 
 use crate::index::HashIndex;
+use crate::parallel::process_in_parallel;
 use crate::vector::MerkleVector;
 
 pub const BALANCES_PER_PAGE: usize = 8;
@@ -21,7 +22,7 @@ pub struct Accounts {
 }
 
 impl Accounts {
-    pub fn with_capacity(capacity: usize) -> Self {
+    fn with_capacity(capacity: usize) -> Self {
         let index = Arc::new(RwLock::new(HashIndex::with_capacity(capacity)));
         Self { balances: Balances::default(), index }
     }
@@ -29,10 +30,30 @@ impl Accounts {
     /// Takes over the index of an earlier state of the same chain, whose accounts are a prefix.
     pub fn from_balances(balances: Balances, earlier: Option<Self>) -> Self {
         let earlier = earlier.unwrap_or_else(|| Self::with_capacity(balances.get_length()));
-        let start = earlier.balances.get_length();
-        let keys = balances.iter_from(start).map(|(account, _)| &account.0);
-        earlier.index.write().insert_items(keys, start);
+        let indices = earlier.balances.get_length()..balances.get_length();
+        let iter_keys = |start| balances.iter_from(start).map(|(account, _)| &account.0);
+        earlier.index.write().insert_items(indices, iter_keys);
         Self { balances, index: earlier.index }
+    }
+
+    /// Fails with the first account that `rows` list twice.
+    pub fn from_rows(rows: &[(AccountId, Amount)]) -> Result<Self, AccountId> {
+        let mut balances = Balances::default();
+        balances.extend_items(rows);
+        let accounts = Self::from_balances(balances, None);
+        let index = accounts.index.read();
+        let mut are_duplicates = vec![false; rows.len()];
+        process_in_parallel(&mut are_duplicates, rows.len(), |start, part| {
+            for (is_duplicate, row_index) in part.iter_mut().zip(start..) {
+                let account = &rows[row_index].0;
+                let match_earlier =
+                    |other: usize| (other < row_index && rows[other].0 == *account).then_some(());
+                *is_duplicate = index.find_item(&account.0, match_earlier).is_some();
+            }
+        });
+        drop(index);
+        let duplicate = rows.iter().zip(are_duplicates).find(|(_, is_duplicate)| *is_duplicate);
+        duplicate.map_or(Ok(accounts), |((account, _), _)| Err(*account))
     }
 
     pub fn get_balances(&self) -> &Balances {
@@ -63,16 +84,14 @@ impl Accounts {
         Ok(())
     }
 
-    /// Returns whether it created the account. It cannot overflow, since the supply fits `u128`.
-    pub fn credit_account(&mut self, account: &AccountId, amount: Amount) -> bool {
-        let found = self.find_account(account);
-        match found {
+    /// Creates the account if it is new. It cannot overflow, since the supply fits `u128`.
+    pub fn credit_account(&mut self, account: &AccountId, amount: Amount) {
+        match self.find_account(account) {
             Some((item_index, _)) => self.balances.get_item_mut(item_index).1.0 += amount.0,
             None => {
                 self.index.write().insert_item(&account.0, self.balances.get_length());
                 self.balances.push_item((*account, amount));
             }
         }
-        found.is_none()
     }
 }

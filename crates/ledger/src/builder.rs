@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use handoff_types::{DecodeError, Hash};
+use handoff_types::{AccountId, Amount, DecodeError, Hash};
 
 use crate::accounts::{Accounts, Balances};
 use crate::manifest::Chunk;
+use crate::parallel::process_in_parallel;
 use crate::replay::Bucket;
 use crate::staking::{Releases, Staking};
 use crate::vector::MerkleVector;
@@ -83,8 +84,11 @@ impl SnapshotBuilder {
 
     /// Verifies and keeps one chunk. An error changes nothing.
     pub fn add_chunk(&mut self, id: ChunkId, bytes: &[u8]) -> Result<(), SnapshotError> {
+        self.insert_chunk(id, Chunk::decode_content(id, bytes)?)
+    }
+
+    fn insert_chunk(&mut self, id: ChunkId, chunk: Chunk) -> Result<(), SnapshotError> {
         let expected = self.manifest.find_hash(id).ok_or(SnapshotError::UnknownChunk(id))?;
-        let chunk = Chunk::decode_content(id, bytes)?;
         let actual = chunk.compute_hash(&mut Vec::new());
         if actual != expected {
             return Err(SnapshotError::ChunkHash { id, expected, actual });
@@ -146,11 +150,21 @@ impl Ledger {
         let manifest = Manifest::from_bytes(&chunks.next().transpose()?.unwrap_or_default())?;
         let mut builder = SnapshotBuilder::new(manifest);
         let expected = builder.manifest.chunks.len();
+        let (mut decoded, mut byte_count) = (Vec::new(), 0);
         for (index, bytes) in chunks.enumerate() {
             let excess = SnapshotError::ChunkCount { expected, actual: index + 1 };
             let (id, _) = *builder.manifest.chunks.get(index).ok_or(excess)?;
-            builder.add_chunk(id, &bytes?)?;
+            let bytes = bytes?;
+            decoded.push((id, Chunk::decode_content(id, &bytes)?));
+            byte_count += bytes.len();
         }
+        let item_count = byte_count / size_of::<(AccountId, Amount)>();
+        process_in_parallel(&mut decoded, item_count, |_, part| {
+            let mut buffer = Vec::new();
+            // This fills the hash caches that `insert_chunk` reads.
+            part.iter().for_each(|(_, chunk)| _ = chunk.compute_hash(&mut buffer));
+        });
+        decoded.into_iter().try_for_each(|(id, chunk)| builder.insert_chunk(id, chunk))?;
         builder.build_ledger()
     }
 }

@@ -6,8 +6,11 @@
 //! It grows by linear hashing over shards, so one insertion moves at most one shard.
 
 use std::hash::{BuildHasher, Hasher, RandomState};
+use std::ops::Range;
 
 use hashbrown::HashTable;
+
+use crate::parallel::process_in_parallel;
 
 /// The mean entry count of a shard: just under the capacity of a table with 8,192 slots.
 const SHARD_LENGTH: usize = 6800;
@@ -16,6 +19,19 @@ const SHARD_LENGTH: usize = 6800;
 struct Entry {
     fingerprint: u32,
     item_index: u32,
+}
+
+impl Entry {
+    fn new(fingerprint: u32, item_index: usize) -> Self {
+        let item_index = item_index.try_into().expect("memory holds fewer than 2^32 items");
+        Self { fingerprint, item_index }
+    }
+}
+
+fn select_shard(fingerprint: u32, shard_count: usize) -> usize {
+    let mask = shard_count.next_power_of_two() - 1;
+    let shard_index = fingerprint as usize & mask;
+    if shard_index < shard_count { shard_index } else { shard_index & (mask >> 1) }
 }
 
 /// The entries of a shard share their low bits, so the table needs the bits mixed again.
@@ -54,12 +70,6 @@ impl HashIndex {
         hasher.finish() as u32
     }
 
-    fn select_shard(&self, fingerprint: u32) -> usize {
-        let mask = self.shards.len().next_power_of_two() - 1;
-        let shard_index = fingerprint as usize & mask;
-        if shard_index < self.shards.len() { shard_index } else { shard_index & (mask >> 1) }
-    }
-
     /// Returns the first result of `load_match` for an item index that was inserted under `key`.
     pub fn find_item<R>(
         &self,
@@ -70,7 +80,7 @@ impl HashIndex {
     }
 
     fn iter_candidates(&self, fingerprint: u32) -> impl Iterator<Item = usize> {
-        self.shards[self.select_shard(fingerprint)]
+        self.shards[select_shard(fingerprint, self.shards.len())]
             .iter_hash(expand_fingerprint(fingerprint))
             .filter(move |entry| entry.fingerprint == fingerprint)
             .map(|entry| entry.item_index as usize)
@@ -83,35 +93,44 @@ impl HashIndex {
         fingerprints.into_iter().filter_map(|it| self.iter_candidates(it).next()).collect()
     }
 
-    /// Inserts `keys` with consecutive item indices, one shard at a time, which stays in the cache.
-    pub fn insert_items<'a>(&mut self, keys: impl Iterator<Item = &'a [u8; 32]>, start: usize) {
-        let mut groups = vec![Vec::new(); self.shards.len()];
-        for (key, item_index) in keys.zip(start..) {
-            let entry = self.build_entry(key, item_index);
-            groups[self.select_shard(entry.fingerprint)].push(entry);
-        }
-        groups.into_iter().flatten().for_each(|entry| self.add_entry(entry));
-    }
-
-    fn build_entry(&self, key: &[u8; 32], item_index: usize) -> Entry {
-        let item_index = item_index.try_into().expect("memory holds fewer than 2^32 items");
-        Entry { fingerprint: self.compute_fingerprint(key), item_index }
+    /// Inserts the items in `indices`. `iter_keys` yields the keys from an item index on.
+    pub fn insert_items<'a, I: Iterator<Item = &'a [u8; 32]>>(
+        &mut self,
+        indices: Range<usize>,
+        iter_keys: impl Fn(usize) -> I + Sync,
+    ) {
+        self.reserve_entries(indices.len());
+        let mut fingerprints = vec![0; indices.len()];
+        process_in_parallel(&mut fingerprints, indices.len(), |start, part| {
+            for (fingerprint, key) in part.iter_mut().zip(iter_keys(indices.start + start)) {
+                *fingerprint = self.compute_fingerprint(key);
+            }
+        });
+        let shard_count = self.shards.len();
+        process_in_parallel(&mut self.shards, indices.len(), |start, part| {
+            for (&fingerprint, item_index) in fingerprints.iter().zip(indices.clone()) {
+                let part_index = select_shard(fingerprint, shard_count).wrapping_sub(start);
+                if let Some(shard) = part.get_mut(part_index) {
+                    insert_entry(shard, Entry::new(fingerprint, item_index));
+                }
+            }
+        });
     }
 
     pub fn insert_item(&mut self, key: &[u8; 32], item_index: usize) {
-        self.add_entry(self.build_entry(key, item_index));
+        self.reserve_entries(1);
+        self.route_entry(Entry::new(self.compute_fingerprint(key), item_index));
     }
 
-    fn add_entry(&mut self, entry: Entry) {
-        self.insertion_count += 1;
-        if self.insertion_count > self.shards.len() * SHARD_LENGTH {
+    fn reserve_entries(&mut self, count: usize) {
+        self.insertion_count += count;
+        while self.insertion_count > self.shards.len() * SHARD_LENGTH {
             self.split_shard();
         }
-        self.route_entry(entry);
     }
 
     fn route_entry(&mut self, entry: Entry) {
-        let shard_index = self.select_shard(entry.fingerprint);
+        let shard_index = select_shard(entry.fingerprint, self.shards.len());
         insert_entry(&mut self.shards[shard_index], entry);
     }
 

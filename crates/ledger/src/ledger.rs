@@ -60,14 +60,10 @@ impl Ledger {
         if actual != expected {
             return Err(LedgerError::BalancesHash { expected, actual });
         }
-        let mut supply = session.recipients.get_total_stake();
-        let mut accounts = Accounts::with_capacity(balances.len());
-        for (account, balance) in balances {
-            supply = supply.checked_add(balance.0).ok_or(LedgerError::SupplyOverflow)?;
-            if !accounts.credit_account(account, *balance) {
-                return Err(LedgerError::DuplicateAccount(*account));
-            }
-        }
+        let mut amounts = balances.iter().map(|(_, balance)| balance.0);
+        let supply = amounts.try_fold(session.recipients.get_total_stake(), u128::checked_add);
+        supply.ok_or(LedgerError::SupplyOverflow)?;
+        let accounts = Accounts::from_rows(balances).map_err(LedgerError::DuplicateAccount)?;
         let members = session.recipients.get_members().iter();
         let pending_set = Hashed::new(members.map(|it| (it.account, it.clone())).collect());
         let view =

@@ -7,6 +7,7 @@ mod builder;
 mod index;
 mod ledger;
 mod manifest;
+mod parallel;
 mod phases;
 mod replay;
 mod snapshot;

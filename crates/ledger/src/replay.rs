@@ -9,6 +9,7 @@ use std::sync::Arc;
 use handoff_types::{Parameters, Position, TransactionId};
 
 use crate::index::HashIndex;
+use crate::parallel::process_in_parallel;
 use crate::vector::MerkleVector;
 
 const MIN_BUCKET_WIDTH_MS: u64 = 1000;
@@ -28,14 +29,19 @@ pub struct ReplayIndex {
 
 impl ReplayIndex {
     pub fn new(buckets: &Buckets, parameters: &Parameters) -> Self {
-        let index_bucket = |bucket: &Bucket| {
-            let mut index = HashIndex::with_capacity(bucket.get_length());
-            index.insert_items(bucket.iter_from(0).map(|(id, _)| &id.0), 0);
-            index
-        };
+        let allocate_index =
+            |bucket| (bucket, HashIndex::with_capacity(Bucket::get_length(bucket)));
+        let mut indexes: Vec<_> = buckets.values().map(allocate_index).collect();
+        let id_count = buckets.values().map(Bucket::get_length).sum();
+        process_in_parallel(&mut indexes, id_count, |_, part| {
+            for (bucket, index) in part {
+                let iter_keys = |start| bucket.iter_from(start).map(|(id, _)| &id.0);
+                index.insert_items(0..bucket.get_length(), iter_keys);
+            }
+        });
         Self {
             bucket_width_ms: (parameters.max_expiry_ms / MAX_BUCKET_COUNT).max(MIN_BUCKET_WIDTH_MS),
-            indexes: buckets.iter().map(|(key, bucket)| (*key, index_bucket(bucket))).collect(),
+            indexes: buckets.keys().zip(indexes).map(|(key, (_, index))| (*key, index)).collect(),
         }
     }
 

@@ -260,6 +260,15 @@ impl<T: Clone + BorshSerialize + BorshDeserialize, const N: usize> MerkleVector<
         self.length += 1;
     }
 
+    /// Like `push_item` for each of `items`, with one walk from the root for each page.
+    pub fn extend_items(&mut self, mut items: &[T]) {
+        while !items.is_empty() {
+            let (added, rest) = items.split_at(items.len().min(N - self.length % N));
+            self.make_page_mut(self.length).extend(added.iter().cloned());
+            (self.length, items) = (self.length + added.len(), rest);
+        }
+    }
+
     pub fn iter_from(&self, start: usize) -> impl Iterator<Item = &T> {
         (start / N..self.length.div_ceil(N))
             .flat_map(move |page_index| self.get_page_suffix(start.max(page_index * N)))

@@ -1,7 +1,7 @@
 use std::convert::Infallible;
 
 use handoff_ledger::testing::*;
-use handoff_ledger::{ChunkId, Ledger, SnapshotBuilder, SnapshotError};
+use handoff_ledger::{ChunkId, Ledger, LedgerError, SnapshotBuilder, SnapshotError};
 use handoff_types::*;
 
 fn load_ledger(chunks: impl IntoIterator<Item = Vec<u8>>) -> Result<Ledger, SnapshotError> {
@@ -132,4 +132,25 @@ fn state_format_is_unchanged() {
         (chunks.concat().len(), state_root.to_string().as_str()),
         (437_459, "fdbe1365cb6bd0cb572dcd7263a6cba0904689e3ad9707e70352e9e492e9cda5")
     );
+}
+
+#[test]
+fn state_that_is_loaded_on_several_threads_finds_every_account_and_detects_damage() {
+    let mut chain = TestChain::new(0, build_parameters());
+    let build_row = |index: u32| {
+        (PublicKey(std::array::from_fn(|byte| index.to_le_bytes()[byte % 4])), Amount(index.into()))
+    };
+    let mut rows: Vec<_> = (1..310_000).map(build_row).collect();
+    let mut load_genesis = |rows: &[_]| {
+        chain.genesis.spec.balances_hash = hash_balances(rows);
+        Ledger::from_genesis(&chain.genesis, rows)
+    };
+    let mut chunks: Vec<_> = load_genesis(&rows).unwrap().encode_chunks().collect();
+    let restored = load_ledger(chunks.clone()).unwrap();
+    assert!(rows.iter().all(|(account, balance)| restored.get_balance(account) == *balance));
+    chunks[70][0] ^= 1;
+    assert!(matches!(load_ledger(chunks), Err(SnapshotError::ChunkHash { .. })));
+    rows.push(rows[5]);
+    let error = load_genesis(&rows).err().unwrap();
+    assert!(matches!(error, LedgerError::DuplicateAccount(account) if account == rows[5].0));
 }
