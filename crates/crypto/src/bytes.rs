@@ -18,10 +18,11 @@ pub enum ParseHexError {
 /// Parses hex digits of either case.
 pub fn parse_hex<const N: usize>(text: &str) -> std::result::Result<[u8; N], ParseHexError> {
     let mut bytes = [0; N];
-    match hex::decode_to_slice(text, &mut bytes) {
-        Ok(()) => Ok(bytes),
-        Err(_) if text.bytes().any(|byte| !byte.is_ascii_hexdigit()) => Err(ParseHexError::Digit),
-        Err(_) => Err(ParseHexError::Length { expected: 2 * N, actual: text.len() }),
+    match const_hex::decode_to_slice(text, &mut bytes) {
+        // The length excludes the `0x` prefix that `const_hex` accepts.
+        Ok(()) if text.len() == 2 * N => Ok(bytes),
+        _ if text.bytes().any(|byte| !byte.is_ascii_hexdigit()) => Err(ParseHexError::Digit),
+        _ => Err(ParseHexError::Length { expected: 2 * N, actual: text.len() }),
     }
 }
 
