@@ -5,17 +5,18 @@ use handoff_types::*;
 
 use crate::{Outcome, *};
 
-const NODE_COUNT: usize = 7;
+const VALIDATOR_COUNT: usize = 7;
 const BURST_INTERVAL: Duration = Duration::from_millis(50);
 const BURST_SIZE: usize = 60;
 const BATCHED_PROPOSALS: &str = "proposals that name batches";
 
 fn start_distant_network(seed: u64, epoch_duration_ms: u64) -> Result<Simulation, Violation> {
-    let mut config = Config::new(seed, vec![1; NODE_COUNT]);
+    let mut config = Config::new(seed, vec![1; VALIDATOR_COUNT]);
     config.max_latency = Duration::from_millis(80);
     (config.chain.epoch_duration_ms, config.chain.leader_term_rounds) = (epoch_duration_ms, 64);
     let mut simulation = Simulation::new(config)?;
-    simulation.run_until(TIMEOUT, |it| (0..NODE_COUNT).all(|node| is_current_in(it, node, 0)))?;
+    simulation
+        .run_until(TIMEOUT, |it| (0..VALIDATOR_COUNT).all(|node| is_current_in(it, node, 0)))?;
     simulation.run_for(SECOND).map(|()| simulation)
 }
 
@@ -76,7 +77,7 @@ fn batches_sent_during_a_switch_are_proposed_in_the_next_epoch() -> Outcome {
 
 #[test]
 fn a_leader_near_its_quorum_sends_nothing_ahead() -> Outcome {
-    let mut simulation = start_network(2, vec![1; NODE_COUNT])?;
+    let mut simulation = start_network(2, vec![1; VALIDATOR_COUNT])?;
     simulation.run_until(TIMEOUT, |simulation| is_current_in(simulation, 0, 0))?;
     commit_bursts(&mut simulation, 0, 10)?;
     assert_eq!(get_count(&simulation, BATCHED_PROPOSALS), 0);
@@ -103,7 +104,7 @@ fn transfers_in_the_batches_of_a_failed_leader_commit_under_the_next() -> Outcom
         Verdict::Deliver
     });
     let log_size = simulation.get_model().log.len();
-    simulation.submit_burst((leader + 1) % NODE_COUNT, 500);
+    simulation.submit_burst((leader + 1) % VALIDATOR_COUNT, 500);
     simulation.run_until(TIMEOUT, |_| *shard_count.borrow() > 0)?;
     simulation.inject_fault(&[leader], Fault::PowerLoss, INDEFINITELY)?;
     simulation.run_until(TIMEOUT, |simulation| simulation.get_model().log.len() > log_size + 430)
@@ -113,7 +114,7 @@ fn transfers_in_the_batches_of_a_failed_leader_commit_under_the_next() -> Outcom
 fn a_follower_cannot_displace_or_forge_the_batches_of_the_leader() -> Outcome {
     let mut simulation = start_distant_network(5, 600_000)?;
     let leader = simulation.find_leader().unwrap();
-    let (attacker, fetch_count) = ((leader + 1) % NODE_COUNT, count_fetches(&mut simulation));
+    let (attacker, fetch_count) = ((leader + 1) % VALIDATOR_COUNT, count_fetches(&mut simulation));
     // Its own engine stops, so that the leader does not use it as a relay while it is ignored.
     simulation.inject_fault(&[attacker], Fault::Kill, INDEFINITELY)?;
     simulation.run_for(SECOND)?;
@@ -126,7 +127,7 @@ fn a_follower_cannot_displace_or_forge_the_batches_of_the_leader() -> Outcome {
             shard.manifest.origin = leader_identity;
         }
         let bytes = encode(&Message::Shard(Box::new(shard)));
-        for node in (0..NODE_COUNT).filter(|node| ![leader, attacker].contains(node)) {
+        for node in (0..VALIDATOR_COUNT).filter(|node| ![leader, attacker].contains(node)) {
             simulation.inject_message(attacker, node, Channel::Consensus, bytes.clone());
         }
     }
@@ -165,7 +166,7 @@ fn count_votes_for_batch(is_forged: bool) -> Result<usize, Violation> {
     let ids = vec![shard.manifest.compute_id(&simulation.get_genesis().spec.get_chain_id())];
     let payload = Delivery::Batches { ids, remainder: Payload::default() };
     for message in [Message::Shard(Box::new(shard)), Message::Proposal { proposal, payload }] {
-        for node in (0..NODE_COUNT).filter(|node| *node != leader) {
+        for node in (0..VALIDATOR_COUNT).filter(|node| *node != leader) {
             simulation.inject_message(leader, node, Channel::Consensus, encode(&message));
         }
         simulation.run_for(BURST_INTERVAL)?;
@@ -176,7 +177,7 @@ fn count_votes_for_batch(is_forged: bool) -> Result<usize, Violation> {
 
 #[test]
 fn a_batch_with_a_forged_transaction_gets_no_vote() -> Outcome {
-    assert_eq!(count_votes_for_batch(false)?, NODE_COUNT - 1);
+    assert_eq!(count_votes_for_batch(false)?, VALIDATOR_COUNT - 1);
     assert_eq!(count_votes_for_batch(true)?, 0);
     Ok(())
 }
