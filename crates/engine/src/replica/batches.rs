@@ -18,11 +18,12 @@ use super::proposal_queue::{MAX_BATCH_BYTES, SentBatch};
 use super::shards::{Assignment, Layout, hash_shard};
 use crate::{Host, Manifest, Message, Shard};
 
-/// The shortest time from a batch or a proposal to the next batch. With [`MAX_BATCH_BYTES`] it paces
-/// a backlog at 63,000 transfers/s, which for five localities is 630 Mbit/s.
-pub(super) const BATCH_INTERVAL: Duration = Duration::from_millis(25);
+/// The shortest time between two batches. With [`MAX_BATCH_BYTES`] it paces a backlog at
+/// 63,000 transfers/s, which for five localities is 630 Mbit/s.
+const BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// A leader that is nearer than this to its quorum sends nothing ahead: it has no wait to use.
 const MIN_QUORUM_ROUND_TRIP: Duration = Duration::from_millis(30);
+/// Of the first batch of a payload. Fewer transfers are cheaper to send with the proposal.
 const MIN_BATCH_TRANSFER_COUNT: usize = 48;
 
 /// The shards of a batch that the leader has yet to send.
@@ -75,8 +76,9 @@ impl Replica {
     pub(super) fn send_batch_if_due(&mut self, host: &mut dyn Host) -> Option<Duration> {
         let origin = self.get_proposing_identity()?;
         let (queue, now) = (&self.leading.queue, host.get_time().monotonic);
+        let min_count = if queue.has_batches() { 1 } else { MIN_BATCH_TRANSFER_COUNT };
         if self.dissemination.quorum_round_trip < MIN_QUORUM_ROUND_TRIP
-            || queue.count_unsent() < MIN_BATCH_TRANSFER_COUNT
+            || queue.count_unsent() < min_count
             || !queue.has_room_for_batch()
         {
             return None;
@@ -102,7 +104,12 @@ impl Replica {
             batch.send_shards_while(|_| true, host);
             tracing::trace!(transfer_count = transfers.len(), "sent a batch");
             let encoded_bytes = batch.manifest.batch_bytes as usize;
-            self.leading.queue.add_batch(SentBatch { id: batch.id, encoded_bytes, transfers });
+            self.leading.queue.add_batch(SentBatch {
+                id: batch.id,
+                sent_at: now,
+                encoded_bytes,
+                transfers,
+            });
         }
         Some(self.leading.next_batch_at)
     }

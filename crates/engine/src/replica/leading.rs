@@ -7,7 +7,6 @@ use handoff_types::*;
 
 use super::Replica;
 use super::batch_cache::append_payload;
-use super::batches::BATCH_INTERVAL;
 use super::proposal_queue::{Filter, ProposalQueue};
 use crate::{Host, Message};
 
@@ -87,6 +86,23 @@ impl Replica {
         deadline
     }
 
+    /// Takes the execution of `committed` off the round. That is possible if the payload consists of
+    /// batches, which were filtered when they were sent, and no handoff step changes what is valid.
+    pub(super) fn propose_before_execution(
+        &mut self,
+        committed: &CommittedBlocks,
+        host: &mut dyn Host,
+    ) {
+        if self.leading.queue.has_batches()
+            && committed.blocks.iter().all(|block| block.payload.handoff_step.is_none())
+            && self.consensus.can_propose()
+            && !self.consensus.follows_timeout()
+            && host.get_time().monotonic >= self.get_proposal_time()
+        {
+            self.propose_block(host);
+        }
+    }
+
     fn get_proposal_time(&self) -> Duration {
         let Parameters { block_interval_ms, min_round_timeout_ms, .. } = self.spec.parameters;
         let uncommitted = self.consensus.list_uncommitted_blocks();
@@ -143,7 +159,7 @@ impl Replica {
             let step = self.leading.step.clone().filter(|_| !has_step);
             let max_count = MIN_TRANSFER_LIMIT.max(2 * recent_count.unwrap_or(0));
             self.use_queue(now.monotonic, true, |queue, filter| {
-                queue.take_payload(filter, step, max_count)
+                queue.take_payload(filter, step, max_count, now.monotonic)
             })
         };
         let batch_ids = batches.iter().map(|batch| batch.id).collect();
@@ -160,7 +176,6 @@ impl Replica {
         let Header { epoch, round, .. } = proposal.header;
         tracing::debug!(%epoch, %round, transaction_count = payload.transactions.len(), "proposing");
         self.broadcast_proposal(&proposal, &payload, (batch_ids, remainder), host);
-        self.leading.next_batch_at = now.monotonic + BATCH_INTERVAL;
         tracing::trace!(%epoch, %round, "proposed");
         self.record_proposed_block(proposal, payload, now.monotonic);
     }

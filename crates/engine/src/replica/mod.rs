@@ -136,7 +136,15 @@ impl Replica {
                     self.unposted_records.push(JournalRecord::Safety(record));
                     self.post_records(Some(sync_id), host);
                 }
-                Effect::Commit(committed) => self.execute_committed(committed, is_live, host),
+                Effect::Commit(committed) => {
+                    let round = self.consensus.get_round();
+                    tracing::trace!(epoch = %self.view.get_epoch(), %round, "committing");
+                    if is_live {
+                        self.propose_before_execution(&committed, host);
+                    }
+                    self.execute_committed(committed, is_live, host);
+                    tracing::trace!(epoch = %self.view.get_epoch(), %round, "executed");
+                }
                 Effect::VerifyPayload(block) => self.verify_and_approve(&block),
                 Effect::SendVote { recipient, vote } => {
                     tracing::trace!(epoch = %vote.target.epoch, round = %vote.target.round, "voting");

@@ -23,12 +23,15 @@ const MAX_UNVERIFIED_COUNT: usize = 48_000;
 const MAX_TRANSFER_COUNT: usize = 36_000;
 const MAX_OVERFLOW_COUNT: usize = 12_000;
 const MAX_STAKE_CHANGE_COUNT: usize = 4096;
-/// Of the transfers in a batch that is sent ahead, and in the remainder that follows such batches.
+/// Of a batch that is sent ahead.
 pub(super) const MAX_BATCH_BYTES: usize = 256 << 10;
+/// A younger batch would reach the voters after its header, so it waits for the next proposal.
+const MIN_BATCH_AGE: Duration = Duration::from_millis(10);
 
 /// Transfers that were sent ahead of their proposal.
 pub(super) struct SentBatch {
     pub id: Hash,
+    pub sent_at: Duration,
     pub encoded_bytes: usize,
     pub transfers: Vec<VerifiedTransaction>,
 }
@@ -173,6 +176,10 @@ impl ProposalQueue {
         invalid_senders
     }
 
+    pub fn has_batches(&self) -> bool {
+        !self.batches.is_empty()
+    }
+
     /// Whether the next payload could hold another batch of any size, and a remainder.
     pub fn has_room_for_batch(&self) -> bool {
         let sent_bytes: usize = self.batches.iter().map(|batch| batch.encoded_bytes).sum();
@@ -221,13 +228,14 @@ impl ProposalQueue {
         transfers.rev().for_each(|transfer| self.transfers.push_front(transfer));
     }
 
-    /// Removes the next payload: the sent batches that fit, and a remainder with everything else.
-    /// The remainder has at most `max_transfer_count` transfers.
+    /// Removes the next payload: sent batches, and a remainder with everything else. Only without
+    /// batches does the remainder have transfers, at most `max_transfer_count`.
     pub fn take_payload(
         &mut self,
         filter: &Filter,
         handoff_step: Option<HandoffStep>,
         max_transfer_count: usize,
+        now: Duration,
     ) -> (Vec<SentBatch>, Payload) {
         let barriers = std::mem::take(&mut self.barriers).into_values().collect();
         let mut remainder = Payload { transactions: Vec::new(), barriers, handoff_step };
@@ -241,17 +249,18 @@ impl ProposalQueue {
         }
         let mut free_bytes = MAX_PAYLOAD_BYTES.saturating_sub(get_encoded_size(&remainder));
         let mut batches = Vec::new();
-        while let Some(batch) = self.batches.pop_front_if(|next| next.encoded_bytes <= free_bytes) {
+        while let Some(batch) = self.batches.pop_front_if(|next| {
+            next.encoded_bytes <= free_bytes
+                && (batches.is_empty() || now >= next.sent_at + MIN_BATCH_AGE)
+        }) {
             free_bytes -= batch.encoded_bytes;
             for transfer in &batch.transfers {
                 self.verified_ids.remove(&transfer.get_id());
             }
             batches.push(batch);
         }
-        if self.batches.is_empty() {
-            let max_bytes =
-                if batches.is_empty() { free_bytes } else { free_bytes.min(MAX_BATCH_BYTES) };
-            let transfers = self.take_transfers(filter, max_transfer_count, max_bytes).into_iter();
+        if batches.is_empty() {
+            let transfers = self.take_transfers(filter, max_transfer_count, free_bytes).into_iter();
             remainder.transactions.extend(transfers.map(VerifiedTransaction::into_transaction));
         }
         (batches, remainder)
@@ -298,6 +307,7 @@ mod tests {
             let transfers = queue.take_transfers(filter, usize::MAX, MAX_BATCH_BYTES);
             queue.add_batch(SentBatch {
                 id: Hash::default(),
+                sent_at: Duration::ZERO,
                 encoded_bytes: MAX_BATCH_BYTES,
                 transfers,
             });
@@ -326,11 +336,20 @@ mod tests {
         queue.add_barrier(PublicKey::default(), Barrier::default(), Duration::ZERO);
         use_filter(|filter| {
             send_batches(&mut queue, filter);
-            let (batches, remainder) = queue.take_payload(filter, None, 100);
+            let (batches, remainder) = queue.take_payload(filter, None, 100, MIN_BATCH_AGE);
             assert_eq!((batches.len(), remainder.barriers.len()), (7, 1));
             assert!(remainder.transactions.is_empty());
-            let (batches, remainder) = queue.take_payload(filter, None, 100);
-            assert_eq!((batches.len(), remainder.transactions.len()), (1, 100));
+            let (batches, remainder) = queue.take_payload(filter, None, 100, MIN_BATCH_AGE);
+            assert_eq!((batches.len(), remainder.transactions.len()), (1, 0));
+        });
+    }
+
+    #[test]
+    fn a_proposal_waits_for_no_young_batch_but_the_first() {
+        let mut queue = create_queue(&TRANSFERS);
+        use_filter(|filter| {
+            send_batches(&mut queue, filter);
+            assert_eq!(queue.take_payload(filter, None, 100, Duration::ZERO).0.len(), 1);
         });
     }
 
@@ -341,7 +360,7 @@ mod tests {
             send_batches(&mut queue, filter);
             queue.add_verified(TRANSFERS[0].clone(), Duration::ZERO);
             queue.requeue_batches();
-            let (batches, remainder) = queue.take_payload(filter, None, 100);
+            let (batches, remainder) = queue.take_payload(filter, None, 100, MIN_BATCH_AGE);
             assert!(batches.is_empty() && queue.is_empty());
             let expected = TRANSFERS[..3].iter().map(VerifiedTransaction::get_transaction);
             assert!(remainder.transactions.iter().eq(expected));
