@@ -25,31 +25,23 @@ pub struct Process {
     exit_status: watch::Receiver<Option<ExitStatus>>,
 }
 
+/// Precedes a child's arguments. Setting the signal in `pre_exec` would make each spawn fork this
+/// process, which stalls its load generator for tens of milliseconds.
 #[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
-fn request_kill_on_parent_exit(command: &mut Command) {
-    use rustix::process::{getpid, getppid, set_parent_process_death_signal};
-    let parent_pid = getpid();
-    let request_kill = move || {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-        let is_parent_alive = getppid() == Some(parent_pid);
-        if is_parent_alive { Ok(()) } else { Err(rustix::io::Errno::SRCH.into()) }
-    };
-    // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
-    unsafe { command.pre_exec(request_kill) };
-}
+const LAUNCHER: &[&str] = &["setpriv", "--pdeathsig", "KILL", "--"];
+#[cfg(not(target_os = "linux"))]
+const LAUNCHER: &[&str] = &[];
 
 impl Process {
     /// Runs `arguments` in a new process group, with its output appended to `log_path`.
     pub async fn spawn(arguments: &[String], log_path: &Path) -> Result<Self> {
         let log = File::options().create(true).append(true).open(log_path);
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
-        let (program, arguments) = arguments.split_first().context("the command is empty")?;
+        let mut arguments = LAUNCHER.iter().copied().chain(arguments.iter().map(String::as_str));
+        let program = arguments.next().context("the command is empty")?;
         let mut command = Command::new(program);
         command.args(arguments).stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
         command.process_group(0);
-        #[cfg(target_os = "linux")]
-        request_kill_on_parent_exit(&mut command);
 
         let (process_sender, process_receiver) = oneshot::channel();
         std::thread::Builder::new().name("reaper".into()).spawn(move || {
@@ -129,11 +121,17 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn missing_program_is_named_in_the_error() {
+    async fn missing_program_is_named_in_the_error_or_the_log() {
         let directory = tempfile::tempdir().unwrap();
-        let program = directory.path().join("absent").display().to_string();
-        let arguments = [program.clone()];
-        let result = Process::spawn(&arguments, &directory.path().join("log")).await;
-        assert_eq!(result.err().unwrap().to_string(), format!("cannot run {program}"));
+        let arguments = [directory.path().join("absent").display().to_string()];
+        let log_path = directory.path().join("log");
+        let message = match Process::spawn(&arguments, &log_path).await {
+            Err(error) => error.to_string(),
+            Ok(process) => {
+                assert!(!process.wait_for_exit().await.unwrap().success());
+                std::fs::read_to_string(log_path).unwrap()
+            }
+        };
+        assert!(message.contains(&arguments[0]), "{message}");
     }
 }
