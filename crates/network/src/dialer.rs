@@ -13,6 +13,9 @@ use crate::handshake::{self, HANDSHAKE_TIMEOUT};
 use crate::mesh::Mesh;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
+/// A listed peer that refuses is not running, and dials this node when it starts. Prompt retries
+/// would only add load when leavers stop, just after a switch.
+const MIN_REFUSED_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -47,7 +50,12 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
                         last_refusal = error.to_string();
                     }
                 }
-                Err(error) => tracing::debug!(address, %error, "cannot reach a peer"),
+                Err(error) => {
+                    tracing::debug!(address, %error, "cannot reach a peer");
+                    if error.kind() == ErrorKind::ConnectionRefused && expected_identity.is_some() {
+                        backoff = backoff.max(MIN_REFUSED_BACKOFF);
+                    }
+                }
             }
         }
         while let Some(connection) = identity.and_then(|identity| mesh.find_connection(&identity)) {
