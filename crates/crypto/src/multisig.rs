@@ -2,6 +2,7 @@
 //!
 //! Aggregation is safe only over keys that passed [`ConsensusKey::verify_possession`].
 
+use std::cell::RefCell;
 use std::sync::OnceLock;
 
 use zeroize::Zeroizing;
@@ -30,6 +31,17 @@ crate::define_bytes!(
     48
 );
 
+/// Keeps the thread's last result: a validator signs a vote, then verifies that vote's certificate.
+fn hash_message(message: &[u8]) -> G1 {
+    thread_local! {
+        static LAST: RefCell<Option<(Vec<u8>, G1)>> = const { RefCell::new(None) };
+    }
+    LAST.with_borrow_mut(|last| {
+        last.take_if(|(last_message, _)| last_message != message);
+        last.get_or_insert_with(|| (message.to_vec(), G1::hash(SIGNATURE_DOMAIN, &[], message))).1
+    })
+}
+
 /// The secret key for consensus messages.
 #[derive(Clone)]
 pub struct ConsensusSecretKey {
@@ -48,9 +60,7 @@ impl ConsensusSecretKey {
     }
 
     pub fn sign(&self, message: &[u8]) -> ConsensusSignature {
-        ConsensusSignature(
-            (G1::hash(SIGNATURE_DOMAIN, &[], message) * *self.secret).to_affine().serialize(),
-        )
+        ConsensusSignature((hash_message(message) * *self.secret).to_affine().serialize())
     }
 
     /// Proves possession of this key. `context` names the chain and the owner.
@@ -174,7 +184,7 @@ impl ConsensusKeyTable {
         } else {
             self.sum_keys(signers.iter().copied())?
         };
-        Ok((G1::hash(SIGNATURE_DOMAIN, &[], message), key.to_affine()))
+        Ok((hash_message(message), key.to_affine()))
     }
 }
 
