@@ -3,6 +3,7 @@
 //! A failed sync may have discarded the data that it did not write, and a retry would report
 //! success. So every mutation goes through [`Volume::mutate`], which never runs after a failure.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,7 +15,7 @@ use crate::{Disk, DiskFile, StorageError};
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
 /// Long writes start writeback at this interval, so that no burst delays the journal's syncs.
-const WRITEBACK_BYTES: u64 = 256 << 10;
+pub const WRITEBACK_BYTES: u64 = 256 << 10;
 const PAGE_BYTES: u64 = 4096;
 
 #[derive(Clone)]
@@ -215,9 +216,13 @@ impl File {
             offset.saturating_sub((offset + self.volume.writeback_phase) % WRITEBACK_BYTES)
         });
         if start < end {
-            self.file.start_writeback(start..end);
+            self.start_writeback(start..end);
         }
         Ok(())
+    }
+
+    pub fn start_writeback(&self, range: Range<u64>) {
+        self.file.start_writeback(range);
     }
 
     pub fn truncate(&self, length: u64) -> Result<(), StorageError> {

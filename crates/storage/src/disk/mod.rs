@@ -5,7 +5,6 @@
 
 mod memory;
 mod os;
-mod writeback;
 
 use std::io;
 use std::ops::Range;

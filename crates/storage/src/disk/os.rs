@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use handoff_types::Randomness;
 
-use super::writeback::Writeback;
 use super::{DIRECTORIES, Disk, DiskFile};
 use crate::StorageError;
 use crate::error::WithPath;
@@ -20,12 +19,6 @@ pub struct OsDisk {
     root: PathBuf,
     /// The operating system releases the lock when this file closes, also after a crash.
     _lock: File,
-    writeback: Writeback,
-}
-
-struct OsFile {
-    file: Arc<File>,
-    writeback: Writeback,
 }
 
 impl OsDisk {
@@ -43,11 +36,7 @@ impl OsDisk {
         for directory in DIRECTORIES {
             create_directory(&root.join(directory)).with_path(&name)?;
         }
-        Ok(Self { root, _lock: lock, writeback: Writeback::start().with_path(&name)? })
-    }
-
-    fn wrap_file(&self, file: File) -> Arc<dyn DiskFile> {
-        Arc::new(OsFile { file: Arc::new(file), writeback: self.writeback.clone() })
+        Ok(Self { root, _lock: lock })
     }
 }
 
@@ -61,11 +50,11 @@ fn create_directory(path: &Path) -> io::Result<()> {
 
 impl Disk for OsDisk {
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(self.wrap_file(File::options().read(true).write(true).open(self.root.join(path))?))
+        Ok(Arc::new(File::options().read(true).write(true).open(self.root.join(path))?))
     }
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(self.wrap_file(File::create_new(self.root.join(path))?))
+        Ok(Arc::new(File::create_new(self.root.join(path))?))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
@@ -94,28 +83,35 @@ impl Disk for OsDisk {
     }
 }
 
-impl DiskFile for OsFile {
+impl DiskFile for File {
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        Ok(self.metadata()?.len())
     }
 
     fn read_exact_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(bytes, offset)
+        FileExt::read_exact_at(self, bytes, offset)
     }
 
     fn write_all_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)
+        FileExt::write_all_at(self, bytes, offset)
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {
-        self.file.set_len(length)
+        self.set_len(length)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.sync_data()
     }
 
+    /// `POSIX_FADV_DONTNEED` starts the writeback of dirty pages and leaves them cached. The file's
+    /// next sync reports a failed write.
+    #[cfg(target_os = "linux")]
     fn start_writeback(&self, range: Range<u64>) {
-        self.writeback.request(self.file.clone(), range);
+        let length = std::num::NonZero::new(range.end - range.start);
+        let _ = rustix::fs::fadvise(self, range.start, length, rustix::fs::Advice::DontNeed);
     }
+
+    #[cfg(not(target_os = "linux"))]
+    fn start_writeback(&self, _: Range<u64>) {}
 }

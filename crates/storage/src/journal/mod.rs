@@ -86,7 +86,10 @@ impl Journal {
     /// Makes the appended records readable, and safe from a crash of the process but not from a
     /// power loss.
     pub fn flush(&self) -> Result<(), StorageError> {
-        self.flush_writer(&mut self.0.writer.lock())
+        let mut writer = self.0.writer.lock();
+        self.flush_writer(&mut writer)?;
+        writer.segment.pace_writeback();
+        Ok(())
     }
 
     /// Makes the appended records durable.

@@ -12,7 +12,7 @@ use super::JournalRecord;
 use super::state::{Extent, State};
 use crate::StorageError;
 use crate::frame::{FRAME_OVERHEAD, Format, append_frame, parse_frame};
-use crate::volume::{File, Volume, format_path};
+use crate::volume::{File, Volume, WRITEBACK_BYTES, format_path};
 
 const DIRECTORY: &str = "journal";
 const EXTENSION: &str = "segment";
@@ -74,6 +74,8 @@ pub struct SegmentWriter {
     file: File,
     buffer: Buffer,
     has_unsynced_records: bool,
+    /// The bytes before this offset are synced, or their writeback has started.
+    writeback_offset: u32,
     full_length: u64,
 }
 
@@ -101,7 +103,11 @@ impl SegmentWriter {
             previous.write_marker(SEALED_MARKER)?;
         }
         let full_length = u64::from(buffer.offset) + volume.sample_segment_bytes();
-        Ok((Self { file, buffer, has_unsynced_records: false, full_length }, extents))
+        let writeback_offset = buffer.offset;
+        Ok((
+            Self { file, buffer, has_unsynced_records: false, writeback_offset, full_length },
+            extents,
+        ))
     }
 
     pub fn is_full(&self) -> bool {
@@ -121,11 +127,21 @@ impl SegmentWriter {
         Ok(())
     }
 
+    /// An observer never syncs. Without this, its first vote as a validator would wait for all that
+    /// it had appended.
+    pub fn pace_writeback(&mut self) {
+        let range = u64::from(self.writeback_offset)..u64::from(self.buffer.offset);
+        if range.end - range.start >= WRITEBACK_BYTES {
+            self.writeback_offset = self.buffer.offset;
+            self.file.start_writeback(range);
+        }
+    }
+
     pub fn sync(&mut self) -> Result<(), StorageError> {
         if self.has_unsynced_records {
             self.flush()?;
             self.file.sync()?;
-            self.has_unsynced_records = false;
+            (self.has_unsynced_records, self.writeback_offset) = (false, self.buffer.offset);
             self.write_marker(SYNCED_MARKER)?;
         }
         Ok(())
@@ -243,7 +259,13 @@ pub fn recover_segments(volume: &Volume, state: &mut State) -> Result<SegmentWri
     }
     let buffer = Buffer { header, offset: scan.length, bytes: Vec::new() };
     let full_length = volume.sample_segment_bytes();
-    let mut writer = SegmentWriter { file, buffer, has_unsynced_records: true, full_length };
+    let mut writer = SegmentWriter {
+        file,
+        buffer,
+        has_unsynced_records: true,
+        writeback_offset: 0,
+        full_length,
+    };
     writer.sync()?;
     Ok(writer)
 }
