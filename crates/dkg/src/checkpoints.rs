@@ -141,7 +141,9 @@ impl Checkpoints {
             self.accept_signed(signed, context);
             return true;
         }
-        let checkpoint = queue.0.pop_front_if(|first| first.epoch <= self.epoch_key.epoch);
+        let can_sign = key.get_deferral(context.now).is_none();
+        let checkpoint =
+            queue.0.pop_front_if(|first| can_sign && first.epoch <= self.epoch_key.epoch);
         let has_work = checkpoint.is_some();
         if let Some(checkpoint) = checkpoint.filter(|checkpoint| self.is_new(checkpoint)) {
             let height = checkpoint.height;

@@ -127,12 +127,13 @@ impl Handoff {
         &mut self,
         transcript: &Arc<Transcript>,
         statement: &HandoffStatement,
-        now: Duration,
+        context: &Context,
     ) {
         if let Stage::Frozen(roles) = &self.stage {
             let next_key = self.build_key(&roles.attester, transcript);
-            self.stage = Stage::KeyCommitted(Box::new(SwitchPreparation::new(next_key, statement)));
-            self.next_report_at = now + REPORT_INTERVAL;
+            self.stage =
+                Stage::KeyCommitted(Box::new(SwitchPreparation::new(next_key, statement, context)));
+            self.next_report_at = context.now + REPORT_INTERVAL;
             self.reports.clear();
         }
     }
@@ -142,6 +143,14 @@ impl Handoff {
         match self.stage {
             Stage::Frozen(ref roles) => self.build_key(&roles.attester, transcript),
             Stage::KeyCommitted(preparation) => preparation.next_key,
+        }
+    }
+
+    /// When to call [`Self::advance`] again, besides the regular polls.
+    pub fn get_deadline(&self, now: Duration) -> Option<Duration> {
+        match &self.stage {
+            Stage::Frozen(_) => None,
+            Stage::KeyCommitted(preparation) => preparation.next_key.get_deferral(now),
         }
     }
 

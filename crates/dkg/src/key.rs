@@ -1,6 +1,7 @@
 //! One committed group key, and this node's shares of it. Dropping it erases the shares.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use handoff_crypto::{CryptoError, DkgSession, KeyShares, Transcript, VerifiedTranscript};
 use handoff_types::{KeySession, ValidatorIndex, get_encoded_size};
@@ -12,6 +13,8 @@ pub(crate) struct CommittedKey {
     pub session: KeySession,
     pub transcript: Arc<Transcript>,
     pub transcript_bytes: usize,
+    /// The transcript is not verified before this time, even if the switch comes first.
+    pub verify_at: Duration,
     dkg_session: DkgSession,
     verified: Option<Result<VerifiedTranscript, CryptoError>>,
     shares: Option<Result<KeyShares, CryptoError>>,
@@ -29,6 +32,7 @@ impl CommittedKey {
             session: session.clone(),
             transcript: transcript.clone(),
             transcript_bytes: get_encoded_size(transcript),
+            verify_at: Duration::ZERO,
             dkg_session,
             verified: verified.map(Ok),
             shares: None,
@@ -69,9 +73,14 @@ impl CommittedKey {
         self.dkg_session.get_weights().get_threshold()
     }
 
-    /// Verifies the transcript unless that is done. Returns whether it did any work.
+    /// When the deferred verification of the transcript is due, if that is after `now`.
+    pub fn get_deferral(&self, now: Duration) -> Option<Duration> {
+        Some(self.verify_at).filter(|verify_at| self.verified.is_none() && now < *verify_at)
+    }
+
+    /// Verifies the transcript unless that is done or deferred. Returns whether it did any work.
     pub fn verify_transcript(&mut self, context: &mut Context) -> bool {
-        if self.verified.is_some() {
+        if self.verified.is_some() || self.get_deferral(context.now).is_some() {
             return false;
         }
         let epoch = self.session.epoch.0;
@@ -87,7 +96,7 @@ impl CommittedKey {
 
     /// If this node is a recipient, takes one step towards its shares. Returns whether it did.
     pub fn load_shares(&mut self, context: &mut Context) -> bool {
-        if self.shares.is_some() {
+        if self.shares.is_some() || self.get_deferral(context.now).is_some() {
             return false;
         }
         let Some(member) = context.local.keyring.find_membership(&self.session.recipients) else {

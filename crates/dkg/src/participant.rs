@@ -19,7 +19,9 @@ use crate::context::{Context, Local};
 use crate::early::{EarlyMessages, ReceivedMessage};
 use crate::handoff::Handoff;
 use crate::key::CommittedKey;
-use crate::schedule::{MIN_STEP_TIMEOUT, estimate_step_timeout};
+use crate::schedule::{
+    CHECKPOINT_STAGGER, MIN_STEP_TIMEOUT, estimate_step_timeout, get_stagger_delay,
+};
 use crate::{DkgPhase, DkgStatus, Envelope, MESSAGE_FORMAT_VERSION, Message};
 
 /// During a handoff, how often timers and connections are examined.
@@ -100,7 +102,7 @@ impl Participant {
         if let Some(session) = view.phase.get_session() {
             let handoff = state.handoff.get_or_insert_with(|| Handoff::new(session, context));
             if let Phase::KeyCommitted { transcript, statement, .. } = &view.phase {
-                handoff.commit_transcript(transcript, statement, now);
+                handoff.commit_transcript(transcript, statement, context);
             }
         }
         state.view = view;
@@ -116,6 +118,13 @@ impl Participant {
     pub fn set_ready(&mut self, is_ready: bool, now: Time, _transport: &mut dyn Transport) {
         self.local.is_replica_ready = is_ready;
         self.deadline = Some(now.monotonic);
+    }
+
+    /// How long after its commit this node should compute a checkpoint and sign it.
+    pub fn get_checkpoint_delay(&self) -> Duration {
+        self.state.as_ref().map_or(Duration::ZERO, |state| {
+            get_stagger_delay(state.view.get_validators(), CHECKPOINT_STAGGER, &self.local)
+        })
     }
 
     /// Signs `checkpoint`, which must describe committed state, and obtains the threshold signature
@@ -170,7 +179,14 @@ impl Participant {
             Some(now)
         } else {
             let poll_at = state.handoff.as_ref().map(|_| now + POLL_INTERVAL);
-            poll_at.into_iter().chain(state.checkpoints.get_deadline()).min()
+            let handoff_at = state.handoff.as_ref().and_then(|handoff| handoff.get_deadline(now));
+            let deadlines = [
+                poll_at,
+                handoff_at,
+                state.key.get_deferral(now),
+                state.checkpoints.get_deadline(),
+            ];
+            deadlines.into_iter().flatten().min()
         };
     }
 

@@ -7,7 +7,9 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use handoff_crypto::hash_parts;
-use handoff_types::{Hash, Randomness, Transport, ValidatorIndex, ValidatorSet};
+use handoff_types::{Hash, Transport, ValidatorIndex, ValidatorSet};
+
+use crate::context::Local;
 
 /// How many collectors get the first transmission of a message that the gate waits for.
 pub(crate) const GATE_FANOUT: usize = 4;
@@ -17,6 +19,12 @@ pub(crate) const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 const MIN_WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(30);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(2);
+/// Between two validators' verifications of the committed transcript.
+pub(crate) const VERIFICATION_STAGGER: Duration = Duration::from_millis(6);
+/// Between two validators' computations of a state root.
+pub(crate) const CHECKPOINT_STAGGER: Duration = Duration::from_millis(3);
+/// A larger set shares these steps, so that its delays are no longer.
+const MAX_STAGGER_STEPS: usize = 150;
 
 /// Adds two round trips to [`MIN_STEP_TIMEOUT`], at the upper quartile of connected validators.
 pub(crate) fn estimate_step_timeout(
@@ -85,17 +93,23 @@ pub(crate) fn get_aggregator_delay(rank: usize, step_timeout: Duration) -> Durat
     step_timeout * (linear_step_count + rank * rank / 16)
 }
 
-/// Samples how long a validator waits before it verifies the committed transcript.
+/// How long this node defers work that all of `validators` must do at the same point of the log.
 ///
-/// Nearby validators may share cores, where verifying all at once would slow the rounds around the
-/// switch. `journal/one-machine-latency.md` has the gain, and the cost to the gate.
-pub(crate) fn sample_verification_delay(
-    validator_count: usize,
-    step_timeout: Duration,
-    randomness: &mut Randomness,
+/// Nearby validators may share cores, where working all at once would slow the rounds. So they
+/// start by descending stake, `interval` apart, which reaches a threshold with the least work.
+/// Observers come last. `journal/one-machine-latency.md` has the gain, and the cost to the gate.
+pub(crate) fn get_stagger_delay(
+    validators: &ValidatorSet,
+    interval: Duration,
+    local: &Local,
 ) -> Duration {
-    let max_ms = if is_wide_area(step_timeout) { 0 } else { (4 * validator_count).min(600) };
-    Duration::from_millis(randomness.sample_index(max_ms + 1) as u64)
+    if is_wide_area(local.step_timeout) {
+        return Duration::ZERO;
+    }
+    let (order, member) = (order_by_stake(validators), local.keyring.find_membership(validators));
+    let rank = member.and_then(|member| order.iter().position(|index| *index == member.index));
+    let step_count = order.len().min(MAX_STAGGER_STEPS);
+    interval * (rank.unwrap_or(order.len()) * step_count / order.len()) as u32
 }
 
 /// A resend timer whose interval doubles up to [`MAX_RESEND_INTERVAL`]. It is due at first.

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use handoff_crypto::{ConsensusSignature, PartialSignature, ThresholdSignature};
 use handoff_types::{
@@ -18,14 +17,13 @@ use crate::context::Context;
 use crate::handoff::Session;
 use crate::key::CommittedKey;
 use crate::partials::PartialPool;
-use crate::schedule::{Backoff, sample_verification_delay};
+use crate::schedule::{Backoff, VERIFICATION_STAGGER, get_stagger_delay};
 use crate::{Event, Message, Progress};
 
 pub(crate) struct SwitchPreparation {
     pub next_key: CommittedKey,
     statement: HandoffStatement,
     statement_hash: Hash,
-    verify_at: Option<Duration>,
     own_endorsement: Option<PartialSignature>,
     endorsement_backoff: Backoff,
     own_readiness: Option<ConsensusSignature>,
@@ -39,13 +37,19 @@ pub(crate) struct SwitchPreparation {
 }
 
 impl SwitchPreparation {
-    pub fn new(next_key: CommittedKey, statement: &HandoffStatement) -> Self {
+    pub fn new(
+        mut next_key: CommittedKey,
+        statement: &HandoffStatement,
+        context: &Context,
+    ) -> Self {
         let incoming = next_key.session.recipients.clone();
+        let get_delay = |set| get_stagger_delay(set, VERIFICATION_STAGGER, context.local);
+        next_key.verify_at =
+            context.now + get_delay(&incoming).min(get_delay(&next_key.session.dealers));
         Self {
             next_key,
             statement: statement.clone(),
             statement_hash: statement.compute_hash(),
-            verify_at: None,
             own_endorsement: None,
             endorsement_backoff: Backoff::default(),
             own_readiness: None,
@@ -99,16 +103,8 @@ impl SwitchPreparation {
         context: &mut Context,
     ) -> bool {
         let is_endorser = key.get_signing_shares().is_some();
-        let verify_at = *self.verify_at.get_or_insert_with(|| {
-            let count = session.key_session.recipients.get_members().len();
-            let local = &mut *context.local;
-            context.now
-                + sample_verification_delay(count, local.step_timeout, &mut local.randomness)
-        });
-        let is_due = context.now >= verify_at || self.next_key.get_verified().is_some();
-        if is_due
-            && ((is_endorser && self.next_key.verify_transcript(context))
-                || self.next_key.load_shares(context))
+        if (is_endorser && self.next_key.verify_transcript(context))
+            || self.next_key.load_shares(context)
         {
             return true;
         }

@@ -15,6 +15,8 @@ pub(crate) struct KeyManager {
     participant: Participant,
     /// The newest checkpoint state. A node that is behind skips the older ones.
     unsigned: Option<Snapshot>,
+    /// The state before it, and when its checkpoint is due.
+    deferred: Option<(Snapshot, Duration)>,
     is_status_outdated: bool,
     next_status_at: Duration,
 }
@@ -24,8 +26,28 @@ impl KeyManager {
         Self {
             participant,
             unsigned: None,
+            deferred: None,
             is_status_outdated: true,
             next_status_at: Duration::ZERO,
+        }
+    }
+
+    /// A deferred checkpoint is signed before a newer one of its epoch replaces it, so that all
+    /// validators sign the same heights whatever their delays.
+    fn sign_due_checkpoint(&mut self, host: &mut dyn Host) {
+        let now = host.get_time().monotonic;
+        let get_epoch = |snapshot: &Snapshot| snapshot.get_view().get_epoch();
+        let newer_epoch = self.unsigned.as_ref().map(get_epoch);
+        let due = self.deferred.take_if(|(snapshot, due_at)| match newer_epoch {
+            Some(epoch) => epoch == get_epoch(snapshot),
+            None => now >= *due_at,
+        });
+        if let Some((snapshot, _)) = due {
+            self.participant.sign_checkpoint(snapshot.compute_checkpoint(), host.get_time(), host);
+            host.post(Lane::Sync, Input::Snapshot(snapshot));
+        }
+        if let Some(snapshot) = self.unsigned.take() {
+            self.deferred = Some((snapshot, now + self.participant.get_checkpoint_delay()));
         }
     }
 }
@@ -57,10 +79,8 @@ impl Actor for KeyManager {
     }
 
     fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
-        if let Some(snapshot) = self.unsigned.take() {
-            self.participant.sign_checkpoint(snapshot.compute_checkpoint(), host.get_time(), host);
-            host.post(Lane::Sync, Input::Snapshot(snapshot));
-        }
+        crate::erasure_tables::initialize_tables();
+        self.sign_due_checkpoint(host);
         let now = host.get_time();
         if self.participant.get_deadline().is_some_and(|deadline| now.monotonic >= deadline) {
             self.participant.handle_timeout(now, host);
@@ -82,6 +102,8 @@ impl Actor for KeyManager {
             host.notify(Notification::DkgStatus(self.participant.get_status()));
         }
         let status_deadline = self.is_status_outdated.then_some(self.next_status_at);
-        Ok(self.participant.get_deadline().into_iter().chain(status_deadline).min())
+        let checkpoint_deadline = self.deferred.as_ref().map(|(_, due_at)| *due_at);
+        let deadlines = [self.participant.get_deadline(), status_deadline, checkpoint_deadline];
+        Ok(deadlines.into_iter().flatten().min())
     }
 }

@@ -3,6 +3,7 @@
 //! The `handoff` binary runs each actor on a thread. The simulator runs the same actors on one.
 
 mod archive;
+mod erasure_tables;
 mod interface;
 mod journal;
 mod keys;
