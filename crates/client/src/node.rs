@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use crate::ClientError;
 
 /// Longer than the server's longest wait, not counting a long poll.
-const DEFAULT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS + 5000);
+pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS + 5000);
 /// Shorter than the server's, so that no request races with the server's close.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);

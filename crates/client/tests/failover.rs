@@ -155,6 +155,27 @@ async fn a_large_batch_is_split_and_fails_over() {
     assert!(positions.eq(0..2500));
 }
 
+#[tokio::test]
+async fn a_slow_batch_is_not_repeated_while_its_node_acknowledges_others() {
+    let (nodes, client) = start_nodes([Behavior::Commit { latency: Duration::from_secs(4) }]).await;
+    let (batch, mut single_count) = ([build_transaction(0)], 0);
+    let submit_singles = async {
+        while nodes[0].get_submission_count() == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        nodes[0].behavior.send_replace(COMMIT);
+        while single_count < 20 {
+            submit_sequentially(&client, 1).await;
+            single_count += 1;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (results, ()) = tokio::join!(client.submit_batch(&batch), submit_singles);
+    let batch_request_count = nodes[0].get_submission_count() - single_count;
+    assert!(results[0].is_ok());
+    assert_eq!(batch_request_count, 1);
+}
+
 #[test]
 fn a_url_without_the_http_scheme_is_refused() {
     for url in ["localhost:7480", "https://localhost", "", "http://localhost/?a=b"] {

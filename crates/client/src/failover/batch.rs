@@ -1,17 +1,54 @@
 //! Batch submission with failover. A batch is costly to repeat, so it is retried but not hedged.
+//!
+//! While a node acknowledges other requests, its slow or failed ones neither make it suspect nor are
+//! abandoned. Otherwise a backlog makes most nodes suspect, and the rest get all the load.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_api::{BatchItem, Commit, ErrorCode, MAX_BATCH_SIZE};
 use handoff_types::Transaction;
+use tokio::time::Instant;
 
+use super::pool::Node;
 use super::{Backoff, Client, SubmitError};
 use crate::ClientError;
+use crate::node::DEFAULT_TIMEOUT;
 
-/// The first attempt's timeout. It doubles with each timeout, in case the chain is that slow.
+/// The first attempt ends after this long without any acknowledgement from its node. The timeout
+/// doubles each time, in case the chain is that slow.
 const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
 type Results = Vec<Option<Result<Commit, SubmitError>>>;
+
+async fn send_attempt(
+    node: &Node,
+    transactions: Vec<Transaction>,
+    timeout: Duration,
+) -> Result<Vec<BatchItem>, ClientError> {
+    let wait_for_silence = async {
+        let mut heard_at = Instant::now();
+        loop {
+            tokio::time::sleep_until(heard_at + timeout).await;
+            match node.get_last_acknowledgement() {
+                Some(last) if last > heard_at => heard_at = last,
+                _ => break,
+            }
+        }
+    };
+    // The request's own timeout still bounds the wait at a node that answers only other requests.
+    let client = node.client.with_timeout(timeout.max(DEFAULT_TIMEOUT));
+    tokio::select! {
+        result = client.submit_batch(transactions) => result,
+        () = wait_for_silence => Err(ClientError::Timeout { url: client.get_url().into(), timeout }),
+    }
+}
+
+fn suspect_if_silent(node: &Arc<Node>, since: Instant) {
+    if node.get_last_acknowledgement() < Some(since) {
+        node.mark_suspect();
+    }
+}
 
 impl Client {
     /// Submits any number of transactions, one batch at a time. Returns one result for each.
@@ -45,8 +82,8 @@ impl Client {
                     .filter(|(_, result)| result.is_none())
                     .map(|(transaction, result)| (transaction.clone(), result))
                     .unzip();
-                let items = match node.client.with_timeout(timeout).submit_batch(transactions).await
-                {
+                let started_at = Instant::now();
+                let items = match send_attempt(&node, transactions, timeout).await {
                     Ok(items) => items,
                     Err(ClientError::Api(error)) => vec![BatchItem::Error { error }; slots.len()],
                     Err(error) => {
@@ -60,10 +97,13 @@ impl Client {
                 };
                 for (slot, item) in slots.into_iter().zip(items) {
                     match item {
-                        BatchItem::Status(status) => *slot = status.get_commit().map(Ok),
+                        BatchItem::Status(status) => {
+                            node.record_acknowledgement(Instant::now());
+                            *slot = status.get_commit().map(Ok);
+                        }
                         BatchItem::Error { error } if error.retryable => {
                             if error.code != ErrorCode::Overloaded {
-                                node.mark_suspect();
+                                suspect_if_silent(&node, started_at);
                             }
                             *last_error = Some(error.into());
                         }

@@ -55,6 +55,7 @@ impl MockNode {
             node.send_response(Json(build_status(&transaction))).await
         };
         let submit_batch = async |State(node): State<Self>, Json(batch): Json<Batch>| {
+            node.submission_count.fetch_add(1, Ordering::Relaxed);
             let results = batch.transactions.iter().map(build_status).map(BatchItem::Status);
             node.send_response(Json(BatchResults { results: results.collect() })).await
         };

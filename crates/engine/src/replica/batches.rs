@@ -18,13 +18,15 @@ use super::proposal_queue::{MAX_BATCH_BYTES, SentBatch};
 use super::shards::{Assignment, Layout, hash_shard};
 use crate::{Host, Manifest, Message, Shard};
 
-/// The shortest time between two batches. With [`MAX_BATCH_BYTES`] it paces a backlog at
+/// The time between two batches. With [`MAX_BATCH_BYTES`] it paces a backlog at
 /// 63,000 transfers/s, which for five localities is 630 Mbit/s.
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// A leader that is nearer than this to its quorum sends nothing ahead: it has no wait to use.
 const MIN_QUORUM_ROUND_TRIP: Duration = Duration::from_millis(30);
 /// Of the first batch of a payload. Fewer transfers are cheaper to send with the proposal.
 const MIN_BATCH_TRANSFER_COUNT: usize = 48;
+/// About two full batches.
+const BACKLOG_TRANSFER_COUNT: usize = 3000;
 
 /// The shards of a batch that the leader has yet to send.
 pub(super) struct OutgoingBatch {
@@ -91,7 +93,12 @@ impl Replica {
         if last_block.is_none_or(|block| block.header.round != self.consensus.get_round()) {
             return None;
         }
-        self.leading.next_batch_at = now + BATCH_INTERVAL;
+        // A backlog makes up for one interval that this node spent on something else.
+        let is_backlogged = queue.count_unsent() >= BACKLOG_TRANSFER_COUNT;
+        self.leading.next_batch_at = match is_backlogged {
+            true => now.max(self.leading.next_batch_at + BATCH_INTERVAL),
+            false => now + BATCH_INTERVAL,
+        };
         let max_bytes = MAX_BATCH_BYTES - get_encoded_size(&Payload::default());
         let transfers = self.use_queue(now, true, |queue, filter| {
             queue.take_transfers(filter, usize::MAX, max_bytes)

@@ -130,13 +130,7 @@ impl Replica {
         operation: impl FnOnce(&mut ProposalQueue, &Filter) -> T,
     ) -> T {
         let uncommitted = excludes_proposed.then(|| self.consensus.list_uncommitted_blocks());
-        let transactions =
-            uncommitted.iter().flatten().flat_map(|block| &block.payload.transactions);
-        let filter = Filter {
-            chain_id: &self.chain_id,
-            ledger: &self.ledger,
-            proposed_signatures: transactions.map(|transaction| &transaction.signature).collect(),
-        };
+        let filter = Filter::new(&self.chain_id, &self.ledger, uncommitted.unwrap_or_default());
         for peer in self.leading.queue.verify_batch(&filter, &mut self.randomness) {
             self.ingress.penalize_peer(peer, &"it forwarded an invalid transaction", now);
         }
@@ -158,9 +152,16 @@ impl Replica {
         } else {
             let step = self.leading.step.clone().filter(|_| !has_step);
             let max_count = MIN_TRANSFER_LIMIT.max(2 * recent_count.unwrap_or(0));
-            self.use_queue(now.monotonic, true, |queue, filter| {
+            let take_payload = |queue: &mut ProposalQueue, filter: &Filter| {
                 queue.take_payload(filter, step, max_count, now.monotonic)
-            })
+            };
+            if self.leading.queue.has_batches() {
+                // The payload takes no transfer from the queue, so the queue's verification waits.
+                let filter = Filter::new(&self.chain_id, &self.ledger, Vec::new());
+                take_payload(&mut self.leading.queue, &filter)
+            } else {
+                self.use_queue(now.monotonic, true, take_payload)
+            }
         };
         let batch_ids = batches.iter().map(|batch| batch.id).collect();
         let transfers = batches.into_iter().flat_map(|batch| batch.transfers);

@@ -55,13 +55,19 @@ pub(super) struct ProposalQueue {
 
 /// Tells which transactions a new block should leave out.
 pub(super) struct Filter<'a> {
-    pub chain_id: &'a ChainId,
-    pub ledger: &'a Ledger,
+    chain_id: &'a ChainId,
+    ledger: &'a Ledger,
     /// Of the transactions in the uncommitted blocks that the new block extends.
-    pub proposed_signatures: HashSet<&'a Signature>,
+    proposed_signatures: HashSet<&'a Signature>,
 }
 
-impl Filter<'_> {
+impl<'a> Filter<'a> {
+    pub fn new(chain_id: &'a ChainId, ledger: &'a Ledger, uncommitted: Vec<&'a Block>) -> Self {
+        let transactions = uncommitted.into_iter().flat_map(|block| &block.payload.transactions);
+        let proposed_signatures = transactions.map(|transaction| &transaction.signature).collect();
+        Self { chain_id, ledger, proposed_signatures }
+    }
+
     fn is_new(&self, id: &TransactionId, transaction: &Transaction) -> bool {
         id.get_expiry_ms() > self.ledger.get_head().timestamp_ms
             && !self.proposed_signatures.contains(&transaction.signature)
@@ -259,7 +265,7 @@ impl ProposalQueue {
             }
             batches.push(batch);
         }
-        if batches.is_empty() {
+        if batches.is_empty() && self.batches.is_empty() {
             let transfers = self.take_transfers(filter, max_transfer_count, free_bytes).into_iter();
             remainder.transactions.extend(transfers.map(VerifiedTransaction::into_transaction));
         }
@@ -293,7 +299,7 @@ mod tests {
     fn use_filter(operation: impl FnOnce(&Filter)) {
         let (chain_id, chain) =
             (&ChainId::from_name("test"), TestChain::new(4, build_parameters()));
-        operation(&Filter { chain_id, ledger: &chain.ledger, proposed_signatures: HashSet::new() });
+        operation(&Filter::new(chain_id, &chain.ledger, Vec::new()));
     }
 
     fn create_queue(transfers: &[VerifiedTransaction]) -> ProposalQueue {
