@@ -8,10 +8,15 @@ use handoff_ledger::select_first_leader;
 use handoff_types::*;
 
 use super::Replica;
+use super::leading::CONGESTION_NOTICE_INTERVAL;
 use crate::{Host, Message};
 
 /// How long one `Overloaded` message makes this node refuse new transactions.
-const OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
+const OVERLOAD_BACKOFF: Duration = CONGESTION_NOTICE_INTERVAL.saturating_mul(2);
+/// The age, in round timeouts, at which a transaction is resent. A congested leader has most likely
+/// queued it, and would spend its time on the copies.
+const RESEND_TIMEOUT_COUNT: u32 = 4;
+const CONGESTED_RESEND_TIMEOUT_COUNT: u32 = 16;
 /// At most about 600 KB of transfers, and within the message limit for any mix of actions.
 const MAX_TRANSACTIONS_PER_MESSAGE: usize = 2048;
 /// Between two messages of transactions, a node waits 1 ms for every this many transactions in the
@@ -28,7 +33,8 @@ pub(super) struct Forwarding {
     /// The barrier and the step have been sent since this time, unless it is `None`.
     control_sent_at: Option<Duration>,
     is_step_sent: bool,
-    overloaded_until: Duration,
+    /// When the leader last reported congestion.
+    pub overloaded_at: Option<Duration>,
     batch_interval: Duration,
     next_batch_at: Duration,
     /// Set while transactions wait for `next_batch_at`.
@@ -47,8 +53,13 @@ impl Forwarding {
 
     pub fn record_overload(&mut self, peer: &Peer, now: Duration) {
         if self.leader.is_some_and(|leader| peer.get_identities().contains(&leader)) {
-            self.overloaded_until = now + OVERLOAD_BACKOFF;
+            self.overloaded_at = Some(now);
         }
+    }
+
+    /// Whether the leader reported congestion within the last `duration`.
+    fn was_overloaded(&self, duration: Duration, now: Duration) -> bool {
+        self.overloaded_at.is_some_and(|at| now < at + duration)
     }
 }
 
@@ -125,7 +136,11 @@ impl Replica {
     pub(super) fn resend_to_leader(&mut self, now: Duration, host: &mut dyn Host) {
         let timeout = self.consensus.get_base_timeout();
         self.forwarding.control_sent_at.take_if(|sent_at| now >= *sent_at + 2 * timeout);
-        if let Some(time) = now.checked_sub(4 * timeout).filter(|_| self.is_current) {
+        let max_age = match self.forwarding.was_overloaded(RESEND_TIMEOUT_COUNT * timeout, now) {
+            true => CONGESTED_RESEND_TIMEOUT_COUNT * timeout,
+            false => RESEND_TIMEOUT_COUNT * timeout,
+        };
+        if let Some(time) = now.checked_sub(max_age).filter(|_| self.is_current) {
             self.pending.mark_unsent(time);
         }
         self.forward_to_leader(host);
@@ -140,9 +155,7 @@ impl Replica {
     }
 
     pub(super) fn is_leader_congested(&self, now: Duration) -> bool {
-        // Any peer can fill the queue of a node that does not lead, and nothing drains it.
-        now < self.forwarding.overloaded_until
-            || (self.get_proposing_identity().is_some() && self.leading.queue.is_congested())
+        self.forwarding.was_overloaded(OVERLOAD_BACKOFF, now)
     }
 
     /// The next proposer of a block that can carry a payload: after a switch, the next epoch's.

@@ -133,7 +133,7 @@ impl Replica {
             (Message::Subscribe, _) => self.observers.add_subscriber(identity, now),
             (Message::Locality(anchor), _) => self.dissemination.record_locality(peer, anchor),
             (Message::Transactions(transactions), _) => {
-                self.enqueue_forwarded(identity, transactions, host);
+                self.enqueue_forwarded(identity, transactions, now);
             }
             (Message::Barrier(barrier), _) => {
                 self.leading.queue.add_barrier(identity, barrier, now)

@@ -18,6 +18,7 @@ const VERIFICATION_BATCH_SIZE: usize = 64;
 const MIN_TRANSFER_LIMIT: usize = 4096;
 /// Past this many uncommitted blocks, payloads are empty. That bounds a page of committed blocks.
 const MAX_UNCOMMITTED_PAYLOADS: usize = 6;
+pub(super) const CONGESTION_NOTICE_INTERVAL: Duration = Duration::from_millis(100);
 /// A certificate is announced on its own if its proposal must wait longer than this.
 const MIN_ANNOUNCEMENT_GAIN: Duration = Duration::from_millis(4);
 
@@ -30,6 +31,7 @@ pub(super) struct Leading {
     pub last_proposal_at: Duration,
     /// No batch is sent ahead before this time.
     pub next_batch_at: Duration,
+    next_congestion_notice_at: Duration,
     last_announced_round: Round,
 }
 
@@ -44,12 +46,23 @@ impl Replica {
         &mut self,
         peer: PublicKey,
         transactions: Vec<Transaction>,
-        host: &mut dyn Host,
+        now: Duration,
     ) {
-        self.leading.queue.add_unverified(peer, transactions, host.get_time().monotonic);
-        if self.leading.queue.is_congested() {
-            Message::Overloaded.send(&[peer], host);
+        let is_expected = self.get_proposing_identity().is_some();
+        self.leading.queue.add_unverified(peer, transactions, is_expected, now);
+    }
+
+    /// Tells every peer, and not only the senders: a node that refuses its clients sends nothing.
+    /// Returns when to repeat it.
+    pub(super) fn announce_congestion(&mut self, host: &mut dyn Host) -> Option<Duration> {
+        self.get_proposing_identity().filter(|_| self.leading.queue.is_congested())?;
+        let now = host.get_time().monotonic;
+        if now >= self.leading.next_congestion_notice_at {
+            self.leading.next_congestion_notice_at = now + CONGESTION_NOTICE_INTERVAL;
+            self.forwarding.overloaded_at = Some(now);
+            Message::Overloaded.send(&host.list_peers(), host);
         }
+        Some(self.leading.next_congestion_notice_at)
     }
 
     pub(super) fn receive_step(&mut self, peer: PublicKey, step: HandoffStep, now: Duration) {
@@ -78,7 +91,7 @@ impl Replica {
         if deadline.is_some_and(|deadline| deadline >= now + MIN_ANNOUNCEMENT_GAIN) {
             self.announce_commit(host);
         }
-        if self.leading.queue.count_unverified() >= VERIFICATION_BATCH_SIZE {
+        if self.leading.queue.count_verifiable() >= VERIFICATION_BATCH_SIZE {
             // Indexing the uncommitted blocks for each batch costs more than the few resent
             // transactions that it would exclude. The proposal excludes them.
             self.use_queue(now, false, |_, _| ());

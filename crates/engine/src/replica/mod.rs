@@ -277,6 +277,7 @@ impl Actor for Replica {
         self.forward_to_leader(host);
         let proposal_deadline = self.lead_round(host);
         let batch_deadline = self.send_batch_if_due(host);
+        let congestion_deadline = self.announce_congestion(host);
         self.feed_subscribers(host);
         let has_verified = self.verify_next_batch();
         let now = host.get_time().monotonic;
@@ -292,6 +293,7 @@ impl Actor for Replica {
             self.forwarding.get_deadline(),
             proposal_deadline,
             batch_deadline,
+            congestion_deadline,
             has_verified.then_some(now),
             fetch_deadline,
         ];

@@ -2,9 +2,8 @@
 //!
 //! Dropping anything here is safe: the node that a client submitted to resends until the commit.
 //!
-//! Transfers wait in arrival order. Those that find that queue full compete for an overflow queue
-//! by earliest expiry, so a transfer that was dropped wins against newer ones when it is resent. A
-//! client chooses its expiry, so the overflow queue gets only every second slot of a payload.
+//! Transfers wait in arrival order, and are verified only shortly before their turn. So a backlog
+//! costs the leader memory but no time, and nothing in it is overtaken by a newer transfer.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::time::Duration;
@@ -16,12 +15,18 @@ use handoff_types::*;
 
 use super::batch_cache::MAX_BATCHES_PER_PAYLOAD;
 
-/// Past this many transfers (two full blocks), senders are told to refuse new ones.
+/// Past this many transfers (two full blocks), nodes are told to refuse new ones.
 const CONGESTED_COUNT: usize = 24_000;
-/// Past these, transactions are dropped.
-const MAX_UNVERIFIED_COUNT: usize = 48_000;
-const MAX_TRANSFER_COUNT: usize = 36_000;
-const MAX_OVERFLOW_COUNT: usize = 12_000;
+/// Verification pauses while this many transfers are verified and in no batch.
+const VERIFIED_TARGET_COUNT: usize = 16_000;
+/// Of one call of [`ProposalQueue::verify_batch`]: about 15 ms.
+const MAX_VERIFICATION_COUNT: usize = 4096;
+/// Past the next four, transactions are dropped. This one holds what nodes accept during an outage
+/// of 12 s at 20,000 transfers/s, in 60 MB.
+const MAX_UNVERIFIED_COUNT: usize = 1 << 18;
+/// Replaces it at a node that does not know that it proposes next.
+const MAX_UNEXPECTED_COUNT: usize = 48_000;
+const MAX_TRANSFER_COUNT: usize = 48_000;
 const MAX_STAKE_CHANGE_COUNT: usize = 4096;
 /// Of a batch that is sent ahead.
 pub(super) const MAX_BATCH_BYTES: usize = 256 << 10;
@@ -38,15 +43,15 @@ pub(super) struct SentBatch {
 
 #[derive(Default)]
 pub(super) struct ProposalQueue {
-    unverified: Vec<(PublicKey, Transaction)>,
+    /// With the peer that sent each.
+    unverified_transfers: VecDeque<(PublicKey, Transaction)>,
+    unverified_changes: Vec<(PublicKey, Transaction)>,
     transfers: VecDeque<VerifiedTransaction>,
-    /// Ordered by id, and therefore by expiry.
-    overflow: BTreeMap<TransactionId, VerifiedTransaction>,
     /// Oldest first. Together they fit one payload.
     batches: VecDeque<SentBatch>,
     /// Apart from the transfers, so that overload does not delay them.
     stake_changes: VecDeque<VerifiedTransaction>,
-    /// Of the transactions in the four collections above.
+    /// Of the transactions in the three collections above.
     verified_ids: HashSet<TransactionId>,
     /// Each peer's newest barrier, which answers its older ones too.
     barriers: BTreeMap<PublicKey, Barrier>,
@@ -77,7 +82,7 @@ impl<'a> Filter<'a> {
 
 impl ProposalQueue {
     pub fn is_empty(&self) -> bool {
-        self.unverified.is_empty() && self.verified_ids.is_empty() && self.barriers.is_empty()
+        self.count_unsent() == 0 && self.verified_ids.is_empty() && self.barriers.is_empty()
     }
 
     pub fn is_congested(&self) -> bool {
@@ -86,11 +91,13 @@ impl ProposalQueue {
 
     /// Counts the transfers that are in no batch, and the unverified transactions.
     pub fn count_unsent(&self) -> usize {
-        self.transfers.len() + self.overflow.len() + self.unverified.len()
+        self.transfers.len() + self.unverified_transfers.len() + self.unverified_changes.len()
     }
 
-    pub fn count_unverified(&self) -> usize {
-        self.unverified.len()
+    /// Counts the transfers that [`ProposalQueue::verify_batch`] would take now.
+    pub fn count_verifiable(&self) -> usize {
+        let missing_count = VERIFIED_TARGET_COUNT.saturating_sub(self.transfers.len());
+        self.unverified_transfers.len().min(missing_count).min(MAX_VERIFICATION_COUNT)
     }
 
     pub fn clear(&mut self) {
@@ -115,62 +122,50 @@ impl ProposalQueue {
         &mut self,
         peer: PublicKey,
         transactions: Vec<Transaction>,
+        is_expected: bool,
         now: Duration,
     ) {
         self.last_added_at = now;
-        let room = MAX_UNVERIFIED_COUNT.saturating_sub(self.unverified.len());
-        self.unverified.extend(transactions.into_iter().take(room).map(|t| (peer, t)));
-    }
-
-    pub fn add_verified(&mut self, transaction: VerifiedTransaction, now: Duration) {
-        self.last_added_at = self.last_added_at.max(now);
-        let (id, action) = (transaction.get_id(), &transaction.get_transaction().body.action);
-        if !self.admit_transaction(&id, action) {
-            return;
-        }
-        self.verified_ids.insert(id);
-        if action.is_stake_change() {
-            self.stake_changes.push_back(transaction);
-        } else if self.transfers.len() < MAX_TRANSFER_COUNT {
-            self.transfers.push_back(transaction);
-        } else {
-            self.overflow.insert(id, transaction);
-            if self.overflow.len() > MAX_OVERFLOW_COUNT
-                && let Some((latest_id, _)) = self.overflow.pop_last()
-            {
-                self.verified_ids.remove(&latest_id);
+        let max_count = if is_expected { MAX_UNVERIFIED_COUNT } else { MAX_UNEXPECTED_COUNT };
+        for transaction in transactions {
+            let is_stake_change = transaction.body.action.is_stake_change();
+            if is_stake_change && self.unverified_changes.len() < MAX_STAKE_CHANGE_COUNT {
+                self.unverified_changes.push((peer, transaction));
+            } else if !is_stake_change && self.unverified_transfers.len() < max_count {
+                self.unverified_transfers.push_back((peer, transaction));
             }
         }
     }
 
-    /// Returns whether the transaction is not queued and would be. One that is resent while it is in
-    /// the overflow queue moves to the other if it can, so that a late expiry never holds it back.
-    fn admit_transaction(&mut self, id: &TransactionId, action: &Action) -> bool {
-        let has_room = self.transfers.len() < MAX_TRANSFER_COUNT;
-        if self.verified_ids.contains(id) {
-            self.transfers.extend(has_room.then(|| self.overflow.remove(id)).flatten());
-            false
-        } else if action.is_stake_change() {
-            self.stake_changes.len() < MAX_STAKE_CHANGE_COUNT
-        } else {
-            has_room
-                || self.overflow.len() < MAX_OVERFLOW_COUNT
-                || self.overflow.last_key_value().is_some_and(|(latest_id, _)| id < latest_id)
+    pub fn add_verified(&mut self, transaction: VerifiedTransaction, now: Duration) {
+        self.last_added_at = self.last_added_at.max(now);
+        let (queue, limit) = match transaction.get_transaction().body.action.is_stake_change() {
+            true => (&mut self.stake_changes, MAX_STAKE_CHANGE_COUNT),
+            false => (&mut self.transfers, MAX_TRANSFER_COUNT),
+        };
+        if queue.len() < limit && self.verified_ids.insert(transaction.get_id()) {
+            queue.push_back(transaction);
         }
     }
 
-    /// Verifies the new transactions in one batch, and returns the senders of invalid ones.
+    /// Verifies the new stake changes and the next new transfers in one batch, and returns the
+    /// senders of invalid ones.
     pub fn verify_batch(&mut self, filter: &Filter, randomness: &mut Randomness) -> Vec<PublicKey> {
-        let unverified = std::mem::take(&mut self.unverified);
-        let select_needed = |(peer, transaction)| {
+        let transfer_count = self.count_verifiable();
+        let select_new = |(peer, transaction)| {
             let hashed = HashedTransaction::new(filter.chain_id, transaction);
-            let (id, transaction) = (hashed.get_id(), hashed.get_transaction());
-            (self.admit_transaction(&id, &transaction.body.action)
-                && filter.is_new(&id, transaction))
-            .then_some((peer, hashed))
+            let id = hashed.get_id();
+            (!self.verified_ids.contains(&id) && filter.is_new(&id, hashed.get_transaction()))
+                .then_some((peer, hashed))
         };
-        let (peers, transactions): (Vec<_>, Vec<_>) =
-            unverified.into_iter().filter_map(select_needed).unzip();
+        let transfers = std::iter::from_fn(|| self.unverified_transfers.pop_front());
+        let (peers, transactions): (Vec<_>, Vec<_>) = (self.unverified_changes.drain(..))
+            .filter_map(select_new)
+            .chain(transfers.filter_map(select_new).take(transfer_count))
+            .unzip();
+        if self.unverified_transfers.is_empty() {
+            self.unverified_transfers.shrink_to(MAX_VERIFICATION_COUNT);
+        }
         let results = verify_hashed_transactions(transactions, randomness);
         let mut invalid_senders = Vec::new();
         for (peer, result) in peers.into_iter().zip(results) {
@@ -193,7 +188,7 @@ impl ProposalQueue {
             && self.batches.len() + 1 < MAX_BATCHES_PER_PAYLOAD
     }
 
-    /// Removes transfers, alternately from both queues, within both limits.
+    /// Removes the oldest verified transfers, within both limits.
     pub fn take_transfers(
         &mut self,
         filter: &Filter,
@@ -201,19 +196,10 @@ impl ProposalQueue {
         mut max_bytes: usize,
     ) -> Vec<VerifiedTransaction> {
         let mut transfers = Vec::new();
-        while transfers.len() < max_count {
-            let is_overflow_next = !self.overflow.is_empty()
-                && (transfers.len() % 2 == 1 || self.transfers.is_empty());
-            let next = match is_overflow_next {
-                true => self.overflow.pop_first().map(|(_, transfer)| transfer),
-                false => self.transfers.pop_front(),
-            };
-            let Some(next) = next else { break };
-            let Some(remaining) = max_bytes.checked_sub(get_encoded_size(next.get_transaction()))
-            else {
-                self.transfers.push_front(next);
-                break;
-            };
+        while let Some(next) = self.transfers.front().filter(|_| transfers.len() < max_count)
+            && let Some(remaining) = max_bytes.checked_sub(get_encoded_size(next.get_transaction()))
+        {
+            let next = self.transfers.pop_front().expect("the queue has a front");
             self.verified_ids.remove(&next.get_id());
             if filter.is_new(&next.get_id(), next.get_transaction()) {
                 max_bytes = remaining;
@@ -282,16 +268,13 @@ mod tests {
 
     use super::*;
 
-    const CAPACITY: usize = MAX_TRANSFER_COUNT + MAX_OVERFLOW_COUNT;
-
-    /// In order of expiry.
     static TRANSFERS: LazyLock<Vec<VerifiedTransaction>> = LazyLock::new(|| {
         let (chain_id, key) = (ChainId::from_name("test"), SigningKey::from_seed(&[1; 32]));
         let sign_transfer = |expires_at_ms| {
             let (sender, action) = (key.get_public_key(), build_transfer(1, 1));
             TransactionBody { sender, nonce: Nonce(0), expires_at_ms, action }.sign(&chain_id, &key)
         };
-        let transfers = (START_TIME_MS..).take(CAPACITY + 1).map(sign_transfer).collect();
+        let transfers = (START_TIME_MS..).take(CONGESTED_COUNT).map(sign_transfer).collect();
         let results = verify_each_transaction(&chain_id, transfers, &mut Randomness::from_seed(1));
         results.into_iter().map(Result::unwrap).collect()
     });
@@ -321,18 +304,24 @@ mod tests {
     }
 
     #[test]
-    fn a_full_queue_gives_every_second_slot_to_the_earliest_expiry() {
-        let mut queue = create_queue(&TRANSFERS[1..]);
-        queue.add_verified(TRANSFERS[0].clone(), Duration::ZERO);
-        assert_eq!(queue.count_unsent(), CAPACITY);
-        assert!(!queue.verified_ids.contains(&TRANSFERS[CAPACITY].get_id()));
+    fn a_backlog_is_verified_as_needed_and_proposed_once_in_arrival_order() {
+        let (mut queue, mut randomness) = (ProposalQueue::default(), Randomness::from_seed(1));
+        let transfers: Vec<_> = TRANSFERS.iter().map(|it| it.get_transaction().clone()).collect();
+        let backlog = [&transfers[..], &transfers[13_000..], &transfers[13_000..]].concat();
+        queue.add_unverified(PublicKey::default(), backlog, true, Duration::ZERO);
         use_filter(|filter| {
-            let transfers = queue.take_transfers(filter, 4, usize::MAX);
-            let ids: Vec<_> = transfers.iter().map(VerifiedTransaction::get_id).collect();
-            assert_eq!(
-                ids,
-                [1, 0, 2, MAX_TRANSFER_COUNT + 1].map(|index| TRANSFERS[index].get_id())
-            );
+            let mut verify_all = |queue: &mut ProposalQueue| {
+                while queue.count_verifiable() > 0 {
+                    assert!(queue.verify_batch(filter, &mut randomness).is_empty());
+                }
+            };
+            verify_all(&mut queue);
+            assert!(queue.is_congested() && queue.transfers.len() == VERIFIED_TARGET_COUNT);
+            let mut proposed =
+                queue.take_payload(filter, None, 12_000, MIN_BATCH_AGE).1.transactions;
+            verify_all(&mut queue);
+            proposed.extend(queue.take_payload(filter, None, 12_000, MIN_BATCH_AGE).1.transactions);
+            assert!(proposed == transfers && queue.is_empty());
         });
     }
 
