@@ -77,6 +77,12 @@ impl Checkpoints {
         self.unsigned.as_ref().map(|unsigned| unsigned.backoff.deadline)
     }
 
+    /// Whether the transcript's verification must not be deferred any longer, because this node
+    /// has enough parts to combine.
+    pub fn requires_transcript(&self) -> bool {
+        self.parts.has_complete_subject()
+    }
+
     /// The lowest height at which a signed checkpoint is new.
     fn get_min_height(&self) -> Height {
         self.signed.as_ref().map_or(Height(0), |signed| signed.checkpoint.height.next())

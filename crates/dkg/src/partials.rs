@@ -65,6 +65,10 @@ impl<T: Clone + PartialEq> PartialPool<T> {
         })
     }
 
+    pub fn has_complete_subject(&self) -> bool {
+        !self.complete_subjects.is_empty()
+    }
+
     fn is_complete(&self, key: &CommittedKey, subject: &T) -> bool {
         let weights = self.iter_partials(subject).map(|(member, _)| key.get_weight(member));
         weights.sum::<usize>() >= key.get_threshold()

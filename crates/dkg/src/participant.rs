@@ -172,6 +172,9 @@ impl Participant {
         let (now, epoch, local) = (now.monotonic, state.view.get_epoch(), &mut self.local);
         let context = &mut Context { now, epoch, local, transport };
         let EpochState { key, checkpoints, handoff, .. } = state;
+        if checkpoints.requires_transcript() {
+            key.verify_at = now;
+        }
         let has_work = key.load_shares(context)
             || checkpoints.advance(key, &mut self.checkpoint_queue, context)
             || handoff.as_mut().is_some_and(|handoff| handoff.advance(key, context));
@@ -224,10 +227,12 @@ impl EpochState {
         let EpochView { session, transcript, .. } = &**view;
         let (handoff, early_messages) =
             previous.map(|state| (state.handoff, state.early_messages)).unwrap_or_default();
-        let key = match handoff.filter(|handoff| handoff.session.get_id() == session.session_id) {
+        let mut key = match handoff.filter(|handoff| handoff.session.get_id() == session.session_id)
+        {
             Some(handoff) => handoff.into_key(transcript),
             None => CommittedKey::new(session, session.build_dkg_session(), transcript, None),
         };
+        key.extend_deferral(context.now);
         let checkpoints = Checkpoints::new(view.get_key(), context);
         Self { view: view.clone(), key, checkpoints, handoff: None, early_messages }
     }

@@ -21,8 +21,9 @@ const MIN_WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(30);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(2);
 /// Between two validators' verifications of the committed transcript.
 pub(crate) const VERIFICATION_STAGGER: Duration = Duration::from_millis(6);
+pub(crate) const DEFERRAL_FACTOR_AFTER_SWITCH: u32 = 4;
 /// Between two validators' computations of a state root.
-pub(crate) const CHECKPOINT_STAGGER: Duration = Duration::from_millis(3);
+pub(crate) const CHECKPOINT_STAGGER: Duration = Duration::from_millis(4);
 /// A larger set shares these steps, so that its delays are no longer.
 const MAX_STAGGER_STEPS: usize = 150;
 
