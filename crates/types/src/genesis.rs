@@ -52,7 +52,7 @@ impl Default for Parameters {
             min_validators: 1,
             max_validators: 1000,
             leader_term_rounds: 64,
-            block_interval_ms: 30,
+            block_interval_ms: 40,
             min_round_timeout_ms: 250,
         }
     }
