@@ -33,8 +33,8 @@ use crate::NodeHandle;
 /// Each transaction of a batch counts as one.
 const MAX_REQUESTS: usize = 32_768;
 const MAX_LONG_POLLS: usize = 1024;
-/// Batches that are being received, parsed or verified.
-const MAX_INCOMING_BATCHES: usize = 32;
+/// Of batches that are being received, parsed or verified.
+const MAX_INCOMING_BATCH_BYTES: usize = 32 << 20;
 /// Large responses that their clients have yet to read.
 const MAX_UNSENT_RESPONSE_BYTES: usize = 64 << 20;
 /// One less than the runtime's blocking threads, so that signature verification always has one.
@@ -76,7 +76,7 @@ struct Api {
     oldest_position: AtomicU64,
     requests: Limit,
     long_polls: Limit,
-    incoming_batches: Limit,
+    incoming_batch_bytes: Limit,
     unsent_response_bytes: Limit,
     blocking_jobs: Limit,
 }
@@ -122,7 +122,7 @@ pub async fn serve(listener: TcpListener, node: NodeHandle) -> std::io::Result<(
         oldest_position: AtomicU64::default(),
         requests: Limit::new("requests in progress", MAX_REQUESTS),
         long_polls: Limit::new("long polls", MAX_LONG_POLLS),
-        incoming_batches: Limit::new("incoming batches", MAX_INCOMING_BATCHES),
+        incoming_batch_bytes: Limit::new("bytes of incoming batches", MAX_INCOMING_BATCH_BYTES),
         unsent_response_bytes: Limit::new("bytes of unsent responses", MAX_UNSENT_RESPONSE_BYTES),
         blocking_jobs: Limit::new("concurrent disk reads and encodings", MAX_BLOCKING_JOBS),
     });

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::StatusCode;
 use handoff_api::{
@@ -164,7 +164,9 @@ pub async fn submit_batch(
     query: Query,
     body: Body,
 ) -> Result<Json<BatchResults>> {
-    let permit = api.incoming_batches.acquire_permits(1)?;
+    // The server enforces a declared length. Any other body may be of the largest size.
+    let declared_bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES as u64);
+    let permit = api.incoming_batch_bytes.acquire_permits(declared_bytes as usize)?;
     let bytes = read_body(body, MAX_BODY_BYTES).await?;
     let (submissions, _permits) = api.run_blocking(move |api| start_batch(api, &bytes)).await?;
     drop(permit);
