@@ -52,3 +52,16 @@ Wrong guess: reusing unchanged chunks would save most of a large download. With 
 accounts, practically every chunk of 4,096 accounts had changed. Reuse helps only an idle chain and the replay window.
 Sending the changed pages of 8 accounts instead would cut that download about tenfold, at the cost of another round trip.
 It is not built.
+
+## A crash between installing a snapshot and writing it
+
+A node votes as soon as it has installed a snapshot, and writes it later. After a crash between the two, its journal
+continues after a gap. It discarded the uncommitted blocks of later epochs, and never executed the committed ones.
+
+That can stop the chain. If every running holder of a certified block is such a node, nobody serves the block, and every
+proposal must extend it. With four validators, two such nodes and one that is down suffice:
+`blocks_voted_for_before_an_installed_snapshot_is_written_survive_a_crash` made no progress in 30 s.
+
+Withholding votes until the snapshot is durable would have closed it too, but a write takes up to 3 s with 10 million
+accounts, and 12 s on a busy machine. Instead consensus keeps the journaled blocks until it enters their epoch, and the
+synchronizer gives the replica the journal's own pages once the gap is closed. Neither costs anything without a crash.

@@ -61,3 +61,19 @@ round whose leader is Byzantine.
 A commit proof was first one certificate. But a switch block can commit through a chain of empty descendants, and
 the next epoch reuses their heights, so they cannot be stored as committed blocks. `CommitProof` therefore carries
 their headers.
+
+## Uncertified blocks during a run of timeouts
+
+Each term that timed out left one voted block of up to 2 MiB in the tree and in the journal, which copied it to each new
+segment. The tree evicted nothing above its highest certificate. A test of 29 such terms kept all 29 payloads.
+
+A voter cannot drop such a block. Its certificate may exist unseen and appear later, every proposal must then extend it,
+and only its voters have it. Adopting a certificate only together with its block would allow dropping, but changes how
+timeouts are counted, and was not built.
+
+So a block that is more than 8 terms after its parent must be empty. The rule depends only on the header, so the leader
+and the voters agree on it whatever each has stored. At most 9 payloads, 18 MiB, lie above a certificate, and the first
+certified empty block lifts the rule. Blocks that a node did not vote for are now evicted there too.
+
+Each further term still adds an empty block and safety records, until the next commit. A chain of certified blocks that
+never commits is limited only by its leaders, who stop adding payloads to it.

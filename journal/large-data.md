@@ -3,7 +3,8 @@
 ## Problem
 
 Memory and latency must stay flat up to 29 million transfers, a restart must take 5 s, and a catch-up after five epochs
-2 s, or 20 s with 10 million accounts. Only the parts had been measured. `docs/capacity.md` has the results.
+2 s, or 20 s with 10 million accounts. Only the parts had been measured. `docs/capacity.md` has the current results,
+which come from [the later runs](#a-quiet-machine-with-the-history-checked).
 
 Four validators ran for 28 minutes and 106 epochs, to a log of 35.7 million, on a 32-core machine that other work kept at
 a load average of 30 to 400. The first `drive` offered 45,000 transfers/s and was starved: at 12 million it was 60 s
@@ -81,3 +82,63 @@ At 4,000/s the largest node had 62 MiB with an expiry of 60 s and 123 MiB with 2
 which 40 are the id and its position. With 4 validators both fit 150 MiB. A node that needs more than 89 MiB with the
 SDK's expiry does not fit if all clients choose the maximum. Storing half of each id would save a quarter, and would let a
 sender search for a collision in 2^40 steps, so `max_expiry_ms` stays the control.
+
+## A quiet machine, with the history checked
+
+The runs above could not separate the node from the machine's other work. The rest of this entry is from a 32-core machine
+that ran nothing else, unless it says otherwise. `scenarios/large_data.toml` now has the restarts and catch-ups as faults,
+so one command measures them and checks P1 to P5. The harness needed no change: it was at most 3 ms late at the 99th
+percentile, and checked 29.5 million entries in 64 s and 4.3 GiB. It had only been starved of CPU.
+
+So were the catch-ups with 100,000 accounts that missed 2 s: release 0.2.0 took 0.43 s twice. With 10 million accounts and
+50,000/s it restarted in 3.4 and 3.9 s, at 4,000/s in 3.0 and 3.9 s, and caught up in 8.0 s. That met 5 s with little margin.
+
+### Where a restart spends its time
+
+"The profile is flat" was true by symbol and wrong by phase. Hashing (18%) and the account index (20%) are independent for
+each chunk and each shard. They now run on up to 8 temporary threads, which allocate no page of the state, because of the
+arenas above. Genesis builds its index the same way, and then looks for duplicates.
+
+Seconds until `started`, three alternating runs each on one stopped node, at a load average of 16 to 80:
+
+| Program | From a snapshot and a journal | From `balances.csv` |
+| --- | --- | --- |
+| 0.2.0 | 3.2, 3.7, 3.8 | 14.2, 11.3, 10.9 |
+| Threads (`2248089`) | | 6.7, 7.2, 7.1 |
+| And `const-hex` for parsing (`fa1a904`), which only genesis uses | 2.6, 2.6, 2.6 | 4.2, 4.2, 4.2 |
+| And `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 2.8, 2.6, 2.4 | |
+
+An earlier series gave 3.2, 4.1 and 3.3 s without threads and 3.0, 3.0 and 3.1 s with them. `MALLOC_TOP_PAD_` of 16 MiB,
+which saves `mprotect` calls, gave 2.6, 2.8 and 2.7 s there. It is not set, since it makes every arena keep more memory.
+I expected huge pages to help the page faults and the replay, and that setting did not; I did not check that it got any.
+
+What remains, on one thread: 0.25 s to scan the journal, 0.95 s to decode the snapshot (three quarters of it in the kernel,
+for 800 MB of new pages), and up to 1.6 s of replay, mostly cache misses. The threads take 0.35 s. Decoding on them would
+bring the second copy of the state back.
+
+### Results
+
+Seconds to serving, in the order of the scenario's faults.
+
+| Fault | Seed 7101 | Seed 7201 |
+| --- | --- | --- |
+| Restart at 52,000/s, with 3, 15 and 28 million entries | 2.9, 2.9, 4.4 | 4.0, 2.9, 4.2 |
+| Five epochs offline at 52,000/s | 4.6, 5.1 | 7.2, 5.9 |
+| Restart at 4,000/s, with 29 million | 2.1, 2.1, 2.2, 2.2, 2.4, 1.7 | 3.0, 2.5, 2.6, 1.9, 1.9 |
+| Five epochs offline at 4,000/s | 4.2 | Interrupted, then 3.6 |
+
+The scenario's last kill hit that node during its download. The kill was timed from epoch 4 and the catch-up from epoch 9,
+and those epochs were overloaded, which probably brought them together. I did not keep the log that would confirm it. Both
+are now timed from epoch 9.
+
+In the first run, the p50 at 52,000/s rose from 140 to between 200 and 750 ms over the last quarter, which looked like a
+cost of the log. The second run sampled CPU time: a replica used 58 to 64% of a core throughout, and its last quarter was
+its fastest, at 130 to 170 ms. Its first 100 s were at 1.0 to 1.4 s instead, with a handoff p99 of 9.5 s. So the rate is
+near the limit, where a backlog drains slowly, whatever the log's size.
+
+Memory rose by 50 to 150 MiB between 4 and 29 million entries, in steps, and was constant over the last 7 million of the
+second run. A restart with the whole log gives 816 MiB against 779 with none. I take the steps for high-water marks of
+pinned snapshots and backlogs, but did not profile the heap. A catch-up still leaves 1,700 to 1,800 MiB.
+
+With 100,000 accounts, in ms: 405, 400, 407, 363, 409, 374 and 378 at 4,000/s; 761, 754, 513, 575, 442, 673 and 874 at
+20,000/s; and 572, 599 and 573 with four times as long an outage at 4,000/s.
