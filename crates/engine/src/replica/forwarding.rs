@@ -78,19 +78,12 @@ impl Replica {
         let has_new_barrier =
             self.barriers.sample_barrier(is_recovering, now, &mut self.randomness);
         self.forwarding.batch_deadline = None;
-        let Some(next_proposer) = self.find_next_proposer() else { return };
-        let is_reachable = |peer: &_| self.keyring.has_identity(peer) || host.is_connected(peer);
-        // If the proposer has failed, its successor then has everything in time for its first block.
-        let find_successor = || {
-            let term = self.consensus.get_term().next();
-            Some(self.get_identity(self.consensus.get_schedule().get_fallback_leader(term)))
-                .filter(is_reachable)
-        };
-        let Some(leader) = Some(next_proposer).filter(is_reachable).or_else(find_successor) else {
+        let Some(leader) = self.find_next_proposer() else { return };
+        let is_own = self.keyring.has_identity(&leader);
+        if !is_own && !host.is_connected(&leader) {
             self.forwarding.leader = None;
             return;
-        };
-        let is_own = self.keyring.has_identity(&leader);
+        }
         let forwarding = &mut self.forwarding;
         let timeout = Some((self.view.get_epoch(), self.consensus.get_term()));
         let has_timed_out = self.consensus.follows_timeout() && forwarding.last_timeout != timeout;
