@@ -65,7 +65,7 @@ their headers.
 ## Uncertified blocks during a run of timeouts
 
 Each term that timed out left one voted block of up to 2 MiB in the tree and in the journal, which copied it to each new
-segment. The tree evicted nothing above its highest certificate. A test of 29 such terms kept all 29 payloads.
+segment. The tree evicted nothing above its highest certificate. With votes dropped, all 14 terms of a simulation had a payload.
 
 A voter cannot drop such a block. Its certificate may exist unseen and appear later, every proposal must then extend it,
 and only its voters have it. Adopting a certificate only together with its block would allow dropping, but changes how

@@ -136,9 +136,14 @@ cost of the log. The second run sampled CPU time: a replica used 58 to 64% of a 
 its fastest, at 130 to 170 ms. Its first 100 s were at 1.0 to 1.4 s instead, with a handoff p99 of 9.5 s. So the rate is
 near the limit, where a backlog drains slowly, whatever the log's size.
 
-Memory rose by 50 to 150 MiB between 4 and 29 million entries, in steps, and was constant over the last 7 million of the
+Memory rose by 40 to 150 MiB between 4 and 29 million entries, in steps, and was constant over the last 7 million of the
 second run. A restart with the whole log gives 816 MiB against 779 with none. I take the steps for high-water marks of
 pinned snapshots and backlogs, but did not profile the heap. A catch-up still leaves 1,700 to 1,800 MiB.
 
 With 100,000 accounts, in ms: 405, 400, 407, 363, 409, 374 and 378 at 4,000/s; 761, 754, 513, 575, 442, 673 and 874 at
 20,000/s; and 572, 599 and 573 with four times as long an outage at 4,000/s.
+
+A shorter run at `d970260`, with the block interval of 40 ms, repeated the faults of the 0.2.0 run above on a host that
+withheld 179 CPU-seconds (4 in that run). It restarted in 3.4 and 3.9 s at 50,000/s and in 2.2 and 2.5 s at 4,000/s, and
+caught up in 6.3 s. P1 to P5 held over 4.4 million entries. Its p50 was 82 ms at 4,000/s, and 280 to 950 ms at 50,000/s,
+against 100 to 210 ms before. The run cannot separate the host from the changes to the commit path.
