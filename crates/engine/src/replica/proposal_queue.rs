@@ -5,7 +5,7 @@
 //! Transfers wait in arrival order, and are verified only shortly before their turn. So a backlog
 //! costs the leader memory but no time, and nothing in it is overtaken by a newer transfer.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
 use handoff_crypto::Signature;
@@ -149,8 +149,12 @@ impl ProposalQueue {
     }
 
     /// Verifies the new stake changes and the next new transfers in one batch, and returns the
-    /// senders of invalid ones.
-    pub fn verify_batch(&mut self, filter: &Filter, randomness: &mut Randomness) -> Vec<PublicKey> {
+    /// senders of invalid ones. Their other transfers are dropped, since bisection is expensive.
+    pub fn verify_batch(
+        &mut self,
+        filter: &Filter,
+        randomness: &mut Randomness,
+    ) -> BTreeSet<PublicKey> {
         let transfer_count = self.count_verifiable();
         let select_new = |(peer, transaction)| {
             let hashed = HashedTransaction::new(filter.chain_id, transaction);
@@ -167,12 +171,15 @@ impl ProposalQueue {
             self.unverified_transfers.shrink_to(MAX_VERIFICATION_COUNT);
         }
         let results = verify_hashed_transactions(transactions, randomness);
-        let mut invalid_senders = Vec::new();
+        let mut invalid_senders = BTreeSet::new();
         for (peer, result) in peers.into_iter().zip(results) {
             match result {
                 Ok(transaction) => self.add_verified(transaction, Duration::ZERO),
-                Err(_) => invalid_senders.push(peer),
+                Err(_) => _ = invalid_senders.insert(peer),
             }
+        }
+        if !invalid_senders.is_empty() {
+            self.unverified_transfers.retain(|(peer, _)| !invalid_senders.contains(peer));
         }
         invalid_senders
     }
@@ -322,6 +329,22 @@ mod tests {
             verify_all(&mut queue);
             proposed.extend(queue.take_payload(filter, None, 12_000, MIN_BATCH_AGE).1.transactions);
             assert!(proposed == transfers && queue.is_empty());
+        });
+    }
+
+    #[test]
+    fn an_invalid_transfer_drops_only_the_backlog_of_its_sender() {
+        let (mut queue, [faulty, honest]) =
+            (ProposalQueue::default(), [1, 2].map(|it| PublicKey([it; 32])));
+        let mut transfers: Vec<_> =
+            TRANSFERS.iter().map(|it| it.get_transaction().clone()).collect();
+        transfers[0].body.nonce.0 += 1;
+        let honest_transfers = transfers.split_off(transfers.len() - 10);
+        queue.add_unverified(faulty, transfers, true, Duration::ZERO);
+        queue.add_unverified(honest, honest_transfers, true, Duration::ZERO);
+        use_filter(|filter| {
+            assert_eq!(queue.verify_batch(filter, &mut Randomness::from_seed(1)), [faulty].into());
+            assert_eq!(queue.count_verifiable(), 10);
         });
     }
 

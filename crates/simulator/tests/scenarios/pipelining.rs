@@ -1,5 +1,7 @@
 //! A leader that is far from its quorum sends batches ahead of its proposals.
 
+use std::collections::BTreeSet;
+
 use handoff_engine::{Delivery, Message, Shard};
 use handoff_types::*;
 
@@ -108,6 +110,28 @@ fn transfers_in_the_batches_of_a_failed_leader_commit_under_the_next() -> Outcom
     simulation.run_until(TIMEOUT, |_| *shard_count.borrow() > 0)?;
     simulation.inject_fault(&[leader], Fault::PowerLoss, INDEFINITELY)?;
     simulation.run_until(TIMEOUT, |simulation| simulation.get_model().log.len() > log_size + 430)
+}
+
+#[test]
+fn a_backlog_is_announced_to_every_node_and_commits_without_a_resend() -> Outcome {
+    let mut simulation = start_distant_network(7, 600_000)?;
+    let leader = simulation.find_leader().unwrap();
+    let state = filter_with_state(&mut simulation, |state: &mut (BTreeSet<_>, usize), packet| {
+        match packet.content {
+            Content::Consensus(Message::Overloaded) => _ = state.0.insert(packet.recipient),
+            Content::Consensus(Message::Transactions(forwarded)) => state.1 += forwarded.len(),
+            _ => {}
+        }
+        Verdict::Deliver
+    });
+    for offset in 1..=2 {
+        simulation.submit_burst((leader + offset) % VALIDATOR_COUNT, 16_000);
+    }
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_model().log.len() > 28_000)?;
+    let (notified_nodes, forwarded_count) = state.take();
+    assert_eq!(notified_nodes.len(), VALIDATOR_COUNT - 1);
+    assert!(forwarded_count < 32_100, "{forwarded_count} transactions were forwarded");
+    Ok(())
 }
 
 #[test]
