@@ -129,7 +129,8 @@ impl BatchCache {
         ids: &[Hash],
         remainder: Payload,
     ) -> Option<(Payload, Vec<Range<usize>>)> {
-        if self.estimate_bytes(ids) > MAX_PAYLOAD_BYTES {
+        let remainder_bytes = get_encoded_size(&remainder) - get_encoded_size(&Payload::default());
+        if self.estimate_bytes(ids) + remainder_bytes > MAX_PAYLOAD_BYTES {
             return None;
         }
         let (mut payload, mut unverified_ranges) = (Payload::default(), Vec::<Range<_>>::new());
@@ -202,5 +203,7 @@ mod tests {
         cache.get_mut(&id).unwrap().content = Some(Payload::default());
         assert!(cache.concatenate(&[id; 2], Payload::default()).is_some());
         assert!(cache.concatenate(&[id; 3], Payload::default()).is_none());
+        let remainder = Payload { barriers: vec![Barrier::default()], ..Payload::default() };
+        assert!(cache.concatenate(&[id; 2], remainder).is_none());
     }
 }
