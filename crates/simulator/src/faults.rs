@@ -128,6 +128,12 @@ impl Simulation {
         let keyring = self.nodes[node].keyring.clone();
         self.network.endpoints[node].peer =
             Peer::new(keyring.0.iter().map(|keys| keys.public.identity_key));
+        self.reload_keyring(node, keyring);
+    }
+
+    /// Gives a running node the keys of an edited key file. Its connections and its next start keep
+    /// the node's own keyring.
+    pub fn reload_keyring(&mut self, node: NodeIndex, keyring: Keyring) {
         self.post_input(node, Lane::Replica, Input::Keyring(keyring));
     }
 

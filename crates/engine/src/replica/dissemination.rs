@@ -173,7 +173,11 @@ impl Replica {
             |payload| Message::Proposal { proposal: Box::new(proposal.clone()), payload };
         let remainder_bytes = get_encoded_size(&remainder);
         let demand_bytes = remainder_bytes * audience.len();
-        if ids.is_empty() && demand_bytes <= DIRECT_BUDGET_BYTES {
+        let origin = self.get_identity(proposal.header.proposer);
+        // Consensus keeps a key that was removed from the key file, but no batch can be signed.
+        if (ids.is_empty() && demand_bytes <= DIRECT_BUDGET_BYTES)
+            || !self.keyring.has_identity(&origin)
+        {
             return create_header(Delivery::Inline(payload.clone())).send(&audience, host);
         }
         let localities = self.group_by_locality(audience, host);
@@ -183,7 +187,6 @@ impl Replica {
         }
         // A small block is cheap to fetch, so it does without parity and its messages.
         let has_parity = !ids.is_empty() || remainder_bytes > MAX_UNCODED_BYTES;
-        let origin = self.get_identity(proposal.header.proposer);
         let mut batch = self.create_batch(origin, &remainder, has_parity, &localities);
         ids.push(batch.id);
         let header = create_header(Delivery::Batches { ids, remainder: Payload::default() });

@@ -135,6 +135,15 @@ fn a_backlog_is_announced_to_every_node_and_commits_without_a_resend() -> Outcom
 }
 
 #[test]
+fn a_leader_whose_key_is_removed_from_its_key_file_commits_large_payloads() -> Outcome {
+    let mut simulation = start_distant_network(8, 600_000)?;
+    let leader = simulation.find_leader().unwrap();
+    simulation.reload_keyring(leader, Keyring::from_seeds([&[9; 32]]));
+    simulation.submit_burst((leader + 1) % VALIDATOR_COUNT, 16_000);
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_model().log.len() > 14_000)
+}
+
+#[test]
 fn a_follower_cannot_displace_or_forge_the_batches_of_the_leader() -> Outcome {
     let mut simulation = start_distant_network(5, 600_000)?;
     let leader = simulation.find_leader().unwrap();
