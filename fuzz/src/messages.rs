@@ -12,7 +12,7 @@ use std::time::Duration;
 use arbitrary::{Arbitrary, Unstructured};
 use handoff_consensus::Timeout;
 use handoff_crypto::hash_parts;
-use handoff_engine::{Delivery, Manifest, Message};
+use handoff_engine::{Delivery, Message};
 use handoff_simulator::*;
 use handoff_types::*;
 
@@ -20,7 +20,7 @@ const MAX_EDIT_COUNT: usize = 16;
 const SEED_COUNT: u8 = 4;
 /// Bits of the input's first byte.
 const SHARD_FLAG: u8 = 4;
-const MANIFEST_FLAG: u8 = 8;
+const HEADER_FLAG: u8 = 8;
 const BYZANTINE_NODE: NodeIndex = 0;
 const RESTARTED_NODE: NodeIndex = 3;
 /// Above the network's latency, so that the edited copies arrive first.
@@ -85,10 +85,17 @@ impl Edit {
 fn authenticate_message(bytes: Vec<u8>, simulation: &Simulation) -> Vec<u8> {
     let Ok(mut message) = decode::<Message>(&bytes) else { return bytes };
     let chain_id = simulation.get_genesis().spec.get_chain_id();
-    let key = &simulation.get_keyring(BYZANTINE_NODE).0[0].consensus;
+    let keys = &simulation.get_keyring(BYZANTINE_NODE).0[0];
+    let key = &keys.consensus;
     match &mut message {
         Message::Proposal { proposal, payload: Delivery::Inline(payload) } => {
             proposal.header.payload_hash = payload.compute_hash();
+        }
+        Message::Shard(shard) => {
+            if let [hash] = &mut shard.manifest.shard_hashes[..] {
+                *hash = hash_parts(&[&shard.bytes]);
+            }
+            shard.signature = keys.identity.sign(&shard.manifest.compute_id(&chain_id).0);
         }
         Message::Vote(vote) => vote.signature = key.sign(&vote.target.encode_message(&chain_id)),
         Message::Timeout(timeout) => {
@@ -155,28 +162,29 @@ pub fn run_scenario(
     run_for(&mut simulation, 1500)
 }
 
-/// The scenario's payloads are too small for shards, so this splits a proposal into a manifest and
-/// one shard. It sends one of the two, and returns the other for editing.
+/// The scenario's payloads are too small for shards, so this splits a proposal into a header and
+/// a batch of one shard. It sends one of the two, and returns the other for editing.
 fn convert_to_shard(
     content: Content,
     simulation: &mut Simulation,
     recipient: NodeIndex,
-    returns_manifest: bool,
+    returns_header: bool,
 ) -> Content {
     let Content::Consensus(Message::Proposal { proposal, payload: Delivery::Inline(payload) }) =
         content
     else {
         return content;
     };
-    let mut bytes = encode(&payload);
-    let payload_bytes = bytes.len() as u32;
-    bytes.resize(bytes.len().next_multiple_of(2), 0);
-    let manifest = Manifest { payload_bytes, shard_hashes: vec![hash_parts(&[&bytes])] };
-    let members = simulation.get_genesis().spec.validators.iter();
-    let recipients = members.map(|member| member.keys.keys.identity_key).collect();
-    let header = Message::Proposal { proposal, payload: Delivery::Shards(manifest) };
-    let shard = Message::Shard { bytes, recipients };
-    let (sent, returned) = if returns_manifest { (shard, header) } else { (header, shard) };
+    let spec = &simulation.get_genesis().spec;
+    let (chain_id, round) = (spec.get_chain_id(), (proposal.header.epoch, proposal.header.round));
+    let key = &simulation.get_keyring(BYZANTINE_NODE).0[0].identity;
+    let mut shard = create_single_shard(&chain_id, key, round, &payload);
+    shard.recipients = spec.validators.iter().map(|member| member.keys.keys.identity_key).collect();
+    let ids = vec![shard.manifest.compute_id(&chain_id)];
+    let payload = Delivery::Batches { ids, remainder: Payload::default() };
+    let (header, shard) =
+        (Message::Proposal { proposal, payload }, Message::Shard(Box::new(shard)));
+    let (sent, returned) = if returns_header { (shard, header) } else { (header, shard) };
     simulation.inject_message(BYZANTINE_NODE, recipient, Channel::Consensus, encode(&sent));
     Content::Consensus(returned)
 }
@@ -188,7 +196,7 @@ pub fn run_edits(channel: Channel, input: &[u8]) {
     let edits: Vec<_> = std::iter::from_fn(read_edit).take(MAX_EDIT_COUNT).collect();
     let result = run_scenario(seed, |simulation, sender, recipient, mut content| {
         if seed & SHARD_FLAG != 0 {
-            content = convert_to_shard(content, simulation, recipient, seed & MANIFEST_FLAG != 0);
+            content = convert_to_shard(content, simulation, recipient, seed & HEADER_FLAG != 0);
         }
         let encoded = encode_content(&content, simulation.get_model().get_epoch());
         let Some((_, original)) = encoded.filter(|(actual, _)| *actual == channel) else { return };
