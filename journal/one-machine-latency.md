@@ -76,36 +76,77 @@ The first run on an older EPYC had a median of 250 to 400 ms: 20 of its cores we
 that in the Ed25519 library. That is why there is an AVX2 backend
 ([ed25519-batch-verification.md](ed25519-batch-verification.md)).
 
-## What still misses
+## The spike after a switch
 
-Three runs of the full `rivermark` scenario took 22 cores and had a worst handoff of 337 to 445 ms. The first guess was
-that tuning on the shortened scenario had hidden something. But two more runs of the same build, ten minutes later, took
-18 and 19 cores and gave 170 and 234 ms: most of the difference was the host. The ratio to the steady p99 missed 1.25 in
-all five, at 1.7 to 3.0. The gain of keeping the leader was not measured by itself.
+At this point (`5e91c91`) the full `rivermark` scenario had a worst handoff of 170 to 445 ms, at 1.7 to 3.0 times the
+steady p99. I first blamed the host, and then the amount of work at a switch. Both were mostly wrong. A `perf` profile cut
+into 50 ms intervals, by thread and aligned with the round trace, showed separate causes that an average over the run
+had hidden. From here on, rows are `rivermark` with four epochs of 5 s, one run each, unless they say otherwise.
 
-One trace of the full scenario, on the slower host and with the same leader throughout, shows where the time goes:
-
-| Round | Transfers | Until the 100th validator has the block, ms | Round, ms |
+| Cause | Evidence | Change | Effect |
 | --- | --- | --- | --- |
-| Steady, median | 120 | 7 | 30 |
-| The empty round | 0 | 16 | 87 |
-| First of the new epoch | 241 | 26 | 58 |
-| Second | 502 | 115 | 124 |
-| Third | 393 | 54 | 63 |
+| The Reed-Solomon library builds 8 MiB of tables on first use, and the first block above 64 KiB is usually the one after a switch | 24 cores in the replica threads for 400 ms, a round of 555 ms, two timeouts and a handoff p99 of 1,561 ms. Over a whole run the symbol had 0.9% | The keys thread builds them at start | No such round in any later trace |
+| Every node computed the switch's state root at once, and the deferred transcript verifications lost their delay | 12 cores in the keys threads for 100 ms, and the leader took 129 ms to send a block | Both start by descending stake, and the delay survives the switch | 3 to 6 cores. With the first row: [278, 1561, 328] to [230, 193, 186], with epochs of 7 s |
+| The harness forked itself for each joiner, to set the child's death signal | TLB shootdowns in the generator. On `tmpfs`, rounds 2 and 3 of an epoch held 3 and 1 transfers, and round 4 held 301 | `posix_spawn`, through `setpriv` | Those rounds hold their share. This fixes the measurement, not the product |
+| An observer never syncs its journal, so a joiner's first vote synced about 3 MB | Round 1 of every epoch waited 20 to 30 ms for the disk, against 3 to 6 ms without joins. Block-layer events named six journal threads | The journal starts writeback after 256 KiB without a sync | Round 1 takes 13 to 31 ms, not 29 to 45 |
+| History writeback started 15 ms after a commit, which had been right until leaders began to announce commits | The delay now moved it *into* the next round's syncs | No delay, and no writeback thread | The 100th vote of a median round: 18 to 20 ms before, 14 ms after |
+| Each node redialed each stopped leaver about five times | 4 to 7 cores in the network threads for 500 ms | A refused dial backs off for 1 s | Peaks of 5 to 6 cores for 100 ms remain: removing 1,200 connections |
+| The last 90 verifications ran during the new epoch's first rounds | Slow transfers from 100 to 400 ms after the switch | Their delays are four times as long after the switch | Full scenario, one seed: [120, 168, 142, 135] to [120, 147, 127, 147], which is within the noise |
 
-The disk is not the cause here. Two candidates, neither tested:
+A vote's hash to the curve is now reused for that vote's certificate. By calculation that saves 0.3 cores. It was not
+measured by itself.
 
-- Everything that the switch sets off runs at once: the remaining third of transcript verifications, which lose their
-  random delay when the epoch changes, and a state root and checkpoint on every node.
-- One late round makes the next block exceed 27 KB, where it is relayed, or 64 KB, where it is coded. On one machine
-  that costs more CPU than it saves, and a late relay costs a fetch after 83 ms.
+The stagger costs the gate about 0.1 s. Descending stake is what keeps that small: 60 of 150 validators hold 2/3.
 
-So this is not a measured limit of the machine, and the targets for the handoff p99 and the commit gap remain open. The
-highest sustained rate at 150 processes has not been measured either.
+Not kept:
+
+| Attempt | Result |
+| --- | --- |
+| `SCHED_BATCH` with a 20 ms slice for the nodes | The leader's 99th percentile for sending a block fell from 35 to 20 ms, but its followers then waited instead: [212, 183, 292, 173]. On `tmpfs`, [163, 163, 223, 155] against [138, 167, 143, 124] |
+| `SCHED_IDLE` for the keys thread, this time set once by the node | [216, 356, 259, 210] against [227, 271, 271, 213], with more steal time and a longer gate |
+| Evicting written pages, since this virtual machine pays for each new page of the cache | 19.1 cores against 19.8, but joiners then read their blocks from the disk |
+| Inline payloads up to 8 MiB in all, at a 50 ms interval | The same median, 115 against 114 ms |
+
+### The block interval again
+
+The earlier comparison had all of those causes in it. After the fixes, with the same seed:
+
+| Interval | Steady p50 | Steady p99 | Handoffs | Cores |
+| --- | --- | --- | --- | --- |
+| 30 ms | 71 | 108 | [93, 112, 169, 136] | 21.2 |
+| 40 ms | 87 | 121 | [118, 125, 138, 134] | 18.2 |
+| 50 ms | 109 | 151 | [148, 148, 162, 145] | 17.7 |
+| 30 ms, full scenario, two seeds | 69, 69 | 102, 106 | Worst 154, 164 | 19.5, 19.4 |
+| 40 ms, alternating with those | 86, 88 | 122, 126 | Worst 139, 168 | 17.3, 17.8 |
+
+About half of the CPU time is a fixed cost of each round, so a longer interval leaves idle time in which a handoff's work
+fits, and the unpaced rounds of a switch catch up. **The default is now 40 ms.** It costs 18 ms of median latency. The worst
+handoff is no better in absolute terms on this machine, so most of the better ratio comes from the higher steady p99. What
+decided it is the two spare cores, which a slower or busier host needs. A network that wants the lower median can set 30.
+
+@@LIMIT@@
+
+## The highest rate
+
+Three epochs of 7 s with churn, one run each.
+
+| Offered | For each request | Committed | Steady p50 | Steady p99 | Handoff p99 | Gate | Largest node | Cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8,000/s | 1 | 7,963/s | 119 ms | 318 ms | 733 ms | 1.7 s | 85 MiB | 24 |
+| 12,000/s | 1 | 11,823/s | 321 ms | 792 ms | 1.6 s | 3.3 s | 110 MiB | 26 |
+| 14,000/s | 1 | 11,471/s | 3.1 s | 11 s | 11 s | 9.1 s | 217 MiB | 29 |
+| 16,000/s | 1 | 9,770/s | 7.8 s | 38 s | 40 s | 8.8 s | 225 MiB | All |
+| 17,000/s | 20 | 9,329/s | 6.9 s | 46 s | 44 s | 11 s | 298 MiB | All |
+
+The limit is the CPU: the step from 4,000 to 8,000/s adds 6 cores, at which 32 cores are used up near 13,000/s. Past it the
+committed rate falls instead of staying level. The generator shares the cores, retries, and ran 16 s late in the last two
+rows, and the rate includes the final drain with its backoffs. I did not separate these. The last three rows had 204,000,
+554,000 and 13,000 answers of 429, completed every handoff and acknowledged every transfer.
 
 ## Overload
 
-One run of `scenarios/overload.toml`, a burst of 50,000 transfers/s for 3 s over a handoff: the gate took 1.4 s, the
-longest commit gap was 161 ms, the largest node had 124 MiB and every transfer was acknowledged, the slowest after 12 s.
-No request got a 429, so the backlog waited in the client's SDK. This run therefore shows that the DKG is not starved,
-but not the nodes' explicit rejections, which only the API tests on small clusters cover.
+`scenarios/overload.toml` sends 50,000 transfers/s for 3 s over a handoff, and got no 429: the SDK keeps at most 2,048
+requests open for each node, and held the backlog itself. So it showed a gate of 1.4 s and 124 MiB, but no refusal.
+`scenarios/overload_batches.toml` puts 20 transfers in a request. The nodes answered 1,548 requests with 429, the largest had
+152 MiB, and every transfer was acknowledged within 13.5 s. The gate took 6.6 s, with up to 0.9 s between commits: a
+handoff needs five or six rounds, however full they are.

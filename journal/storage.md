@@ -60,7 +60,10 @@ more than how the journal is.
   line of the table). It was rejected for that reason.
 - Segment sizes are random between 16 and 32 MiB, so that validators do not all start a segment in one round.
 
-**Chosen:** buffered appends, with staggered and late writeback. **Headroom left:** `O_DIRECT` over zeroed blocks is 3 to 5 ms
+Once leaders announced commits between rounds, the 15 ms delay became harmful and was removed
+([one-machine-latency.md](one-machine-latency.md)).
+
+**Chosen:** buffered appends, with staggered writeback. **Headroom left:** `O_DIRECT` over zeroed blocks is 3 to 5 ms
 faster per round. The experiment zeroes its file beforehand. A node would have to write those zeros while it runs, which adds
 a third stream of 3 MB per round to the device, or recycle segments, of which it has none until its first snapshot. That
 variant was not built into the node. On ext4 with a journal, overwriting should gain more than it does here.

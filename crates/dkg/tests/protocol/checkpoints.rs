@@ -85,3 +85,15 @@ fn a_signature_for_another_checkpoint_is_rejected() {
     cluster.run_until_signed();
     assert!(cluster.nodes.iter().all(|node| node.signed.as_ref().unwrap().height == Height(2)));
 }
+
+#[test]
+fn validators_that_deferred_their_verification_replace_ready_signers_that_fail_at_the_switch() {
+    let mut cluster = Cluster::new(6, &[10; 60], 60);
+    cluster.freeze(&[10; 60]);
+    cluster.run_until(|cluster| cluster.view.get_epoch().0 == 1);
+    let has_shares = |node: &usize| cluster.get_status(*node).has_valid_next_shares.is_some();
+    let prepared_nodes: Vec<_> = (0..60).filter(has_shares).collect();
+    assert!(prepared_nodes.len() < 55, "{} nodes have shares", prepared_nodes.len());
+    prepared_nodes[..19].iter().for_each(|node| cluster.stop_node(*node));
+    assert!(cluster.run_until_signed() < Duration::from_secs(2));
+}
