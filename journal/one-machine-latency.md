@@ -124,7 +124,26 @@ fits, and the unpaced rounds of a switch catch up. **The default is now 40 ms.**
 handoff is no better in absolute terms on this machine, so most of the better ratio comes from the higher steady p99. What
 decided it is the two spare cores, which a slower or busier host needs. A network that wants the lower median can set 30.
 
-@@LIMIT@@
+### What limits the ratio
+
+Five fresh seeds of the full scenario gave 1.17 to 1.29 times the steady p99 (`docs/performance.md`). The two above 1.25
+are the two in which the host withheld 23 and 36 s of CPU time. What is left:
+
+- **The statistic.** It is the worst of eight windows over a pooled p99. The same windows placed 7 s earlier, where there
+  is no handoff, gave 1.04, 1.05, 1.13, 1.05 and 1.05.
+- **Four rounds for two.** A transfer that just misses the switch block waits for that block's round, the empty round and
+  two rounds of the new epoch. Unpaced, they take about 20, 40, 20 and 25 ms, and the announcement 10, so about 115 ms
+  against the steady 120. The empty round is the long one, since its leader broadcasts twice. Sending the commit proof to
+  a quorum first would save about 8 ms by my estimate, and was not built. Overlapping the rounds gained nothing
+  ([switch.md](switch.md)).
+- **Joiners and leavers on the same cores.** They load genesis, make 158 handshakes or close as many connections, mostly just
+  after a switch. With stake changes only, at a 30 ms interval, three of four handoffs had 107 to 123 ms against a steady
+  p99 of 130. The fourth had 277, in a run with 64 s of steal.
+
+On the Zen 3 machine without AVX-512, the nodes take 23 of 32 virtual cores on average, and a handoff's work does not fit in the
+rest: the transcript alone takes 0.6 to 1.0 s, against 0.3 s here, and the handoff p99 is 313 to 367 ms. I did not trace that
+machine. Spreading the work further would trade that p99 against a gate that already misses, at 1.9 s: the stagger of the
+state root adds about 0.2 s to it. What should help both is an AVX2 backend for the BLS12-381 arithmetic, which is not built.
 
 ## The highest rate
 
