@@ -44,7 +44,7 @@ It was adequate at 4,000 transfers/s and collapsed at 20,000. The trace of each 
 My first guess was the load generator, which was using 8.7 cores on retries. Batching its requests removed that and left
 the collapse.
 
-## Shards (chosen)
+## Shards
 
 `4e328b5`. The payload becomes up to 20 data shards and half as many Reed-Solomon parity shards. Each goes to one node
 of each locality, which sends it to the others, so all of a region's links work at once and there is one relay hop.
@@ -74,7 +74,7 @@ Sending the first locality's shards before the other localities' headers (`d37ed
 headers take to send. Under a leader in Asia p50 was about 870 ms before, and 865 and 845 ms after with other leaders,
 so the gain is within the difference between machines.
 
-## The limit that remains
+## The limit of shards alone
 
 A full block of 12,700 transfers takes 360 ms under a leader in the west of the US and 470 ms in Europe: 35,000 and
 27,000 transfers/s. That is `c` = 17 to 21 µs, of which the link accounts for about 7. The rest is serial work on two
@@ -85,5 +85,55 @@ region that the quorum needs makes a round of 600 to 1,000 ms.
 Shaping each node's output to 970 Mbit/s with a deep local queue was meant to turn those losses into backpressure. The
 fault run with it was no better (16,600 against 16,900 transfers/s).
 
-Not tried: sending the next payload's shards while the leader waits for votes, which would take `c` off the round
-at the cost of one more round of latency under overload.
+## Batches ahead of the proposal (chosen)
+
+While the leader waits for votes, it sends its verified transfers every 25 ms as a batch, through the same relays. Followers
+decode and verify each batch on arrival, and the proposal names the batches. `Block` and the stored formats are unchanged.
+
+At 20,000 transfers/s with seed 21, one run each. The rounds are medians under the same two leaders in Europe, whose quorum is
+200 ms away. The second has a slow machine.
+
+| Commit | Change | Header to vote | Rounds | p50 | Steady p99 | Handoff p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `413ac32` | Shards alone, under another leader in Europe | | | 1,067 ms | 1,442 ms | 1,835 ms |
+| `163c696` | Batches, and a last one with the proposal | 32 ms | 253, 308 ms | 885 ms | 1,327 ms | 1,585 ms |
+| `bed2f0a` | No last batch; the leader proposes before it executes | 17 ms | 231, 256 ms | 808 ms | 1,260 ms | 1,297 ms |
+
+I expected the last batch to cost 2 or 3 ms, in the shadow of the header's broadcast. It cost 20, because its relays were
+executing the block that the header had just committed. Now a proposal names only batches that are at least 10 ms old. A
+transfer waits about 22 ms longer for its proposal, once, and saves 15 ms in each of 2.5 rounds. Proposing before executing
+accounts for the rest of the shorter round: 7 ms under the first leader and 35 under the second. That split comes from the
+traces; the two changes were not run apart.
+
+Old and new alternately, with fresh seeds (`413ac32`, `d01fea0`). The new version also has other changes to the DKG and the
+journal. A faster chain reaches other terms, so the leaders differ, and the ratio to their floor compares better than p50.
+
+| Seed | p50 | Ratio to the floor | Steady p99 | Handoff p99 | Gate |
+| --- | --- | --- | --- | --- | --- |
+| 31 | 740, 607 ms | 1.55, 1.26 | 1,351, 949 ms | 1,438, 1,266 ms | 2.2, 1.7 s |
+| 32 | 1,069, 820 ms | 1.64, 1.26 | 1,499, 1,074 ms | 2,113, 1,313 ms | 2.6, 2.1 s |
+| 33 | 1,183, 886 ms | 1.86, 1.26 | 1,629, 1,147 ms | 1,919, 1,397 ms | 2.7, 2.4 s |
+
+At 4,000 transfers/s the ratio by region went from between 1.19 and 1.24 to between 1.09 and 1.17.
+
+**Costs.** A validator uses 0.22 cores instead of 0.18 at the peak, and 0.13 instead of 0.10 at 4,000 transfers/s. Traffic
+grows by 5%. A small batch has 4 data and 2 parity shards, so three failed relays in a locality make it fetch the block, where
+a whole block at that rate survived about five. A follower that lacks one batch fetches the whole block.
+
+**Choices that were not measured.**
+
+- Each shard carries its manifest with the leader's signature. An announcement over the leader's own connections would need no
+  signature, but would cost it 6,000 more messages a second. The signature also replaced the queue of shards that overtake their
+  header. A batch that a header has named needs no signature check, except at its relays.
+- A follower's cache refuses past a quota for each proposer and never evicts. With eviction, a leader could make relays
+  amplify an unlimited stream, and a relay could replay old batches to displace new ones.
+- Nothing is sent ahead if the quorum is nearer than 30 ms. On one machine a block therefore takes as many messages as before.
+
+**What remains.** A round at the peak is still about 30 ms above its round trip, 13 of them for the follower's execution of the
+committed block, which overlaps with its sync. The leader's two cores also run its tunnel, and it executes a block two to four
+times as slowly as a follower. A new leader gets the resent transfers together with its votes, too late for its first block, so
+each change of leader adds about 500 ms for a few hundred milliseconds of arrivals.
+
+**Simulator.** A third of the seeds now have bursts, and a new misbehavior moves forged or equivocating payloads into batches
+that it may reorder or repeat. 7,150 seeds from 200,050 on had no violation, with 5,439 proposals that named honest batches and
+14,710 Byzantine ones. The planted bug `no-batch-signature-check` was caught by one of the first 1,000 seeds, 115.

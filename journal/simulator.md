@@ -61,6 +61,7 @@ the seeds' meaning, and these rows come from several nearby commits, so read the
 | `no-recovery-nonce` | A node with an empty disk resumes like one with a safety record | 12 | `HonestSigning` |
 | `commit-without-consecutive-rounds` | Any certified child commits its parent | 16 | `StableLog` |
 | `dkg-message-sent-once` | A DKG message is never resent | 62 | `Liveness` |
+| `no-batch-signature-check` | Voters do not verify a batch that arrives ahead of its proposal | 115 | `ValidExecution` |
 | `majority-quorum` | A certificate needs more than 1/2 of the stake instead of 2/3 | 351 | `Liveness` |
 | `no-lock` | After a timeout, voters accept a block on any certificate | 544 | `StableLog` |
 

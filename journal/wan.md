@@ -112,7 +112,8 @@ then took 470 to 1,000 ms, which is 13,000 to 27,000 transfers/s. Even without a
 no queue position, which is the likely reason that a few never got through. No acknowledged transfer was lost.
 
 A repeat of run A with shaped output (see `journal/dissemination.md`), during which two machines also failed by
-themselves, left 37 unacknowledged. This is not fixed: it needs more capacity under a distant leader.
+themselves, left 37 unacknowledged. I concluded that it needed more capacity under a distant leader. That was one of
+three causes: see [Draining a backlog](#draining-a-backlog).
 
 ## Size
 
@@ -126,3 +127,95 @@ At 4,000 transfers/s with churn (`23a7164`). Usage is the mean of all nodes, spa
 | 300 | 678 ms | 998 ms | 1,096 ms | 2.3 s | 0.11 cores | 1.01 MB/s | 86 MiB |
 
 CPU time falls at first because more nodes share the clients' requests. At 15 validators payloads go inline, without parity.
+
+## With batches ahead of the proposal
+
+`journal/dissemination.md` has the design and the runs at 20,000 transfers/s, and `docs/wan-performance.md` the final figures.
+These runs used new machines, two to four of which were down from `d01fea0` on.
+
+Three runs are discarded, because my scripts replaced or stopped the network while the driver was still running. Two of those
+drivers reported violations, having compared two different chains. One of them ran on through the run with the slow disks.
+
+### Draining a backlog
+
+Run A again, with seed 21. Each cell is the handoff p99. All six runs acknowledged every transfer, the old version's too, so its
+48 unacknowledged transfers did not recur.
+
+| Commit | Change | 27% lose power | Region cut off | All lose power | No fault |
+| --- | --- | --- | --- | --- | --- |
+| `413ac32` | | 4.2 s | 52.3 s | 30.4 s | 13.9 s |
+| `bed2f0a` | Batches; priority for early expiries | 2.8 s | 3.9 s | 34.2 s | 10.8 s |
+| `496c832` | The SDK stays with a node that acknowledges others | 2.7 s | 4.5 s | 36.6 s | 13.3 s |
+| With `847f671` | Incoming HTTP batches limited by bytes | 2.4 s | 4.3 s | 23.7 s | 15.6 s |
+| With `1523769` | The leader queues the backlog unverified | 3.1 s | 5.2 s | 17.2 s | 1.9 s |
+| `d01fea0` | | 3.4 s | 5.2 s | 16.7 s | 1.4 s |
+
+1. **Capacity** fixed the first two faults. After the third, the backlog stayed until the load ended, although blocks were a
+   third full.
+2. **Wrong guess: the SDK.** A batch that took 3 s made its node suspect, which could send all load to a few nodes. The change
+   gained nothing, and the nodes' counters showed an even load. It stays, because it avoids repeating slow batches.
+3. **The HTTP limit.** Logging the SDK's errors showed 25,000 refusals a second for "32 incoming batches". The likely loop is
+   that retries make the driver slow, so that bodies arrive long after their headers and hold the permits. The limit was meant
+   for memory, so it now counts bytes.
+4. **Resends.** The backlog then reached the leader, which kept 48,000 transfers and dropped the rest. Nodes resent those every
+   two seconds, and the leader fell to one or two batches a round, 5,000 to 15,000 transfers/s. Admission also stayed open part
+   of the time, since the leader reported congestion only to nodes that had just sent something. Now it queues up to 262,144
+   transfers unverified, verifies them as their turn comes, and tells every peer each 100 ms. Nodes wait four times as long to resend.
+
+**Fairness.** Expiry is the only evidence of a transfer's age, and its client chooses it. Ordering by expiry alone would let a
+flood of short expiries starve everyone else. The first design (`163c696`) gave half of each block to an overflow queue ordered
+by expiry. It made the leader verify transfers that it then evicted, and became unnecessary once the leader stopped dropping.
+What remains is at admission: a transfer that expires before the last 64 refused ones is exempt, for at most half of a node's
+commits. I did not measure that rule's own gain. A window for each node, as in TCP, would bound the leader's memory better, but
+would slow a burst at one node by several round trips.
+
+The block size limit does not bind: few blocks were full during a drain, and the leader's CPU time came first.
+
+### 27% of stake fails at the freeze
+
+At 4,000 transfers/s, the ten largest lose power for 8 s. The worst p99 is that of any 100 ms. The handoff p99 is lower when the
+failure delays the freeze's commit, which moves the window past the slowest transfers.
+
+| Commit | Seed | Leader, successor | Handoff p99 | Worst p99 | Gate |
+| --- | --- | --- | --- | --- | --- |
+| `1523769` | 21 | Europe, Europe | 1,995 ms | 2,155 ms | 2.95 s |
+| `bcc483f` | 21 | Europe, Europe | 2,155 ms | 2,208 ms | 3.03 s |
+| `bcc483f` | 21 | Europe, Europe | 1,214 ms | 2,192 ms | 2.1 s |
+| `d01fea0` | 21 | Europe, Europe | 1,350 ms | 2,231 ms | 2.2 s |
+| `d01fea0` | 42 | US east, US west | 1,236 ms | 1,680 ms | 1.7 s |
+| `d01fea0` | 43 | The leader did not fail | 1,051 ms | 1,280 ms | 1.7 s |
+
+In Europe, 808 ms passed between the last proposal and the successor's first: most of it until the connections were reset, and
+250 ms for the timeout certificate. The slowest transfers were in the failed leader's last two blocks, had already waited 0.5 to
+0.7 s, and needed two or three more rounds of 250 ms. That is about 2.1 s, and no payload is on that path.
+
+**Tried: forwarding to the successor as soon as the leader's connection closes** (`bcc483f`, reverted in `d01fea0`). The first block
+then had 2,806 transfers, but took 110 ms longer, and the slowest transfers gained nothing.
+
+### One transfer in a request
+
+| Seed | Driver's allocator | p50 | Steady p99 | Handoff p99 | Send delay p99 | Mean at the nodes |
+| --- | --- | --- | --- | --- | --- | --- |
+| 21 | Default | 1,519 ms | 2,556 ms | 2,744 ms | 454 ms | |
+| 34 | Default | 1,179 ms | 1,795 ms | 1,965 ms | 278 ms | 810 ms |
+| 21 | Tuned | 784 ms | 1,267 ms | 1,299 ms | 224 ms | 633 ms |
+| 34 | Tuned | 1,129 ms | 2,102 ms | 2,138 ms | 323 ms | |
+
+The driver is the limit: its eight workers were each half busy, an earlier sample of its stacks showed them waiting for `malloc`
+locks, and its round trip to the nodes rose to 13 ms. Larger thread caches (`GLIBC_TUNABLES`) seemed to help, but that run had
+central leaders, and the next, under a leader in Asia, was no better. Showing this case needs several drivers with one history.
+
+### A slow link at the leader
+
+At 4,000 transfers/s, the third largest validator's link is limited to 20 Mbit/s, half of what a leader needs. One run each,
+with seed 21 and one handoff.
+
+| | p50 | Steady p99 | Handoff p99 | What happened |
+| --- | --- | --- | --- | --- |
+| Terms of 64 rounds, slow from the start | 490 ms | 713 ms | 681 ms | Its predecessor named another candidate |
+| Terms of 64 rounds, slow from about when it took over | 726 ms | 1,942 ms | 1,055 ms | It timed out after 2 s; the worst p99 was 2.5 s |
+| Rotation, slow from the start | 634 ms | 2,553 ms | 3,049 ms | p99 was 2.2 to 3.4 s throughout |
+
+I expected a stable leader to hold the chain at its link's speed for a whole term. Its round timed out instead. Rotation's figure
+also includes four dead machines, and it had a p99 of 2.3 s without any fault. A link that is slow enough to cause a backlog and
+fast enough to avoid the timeout was not tried.
