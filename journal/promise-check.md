@@ -59,7 +59,7 @@ Replaying 1,000,000 synthetic transfers took 19 s of CPU, with a peak of 1.1 GB 
 43,073 responses of a real run took 3.1 s of CPU. Transfer signatures are sampled after the first 20,000 entries,
 since they would otherwise dominate; the signed log root still covers every one.
 
-## At 150 validators, after the last fix
+## At 150 validators, for 0.2.0
 
 Commit `5e91c91`, seed 1, 1,500 transfers/s, 6 s epochs, 8 joins and leaves in each, with the strict `restart_all`
 criterion. Every fault kind took effect, most on 46 to 49 nodes at once. There was no violation in 18 handoffs, 226,759 log
@@ -89,3 +89,47 @@ was no violation. The runs in the table above used the weaker criterion.
 | The client's failover test refuses with `pruned` instead of `expiry_too_far` | Weaker: the client still fails over on both. It now tests both |
 | The test of absent incoming stake waits for its join to commit before it kills the joiner | As strict: it adds an assertion and removes none |
 | Corruption aims at file headers half of the time; the ledger test varies its mix of changes | Both add cases |
+
+## Release 0.3.0
+
+The reviewer wrote none of the changes since `413ac32`. The checker's promises still match the documents.
+
+### Review
+
+| Finding | Evidence | Result |
+| --- | --- | --- |
+| A leader whose key was removed from its key file panicked when it had to sign a batch. Consensus keeps the key until the epoch ends | Simulator test | Fixed in `a612cb2`: it sends the payload inline |
+| The size limit of an assembled payload left out the remainder, so a Byzantine leader could make voters store and journal 4 MiB before they refused it | Unit test | Fixed in `66dd3c7` |
+| The fuzz targets did not compile against the new messages | | Fixed. `replica_messages` then ran 2,500 inputs in 241 s without a failure |
+| The planted bug `journal-without-sync` no longer applied | `git apply --check` | Fixed, and caught at seed 1. `no-batch-signature-check` is caught at seed 115 |
+
+No path skips a signature: a voter omits only the transactions of batches that it has verified itself, and only after
+their concatenation matched the header's payload hash.
+
+Four nodes of 0.2.0 were killed with 13,499 entries in epoch 9, two with a snapshot and two with only a journal. Under the
+new program each served the same entries, epochs and 26 sampled balances, and the checker verified the chain from genesis
+after further handoffs.
+
+| Changed test | Verdict |
+| --- | --- |
+| `scenarios/large_data.toml` | Stricter: 12 kills instead of none, 29.1 million transfers in the burst instead of 28.8, and 110 handoffs instead of 54 |
+| The tests of shards and assemblies | As strict, with more sizes and invalid manifests. One assertion went with its constant, `MAX_SHARD_BYTES` |
+| The test of withheld shards, the consensus test committee and the mock node | As strict: a new pattern, an extracted function and a counter |
+| The planted bug `no-signature-check` | The same bug in the moved code |
+| The simulator's campaign | Adds bursts and a misbehavior, and removes no fault. Seeds have new meanings |
+| The test vectors name `block_interval_ms` | As strict: the vectors are unchanged |
+| The devnet's test of a missing program | Weaker, because `setpriv` now reports it: a failed exit and the name in the log, instead of an exact error. It is not a fault test |
+
+### At 150 validators
+
+Commit `ff0afd8`, seed 8317, 4,000 transfers/s, 6 s epochs, 8 joins and leaves in each, one run. Every fault kind took
+effect: most on 45 to 48 nodes or on all, and `rollback` on 7. Two restarts of all nodes missed their phase and were repeated.
+There was no violation in 22 handoffs, 765,985 log entries, 640 stake changes and 44,960 recorded requests.
+
+The data, 64 GiB, was on tmpfs, so a sync cost nothing. The checker's faults never lose unsynced writes on a disk either.
+All nodes were on one machine, so the run is no evidence for batches sent ahead of a proposal.
+
+The node logs had 372 warnings of an invalid log page, although every peer was honest. A peer that is backfilling can have
+the requested entry and lack its proof. It then answers an exact request with a later page, which the requester discards
+before it asks another peer. That code is as in 0.2.0, and no promise depends on it. It is not fixed yet. With 13 validators
+and repeated wipes (seed 8318), there were 247 warnings, and none when the server refused such requests.
