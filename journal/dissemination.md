@@ -135,5 +135,6 @@ times as slowly as a follower. A new leader gets the resent transfers together w
 each change of leader adds about 500 ms for a few hundred milliseconds of arrivals.
 
 **Simulator.** A third of the seeds now have bursts, and a new misbehavior moves forged or equivocating payloads into batches
-that it may reorder or repeat. 7,150 seeds from 200,050 on had no violation, with 5,439 proposals that named honest batches and
-14,710 Byzantine ones. The planted bug `no-batch-signature-check` was caught by one of the first 1,000 seeds, 115.
+that it may reorder or repeat. At `0427825`, the 20,000 seeds from 300,000 on had no violation, with 15,245 proposals that named
+an engine's own batches and 40,863 rewritten ones. Neither had 7,150 other seeds at `585fe17`.
+The planted bug `no-batch-signature-check` was caught by one of the first 1,000 seeds, 115.
