@@ -38,6 +38,8 @@ pub fn build_parameters() -> Parameters {
         min_stake: Stake(10),
         min_validators: 3,
         max_validators: 6,
+        // The format fixture hashes the parameters, so it must not follow this default.
+        block_interval_ms: 30,
         ..Parameters::default()
     }
 }
