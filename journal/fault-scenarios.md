@@ -23,3 +23,9 @@ An earlier run of `recovery` on a saturated machine took 8 to 19 s to return nod
 priority, which is wrong for a node that can do nothing else until it has caught up. It now runs at the normal one.
 
 `recovery` ran again at `5e91c91`, after the last fix, and passed: its nodes served within 1,202 ms. So did `correctness` and `overload`.
+
+## Version 0.3.0
+
+At `ff0afd8`, eleven scenarios ran once each at 150 processes, unchanged and with their own seeds: `recovery`,
+`leader_failures`, `cluster_restart`, `byzantine`, `minority_down`, `partitions`, `turnover`, `absent_joiners`,
+`clock_skew`, `overload` and the new `overload_batches`. None had a violation or an unacknowledged transfer.

@@ -147,3 +147,10 @@ A shorter run at `d970260`, with the block interval of 40 ms, repeated the fault
 withheld 179 CPU-seconds (4 in that run). It restarted in 3.4 and 3.9 s at 50,000/s and in 2.2 and 2.5 s at 4,000/s, and
 caught up in 6.3 s. P1 to P5 held over 4.4 million entries. Its p50 was 82 ms at 4,000/s, and 280 to 950 ms at 50,000/s,
 against 100 to 210 ms before. The run cannot separate the host from the changes to the commit path.
+
+## The scenario in its final form
+
+`scenarios/large_data.toml` at `0aa14e9`, seed 7301, on an idle 32-core machine without AVX-512: P1 to P5 held over 29.5
+million entries and 110 handoffs, with nothing unacknowledged. The nine restarts took 1.8 to 3.6 s, and the three catch-ups 5.6,
+6.4 and 3.5 s. The steady p50 was 201 ms, but the steady p99 3.0 s and the worst handoff's 20.9 s. I did not keep the series, so
+I cannot say when. The likely cause is that 52,000 transfers/s is at this machine's limit while a node catches up.

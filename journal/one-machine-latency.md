@@ -169,3 +169,4 @@ requests open for each node, and held the backlog itself. So it showed a gate of
 `scenarios/overload_batches.toml` puts 20 transfers in a request. The nodes answered 1,548 requests with 429, the largest had
 152 MiB, and every transfer was acknowledged within 13.5 s. The gate took 6.6 s, with up to 0.9 s between commits: a
 handoff needs five or six rounds, however full they are.
+A second run, at `ff0afd8`, had a gate of 4.3 s and a largest node of 304 MiB. I did not find out which queues held that.
