@@ -131,5 +131,6 @@ All nodes were on one machine, so the run is no evidence for batches sent ahead 
 
 The node logs had 372 warnings of an invalid log page, although every peer was honest. A peer that is backfilling can have
 the requested entry and lack its proof. It then answers an exact request with a later page, which the requester discards
-before it asks another peer. That code is as in 0.2.0, and no promise depends on it. It is not fixed yet. With 13 validators
-and repeated wipes (seed 8318), there were 247 warnings, and none when the server refused such requests.
+before it asks another peer. That code is as in 0.2.0, and no promise depends on it. Since that run, the server refuses such
+requests. With 13 validators and repeated wipes (seed 8318), there were 247 warnings before that fix and none after it,
+and no violation.

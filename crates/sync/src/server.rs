@@ -113,8 +113,11 @@ impl Server {
             Request::LogPage { from, is_exact: true, .. } if history.get_entry(from).is_err() => {
                 None
             }
-            Request::LogPage { from, size, .. } => {
-                history.read_page(from, size, LOG_PAGE_BYTES)?.map(Response::LogPage)
+            Request::LogPage { from, size, is_exact } => {
+                // The page also starts later if the proof of `from` needs entries of a later gap.
+                let page = history.read_page(from, size, LOG_PAGE_BYTES)?;
+                page.filter(|page| !is_exact || page.frontier.get_size() == from.0)
+                    .map(Response::LogPage)
             }
             Request::Blob(key) => blobs.get(key)?.map(Response::Bytes),
         })

@@ -1,3 +1,4 @@
+use handoff_sync::{Message, Request, Response};
 use handoff_types::*;
 
 use crate::cluster::*;
@@ -61,9 +62,8 @@ fn leaver_keeps_its_disk_until_two_thirds_of_stake_hold_the_history() {
     cluster.run_epochs(3);
     cluster.nodes[3].storage.history.prune_below(Position(1)).unwrap();
     // Nodes 1 and 2 hold the history. Node 3 has pruned it, and the joiner cannot fetch it.
-    cluster.fault = Box::new(|_, response| {
-        (!matches!(response, handoff_sync::Response::LogPage(_))).then_some(response)
-    });
+    cluster.fault =
+        Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
     cluster.run_for(5000);
     let get_status =
         |cluster: &Cluster, index: usize| cluster.nodes[index].synchronizer.get_status();
@@ -73,4 +73,29 @@ fn leaver_keeps_its_disk_until_two_thirds_of_stake_hold_the_history() {
     cluster.fault = build_mutation_fault(0, 1);
     cluster.run_until(10_000, |cluster| get_status(cluster, 0).is_safe_to_remove);
     assert!((1..5).all(|member| !get_status(&cluster, member).is_safe_to_remove));
+}
+
+#[test]
+fn an_exact_page_whose_proof_is_in_a_gap_is_unavailable() {
+    let mut cluster = build_cluster_with_gap(1);
+    // The client gets the first page and the entries after the gap.
+    cluster.fault = Box::new(|_, response| match &response {
+        Response::LogPage(page) if page.frontier.get_size() > 0 => None,
+        _ => Some(response),
+    });
+    cluster.commit_transfers(10);
+    cluster.publish_blocks();
+    cluster.run_until(5000, |cluster| {
+        let history = &cluster.nodes[CLIENT].storage.history;
+        history.get_entry(Position(0)).is_ok() && history.get_size() > 8000
+    });
+    let (now, peer) = (cluster.get_time(), Peer::new([cluster.identities[0]]));
+    let Node { synchronizer, transport, storage, .. } = &mut cluster.nodes[CLIENT];
+    assert!(!storage.history.list_gaps().unwrap().is_empty());
+    let size = storage.history.get_size();
+    let request = Request::LogPage { from: Position(0), size, is_exact: true };
+    let bytes = Message::Request { id: 1, request }.to_bytes();
+    synchronizer.handle_message(&peer, &bytes, now, transport).unwrap();
+    let answer = Message::from_bytes(&transport.sent.pop().unwrap().1).unwrap();
+    assert!(matches!(answer, Message::Response { id: 1, response: Response::Unavailable }));
 }
