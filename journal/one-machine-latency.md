@@ -124,6 +124,9 @@ fits, and the unpaced rounds of a switch catch up. **The default is now 40 ms.**
 handoff is no better in absolute terms on this machine, so most of the better ratio comes from the higher steady p99. What
 decided it is the two spare cores, which a slower or busier host needs. A network that wants the lower median can set 30.
 
+The first version of that change also changed the hash of a genesis file that omits the parameter. A test of the TypeScript
+client caught it. An omitted value is now 30, as the format defined it, and only a new genesis gets 40.
+
 ### What limits the ratio
 
 Five fresh seeds of the full scenario gave 1.17 to 1.29 times the steady p99 (`docs/performance.md`). The two above 1.25

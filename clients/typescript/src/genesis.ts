@@ -37,7 +37,7 @@ const PARAMETERS = [
   ["min_validators", 2, 1],
   ["max_validators", 2, 1000],
   ["leader_term_rounds", 8, 64],
-  ["block_interval_ms", 8, 40],
+  ["block_interval_ms", 8, 30],
   ["min_round_timeout_ms", 8, 250],
 ] as const;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{CryptoError, Hash, Randomness, Transcript};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::MAX_VALIDATORS;
 use crate::{
@@ -13,6 +13,7 @@ use crate::{
 };
 
 pub const GENESIS_FORMAT_VERSION: u32 = 1;
+const OMITTED_BLOCK_INTERVAL_MS: u64 = 30;
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// The rules that all nodes of a chain share.
@@ -56,6 +57,16 @@ impl Default for Parameters {
             min_round_timeout_ms: 250,
         }
     }
+}
+
+/// The value of a parameter that a genesis file omits is part of the file's format, and does not
+/// follow the default for a new chain.
+fn deserialize_stored_parameters<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Parameters, D::Error> {
+    let mut fields = serde_json::Map::deserialize(deserializer)?;
+    fields.entry("block_interval_ms").or_insert(OMITTED_BLOCK_INTERVAL_MS.into());
+    serde_json::from_value(fields.into()).map_err(serde::de::Error::custom)
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -119,6 +130,7 @@ pub struct GenesisSpec {
     pub chain_name: String,
     /// Starts the trusting period of the genesis key.
     pub created_at_ms: u64,
+    #[serde(deserialize_with = "deserialize_stored_parameters")]
     pub parameters: Parameters,
     pub validators: Vec<Registration>,
     /// [`hash_balances`] of the opening balances, which are in a file of their own.

@@ -396,6 +396,17 @@ fn genesis_yields_the_initial_state() {
 }
 
 #[test]
+fn omitted_genesis_parameters_keep_their_values_and_unknown_ones_are_refused() {
+    let expected: Genesis = read_vectors("genesis.json");
+    let mut file: serde_json::Value = read_vectors("genesis.json");
+    file["spec"]["parameters"] = serde_json::json!({});
+    let actual: Genesis = serde_json::from_value(file.clone()).unwrap();
+    assert_eq!(actual.compute_hash(), expected.compute_hash());
+    file["spec"]["parameters"] = serde_json::json!({ "block_interval": 30 });
+    assert!(serde_json::from_value::<Genesis>(file).is_err());
+}
+
+#[test]
 fn scenarios_reach_their_expected_states() {
     let vectors: LightClientVectors = read_vectors("light_client.json");
     for scenario in &vectors.scenarios {
