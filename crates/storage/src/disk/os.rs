@@ -18,7 +18,7 @@ const SEGMENT_BYTES: u64 = 32 << 20;
 pub struct OsDisk {
     root: PathBuf,
     /// The operating system releases the lock when this file closes, also after a crash.
-    _lock: File,
+    lock: File,
 }
 
 impl OsDisk {
@@ -36,7 +36,14 @@ impl OsDisk {
         for directory in DIRECTORIES {
             create_directory(&root.join(directory)).with_path(&name)?;
         }
-        Ok(Self { root, _lock: lock })
+        Ok(Self { root, lock })
+    }
+}
+
+/// Closing is not enough: a child that another thread is spawning shares the file until it executes.
+impl Drop for OsDisk {
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
     }
 }
 
