@@ -118,7 +118,7 @@ after further handoffs.
 | The planted bug `no-signature-check` | The same bug in the moved code |
 | The simulator's campaign | Adds bursts and a misbehavior, and removes no fault. Seeds have new meanings |
 | The test vectors name `block_interval_ms` | As strict: the vectors are unchanged |
-| The devnet's test of a missing program | Weaker, because `setpriv` now reports it: a failed exit and the name in the log, instead of an exact error. It is not a fault test |
+| The devnet's test of a missing program | Weaker, because `setpriv` now reports it: a failed exit and the name in the log, instead of an exact error. It is not a fault test. The error and the original test have since been restored |
 
 ### At 150 validators
 

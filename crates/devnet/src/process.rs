@@ -37,8 +37,13 @@ impl Process {
     pub async fn spawn(arguments: &[String], log_path: &Path) -> Result<Self> {
         let log = File::options().create(true).append(true).open(log_path);
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
+        let program = arguments.first().context("the command is empty")?;
+        if program.contains('/') {
+            // The launcher would report a missing program only in the log.
+            std::fs::metadata(program).with_context(|| format!("cannot run {program}"))?;
+        }
         let mut arguments = LAUNCHER.iter().copied().chain(arguments.iter().map(String::as_str));
-        let program = arguments.next().context("the command is empty")?;
+        let program = arguments.next().expect("the command is not empty");
         let mut command = Command::new(program);
         command.args(arguments).stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
         command.process_group(0);
@@ -121,17 +126,11 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn missing_program_is_named_in_the_error_or_the_log() {
+    async fn missing_program_is_named_in_the_error() {
         let directory = tempfile::tempdir().unwrap();
-        let arguments = [directory.path().join("absent").display().to_string()];
-        let log_path = directory.path().join("log");
-        let message = match Process::spawn(&arguments, &log_path).await {
-            Err(error) => error.to_string(),
-            Ok(process) => {
-                assert!(!process.wait_for_exit().await.unwrap().success());
-                std::fs::read_to_string(log_path).unwrap()
-            }
-        };
-        assert!(message.contains(&arguments[0]), "{message}");
+        let program = directory.path().join("absent").display().to_string();
+        let arguments = [program.clone()];
+        let result = Process::spawn(&arguments, &directory.path().join("log")).await;
+        assert_eq!(result.err().unwrap().to_string(), format!("cannot run {program}"));
     }
 }
