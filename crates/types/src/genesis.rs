@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{CryptoError, Hash, Randomness, Transcript};
+use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::{RawValue, Value};
 
 use crate::limits::MAX_VALIDATORS;
 use crate::{
@@ -64,9 +66,14 @@ impl Default for Parameters {
 fn deserialize_stored_parameters<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Parameters, D::Error> {
-    let mut fields = serde_json::Map::deserialize(deserializer)?;
-    fields.entry("block_interval_ms").or_insert(OMITTED_BLOCK_INTERVAL_MS.into());
-    serde_json::from_value(fields.into()).map_err(serde::de::Error::custom)
+    // The text is parsed twice, because a `Value` would hide a repeated key.
+    let text = Box::<RawValue>::deserialize(deserializer)?;
+    let mut parameters: Parameters = serde_json::from_str(text.get()).map_err(D::Error::custom)?;
+    let fields: Value = serde_json::from_str(text.get()).map_err(D::Error::custom)?;
+    if fields.get("block_interval_ms").is_none() {
+        parameters.block_interval_ms = OMITTED_BLOCK_INTERVAL_MS;
+    }
+    Ok(parameters)
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -407,6 +407,14 @@ fn omitted_genesis_parameters_keep_their_values_and_unknown_ones_are_refused() {
 }
 
 #[test]
+fn a_repeated_genesis_parameter_is_refused() {
+    let text = serde_json::to_string(&read_vectors::<Genesis>("genesis.json")).unwrap();
+    let text = text.replace(r#""parameters":{"#, r#""parameters":{"max_validators":7,"#);
+    let error = serde_json::from_str::<Genesis>(&text).err().unwrap();
+    assert!(error.to_string().contains("duplicate field `max_validators`"), "{error}");
+}
+
+#[test]
 fn scenarios_reach_their_expected_states() {
     let vectors: LightClientVectors = read_vectors("light_client.json");
     for scenario in &vectors.scenarios {
