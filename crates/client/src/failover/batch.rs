@@ -3,7 +3,6 @@
 //! While a node acknowledges other requests, its slow or failed ones neither make it suspect nor are
 //! abandoned. Otherwise a backlog makes most nodes suspect, and the rest get all the load.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_api::{BatchItem, Commit, ErrorCode, MAX_BATCH_SIZE};
@@ -41,12 +40,6 @@ async fn send_attempt(
     tokio::select! {
         result = client.submit_batch(transactions) => result,
         () = wait_for_silence => Err(ClientError::Timeout { url: client.get_url().into(), timeout }),
-    }
-}
-
-fn suspect_if_silent(node: &Arc<Node>, since: Instant) {
-    if node.get_last_acknowledgement() < Some(since) {
-        node.mark_suspect();
     }
 }
 
@@ -103,7 +96,7 @@ impl Client {
                         }
                         BatchItem::Error { error } if error.retryable => {
                             if error.code != ErrorCode::Overloaded {
-                                suspect_if_silent(&node, started_at);
+                                node.suspect_if_silent(started_at);
                             }
                             *last_error = Some(error.into());
                         }

@@ -265,8 +265,8 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
                 if now < *started_at + delay || self.in_flight.len() >= MAX_CONCURRENT_ATTEMPTS {
                     return None;
                 }
-                if was_overtaken && node.get_last_acknowledgement() < Some(now - delay / 2) {
-                    node.mark_suspect();
+                if was_overtaken {
+                    node.suspect_if_silent(now - delay / 2);
                 }
                 let is_allowed = hedging.acquire_hedge(was_overtaken, now);
                 is_allowed.then(|| pool.select_responsive(&excluded))?
@@ -282,10 +282,8 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
         self.state.lock().hedging.record_acknowledgement(request.started_at, now);
         // Without other traffic, only a lost race reveals a node that hangs.
         for Request { node, started_at } in &self.in_flight {
-            if *started_at < request.started_at
-                && node.get_last_acknowledgement() < Some(*started_at)
-            {
-                node.mark_suspect();
+            if *started_at < request.started_at {
+                node.suspect_if_silent(*started_at);
             }
         }
         self.report_attempt(request, AttemptResult::Committed(&commit));

@@ -44,6 +44,13 @@ impl Node {
             tokio::spawn(probe_until_ready(Arc::downgrade(self)));
         }
     }
+
+    /// Marks the node as suspect unless it has acknowledged a request at or after `since`.
+    pub fn suspect_if_silent(self: &Arc<Self>, since: Instant) {
+        if self.get_last_acknowledgement() < Some(since) {
+            self.mark_suspect();
+        }
+    }
 }
 
 async fn probe_until_ready(node: Weak<Node>) {
