@@ -1,6 +1,7 @@
 //! Ed25519 with the ZIP 215 validity rule, under which single and batch verification agree.
 
 use crate::error::{Result, require};
+use crate::work::{CurveOperation, record_operations};
 use crate::{CryptoError, Randomness};
 
 crate::define_bytes!(
@@ -28,6 +29,7 @@ impl SigningKey {
     }
 
     pub fn sign(&self, message: &[u8]) -> Signature {
+        record_operations(CurveOperation::Ed25519, 1);
         Signature(self.0.sign(message))
     }
 }
@@ -36,6 +38,7 @@ impl PublicKey {
     pub fn verify(&self, message: &[u8], signature: &Signature) -> Result<()> {
         require(
             crate::memo::memoize("Ed25519", (self, message, signature), || {
+                record_operations(CurveOperation::Ed25519, 1);
                 crate::work::record_signatures(1);
                 handoff_ed25519::verify(&self.0, message, &signature.0)
             }),
@@ -72,6 +75,7 @@ pub fn verify_batch<'a>(
                 signature: &signature.0,
             })
             .collect();
+        record_operations(CurveOperation::Ed25519, 1);
         crate::work::record_signatures(items.len());
         handoff_ed25519::verify_batch(&items, &seed)
     })

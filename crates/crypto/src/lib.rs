@@ -45,4 +45,4 @@ pub use threshold::{
     verify_threshold_signature, verify_threshold_signatures,
 };
 pub use weights::{MAX_TOTAL_WEIGHT, Weights};
-pub use work::{VerificationWork, measure_verification_work};
+pub use work::{VerificationWork, get_thread_work, measure_verification_work};

@@ -10,11 +10,29 @@ pub struct VerificationWork {
     pub signature_count: u64,
     /// Miller loops. The check of one BLS signature has two.
     pub pairing_count: u64,
+    /// An estimate of all other curve arithmetic, including signing, in additions of two G1 points.
+    pub addition_count: u64,
+}
+
+const NO_WORK: VerificationWork =
+    VerificationWork { signature_count: 0, pairing_count: 0, addition_count: 0 };
+
+/// Each value is the approximate cost of the portable code for one G1 point, in additions.
+#[derive(Clone, Copy)]
+pub(crate) enum CurveOperation {
+    Addition = 1,
+    Decompression = 30,
+    /// One term of a multi-scalar multiplication.
+    Combination = 50,
+    /// One signing, or the fixed cost of one verification or batch.
+    Ed25519 = 70,
+    Hash = 100,
+    Multiplication = 220,
 }
 
 thread_local! {
     static WORK: Cell<VerificationWork> =
-        const { Cell::new(VerificationWork { signature_count: 0, pairing_count: 0 }) };
+        const { Cell::new(NO_WORK) };
 }
 
 impl Add for VerificationWork {
@@ -24,6 +42,7 @@ impl Add for VerificationWork {
         Self {
             signature_count: self.signature_count + other.signature_count,
             pairing_count: self.pairing_count + other.pairing_count,
+            addition_count: self.addition_count + other.addition_count,
         }
     }
 }
@@ -36,6 +55,7 @@ impl Sub for VerificationWork {
         Self {
             signature_count: self.signature_count.saturating_sub(other.signature_count),
             pairing_count: self.pairing_count.saturating_sub(other.pairing_count),
+            addition_count: self.addition_count.saturating_sub(other.addition_count),
         }
     }
 }
@@ -47,14 +67,23 @@ pub fn measure_verification_work<T>(operation: impl FnOnce() -> T) -> (T, Verifi
     (result, WORK.get() - initial_work)
 }
 
+/// Returns all the work of this thread so far.
+pub fn get_thread_work() -> VerificationWork {
+    WORK.get()
+}
+
 pub(crate) fn record_work(work: VerificationWork) {
     WORK.set(WORK.get() + work);
 }
 
 pub(crate) fn record_signatures(count: usize) {
-    record_work(VerificationWork { signature_count: count as u64, pairing_count: 0 });
+    record_work(VerificationWork { signature_count: count as u64, ..NO_WORK });
 }
 
 pub(crate) fn record_pairings(count: usize) {
-    record_work(VerificationWork { signature_count: 0, pairing_count: count as u64 });
+    record_work(VerificationWork { pairing_count: count as u64, ..NO_WORK });
+}
+
+pub(crate) fn record_operations(operation: CurveOperation, count: usize) {
+    record_work(VerificationWork { addition_count: operation as u64 * count as u64, ..NO_WORK });
 }

@@ -103,6 +103,7 @@ fn sample_config(seed: u64, validator_count: Option<usize>, randomness: &mut Ran
         _ => (0..count).map(|rank| if rank == 1 { 1 } else { 90 + rank % 3 * 10 }).collect(),
     };
     Config {
+        hardware: None,
         max_backlog_bytes: handoff_engine::MAX_BACKLOG_BYTES,
         seed,
         has_stake_limits: seed.is_multiple_of(2),

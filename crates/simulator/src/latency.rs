@@ -1,10 +1,12 @@
 //! Probes: transfers and reads whose latency is measured at the node that they were sent to.
 //!
-//! A probe never moves to another node, so it shows what the clients of one honest node see. If the
-//! node refuses a transfer, the probe submits it again and its latency includes the retries.
+//! Outside a study, a probe never moves to another node, so it shows what the clients of one honest
+//! node see. If the node refuses a transfer, the probe submits it again and its latency includes the
+//! retries.
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use handoff_engine::Resolution;
@@ -27,7 +29,7 @@ pub struct Percentiles {
 }
 
 impl Percentiles {
-    fn from_samples(mut samples: Vec<Duration>) -> Self {
+    pub(crate) fn from_samples(mut samples: Vec<Duration>) -> Self {
         samples.sort_unstable();
         let sample_count = samples.len();
         let [p50, p99, max] = [50, 99, 100].map(|percent| {
@@ -77,6 +79,8 @@ struct PendingTransfer {
 pub(crate) struct Probes {
     /// The nodes that receive new probes. They must keep running until the measurement ends.
     nodes: Vec<NodeIndex>,
+    /// Whether a refused transfer is submitted to a random node next, as the SDKs do.
+    pub has_failover: bool,
     interval: Duration,
     /// Whether an [`Event::Probe`] is scheduled.
     is_active: bool,
@@ -84,7 +88,8 @@ pub(crate) struct Probes {
     transfers: BTreeMap<TransactionId, PendingTransfer>,
     /// The time of each read, by node and read id.
     reads: BTreeMap<(NodeIndex, u64), Duration>,
-    transfer_latencies: Vec<Duration>,
+    /// From the submission to the answer of each transfer, in the order of the answers.
+    pub answered_transfers: Vec<Range<Duration>>,
     read_latencies: Vec<Duration>,
     refusal_count: usize,
     last_commit_at: Duration,
@@ -109,7 +114,7 @@ impl Probes {
         };
         if matches!(resolution, Resolution::Committed { .. } | Resolution::Duplicate { .. }) {
             tracing::debug!(?now, node, latency = ?(now - transfer.sent_at), "a probe committed");
-            self.transfer_latencies.push(now - transfer.sent_at);
+            self.answered_transfers.push(transfer.sent_at..now);
             self.transfers.remove(&id);
         } else {
             self.refusal_count += 1;
@@ -141,6 +146,19 @@ impl Simulation {
         self.probes.reads.retain(|(node, _), _| !nodes.contains(node));
     }
 
+    /// Submits the transfers that wait at `nodes` to other nodes, and excludes `nodes` from then on.
+    pub(crate) fn move_probes(&mut self, nodes: &[NodeIndex]) {
+        self.probes.nodes.retain(|node| !nodes.contains(node));
+        for transfer in self.probes.transfers.values_mut() {
+            if nodes.contains(&transfer.node)
+                && let Some(other_node) = self.randomness.sample_item(&self.probes.nodes)
+            {
+                (transfer.node, transfer.retry_at) = (other_node, Some(self.now));
+            }
+        }
+        self.cancel_probes(nodes);
+    }
+
     pub(crate) fn send_probe(&mut self) {
         let now = self.now;
         if let Some(node) = self.randomness.sample_item(&self.probes.nodes) {
@@ -156,6 +174,10 @@ impl Simulation {
         }
         let take_due = |transfer: &mut PendingTransfer| {
             transfer.retry_at.take_if(|retry_at| *retry_at <= now)?;
+            if self.probes.has_failover && transfer.sent_at < now {
+                let other_node = self.randomness.sample_item(&self.probes.nodes);
+                transfer.node = other_node.unwrap_or(transfer.node);
+            }
             Some((transfer.node, transfer.transaction.clone()))
         };
         let due: Vec<_> = self.probes.transfers.values_mut().filter_map(take_due).collect();
@@ -180,10 +202,11 @@ impl Simulation {
         let (transfers, reads) =
             (std::mem::take(&mut probes.transfers), std::mem::take(&mut probes.reads));
         let unanswered_count = transfers.len() + reads.len();
-        probes.transfer_latencies.extend(transfers.values().map(|it| now - it.sent_at));
+        probes.answered_transfers.extend(transfers.values().map(|transfer| transfer.sent_at..now));
+        let latencies = probes.answered_transfers.iter().map(|span| span.end - span.start);
         probes.read_latencies.extend(reads.values().map(|sent_at| now - *sent_at));
         let summary = LatencySummary {
-            transfers: Percentiles::from_samples(std::mem::take(&mut probes.transfer_latencies)),
+            transfers: Percentiles::from_samples(latencies.collect()),
             reads: Percentiles::from_samples(std::mem::take(&mut probes.read_latencies)),
             longest_commit_gap: probes.longest_commit_gap,
             refusal_count: probes.refusal_count,

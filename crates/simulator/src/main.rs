@@ -8,12 +8,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use handoff_simulator::{Regions, Report, StudyFault, Violation, run_seed, run_study};
+use handoff_simulator::{Regions, Report, Study, StudyFault, Violation, run_seed, run_study};
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(20);
 const DEFAULT_STUDY_VALIDATOR_COUNT: usize = 30;
+const REFERENCE_VALIDATOR_COUNT: usize = 150;
 
 /// Simulates handoff networks under seeded faults. Exits with 1 if any seed violates a property.
 #[derive(Parser)]
@@ -29,11 +30,14 @@ struct Arguments {
     validators: Option<u16>,
     /// Measures latency through a handoff instead of injecting random faults, with the round trips
     /// in this CSV file. --validators then defaults to 30.
-    #[arg(long, value_name = "FILE", value_parser = load_regions)]
+    #[arg(long, value_name = "FILE", value_parser = load_regions, group = "measurement")]
     regions: Option<Regions>,
-    /// With --regions, the fault that begins at the freeze.
-    #[arg(long, value_enum, default_value_t = StudyFault::None, requires = "regions")]
-    fault: StudyFault,
+    /// Like --regions, with the five regions and the 150 validators of the reference run.
+    #[arg(long, group = "measurement")]
+    reference: bool,
+    /// The fault in the measured handoff. Each seed runs once for each fault of a list.
+    #[arg(long, value_delimiter = ',', default_value = "none", requires = "measurement")]
+    fault: Vec<StudyFault>,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -44,17 +48,27 @@ struct Arguments {
     /// `info,handoff_dkg=debug`.
     #[arg(long)]
     log: Option<String>,
+    #[command(flatten, next_help_heading = "With --regions or --reference")]
+    study: Study,
 }
 
 fn load_regions(path: &str) -> Result<Regions, Box<dyn std::error::Error + Send + Sync>> {
     Ok(std::fs::read_to_string(path)?.parse()?)
 }
 
-fn run_simulation(arguments: &Arguments, seed: u64) -> Result<Report, Violation> {
+fn run_simulation(
+    arguments: &Arguments,
+    seed: u64,
+    fault: StudyFault,
+) -> Result<Report, Violation> {
     let validator_count = arguments.validators.map(usize::from);
-    let Some(regions) = &arguments.regions else { return run_seed(seed, validator_count) };
-    let validator_count = validator_count.unwrap_or(DEFAULT_STUDY_VALIDATOR_COUNT);
-    let (summary, report) = run_study(seed, validator_count, regions, arguments.fault)?;
+    let (regions, default_count) = match &arguments.regions {
+        Some(regions) => (regions.clone(), DEFAULT_STUDY_VALIDATOR_COUNT),
+        None if arguments.reference => (Regions::load_benchmark(), REFERENCE_VALIDATOR_COUNT),
+        None => return run_seed(seed, validator_count),
+    };
+    let validator_count = validator_count.unwrap_or(default_count);
+    let (summary, report) = run_study(seed, validator_count, &regions, fault, &arguments.study)?;
     println!("latency of seed {seed}: {summary}");
     Ok(report)
 }
@@ -84,12 +98,14 @@ fn run_seeds(
     let mut reported_at = Instant::now();
     while totals.lock().failed_seeds.len() < arguments.max_failures {
         let index = next_index.fetch_add(1, Ordering::Relaxed);
+        let fault_count = arguments.fault.len() as u64;
+        let (index, fault) = (index / fault_count, arguments.fault[(index % fault_count) as usize]);
         if index >= arguments.count {
             return;
         }
         let (seed, started_at) = (arguments.seed.wrapping_add(index), Instant::now());
         CURRENT_SEED.set(seed);
-        let result = std::panic::catch_unwind(|| run_simulation(arguments, seed));
+        let result = std::panic::catch_unwind(|| run_simulation(arguments, seed, fault));
         let mut totals = totals.lock();
         totals.seed_count += 1;
         totals.thread_time += started_at.elapsed();

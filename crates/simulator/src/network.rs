@@ -245,6 +245,10 @@ impl Network {
         }
     }
 
+    pub fn get_retransmission_delay(&self, from: NodeIndex, to: NodeIndex) -> Duration {
+        (4 * self.get_latency(from, to)).max(MIN_RETRANSMISSION_DELAY)
+    }
+
     /// Returns when a message arrives that is due at `time`. With regions, it overtakes no other.
     pub fn order_arrival(
         &mut self,
@@ -280,7 +284,7 @@ impl Network {
             };
             let is_retransmitted = randomness.sample_chance(conditions.retransmitted_percent);
             let delay =
-                latency + (4 * latency).max(MIN_RETRANSMISSION_DELAY) * u32::from(is_retransmitted);
+                latency + self.get_retransmission_delay(from, to) * u32::from(is_retransmitted);
             arrives.then(|| delay + randomness.sample_duration(max_jitter))
         })
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use handoff_crypto::{VerificationWork, get_thread_work};
 use handoff_engine::*;
 use handoff_relay::Router;
 use handoff_signer::Keyring;
@@ -101,6 +102,8 @@ pub struct Mailbox {
     pub queue: VecDeque<Input>,
     /// The time of the one scheduled step that is not obsolete.
     pub wake_at: Option<Duration>,
+    /// Whether the actor's last step still waits for CPU time or for a sync.
+    pub is_busy: bool,
 }
 
 impl Process {
@@ -143,6 +146,15 @@ pub enum Output {
     Notify(Box<Notification>),
 }
 
+impl Output {
+    /// Returns the number of log entries, if this output reports the execution of a block.
+    pub fn count_executed_entries(&self) -> Option<usize> {
+        let Self::Notify(notification) = self else { return None };
+        let Notification::Executed(block) = &**notification else { return None };
+        Some(block.entries.len())
+    }
+}
+
 /// Collects what an actor does in one step.
 pub struct StepHost<'a> {
     pub network: &'a Network,
@@ -151,12 +163,19 @@ pub struct StepHost<'a> {
     pub now: Duration,
     pub time: Time,
     pub is_storage_backlogged: bool,
-    pub outputs: Vec<Output>,
+    /// Each has the total work of the thread at that point of the step.
+    pub outputs: Vec<(Output, VerificationWork)>,
+}
+
+impl StepHost<'_> {
+    fn push_output(&mut self, output: Output) {
+        self.outputs.push((output, get_thread_work()));
+    }
 }
 
 impl Transport for StepHost<'_> {
     fn send(&mut self, recipients: &[PublicKey], channel: Channel, bytes: Vec<u8>) {
-        self.outputs.push(Output::Send { recipients: recipients.to_vec(), channel, bytes });
+        self.push_output(Output::Send { recipients: recipients.to_vec(), channel, bytes });
     }
 
     fn get_round_trip(&self, peer: &PublicKey) -> Option<Duration> {
@@ -185,7 +204,7 @@ impl Host for StepHost<'_> {
     }
 
     fn post_input(&mut self, input: Input) {
-        self.outputs.push(Output::Post(Box::new(input)));
+        self.push_output(Output::Post(Box::new(input)));
     }
 
     fn is_storage_backlogged(&self) -> bool {
@@ -193,6 +212,6 @@ impl Host for StepHost<'_> {
     }
 
     fn notify(&mut self, notification: Notification) {
-        self.outputs.push(Output::Notify(Box::new(notification)));
+        self.push_output(Output::Notify(Box::new(notification)));
     }
 }

@@ -1,4 +1,5 @@
-//! The event loop. An actor's step takes no simulated time; the delay before it stands for that.
+//! The event loop. Without [`Config::hardware`], an actor's step takes no simulated time, and a random
+//! delay before it stands for that.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash as _, Hasher as _};
@@ -19,6 +20,7 @@ use crate::faults::Undo;
 use crate::floods::{ActiveFlood, RecentMessages};
 use crate::latency::Probes;
 use crate::leader_faults::Censorship;
+use crate::machine::{Hardware, Machine, MachineEvent, Step, Transmission};
 use crate::network::Network;
 use crate::process::{Node, Output, StepHost};
 use crate::relay::RelayEvent;
@@ -39,6 +41,8 @@ pub struct Config {
     pub max_latency: Duration,
     /// If this is set, it replaces `max_latency`.
     pub regions: Option<Regions>,
+    /// Without this, CPU time, bandwidth and syncs cost nothing.
+    pub hardware: Option<Hardware>,
     /// The mean time between two client requests.
     pub request_interval: Duration,
     pub snapshot_interval: u64,
@@ -67,6 +71,7 @@ impl Config {
                 name: None,
             },
             regions: None,
+            hardware: None,
             max_latency: Duration::from_millis(10),
             request_interval: Duration::from_millis(100),
             snapshot_interval: 400,
@@ -114,6 +119,7 @@ pub(crate) enum Event {
     Step { node: NodeIndex, generation: u32, actor_id: ActorId },
     Delivery { sender: NodeIndex, node: NodeIndex, generation: u32, channel: Channel, bytes: Bytes },
     Relay { node: NodeIndex, generation: u32, event: RelayEvent },
+    Machine { node: NodeIndex, generation: u32, event: MachineEvent },
     Request,
     Probe,
     Volley { flood_id: u64 },
@@ -131,6 +137,8 @@ pub struct Simulation {
     pub(crate) events: BTreeMap<(Duration, u64), Event>,
     pub(crate) event_count: u64,
     pub(crate) nodes: Vec<Node>,
+    /// By node. It is empty without [`Config::hardware`].
+    pub(crate) machines: Vec<Machine>,
     pub(crate) network: Network,
     pub(crate) filter: Option<Filter>,
     pub(crate) checker: Checker,
@@ -159,6 +167,7 @@ impl Simulation {
             events: BTreeMap::new(),
             event_count: 0,
             nodes: Vec::new(),
+            machines: Vec::new(),
             filter: None,
             clients: Clients::default(),
             probes: Probes::default(),
@@ -319,7 +328,15 @@ impl Simulation {
             {
                 self.handle_relay_event(node, event);
             }
-            Event::Step { .. } | Event::Delivery { .. } | Event::Relay { .. } => {}
+            Event::Machine { node, generation, event }
+                if self.nodes[node].generation == generation =>
+            {
+                self.handle_machine_event(node, event)?;
+            }
+            Event::Step { .. }
+            | Event::Delivery { .. }
+            | Event::Relay { .. }
+            | Event::Machine { .. } => {}
             Event::Request => self.send_request(),
             Event::Probe => self.send_probe(),
             Event::Volley { flood_id } => self.send_volley(flood_id),
@@ -335,7 +352,9 @@ impl Simulation {
         channel: Channel,
         bytes: Bytes,
     ) {
-        if let Some(sender) = self.network.endpoints.iter().position(|it| it.peer == peer) {
+        if self.nodes[node].adversary.is_some()
+            && let Some(sender) = self.network.endpoints.iter().position(|it| it.peer == peer)
+        {
             self.observe_as_adversary((sender, node), channel, &bytes);
         }
         if let Some(bytes) = self.censor_message(node, channel, bytes) {
@@ -363,8 +382,11 @@ impl Simulation {
         else {
             return;
         };
-        let usual_delay_ms =
-            if matches!(actor_id, ActorId::Replica | ActorId::Verifier) { 1 } else { 5 };
+        let usual_delay_ms = match actor_id {
+            _ if self.config.hardware.is_some() => 0,
+            ActorId::Replica | ActorId::Verifier => 1,
+            _ => 5,
+        };
         let max_delay =
             actor_delays.get(&actor_id).copied().unwrap_or(Duration::from_millis(usual_delay_ms));
         let delay = MIN_STEP_DELAY + self.randomness.sample_duration(max_delay);
@@ -389,6 +411,9 @@ impl Simulation {
         let is_storage_backlogged = process.get_backlog_bytes() >= self.config.max_backlog_bytes;
         let state = process.mailboxes.get_mut(&actor_id).expect("each actor has a mailbox");
         if state.wake_at.take_if(|wake_at| *wake_at == now).is_none() {
+            return Ok(());
+        }
+        if state.is_busy {
             return Ok(());
         }
         if now < *paused_until {
@@ -417,27 +442,36 @@ impl Simulation {
             is_storage_backlogged,
             outputs: Vec::new(),
         };
+        let (initial_work, input_count) = (handoff_crypto::get_thread_work(), state.queue.len());
         let result = process.meter.measure_step(actor_id, || {
             (state.queue.drain(..).map(copy_message_bytes))
                 .try_for_each(|input| process.actors.handle_input(input, &mut host))
                 .and_then(|()| process.actors.poll_actor(actor_id, &mut host))
         });
-        // The model learns of a commit from its execution, so that precedes the step's other outputs.
         let mut outputs = host.outputs;
-        outputs.sort_by_key(|output| {
-            !matches!(output, Output::Notify(it) if matches!(**it, Notification::Executed(_)))
-        });
+        if let (Some(_), Ok(deadline)) = (&self.config.hardware, &result) {
+            state.is_busy = true;
+            let deadline = deadline.map(|deadline| started_at + deadline);
+            let step = Step { actor_id, input_count, initial_work, outputs, deadline };
+            return self.charge_step(node, step);
+        }
+        // The model learns of a commit from its execution, so that precedes the step's other outputs.
+        outputs.sort_by_key(|(output, _)| output.count_executed_entries().is_none());
         if let Ok(Some(deadline)) = result {
             self.wake_actor(node, actor_id, started_at + deadline);
         }
-        outputs.into_iter().try_for_each(|output| self.handle_output(node, output))?;
+        outputs.into_iter().try_for_each(|(output, _)| self.handle_output(node, output))?;
         if let Some(process) = &mut self.nodes[node].process {
             process.meter.check_retained_bytes()?;
         }
         result.map(drop).or_else(|error| self.handle_engine_error(node, &error))
     }
 
-    fn handle_output(&mut self, node: NodeIndex, output: Output) -> Result<(), Violation> {
+    pub(crate) fn handle_output(
+        &mut self,
+        node: NodeIndex,
+        output: Output,
+    ) -> Result<(), Violation> {
         match output {
             Output::Send { recipients, channel, bytes } => {
                 // The copy keeps a message in flight from counting as the sender's memory.
@@ -597,6 +631,16 @@ impl Simulation {
     ) {
         (self.now, sender, node, bytes).hash(&mut self.trace);
         self.count_event("messages");
+        if self.config.hardware.is_some() {
+            let (recipient, bytes) = (node, bytes.clone());
+            return self.charge_send(Transmission {
+                sender,
+                recipient,
+                channel,
+                bytes,
+                extra_delay,
+            });
+        }
         let generation = self.nodes[node].generation;
         for delay in
             self.network.sample_delays(sender, node, &mut self.randomness).into_iter().flatten()

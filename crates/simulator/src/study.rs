@@ -1,76 +1,303 @@
-//! A measurement of latency through a handoff on a network of several regions.
-//!
-//! It models propagation delay only. Bandwidth and CPU time are unlimited, so its figures are lower
-//! bounds for real machines.
+//! The reference run in simulation: one handoff with churn, load and a fault, across several regions,
+//! on nodes with limited [`Hardware`].
 
 use std::time::Duration;
 
+use handoff_types::{Epoch, ReconfigurationCommand};
+
+use crate::machine::parse_positive_number;
+use crate::study_report::{Phase, StudyReport, Timeline};
+use crate::violation::require;
 use crate::{
-    Conditions, Config, Fault, LatencySummary, NodeIndex, Regions, Report, Simulation, Stage,
-    Violation,
+    Conditions, Config, Fault, Hardware, NodeIndex, Regions, Report, Simulation, Stage,
+    StakeChange, Violation,
 };
 
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
-const EPOCH_DURATION_MS: u64 = 12_000;
+const SECOND: Duration = Duration::from_secs(1);
+const TOP_STAKE: f64 = 1e9;
+const STAKE_EXPONENT: f64 = 0.6;
+/// The churn of one epoch. A set of fewer than 150 validators has proportionally less.
+const JOIN_COUNT: usize = 8;
+const STAKE_CHANGE_COUNT: usize = 40;
+const FAULTY_COUNT: usize = 10;
+const EPOCH_DURATION_MS: u64 = 9000;
 /// The time that the nodes get to measure the network and place the leaders.
-const WARM_UP: Duration = Duration::from_secs(8);
-const COOL_DOWN: Duration = Duration::from_secs(3);
-const TRANSFER_INTERVAL: Duration = Duration::from_millis(5);
+const WARM_UP: Duration = Duration::from_secs(5);
+/// The run continues for this time after both the gate and the fault have ended.
+const COOL_DOWN: Duration = Duration::from_secs(2);
 const MAX_LATENCY: Duration = Duration::from_secs(120);
-const PERMANENT: Duration = Duration::from_secs(3600);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The time in which a client notices that its node is silent.
+const FAILOVER_DELAY: Duration = Duration::from_millis(50);
 const SLOW_PROPOSAL_GAP: Duration = Duration::from_millis(1900);
+const LATE_DELAY_MS: u16 = 300;
+const SLOW_SYNC_MS: u16 = 200;
 
-/// The fault that begins at the freeze.
+/// Unless its name says otherwise, a fault begins at the freeze. A set of fewer than 150 validators
+/// has proportionally fewer than ten faulty ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum StudyFault {
     None,
-    /// The leader pauses, and its connections stay open.
+    /// Ten random validators are killed.
+    KilledRandom,
+    /// The ten largest validators pause, and their connections stay open.
+    PausedLargest,
+    /// The leader and the nine largest other validators pause.
+    PausedLeaderAndLargest,
+    /// The ten largest validators send every message 300 ms late.
+    LateLargest,
+    /// Each sync of the ten largest validators takes 200 ms.
+    SlowSyncLargest,
+    /// The leader pauses.
     StoppedLeader,
+    /// The leader pauses when the first node commits the transcript.
+    StoppedLeaderAtTranscript,
+    /// The leader pauses when it has proposed the switch block.
+    StoppedLeaderAtSwitch,
+    /// The leader pauses when the first node commits the switch block.
+    StoppedLeaderInTail,
     SlowLeader,
     Censor,
     /// Every link retransmits 1% of its messages.
     Loss,
     /// Every node in the leader's region pauses.
     LostRegion,
+    /// The leader's region is cut off, and its connections stay open.
+    PartitionedRegion,
+    /// Every node has only --shortage-cores.
+    CpuShortage,
 }
 
-/// Measures from the end of the warm-up until shortly after the first handoff.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Study {
+    /// Transfers a second.
+    #[arg(long, default_value_t = Self::default().rate, value_parser = parse_positive_number)]
+    pub rate: f64,
+    /// How long the fault lasts.
+    #[arg(long, default_value_t = Self::default().fault_seconds)]
+    pub fault_seconds: u16,
+    /// The cores of each node during the fault `cpu-shortage`.
+    #[arg(long, default_value_t = Self::default().shortage_cores, value_parser = parse_positive_number)]
+    pub shortage_cores: f64,
+    #[command(flatten)]
+    pub hardware: Hardware,
+}
+
+impl Default for Study {
+    fn default() -> Self {
+        Self { rate: 400.0, fault_seconds: 6, shortage_cores: 0.15, hardware: Hardware::default() }
+    }
+}
+
+/// Scales a count of the reference run down to a smaller set.
+fn scale_count(count: usize, validator_count: usize) -> usize {
+    count.min(count * validator_count / 150)
+}
+
+/// Measures from the end of the warm-up until shortly after the first handoff and the fault.
 pub fn run_study(
     seed: u64,
     validator_count: usize,
     regions: &Regions,
     fault: StudyFault,
-) -> Result<(LatencySummary, Report), Violation> {
-    let stakes = (0..validator_count as u64).map(|rank| 100 + 6000 / (rank + 30)).collect();
+    study: &Study,
+) -> Result<(StudyReport, Report), Violation> {
+    let compute_stake = |rank| (TOP_STAKE * (rank as f64).powf(-STAKE_EXPONENT)) as u64;
+    let stakes = (1..=validator_count).map(compute_stake).collect();
     let mut config = Config::with_default_parameters(seed, stakes);
     config.chain.epoch_duration_ms = EPOCH_DURATION_MS;
     config.chain.name = Some(format!("study-{seed}"));
-    config.regions = Some(regions.clone());
+    (config.regions, config.hardware) = (Some(regions.clone()), Some(study.hardware));
     let mut simulation = Simulation::new(config)?;
-    simulation.run_until(STARTUP_TIMEOUT, |it| it.get_model().get_height().0 > 0)?;
+    simulation.submit_churn()?;
     simulation.run_for(WARM_UP)?;
-    let nodes: Vec<NodeIndex> = (0..validator_count).collect();
-    simulation.start_probes(&nodes, TRANSFER_INTERVAL);
-    simulation.run_until(MAX_LATENCY, |it| it.get_model().get_stage() >= Stage::Frozen)?;
+    let nodes = Vec::from_iter(0..simulation.get_node_count());
+    simulation.start_probes(&nodes, SECOND.div_f64(study.rate));
+    simulation.probes.has_failover = true;
+    let initial_timeout_count = simulation.count_term_timeouts();
+    simulation.run_for(SECOND)?;
+    let timeline = Timeline { start: simulation.now, ..Timeline::default() };
+    let mut run = StudyRun { simulation, timeline, nodes, study, regions };
 
-    let leader = Vec::from_iter(simulation.find_leader());
-    let is_near_leader = |node: &NodeIndex| {
-        leader.iter().any(|it| regions.get_region(*it) == regions.get_region(*node))
+    run.finish_phase("warm-up", Duration::ZERO);
+    run.run_until(|run| run.timeline.freeze.is_some())?;
+    let steady_phase = run.finish_phase("steady", run.timeline.start);
+    let frozen_at = run.simulation.now;
+    run.run_fault(fault)?;
+    run.run_until(|run| run.timeline.gate_end.is_some())?;
+    run.run_for(COOL_DOWN)?;
+    let phases = [steady_phase, run.finish_phase("from the freeze", frozen_at)];
+
+    let StudyRun { mut simulation, timeline, .. } = run;
+    let summary = simulation.finish_probes(MAX_LATENCY)?;
+    let report = StudyReport {
+        fault,
+        summary,
+        timeout_count: simulation.count_term_timeouts().saturating_sub(initial_timeout_count),
+        transfers: std::mem::take(&mut simulation.probes.answered_transfers),
+        timeline,
+        phases,
     };
-    let loss = Conditions { retransmitted_percent: 1, ..Conditions::default() };
-    let (faulty_nodes, fault) = match fault {
-        StudyFault::None => (Vec::new(), Fault::Pause),
-        StudyFault::StoppedLeader => (leader, Fault::Pause),
-        StudyFault::SlowLeader => (leader, Fault::SlowLeader { max_gap: SLOW_PROPOSAL_GAP }),
-        StudyFault::Censor => (leader, Fault::Censor { victim: None }),
-        StudyFault::Loss => (Vec::new(), Fault::Network(loss)),
-        StudyFault::LostRegion => {
-            (nodes.into_iter().filter(is_near_leader).collect(), Fault::Pause)
+    Ok((report, simulation.get_report()))
+}
+
+impl Simulation {
+    fn sample_validators(&mut self, count: usize) -> Vec<NodeIndex> {
+        let mut nodes = Vec::from_iter(0..self.config.chain.stakes.len());
+        (0..count).map(|_| nodes.swap_remove(self.randomness.sample_index(nodes.len()))).collect()
+    }
+
+    fn submit_churn(&mut self) -> Result<(), Violation> {
+        let stakes = self.config.chain.stakes.clone();
+        let [join_count, change_count] =
+            [JOIN_COUNT, STAKE_CHANGE_COUNT].map(|count| scale_count(count, stakes.len()));
+        let nodes = self.sample_validators(join_count + change_count);
+        for &node in &nodes[..join_count] {
+            self.change_stake(StakeChange::Join { stake: stakes[stakes.len() / 2] })?;
+            self.change_stake(StakeChange::Leave { node })?;
         }
-    };
-    simulation.cancel_probes(&faulty_nodes);
-    simulation.inject_fault(&faulty_nodes, fault, PERMANENT)?;
-    simulation.run_until(MAX_LATENCY, |it| it.get_model().get_epoch().0 > 0)?;
-    simulation.run_for(COOL_DOWN)?;
-    Ok((simulation.finish_probes(MAX_LATENCY)?, simulation.get_report()))
+        for &node in &nodes[join_count..] {
+            let exponent = self.randomness.sample_index(201) as f64 / 100.0 - 1.0;
+            let stake = (stakes[node] as f64 * exponent.exp2()) as u64;
+            self.change_stake(StakeChange::SetStake { node, stake })?;
+        }
+        Ok(())
+    }
+
+    /// Returns the count of the median node, which ignores the timeouts of the faulty ones.
+    fn count_term_timeouts(&self) -> u64 {
+        let get_count = |node| self.get_status(node).map_or(0, |status| status.timeout_count);
+        let mut counts: Vec<_> = (0..self.get_node_count()).map(get_count).collect();
+        counts.sort_unstable();
+        counts[counts.len() / 2]
+    }
+
+    fn is_switch_proposed(&self) -> bool {
+        let mut commands = self.checker.blocks.values().flat_map(|block| &block.payload.command);
+        commands.any(|command| matches!(command, ReconfigurationCommand::Switch { .. }))
+    }
+}
+
+struct StudyRun<'a> {
+    simulation: Simulation,
+    timeline: Timeline,
+    nodes: Vec<NodeIndex>,
+    study: &'a Study,
+    regions: &'a Regions,
+}
+
+impl StudyRun<'_> {
+    fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        (0..duration.div_duration_f64(POLL_INTERVAL) as u64).try_for_each(|_| self.poll_events())
+    }
+
+    fn run_until(&mut self, condition: impl Fn(&Self) -> bool) -> Result<(), Violation> {
+        let deadline = self.simulation.now + MAX_LATENCY;
+        while !condition(self) {
+            require!(
+                self.simulation.now < deadline,
+                Liveness,
+                "the handoff made no progress in {MAX_LATENCY:?}\n{}",
+                self.simulation.describe_nodes()
+            );
+            self.poll_events()?;
+        }
+        Ok(())
+    }
+
+    fn poll_events(&mut self) -> Result<(), Violation> {
+        let Self { simulation, timeline, .. } = self;
+        simulation.run_for(POLL_INTERVAL)?;
+        let (now, model) = (simulation.now, simulation.get_model());
+        let has_reached = |stage| (model.get_epoch(), model.get_stage()) >= (Epoch(0), stage);
+        let processes = simulation.nodes.iter().flat_map(|node| &node.process);
+        let mut checkpoints = processes.flat_map(|process| &process.checkpoint);
+        for (time, has_happened) in [
+            (&mut timeline.freeze, has_reached(Stage::Frozen)),
+            (&mut timeline.transcript, has_reached(Stage::KeyCommitted)),
+            (&mut timeline.switch, has_reached(Stage::Switching)),
+            (&mut timeline.boundary, model.get_epoch() > Epoch(0)),
+            (&mut timeline.gate_end, checkpoints.any(|checkpoint| checkpoint.epoch > Epoch(0))),
+        ] {
+            *time = time.or(has_happened.then_some(now));
+        }
+        if let Some(leader) = simulation.find_leader()
+            && timeline.leaders.last().is_none_or(|(_, previous)| *previous != leader)
+        {
+            timeline.leaders.push((now, leader));
+        }
+        Ok(())
+    }
+
+    fn finish_phase(&mut self, name: &'static str, started_at: Duration) -> Phase {
+        let loads = self.nodes.iter().map(|node| self.simulation.take_machine_load(*node));
+        Phase { name, loads: loads.collect(), duration: self.simulation.now - started_at }
+    }
+
+    fn select_nodes(&mut self, fault: StudyFault) -> Vec<NodeIndex> {
+        use StudyFault::*;
+        let count = scale_count(FAULTY_COUNT, self.simulation.config.chain.stakes.len()).max(1);
+        let leader = self.timeline.leaders.last().map_or(0, |(_, leader)| *leader);
+        let nodes = self.nodes.iter().copied();
+        match fault {
+            None | Loss => Vec::new(),
+            KilledRandom => self.simulation.sample_validators(count),
+            PausedLargest | LateLargest | SlowSyncLargest => nodes.take(count).collect(),
+            PausedLeaderAndLargest => {
+                nodes.filter(|node| *node != leader).take(count - 1).chain([leader]).collect()
+            }
+            StoppedLeader
+            | StoppedLeaderAtTranscript
+            | StoppedLeaderAtSwitch
+            | StoppedLeaderInTail
+            | SlowLeader
+            | Censor => vec![leader],
+            LostRegion | PartitionedRegion => {
+                let region = self.regions.get_region(leader);
+                nodes.filter(|node| self.regions.get_region(*node) == region).collect()
+            }
+            CpuShortage => nodes.collect(),
+        }
+    }
+
+    fn set_hardware(&mut self, nodes: &[NodeIndex], hardware: Hardware) {
+        nodes.iter().for_each(|node| *self.simulation.get_hardware_mut(*node) = hardware);
+    }
+
+    /// Returns at the end of the fault.
+    fn run_fault(&mut self, fault: StudyFault) -> Result<(), Violation> {
+        use StudyFault::*;
+        match fault {
+            None => return Ok(()),
+            StoppedLeaderAtTranscript => self.run_until(|run| run.timeline.transcript.is_some())?,
+            StoppedLeaderAtSwitch => self.run_until(|run| run.simulation.is_switch_proposed())?,
+            StoppedLeaderInTail => self.run_until(|run| run.timeline.switch.is_some())?,
+            _ => {}
+        }
+        let (nodes, mut hardware) = (self.select_nodes(fault), self.study.hardware);
+        let duration = SECOND * self.study.fault_seconds.into();
+        let mut inject_fault = |fault| self.simulation.inject_fault(&nodes, fault, duration);
+        let loss = Conditions { retransmitted_percent: 1, ..Conditions::default() };
+        match fault {
+            LateLargest => hardware.delay_ms = LATE_DELAY_MS,
+            SlowSyncLargest => hardware.sync_ms = SLOW_SYNC_MS,
+            CpuShortage => hardware.cores = self.study.shortage_cores,
+            KilledRandom => inject_fault(Fault::Kill)?,
+            SlowLeader => inject_fault(Fault::SlowLeader { max_gap: SLOW_PROPOSAL_GAP })?,
+            Censor => inject_fault(Fault::Censor { victim: Option::None })?,
+            Loss => inject_fault(Fault::Network(loss))?,
+            PartitionedRegion => {
+                inject_fault(Fault::Partition { is_silent: true, is_one_way: false })?;
+            }
+            _ => inject_fault(Fault::Pause)?,
+        }
+        self.set_hardware(&nodes, hardware);
+        self.run_for(FAILOVER_DELAY)?;
+        if !matches!(fault, SlowSyncLargest | CpuShortage) {
+            self.simulation.move_probes(&nodes);
+        }
+        self.run_for(duration.saturating_sub(FAILOVER_DELAY))?;
+        self.set_hardware(&nodes, self.study.hardware);
+        Ok(())
+    }
 }

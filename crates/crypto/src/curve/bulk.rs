@@ -6,6 +6,7 @@ use blst::*;
 use super::fixed_base::FixedBase;
 use super::ifma::Backend;
 use super::{G1, G1Affine, G2, G2Affine, Scalar};
+use crate::work::{CurveOperation, record_operations};
 
 /// Fewer points than this leave too many lanes idle to gain from the vector backend.
 const MIN_VECTOR_COUNT: usize = 2;
@@ -21,6 +22,7 @@ impl G1 {
     /// Only the subgroup component of the result is specified.
     pub fn combine(points: &[G1Affine], scalars: &[Scalar]) -> Self {
         assert_eq!(points.len(), scalars.len(), "one scalar for each point");
+        record_operations(CurveOperation::Combination, points.len());
         match select_backend(points.len()) {
             Some(backend) => backend.combine(points, scalars),
             None => Self::combine_portably(points, scalars),
@@ -31,7 +33,10 @@ impl G1 {
     pub fn multiply_each(points: &[Self], scalars: &[Scalar]) -> Vec<Self> {
         assert_eq!(points.len(), scalars.len(), "one scalar for each point");
         match select_backend(points.len()) {
-            Some(backend) => backend.multiply_each(&Self::batch_to_affine(points), scalars),
+            Some(backend) => {
+                record_operations(CurveOperation::Multiplication, points.len());
+                backend.multiply_each(&Self::batch_to_affine(points), scalars)
+            }
             None => points.iter().zip(scalars).map(|(point, scalar)| *point * *scalar).collect(),
         }
     }
@@ -47,6 +52,7 @@ impl G1 {
         let Some(backend) = select_backend(points.len()) else {
             return Self::multiply_pairs_portably((base, base_scalars), (points, scalars));
         };
+        record_operations(CurveOperation::Multiplication, points.len());
         let mut products = vec![Self::default(); points.len()];
         backend.multiply_pairs((base.to_affine(), base_scalars), (points, scalars), &mut products);
         products
@@ -69,6 +75,7 @@ impl G1 {
 impl G2 {
     /// See [`G1::combine`].
     pub fn combine(points: &[G2Affine], scalars: &[Scalar]) -> Self {
+        record_operations(CurveOperation::Combination, 2 * points.len());
         Self::combine_portably(points, scalars)
     }
 }
@@ -76,6 +83,7 @@ impl G2 {
 impl G1Affine {
     /// Returns [`Self::decompress`] of each encoding.
     pub fn decompress_each(encodings: &[[u8; 48]]) -> Vec<Option<Self>> {
+        record_operations(CurveOperation::Decompression, encodings.len());
         let Some(backend) = select_backend(encodings.len()) else {
             return encodings.iter().map(Self::decompress).collect();
         };

@@ -8,6 +8,7 @@ use blst::*;
 use zeroize::Zeroizing;
 
 use super::Scalar;
+use crate::work::{CurveOperation, record_operations};
 
 /// The flag in the first byte of a compressed point.
 const COMPRESSION_FLAG: u8 = 0x80;
@@ -39,6 +40,9 @@ macro_rules! define_group {
 
         #[allow(dead_code, reason = "the protocol needs some operations on only one curve")]
         impl $projective {
+            /// The approximate cost of an operation, as a multiple of its cost in G1.
+            const RELATIVE_COST: usize = size_of::<$raw>() / size_of::<blst_p1>();
+
             pub fn get_generator() -> Self {
                 // SAFETY: the function returns a pointer to a constant.
                 Self(unsafe { *$generator() })
@@ -104,6 +108,7 @@ macro_rules! define_group {
             /// Adds any curve points, in variable time.
             pub fn sum<'a>(points: impl IntoIterator<Item = &'a $affine>) -> Self {
                 let pointers: Vec<_> = points.into_iter().map(|point| &raw const point.0).collect();
+                record_operations(CurveOperation::Addition, pointers.len() * Self::RELATIVE_COST);
                 let mut result = Self::default();
                 // SAFETY: `pointers` holds that many pointers, which are valid for `'a`.
                 unsafe { $sum(&mut result.0, pointers.as_ptr(), pointers.len()) };
@@ -232,6 +237,7 @@ macro_rules! define_group {
         impl Mul<Scalar> for $projective {
             type Output = Self;
             fn mul(self, scalar: Scalar) -> Self {
+                record_operations(CurveOperation::Multiplication, Self::RELATIVE_COST);
                 let (mut result, integer) = (Self::default(), Zeroizing::new(scalar.encode()));
                 // SAFETY: `integer` holds 255 bits, and the other pointers are references.
                 unsafe { $multiply(&mut result.0, &self.0, integer.as_ptr(), 255) };
@@ -268,6 +274,7 @@ impl G1 {
     }
 
     fn map_message(domain: &[u8], prefix: &[u8], message: &[u8]) -> Self {
+        record_operations(CurveOperation::Hash, 1);
         let mut result = Self::default();
         // SAFETY: every length is that of its slice.
         unsafe {

@@ -1,7 +1,7 @@
 //! Links that fail between single pairs of nodes, and networks of several regions.
 
 use crate::{
-    Config, Fault, INDEFINITELY, Outcome, Regions, SECOND, StudyFault, run_study,
+    Config, Fault, INDEFINITELY, Outcome, Regions, SECOND, Study, StudyFault, run_study,
     start_configured_network, wait_for_handoffs,
 };
 
@@ -37,7 +37,9 @@ fn requests_and_handoffs_get_around_a_silent_link_after_a_third_node_stops() -> 
 
 #[test]
 fn a_transfer_between_regions_takes_at_least_a_round_trip_to_a_quorum() -> Outcome {
-    let (summary, _) = run_study(1, 10, &Regions::load_benchmark(), StudyFault::None)?;
+    let (report, _) =
+        run_study(1, 10, &Regions::load_benchmark(), StudyFault::None, &Study::default())?;
+    let summary = report.summary;
     assert!(summary.transfers.sample_count > 1000, "{summary}");
     assert!((SECOND / 10..SECOND).contains(&summary.transfers.p50), "{summary}");
     Ok(())
