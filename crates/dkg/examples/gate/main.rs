@@ -1,55 +1,59 @@
 //! Measures the gate with real participants and cryptography, on modelled cores, links and commits.
 //!
-//!     cargo run --release -p handoff-dkg --example gate -- [SEED_COUNT] [SCENARIO_SUFFIX]
+//!     cargo run --release -p handoff-dkg --example gate -- --help
 //!
-//! It needs one core. `journal/ready-before-endorsement.md` has results.
+//! It needs one core, for about ten minutes at 1,000 validators. `journal/dkg-without-timers.md` has
+//! results.
 
 #[path = "../common/cpu_time.rs"]
 mod cpu_time;
 #[path = "../../tests/protocol/fixtures.rs"]
 mod fixtures;
+mod regions;
 mod simulation;
 
 use std::time::Duration;
 
-use simulation::{Fault, Scenario, measure_gate};
+use clap::Parser;
+use simulation::{Measurement, NodeCost, Scenario, measure_gate};
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    scenario: Scenario,
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..))]
+    seed_count: u64,
+}
+
+/// Prints the cost of the median node and of the busiest one, as the mean over `results`.
+fn print_node_cost(name: &str, results: &[Measurement], select: fn(&NodeCost) -> f64) {
+    let (mut median, mut maximum, mut total) = (0.0, 0.0, 0.0);
+    for result in results {
+        let scale_cost = |cost| select(cost) / results.len() as f64;
+        let mut values: Vec<_> = result.node_costs.iter().map(scale_cost).collect();
+        values.sort_by(f64::total_cmp);
+        median += values[values.len() / 2];
+        maximum += values[values.len() - 1];
+        total += values.iter().sum::<f64>();
+    }
+    println!("{name}: median node {median:.2}, busiest node {maximum:.1}, all nodes {total:.0}");
+}
 
 fn main() {
-    let mut arguments = std::env::args().skip(1);
-    let seed_count = arguments.next().map_or(Ok(5), |text| text.parse());
-    let seed_count: u64 = seed_count.expect("the first argument is the seed count");
-    let filter = arguments.next().unwrap_or_default();
-    let local = Scenario {
-        core_count: 15,
-        link_delay: Duration::from_millis(1),
-        commit_delay: Duration::from_millis(70),
-        fault: Fault::None,
+    let Arguments { scenario, first_seed, seed_count } = Arguments::parse();
+    let seeds = first_seed..first_seed + seed_count;
+    let mut results: Vec<_> = seeds.map(|seed| measure_gate(&scenario, seed)).collect();
+    results.sort_by_key(|result| result.gate);
+    let list_ms = |select: fn(&Measurement) -> Duration| -> Vec<_> {
+        results.iter().map(|result| select(result).as_millis()).collect()
     };
-    let (link_delay, commit_delay) = (Duration::from_millis(125), Duration::from_millis(330));
-    let wan = Scenario { core_count: 150, link_delay, commit_delay, ..local };
-    let scenarios = [
-        ("15 cores", local),
-        ("15 cores, ten largest stopped", Scenario { fault: Fault::Stopped, ..local }),
-        ("15 cores, ten largest silent", Scenario { fault: Fault::Silent, ..local }),
-        ("2 cores", Scenario { core_count: 2, ..local }),
-        ("2 cores, ten largest silent", Scenario { core_count: 2, fault: Fault::Silent, ..local }),
-        ("WAN", wan),
-        ("WAN, ten largest silent", Scenario { fault: Fault::Silent, ..wan }),
-    ];
-    println!("| Scenario | Median gate ms | Worst gate ms | Mean CPU s | Mean MB |");
-    println!("|{}", " --- |".repeat(5));
-    for (name, scenario) in scenarios.into_iter().filter(|(name, _)| name.ends_with(&filter)) {
-        let mut results: Vec<_> =
-            (0..seed_count).map(|seed| measure_gate(scenario, seed)).collect();
-        results.sort_by_key(|result| result.gate);
-        let cpu: Duration = results.iter().map(|result| result.cpu).sum();
-        let sent_bytes: usize = results.iter().map(|result| result.sent_bytes).sum();
-        println!(
-            "| {name} | {} | {} | {:.1} | {:.1} |",
-            results[results.len() / 2].gate.as_millis(),
-            results[results.len() - 1].gate.as_millis(),
-            cpu.as_secs_f64() / seed_count as f64,
-            sent_bytes as f64 / 1e6 / seed_count as f64,
-        );
-    }
+    println!("gate ms: {:?}", list_ms(|result| result.gate));
+    println!("certified transcript ms: {:?}", list_ms(|result| result.certification_time));
+    print_node_cost("CPU ms", &results, |cost| cost.cpu_time.as_secs_f64() * 1e3);
+    print_node_cost("sent MB", &results, |cost| cost.sent_bytes as f64 / 1e6);
+    print_node_cost("received MB", &results, |cost| cost.received_bytes as f64 / 1e6);
+    print_node_cost("sent messages", &results, |cost| cost.sent_count as f64);
+    print_node_cost("received messages", &results, |cost| cost.received_count as f64);
 }

@@ -8,13 +8,22 @@ use handoff_types::*;
 
 const CHAIN_NAME: &str = "dkg-test";
 
+/// Returns bytes that increase with `node`. Below 255, each of them is `node`.
+fn get_node_bytes(node: usize) -> [u8; 32] {
+    let mut bytes = [node.min(255) as u8; 32];
+    if node >= 255 {
+        bytes[24..].copy_from_slice(&(node as u64).to_be_bytes());
+    }
+    bytes
+}
+
 /// Accounts increase with `node`, so in a set of nodes `0..n` each node's index is its number.
 pub fn get_account(node: usize) -> AccountId {
-    PublicKey([node as u8; 32])
+    PublicKey(get_node_bytes(node))
 }
 
 pub fn create_keys(node: usize) -> Arc<OnlineKeys> {
-    Arc::new(OnlineKeys::from_seed(&[node as u8; 32]))
+    Arc::new(OnlineKeys::from_seed(&get_node_bytes(node)))
 }
 
 pub fn create_spec(stakes: &[u64]) -> GenesisSpec {
