@@ -126,9 +126,6 @@ impl Aggregation {
 
     pub fn record_progress(&self, progress: &mut Progress) {
         progress.dealers = self.held_dealers.iter().copied().collect();
-        if let Some(proposal) = &self.proposal {
-            proposal.record_progress(progress);
-        }
     }
 
     /// When the dealings are summed, or more are requested. It may be in the past.
@@ -144,8 +141,8 @@ impl Aggregation {
         attester: &mut Attester,
         context: &mut Context,
     ) -> bool {
-        if let Some(proposal) = &mut self.proposal {
-            return proposal.advance(session, context);
+        if self.proposal.is_some() {
+            return false;
         }
         let Some(index) = context.find_own_index(&session.key_session.dealers) else {
             return false;
@@ -160,8 +157,7 @@ impl Aggregation {
             let (transcript, is_adopted) =
                 (verified.get_transcript().clone(), hold_until.is_some());
             let silent_dealers = self.list_silent_dealers(session, context);
-            self.proposal =
-                Some(Proposal::new(session, transcript, is_adopted, silent_dealers, context));
+            self.proposal = Some(Proposal::new(session, transcript, is_adopted, silent_dealers));
             self.aggregator = Aggregator::new(&session.dkg_session);
             return true;
         }

@@ -5,11 +5,11 @@
 //! aggregator goes first. Its verifications are spaced by a backoff, and end at its first invalid
 //! candidate. Results are cached by hash, so a resent, adopted or committed candidate costs nothing.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use handoff_crypto::{ConsensusSignature, Transcript, VerifiedTranscript};
-use handoff_types::{Hash, KeySession, Threshold, ValidatorIndex};
+use handoff_types::{Hash, Threshold, ValidatorIndex};
 use tracing::{debug, error};
 
 use crate::context::Context;
@@ -68,6 +68,13 @@ impl Attester {
 
     pub fn get_first_candidate(&self) -> Option<&VerifiedTranscript> {
         self.candidates.front().map(|candidate| &candidate.verified)
+    }
+
+    /// Iterates over the valid candidates with their hashes, oldest first.
+    pub fn iter_candidates(&self) -> impl Iterator<Item = (Hash, &Transcript)> {
+        self.candidates
+            .iter()
+            .map(|candidate| (candidate.hash, candidate.verified.get_transcript()))
     }
 
     pub fn find_verified(&self, transcript: &Transcript) -> Option<VerifiedTranscript> {
@@ -145,19 +152,20 @@ impl Attester {
             let transcript = candidate.verified.get_transcript();
             let sign_attestation =
                 || member.keys.sign_attestation(&session.key_session, transcript).ok();
+            let is_new = candidate.attestation.is_none();
             candidate.attestation = candidate.attestation.or_else(sign_attestation);
             // If a remote signer fails, the aggregator repeats its offer.
             let Some(signature) = candidate.attestation else { return true };
             let session_id = session.get_id();
             let message = Message::Attestation { session_id, transcript_hash: hash, signature };
-            context.send(dealers, [aggregator], message);
+            send_answer(session, aggregator, is_new, message, context);
         }
         true
     }
 
     /// Answers the aggregators that wait for `Ready`, if this node is incoming and has the state.
     pub fn send_readiness(&mut self, session: &Session, context: &mut Context) {
-        let KeySession { dealers, recipients, .. } = &session.key_session;
+        let recipients = &session.key_session.recipients;
         let is_awaited = self.slots.values().any(|slot| slot.awaited_hash.is_some());
         if !is_awaited || !context.local.is_replica_ready {
             return;
@@ -179,7 +187,8 @@ impl Attester {
                 let Ok(shares) = shares else { continue };
                 candidate.share_count = Some(shares.get_share_count());
             }
-            if is_connected && candidate.readiness.is_none() {
+            let is_new = is_connected && candidate.readiness.is_none();
+            if is_new {
                 let transcript = candidate.verified.get_transcript();
                 let Ok(signature) = member.keys.sign_ready(&session.key_session, transcript) else {
                     // The aggregator repeats its offer.
@@ -197,7 +206,7 @@ impl Attester {
             }
             let message =
                 Message::Ready { session_id: session.get_id(), transcript_hash, signature };
-            context.send(dealers, [*aggregator], message);
+            send_answer(session, *aggregator, is_new, message, context);
         }
     }
 
@@ -234,4 +243,20 @@ impl Attester {
         }
         true
     }
+}
+
+/// Sends `message` to `aggregator`. A new signature also goes to the first collectors, any of which
+/// can complete the candidate.
+fn send_answer(
+    session: &Session,
+    aggregator: ValidatorIndex,
+    is_new_signature: bool,
+    message: Message,
+    context: &mut Context,
+) {
+    let mut recipients = BTreeSet::from([aggregator]);
+    if is_new_signature {
+        recipients.extend(session.select_collectors(0, context));
+    }
+    context.send(&session.key_session.dealers, recipients, message);
 }

@@ -4,19 +4,22 @@
 //! combines the parts and sends the result to all of its peers. Each transmission that no signed
 //! checkpoint follows doubles the number of collectors. A node that lacks the result asks a peer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use handoff_crypto::hash_parts;
 use handoff_types::{
-    Checkpoint, EpochKey, Hash, Height, Peer, PublicKey, SignedCheckpoint, ValidatorIndex,
+    Checkpoint, EpochKey, EpochState, Hash, Height, Peer, PublicKey, SignedCheckpoint,
+    ValidatorIndex,
 };
 use tracing::debug;
 
 use crate::context::Context;
 use crate::key::CommittedKey;
 use crate::partials::PartialPool;
-use crate::schedule::{Backoff, GATE_FANOUT, double, is_small, order_collectors};
+use crate::schedule::{
+    Backoff, GATE_FANOUT, double, is_small, order_collectors, order_gate_collectors,
+};
 use crate::{Event, Message};
 
 /// Local checkpoints that await signing. Beyond this, the oldest is skipped.
@@ -48,6 +51,8 @@ struct Unsigned {
 
 pub(crate) struct Checkpoints {
     epoch_key: EpochKey,
+    /// These also get the parts until the epoch's first checkpoint is signed, which ends the gate.
+    gate_collectors: Vec<ValidatorIndex>,
     signed: Option<SignedCheckpoint>,
     unsigned: Option<Unsigned>,
     /// Transmissions of parts since the last signed checkpoint.
@@ -60,12 +65,14 @@ pub(crate) struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(epoch_key: EpochKey, context: &Context) -> Self {
+    pub fn new(view: &EpochState, context: &Context) -> Self {
         // A node that starts between two checkpoints asks a peer for the last one.
         let backoff =
             Backoff { deadline: context.now + context.local.step_timeout, attempt_count: 1 };
+        let order = order_gate_collectors(view, view.session.session_id);
         Self {
-            epoch_key,
+            epoch_key: view.get_key(),
+            gate_collectors: context.select_reachable(view.get_validators(), order, GATE_FANOUT),
             signed: None,
             unsigned: Some(Unsigned { height: Height(0), checkpoint: None, part: None, backoff }),
             transmission_count: 0,
@@ -225,17 +232,16 @@ impl Checkpoints {
             *part = Some(Message::CheckpointPart { checkpoint: checkpoint.clone(), partial });
         }
         if let Some(part) = part {
-            // The epoch's first checkpoint ends the gate, so it must not wait for a dead collector.
-            let fanout = if self.signed.is_none() { GATE_FANOUT } else { 1 };
             let validators = &key.session.recipients;
             let seed = hash_parts(&[&key.session.session_id.0, &height.0.to_le_bytes()]);
-            let count = double(fanout, self.transmission_count);
-            let order = order_collectors(validators, seed);
-            context.send(
-                validators,
-                context.select_reachable(validators, order, count),
-                part.clone(),
-            );
+            let (order, count) =
+                (order_collectors(validators, seed), double(1, self.transmission_count));
+            let mut collectors =
+                BTreeSet::from_iter(context.select_reachable(validators, order, count));
+            if self.signed.is_none() {
+                collectors.extend(&self.gate_collectors);
+            }
+            context.send(validators, collectors, part.clone());
             self.transmission_count = self.transmission_count.saturating_add(1);
         }
         if attempt > 0 {

@@ -7,18 +7,19 @@ use std::time::Duration;
 use handoff_crypto::{DkgSession, Transcript};
 use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
-    AccountId, Amount, Hash, KeySession, Peer, Phase, Signers, Threshold, ValidatorIndex,
-    ValidatorSet, get_encoded_size,
+    AccountId, Amount, EpochState, Hash, KeySession, Peer, Phase, Signers, Threshold,
+    ValidatorIndex, ValidatorSet, get_encoded_size,
 };
 
 use crate::aggregation::Aggregation;
 use crate::attestation::Attester;
+use crate::certification::Certifier;
 use crate::context::Context;
 use crate::dealing::Dealer;
 use crate::key::CommittedKey;
 use crate::schedule::{
     GATE_FANOUT, double, get_aggregator_delay, get_first_dealers_percent, get_verification_delay,
-    order_collectors,
+    order_gate_collectors,
 };
 use crate::switch::SwitchPreparation;
 use crate::{DkgStatus, Message, Progress};
@@ -82,6 +83,7 @@ struct TranscriptRoles {
     dealer: Dealer,
     attester: Attester,
     aggregation: Aggregation,
+    certifier: Certifier,
 }
 
 enum Stage {
@@ -102,13 +104,13 @@ pub(crate) struct Handoff {
 }
 
 impl Handoff {
-    pub fn new(key_session: &KeySession, context: &Context) -> Self {
+    pub fn new(view: &EpochState, key_session: &KeySession, context: &Context) -> Self {
         let KeySession { dealers, session_id, .. } = key_session;
         let session = Session {
             key_session: key_session.clone(),
             dkg_session: key_session.build_dkg_session(),
             started_at: context.now,
-            collector_order: order_collectors(dealers, *session_id).collect(),
+            collector_order: order_gate_collectors(view, *session_id),
             stake_order: dealers.order_by_stake(),
         };
         let stage = Stage::Frozen(TranscriptRoles::new(&session, Attester::default(), context));
@@ -203,15 +205,7 @@ impl Handoff {
         self.report_progress(context);
         let session = &self.session;
         match &mut self.stage {
-            Stage::Frozen(roles) => {
-                let TranscriptRoles { dealer, attester, aggregation } = &mut **roles;
-                let has_candidate = attester.get_first_candidate().is_some();
-                let has_work = attester.verify_candidate(session, context)
-                    || aggregation.advance(session, attester, context)
-                    || dealer.send_dealing(session, has_candidate, context);
-                attester.send_readiness(session, context);
-                has_work
-            }
+            Stage::Frozen(roles) => roles.advance(session, context),
             Stage::KeyCommitted { next_key, switch } => {
                 switch
                     .as_mut()
@@ -226,6 +220,7 @@ impl Handoff {
         match &self.stage {
             Stage::Frozen(roles) => {
                 roles.aggregation.record_progress(&mut progress);
+                roles.certifier.record_progress(&roles.attester, &mut progress);
                 if let Some(verified) = roles.attester.get_first_candidate() {
                     progress.dealers =
                         verified.get_transcript().get_dealers().into_iter().collect();
@@ -324,7 +319,27 @@ fn list_accounts(
 impl TranscriptRoles {
     fn new(session: &Session, attester: Attester, context: &Context) -> Box<Self> {
         let aggregation = Aggregation::new(session, context);
-        Box::new(Self { dealer: Dealer::default(), attester, aggregation })
+        Box::new(Self {
+            dealer: Dealer::default(),
+            attester,
+            aggregation,
+            certifier: Certifier::default(),
+        })
+    }
+
+    /// Takes the steps that are due, at most one of them heavy. Returns whether more may follow.
+    fn advance(&mut self, session: &Session, context: &mut Context) -> bool {
+        let Self { dealer, attester, aggregation, certifier } = self;
+        if let Some(proposal) = &mut aggregation.proposal {
+            proposal.send_if_due(session, certifier, context);
+        }
+        let has_candidate = attester.get_first_candidate().is_some();
+        let has_work = certifier.advance(session, attester, context)
+            || attester.verify_candidate(session, context)
+            || aggregation.advance(session, attester, context)
+            || dealer.send_dealing(session, has_candidate, context);
+        attester.send_readiness(session, context);
+        has_work
     }
 
     fn handle_message(
@@ -354,11 +369,12 @@ impl TranscriptRoles {
             {
                 self.attester.handle_offer(session, sender, transcript_hash, context);
             }
-            (_, message) => {
+            (_, Message::CandidateRequest { .. }) => {
                 if let Some(proposal) = &mut self.aggregation.proposal {
-                    proposal.handle_message(session, peer, message, context);
+                    proposal.handle_request(session, peer, context);
                 }
             }
+            (_, message) => self.certifier.handle_message(session, peer, message, context),
         }
     }
 }

@@ -5,6 +5,7 @@
 mod aggregation;
 mod attestation;
 pub mod ceremony;
+mod certification;
 mod checkpoints;
 mod context;
 mod dealing;
@@ -22,5 +23,5 @@ mod switch;
 
 pub use message::{Envelope, MESSAGE_FORMAT_VERSION, Message, Progress};
 pub use participant::{Event, Participant};
-pub use schedule::order_collectors;
+pub use schedule::order_gate_collectors;
 pub use status::{DkgPhase, DkgStatus};

@@ -34,7 +34,7 @@ pub enum Message {
         session_id: Hash,
         dealing: Dealing,
     },
-    /// From an aggregator, which collects the attestations and the `Ready` signatures.
+    /// From an aggregator. It and the first collectors get the attestations and `Ready` signatures.
     Candidate {
         session_id: Hash,
         transcript: Transcript,
@@ -58,7 +58,7 @@ pub enum Message {
         statement_hash: Hash,
         partial: PartialSignature,
     },
-    /// From an incoming validator to the aggregator of a valid candidate. Without a signature, it
+    /// From an incoming validator that has verified a candidate. Without a signature, it
     /// reports that the sender lacks only connections to the incoming set.
     Ready {
         session_id: Hash,

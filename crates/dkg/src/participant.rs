@@ -127,7 +127,8 @@ impl Participant {
         };
         if let Some(session) = view.phase.get_session() {
             state.handoff.take_if(|handoff| handoff.session.get_id() != session.session_id);
-            let handoff = state.handoff.get_or_insert_with(|| Handoff::new(session, context));
+            let handoff =
+                state.handoff.get_or_insert_with(|| Handoff::new(&view, session, context));
             handoff.enter_phase(&view.phase, context);
         }
         state.view = view;
@@ -262,7 +263,7 @@ impl EpochTasks {
             Some(handoff) => handoff.into_key(transcript),
             None => CommittedKey::new(session, session.build_dkg_session(), transcript, None),
         };
-        let checkpoints = Checkpoints::new(view.get_key(), context);
+        let checkpoints = Checkpoints::new(view, context);
         Self { view: view.clone(), key, checkpoints, handoff: None, early_messages }
     }
 

@@ -1,23 +1,19 @@
-//! An aggregator's candidate: sends it, and collects attestations and `Ready` signatures for it.
+//! Sends an aggregator's candidate to the validators whose signatures on it are missing.
 //!
 //! A validator gets the transcript once. Later it gets an offer with the hash, and requests the
 //! transcript if it lacks it, so a handoff that waits for an absent validator costs little traffic.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use handoff_crypto::Transcript;
-use handoff_types::{
-    CertifiedTranscript, Hash, KeySession, Peer, PublicKey, ReadyTranscript,
-    ReconfigurationCommand, Threshold, ValidatorIndex, ValidatorSet,
-};
+use handoff_types::{Hash, KeySession, Peer, PublicKey, Threshold, ValidatorIndex, ValidatorSet};
 use tracing::debug;
 
+use crate::Message;
+use crate::certification::{CandidateSignatures, Certifier};
 use crate::context::Context;
 use crate::handoff::Session;
 use crate::schedule::Backoff;
-use crate::signatures::SignaturePool;
-use crate::{Event, Message, Progress};
 
 /// Among validators that share cores, this much responsive incoming stake gets the candidate first.
 const FIRST_RECIPIENTS_PERCENT: u128 = 72;
@@ -33,11 +29,9 @@ pub(crate) struct Proposal {
     informed: BTreeSet<PublicKey>,
     /// The validators that may request the transcript, once for each offer.
     offered: BTreeSet<PublicKey>,
-    attestations: SignaturePool,
-    readiness: SignaturePool,
-    prepared_members: BTreeSet<ValidatorIndex>,
+    /// The stake that had signed `Ready` when the first resend was last postponed.
+    ready_stake: u128,
     backoff: Backoff,
-    command: Option<ReconfigurationCommand>,
 }
 
 fn iter_identities<'a>(
@@ -53,115 +47,69 @@ impl Proposal {
         transcript: Transcript,
         is_adopted: bool,
         silent_dealers: Vec<ValidatorIndex>,
-        context: &Context,
     ) -> Self {
-        let (key_session, hash) = (&session.key_session, transcript.get_hash());
-        let KeySession { dealers, recipients, .. } = key_session;
-        let attestation_message = key_session.encode_attestation_message(&hash);
-        let ready_message = key_session.encode_ready_message(&hash);
         Self {
+            hash: transcript.get_hash(),
             transcript,
-            hash,
             is_adopted,
-            silent_dealers: iter_identities(dealers, silent_dealers).collect(),
+            silent_dealers: iter_identities(&session.key_session.dealers, silent_dealers).collect(),
             informed: BTreeSet::new(),
             offered: BTreeSet::new(),
-            attestations: SignaturePool::new(
-                dealers,
-                Threshold::OneThird,
-                attestation_message,
-                context,
-            ),
-            readiness: SignaturePool::new(recipients, Threshold::TwoThirds, ready_message, context),
-            prepared_members: BTreeSet::new(),
+            ready_stake: 0,
             backoff: Backoff::default(),
-            command: None,
         }
     }
 
-    /// `message` must belong to `session`.
-    pub fn handle_message(
+    pub fn handle_request(&mut self, session: &Session, peer: &Peer, context: &mut Context) {
+        let identities = peer.get_identities().iter().copied();
+        let offered = identities.filter(|identity| self.offered.remove(identity)).last();
+        context.send_to_identities(offered, self.build_candidate(session));
+    }
+
+    /// Sends the candidate, or offers of it, if that is due.
+    pub fn send_if_due(
         &mut self,
         session: &Session,
-        peer: &Peer,
-        message: Message,
+        certifier: &mut Certifier,
         context: &mut Context,
     ) {
-        let KeySession { dealers, recipients, .. } = &session.key_session;
-        match message {
-            Message::CandidateRequest { .. } => {
-                let identities = peer.get_identities().iter().copied();
-                let offered = identities.filter(|it| self.offered.remove(it)).last();
-                context.send_to_identities(offered, self.build_candidate(session));
-            }
-            Message::Attestation { transcript_hash, signature, .. }
-                if transcript_hash == self.hash =>
-            {
-                if let Some(attester) = dealers.find_peer(peer) {
-                    self.attestations.add_signature(attester, signature);
-                }
-            }
-            Message::Ready { transcript_hash, signature, .. } if transcript_hash == self.hash => {
-                let Some(member) = recipients.find_peer(peer) else { return };
-                if self.prepared_members.insert(member) {
-                    self.postpone_first_resend(recipients, context);
-                }
-                if let Some(signature) = signature {
-                    self.readiness.add_signature(member, signature);
-                }
-            }
-            _ => {}
+        let is_certified = certifier.has_command();
+        let signatures = certifier.get_or_insert_signatures(session, self.hash, context);
+        let ready_stake = signatures.readiness.get_stake();
+        self.postpone_first_resend(&session.key_session.recipients, ready_stake, context);
+        let Some(attempt) = self.backoff.start_attempt(context.now, context.local.step_timeout)
+        else {
+            return;
+        };
+        // The next aggregators get the candidate so that they hold back.
+        let attesters = signatures.attestations.get_signers();
+        let mut collectors = session.select_collectors(attempt + 1, context);
+        collectors.retain(|index| !attesters.contains(*index));
+        let mut recipients: Vec<_> =
+            iter_identities(&session.key_session.dealers, collectors).collect();
+        if !is_certified {
+            recipients.extend(self.select_signers(session, signatures, attempt, context));
         }
+        self.send_candidate(session, recipients, context);
     }
 
     /// On shared cores, further recipients would compete for CPU time with those that still verify.
     /// So the first resend waits for a pause in the answers, and for a longer one before a majority.
-    fn postpone_first_resend(&mut self, recipients: &ValidatorSet, context: &Context) {
+    fn postpone_first_resend(
+        &mut self,
+        recipients: &ValidatorSet,
+        ready_stake: u128,
+        context: &Context,
+    ) {
         if context.local.has_shared_cores
             && self.backoff.attempt_count == 1
-            && self.command.is_none()
+            && ready_stake > self.ready_stake
         {
-            let stake = recipients.sum_stake(self.prepared_members.iter().copied());
-            let has_majority = stake >= recipients.get_required_stake(Threshold::OneHalf);
+            self.ready_stake = ready_stake;
+            let has_majority = ready_stake >= recipients.get_required_stake(Threshold::OneHalf);
             let step_timeout = context.local.step_timeout;
             self.backoff.deadline =
                 context.now + if has_majority { step_timeout / 2 } else { step_timeout };
-        }
-    }
-
-    pub fn record_progress(&self, progress: &mut Progress) {
-        progress.attesters = self.attestations.get_signers();
-        progress.prepared = self.prepared_members.iter().copied().collect();
-        progress.ready = self.readiness.get_signers();
-    }
-
-    /// Takes the steps that are due. Returns whether more may follow at once.
-    pub fn advance(&mut self, session: &Session, context: &mut Context) -> bool {
-        if self.attestations.verify_sum(context) || self.readiness.verify_sum(context) {
-            let incoming = &session.key_session.recipients;
-            self.prepared_members.retain(|member| !context.is_excluded(&incoming[*member]));
-            self.build_command(session);
-            return true;
-        }
-        let step_timeout = context.local.step_timeout;
-        let interval = if self.command.is_some() { 2 * step_timeout } else { step_timeout };
-        if let Some(attempt) = self.backoff.start_attempt(context.now, interval) {
-            context.local.events.extend(self.command.clone().map(Event::Step));
-            self.send_candidate(session, attempt, context);
-        }
-        false
-    }
-
-    fn build_command(&mut self, session: &Session) {
-        if let Some(attestations) = self.attestations.get_result().cloned()
-            && let Some(readiness) = self.readiness.get_result().cloned()
-        {
-            debug!(epoch = session.key_session.epoch.0, "certified a transcript");
-            let (session_id, transcript) = (session.get_id(), Arc::new(self.transcript.clone()));
-            let certified = CertifiedTranscript { session_id, transcript, attestations };
-            let ready = ReadyTranscript { certified, readiness };
-            self.command = Some(ReconfigurationCommand::ReadyTranscript(Arc::new(ready)));
-            self.backoff = Backoff::default();
         }
     }
 
@@ -169,10 +117,15 @@ impl Proposal {
         Message::Candidate { session_id: session.get_id(), transcript: self.transcript.clone() }
     }
 
-    fn send_candidate(&mut self, session: &Session, attempt: u32, context: &mut Context) {
+    fn send_candidate(
+        &mut self,
+        session: &Session,
+        recipients: Vec<PublicKey>,
+        context: &mut Context,
+    ) {
         let (mut full_recipients, mut offer_recipients) = (Vec::new(), Vec::new());
         let mut visited = BTreeSet::new();
-        for identity in self.select_recipients(session, attempt, context) {
+        for identity in recipients {
             if !visited.insert(identity) || context.local.excluded_identities.contains(&identity) {
                 continue;
             }
@@ -184,7 +137,7 @@ impl Proposal {
         }
         if !full_recipients.is_empty() {
             let (epoch, recipient_count) = (session.key_session.epoch.0, full_recipients.len());
-            debug!(epoch, attempt, recipient_count, "sent a candidate");
+            debug!(epoch, recipient_count, "sent a candidate");
         }
         self.offered.extend(&offer_recipients);
         let offer =
@@ -194,19 +147,16 @@ impl Proposal {
     }
 
     /// Returns the recipients of one transmission, the most urgent first. It may repeat some.
-    fn select_recipients(
+    fn select_signers(
         &self,
         session: &Session,
+        signatures: &CandidateSignatures,
         attempt: u32,
         context: &Context,
     ) -> Vec<PublicKey> {
         let KeySession { dealers, recipients, .. } = &session.key_session;
-        // The next aggregators get the candidate so that they hold back.
-        let attesters = self.attestations.get_signers();
-        let mut collectors = session.select_collectors(attempt + 1, context);
-        collectors.retain(|index| !attesters.contains(*index));
-        let mut outgoing = self.attestations.list_missing();
-        let mut incoming = self.readiness.list_missing();
+        let mut outgoing = signatures.attestations.list_missing();
+        let mut incoming = signatures.readiness.list_missing();
         if attempt == 0 && context.local.has_shared_cores {
             // The transcript's dealers have just responded, and hold more stake than is required.
             let transcript_dealers = self.transcript.get_dealers();
@@ -220,9 +170,6 @@ impl Proposal {
                 responsive.get(context.select_prefix(recipients, &responsive, stake).len());
             incoming = incoming.into_iter().take_while(|index| Some(index) != excess).collect();
         }
-        iter_identities(dealers, collectors)
-            .chain(iter_identities(recipients, incoming))
-            .chain(iter_identities(dealers, outgoing))
-            .collect()
+        iter_identities(recipients, incoming).chain(iter_identities(dealers, outgoing)).collect()
     }
 }

@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use handoff_crypto::hash_parts;
 use handoff_types::limits::MAX_VALIDATORS;
-use handoff_types::{Hash, Threshold, Transport, ValidatorIndex, ValidatorSet};
+use handoff_types::{
+    EpochState, Hash, ReconfigurationCommand, Threshold, Transport, ValidatorIndex, ValidatorSet,
+};
 
-use crate::context::Local;
+use crate::Event;
+use crate::context::{Context, Local};
 
 /// How many collectors get the first transmission of a message that the gate waits for.
 pub(crate) const GATE_FANOUT: usize = 4;
@@ -27,6 +30,9 @@ pub(crate) const CHECKPOINT_STAGGER: Duration = Duration::from_millis(4);
 pub(crate) const FIRST_CHECKPOINT_STAGGER: Duration = Duration::from_millis(1);
 /// How many aggregators start at the freeze.
 const FIRST_AGGREGATOR_COUNT: u32 = 3;
+/// How many of the first collectors are chosen for their location. Faulty validators can bias that
+/// choice, so it leaves one of the first aggregators to be sampled from the whole set.
+const CENTRAL_COLLECTOR_COUNT: usize = FIRST_AGGREGATOR_COUNT as usize - 1;
 /// A *small* validator holds less than this fraction of its set's stake. All of them together hold
 /// less than 1/4.
 const SMALL_STAKE_DIVISOR: u128 = 4 * MAX_VALIDATORS as u128;
@@ -46,9 +52,7 @@ pub(crate) fn estimate_step_timeout(
 }
 
 /// Samples all of `validators` without replacement, with probability proportional to stake.
-///
-/// With a session id as the seed, this is the order of that session's aggregators and collectors.
-pub fn order_collectors(
+pub(crate) fn order_collectors(
     validators: &ValidatorSet,
     seed: Hash,
 ) -> impl Iterator<Item = ValidatorIndex> {
@@ -66,6 +70,39 @@ pub fn order_collectors(
         remaining_stake -= std::mem::take(&mut stakes[index]);
         Some(index as ValidatorIndex)
     })
+}
+
+/// Orders the validators of `view` as collectors of the messages that the gate waits for. With a
+/// session id as `seed`, this is the order of that session's aggregators.
+///
+/// The first two are preferred leaders, which are near the leader and a quorum. They are not *large*,
+/// that is, among the largest validators that together hold at most 1/3 of the stake. So one of them
+/// runs even if the leader and all large validators stop.
+pub fn order_gate_collectors(view: &EpochState, seed: Hash) -> Vec<ValidatorIndex> {
+    let validators = view.get_validators();
+    let stake_order = validators.order_by_stake();
+    let large_count = count_largest(validators, Threshold::OneThird) - 1;
+    let max_stake = validators[stake_order[large_count]].stake;
+    let sampled: Vec<_> = order_collectors(validators, seed).collect();
+    let mut central = sampled.clone();
+    central.sort_by_key(|index| {
+        let is_preferred = view.get_preferred_leaders().binary_search(index).is_ok();
+        (is_small(validators, *index), validators[*index].stake > max_stake, !is_preferred)
+    });
+    central.truncate(CENTRAL_COLLECTOR_COUNT);
+    let others = sampled.iter().filter(|index| !central.contains(index));
+    central.iter().chain(others).copied().collect()
+}
+
+/// Returns the least number of validators whose stake exceeds `threshold`.
+fn count_largest(validators: &ValidatorSet, threshold: Threshold) -> usize {
+    let mut stake = 0;
+    let needed = validators.order_by_stake().into_iter().take_while(|index| {
+        let is_needed = stake < validators.get_required_stake(threshold);
+        stake += validators.sum_stake([*index]);
+        is_needed
+    });
+    needed.count()
 }
 
 /// Whether the validator has so little stake that its input is examined only when it is needed.
@@ -121,13 +158,9 @@ pub(crate) fn get_stagger_delay(
 ///
 /// The largest 2/3 of stake suffices for the switch and the first checkpoint, so it does not wait.
 pub(crate) fn get_verification_delay(validators: &ValidatorSet, local: &Local) -> Duration {
-    let (order, mut stake) = (validators.order_by_stake(), 0);
-    let quorum_count = order.iter().take_while(|index| {
-        let is_needed = stake < validators.get_required_stake(Threshold::TwoThirds);
-        stake += validators.sum_stake([**index]);
-        is_needed
-    });
-    let skipped_count = quorum_count.count() * order.len().min(MAX_STAGGER_STEPS) / order.len();
+    let member_count = validators.get_members().len();
+    let quorum_count = count_largest(validators, Threshold::TwoThirds);
+    let skipped_count = quorum_count * member_count.min(MAX_STAGGER_STEPS) / member_count;
     get_stagger_delay(validators, VERIFICATION_STAGGER, local)
         .saturating_sub(VERIFICATION_STAGGER * skipped_count as u32)
 }
@@ -149,6 +182,24 @@ impl Backoff {
         self.deadline = now + (first_interval * double(1, attempt) as u32).min(MAX_RESEND_INTERVAL);
         self.attempt_count = attempt.saturating_add(1);
         Some(attempt)
+    }
+}
+
+/// A verified command, which is emitted with backoff until its phase ends.
+pub(crate) struct PendingCommand {
+    command: ReconfigurationCommand,
+    backoff: Backoff,
+}
+
+impl PendingCommand {
+    pub fn new(command: ReconfigurationCommand) -> Self {
+        Self { command, backoff: Backoff::default() }
+    }
+
+    pub fn emit_if_due(&mut self, context: &mut Context) {
+        if self.backoff.start_attempt(context.now, 2 * context.local.step_timeout).is_some() {
+            context.local.events.push(Event::Step(self.command.clone()));
+        }
     }
 }
 

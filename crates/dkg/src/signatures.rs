@@ -17,10 +17,11 @@ use crate::schedule::is_small;
 
 pub(crate) struct SignaturePool {
     validators: Arc<ValidatorSet>,
-    stake_order: Vec<ValidatorIndex>,
     threshold: Threshold,
     message: Vec<u8>,
     signatures: BTreeMap<ValidatorIndex, ConsensusSignature>,
+    /// The stake of the keys of `signatures`.
+    stake: u128,
     /// Small validators count from this time on.
     small_signers_at: Duration,
     result: Option<MultiSignature>,
@@ -35,10 +36,10 @@ impl SignaturePool {
     ) -> Self {
         Self {
             validators: validators.clone(),
-            stake_order: validators.order_by_stake(),
             threshold,
             message,
             signatures: BTreeMap::new(),
+            stake: 0,
             small_signers_at: context.now + context.local.step_timeout,
             result: None,
         }
@@ -46,7 +47,14 @@ impl SignaturePool {
 
     /// Keeps the first signature of each signer.
     pub fn add_signature(&mut self, signer: ValidatorIndex, signature: ConsensusSignature) {
-        self.signatures.entry(signer).or_insert(signature);
+        self.signatures.entry(signer).or_insert_with(|| {
+            self.stake += self.validators.sum_stake([signer]);
+            signature
+        });
+    }
+
+    pub fn get_stake(&self) -> u128 {
+        self.stake
     }
 
     /// The senders of the held signatures, some of which may be unverified.
@@ -61,19 +69,20 @@ impl SignaturePool {
     /// The validators whose signatures could still complete the result, by descending stake.
     pub fn list_missing(&self) -> Vec<ValidatorIndex> {
         let is_missing = |index: &_| self.result.is_none() && !self.signatures.contains_key(index);
-        self.stake_order.iter().copied().filter(is_missing).collect()
+        self.validators.order_by_stake().into_iter().filter(is_missing).collect()
     }
 
     /// Verifies one sum if the signatures reach the threshold. Returns whether it did.
     pub fn verify_sum(&mut self, context: &mut Context) -> bool {
-        if self.result.is_some() {
+        let validators = &self.validators;
+        let required_stake = validators.get_required_stake(self.threshold);
+        if self.result.is_some() || self.stake < required_stake {
             return false;
         }
-        let validators = &self.validators;
         self.signatures.retain(|signer, _| !context.is_excluded(&validators[*signer]));
-        let required_stake = validators.get_required_stake(self.threshold);
+        self.stake = validators.sum_stake(self.signatures.keys().copied());
         let mut collector = SignatureCollector::new(validators.clone(), self.message.clone());
-        for signer in self.stake_order.iter().copied() {
+        for signer in validators.order_by_stake() {
             let is_deferred = context.now < self.small_signers_at && is_small(validators, signer);
             if is_deferred || collector.get_stake() >= required_stake {
                 break;

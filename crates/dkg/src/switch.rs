@@ -17,8 +17,8 @@ use crate::context::Context;
 use crate::handoff::Session;
 use crate::key::CommittedKey;
 use crate::partials::PartialPool;
-use crate::schedule::Backoff;
-use crate::{Event, Message, Progress};
+use crate::schedule::{Backoff, PendingCommand};
+use crate::{Message, Progress};
 
 pub(crate) struct SwitchPreparation {
     statement: HandoffStatement,
@@ -28,8 +28,7 @@ pub(crate) struct SwitchPreparation {
     own_endorsement: Option<PartialSignature>,
     endorsement_backoff: Backoff,
     endorsements: PartialPool<()>,
-    command: Option<ReconfigurationCommand>,
-    command_backoff: Backoff,
+    command: Option<PendingCommand>,
 }
 
 impl SwitchPreparation {
@@ -42,7 +41,6 @@ impl SwitchPreparation {
             endorsement_backoff: Backoff::default(),
             endorsements: PartialPool::default(),
             command: None,
-            command_backoff: Backoff::default(),
         }
     }
 
@@ -119,13 +117,11 @@ impl SwitchPreparation {
             debug!(epoch = self.statement.epoch.0, "completed the switch");
             let handoff = SignedHandoff { statement: self.statement.clone(), signature };
             let switch = Switch { handoff, readiness: self.readiness.clone() };
-            self.command = Some(ReconfigurationCommand::Switch(Arc::new(switch)));
+            self.command =
+                Some(PendingCommand::new(ReconfigurationCommand::Switch(Arc::new(switch))));
         }
-        let interval = 2 * context.local.step_timeout;
-        if let Some(command) = &self.command
-            && self.command_backoff.start_attempt(context.now, interval).is_some()
-        {
-            context.local.events.push(Event::Step(command.clone()));
+        if let Some(command) = &mut self.command {
+            command.emit_if_due(context);
         }
     }
 }

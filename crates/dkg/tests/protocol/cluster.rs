@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_crypto::hash_parts;
-use handoff_dkg::{DkgStatus, Envelope, Event, Message, Participant, ceremony, order_collectors};
+use handoff_dkg::{
+    DkgStatus, Envelope, Event, Message, Participant, ceremony, order_gate_collectors,
+};
 use handoff_epoch::{match_command, verify_command};
 use handoff_signer::{Keyring, OnlineKeys};
 use handoff_types::*;
@@ -168,7 +170,7 @@ impl Cluster {
             self.view.get_validators().clone(),
             create_set(next_stakes),
         );
-        let order = order_collectors(&session.dealers, session.session_id);
+        let order = order_gate_collectors(&self.view, session.session_id).into_iter();
         let order = order.map(|index| session.dealers[index].account.0[0].into()).collect();
         let phase = Phase::Frozen { session: session.clone() };
         self.commit_view(EpochState { phase, ..(*self.view).clone() });

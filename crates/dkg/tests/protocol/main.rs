@@ -6,5 +6,6 @@ mod cluster;
 mod faults;
 mod fixtures;
 mod handoffs;
+mod pauses;
 mod readiness;
 mod small_validators;

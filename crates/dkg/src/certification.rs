@@ -1,0 +1,156 @@
+//! Collects attestations and `Ready` signatures, and builds the command that commits a candidate.
+//!
+//! Validators send their signatures to all of the first collectors, so any of those can complete the
+//! candidate of an aggregator that has stopped. A signature may arrive before its candidate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use handoff_types::{
+    CertifiedTranscript, Hash, KeySession, Peer, PublicKey, ReadyTranscript,
+    ReconfigurationCommand, Threshold, Validator, ValidatorIndex,
+};
+use tracing::debug;
+
+use crate::attestation::Attester;
+use crate::context::Context;
+use crate::handoff::Session;
+use crate::schedule::{GATE_FANOUT, PendingCommand};
+use crate::signatures::SignaturePool;
+use crate::{Message, Progress};
+
+/// The signatures on one candidate.
+pub(crate) struct CandidateSignatures {
+    pub attestations: SignaturePool,
+    pub readiness: SignaturePool,
+    /// The senders of `Ready`, with or without a signature.
+    pub prepared_members: BTreeSet<ValidatorIndex>,
+}
+
+#[derive(Default)]
+pub(crate) struct Certifier {
+    signatures: BTreeMap<Hash, CandidateSignatures>,
+    /// How many entries of `signatures` each validator has created, up to [`GATE_FANOUT`].
+    entry_counts: BTreeMap<PublicKey, usize>,
+    command: Option<PendingCommand>,
+}
+
+impl Certifier {
+    pub fn has_command(&self) -> bool {
+        self.command.is_some()
+    }
+
+    /// From this call on, every validator's signatures on `hash` are accepted.
+    pub fn get_or_insert_signatures(
+        &mut self,
+        session: &Session,
+        hash: Hash,
+        context: &Context,
+    ) -> &mut CandidateSignatures {
+        self.signatures.entry(hash).or_insert_with(|| {
+            let key_session @ KeySession { dealers, recipients, .. } = &session.key_session;
+            let attestation = key_session.encode_attestation_message(&hash);
+            let ready = key_session.encode_ready_message(&hash);
+            CandidateSignatures {
+                attestations: SignaturePool::new(
+                    dealers,
+                    Threshold::OneThird,
+                    attestation,
+                    context,
+                ),
+                readiness: SignaturePool::new(recipients, Threshold::TwoThirds, ready, context),
+                prepared_members: BTreeSet::new(),
+            }
+        })
+    }
+
+    fn admit_hash(&mut self, sender: &Validator, hash: Hash) -> bool {
+        if self.signatures.contains_key(&hash) {
+            return true;
+        }
+        let entry_count = self.entry_counts.entry(sender.keys.identity_key).or_default();
+        let is_admitted = *entry_count < GATE_FANOUT;
+        *entry_count += usize::from(is_admitted);
+        is_admitted
+    }
+
+    /// `message` must belong to `session`.
+    pub fn handle_message(
+        &mut self,
+        session: &Session,
+        peer: &Peer,
+        message: Message,
+        context: &Context,
+    ) {
+        let KeySession { dealers, recipients, .. } = &session.key_session;
+        match message {
+            Message::Attestation { transcript_hash: hash, signature, .. } => {
+                if let Some(attester) = dealers.find_peer(peer)
+                    && self.admit_hash(&dealers[attester], hash)
+                {
+                    let signatures = self.get_or_insert_signatures(session, hash, context);
+                    signatures.attestations.add_signature(attester, signature);
+                }
+            }
+            Message::Ready { transcript_hash: hash, signature, .. } => {
+                if let Some(member) = recipients.find_peer(peer)
+                    && self.admit_hash(&recipients[member], hash)
+                {
+                    let signatures = self.get_or_insert_signatures(session, hash, context);
+                    signatures.prepared_members.insert(member);
+                    if let Some(signature) = signature {
+                        signatures.readiness.add_signature(member, signature);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Records the signers of the valid candidate that has the most.
+    pub fn record_progress(&self, attester: &Attester, progress: &mut Progress) {
+        let valid = attester.iter_candidates().filter_map(|(hash, _)| self.signatures.get(&hash));
+        let count_signers = |signatures: &&CandidateSignatures| {
+            (signatures.prepared_members.len(), signatures.attestations.get_stake())
+        };
+        if let Some(signatures) = valid.max_by_key(count_signers) {
+            progress.attesters = signatures.attestations.get_signers();
+            progress.prepared = signatures.prepared_members.iter().copied().collect();
+            progress.ready = signatures.readiness.get_signers();
+        }
+    }
+
+    /// Takes the steps that are due. Returns whether more may follow at once.
+    pub fn advance(
+        &mut self,
+        session: &Session,
+        attester: &Attester,
+        context: &mut Context,
+    ) -> bool {
+        if let Some(command) = &mut self.command {
+            command.emit_if_due(context);
+            return false;
+        }
+        for (hash, transcript) in attester.iter_candidates() {
+            let Some(signatures) = self.signatures.get_mut(&hash) else { continue };
+            let CandidateSignatures { attestations, readiness, prepared_members } = signatures;
+            if !attestations.verify_sum(context) && !readiness.verify_sum(context) {
+                continue;
+            }
+            let incoming = &session.key_session.recipients;
+            prepared_members.retain(|member| !context.is_excluded(&incoming[*member]));
+            if let Some(attestations) = attestations.get_result().cloned()
+                && let Some(readiness) = readiness.get_result().cloned()
+            {
+                debug!(epoch = session.key_session.epoch.0, "certified a transcript");
+                let (session_id, transcript) = (session.get_id(), Arc::new(transcript.clone()));
+                let certified = CertifiedTranscript { session_id, transcript, attestations };
+                let ready = Arc::new(ReadyTranscript { certified, readiness });
+                self.command =
+                    Some(PendingCommand::new(ReconfigurationCommand::ReadyTranscript(ready)));
+            }
+            return true;
+        }
+        false
+    }
+}
