@@ -18,6 +18,7 @@ use handoff_sync::{Message as SyncMessage, Response};
 use handoff_types::*;
 
 use crate::checker::Checker;
+use crate::generative::Generator;
 use crate::sampler::Sampler;
 use crate::{Content, NodeIndex, Simulation};
 
@@ -101,6 +102,7 @@ impl Misbehavior {
 pub(crate) struct Adversary {
     pub misbehaviors: Vec<Misbehavior>,
     pub percent: usize,
+    pub generator: Option<Box<Generator>>,
     pub forged_blocks: BTreeMap<Hash, Block>,
     /// By the original's hash, each forged header and whether some recipients got the original.
     pub forks: BTreeMap<Hash, (Header, bool)>,

@@ -11,6 +11,7 @@ use handoff_consensus::Schedule;
 use handoff_engine::ActorId;
 use handoff_types::*;
 
+use crate::bounds::MAX_BYZANTINE_LATENCY;
 use crate::decisions::Decision;
 use crate::filters::{filter_by_kind, hide_certificates};
 use crate::process::{Node, PRUNING_NODE, Process};
@@ -29,12 +30,10 @@ const MAX_JOIN_COUNT: usize = 2;
 const MAX_KEY_RECOVERY_BLOCKS: usize = 4;
 const FLOOD_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_DURATION: Duration = Duration::from_secs(1);
-/// It allows for a few Byzantine leaders in a row, each of which costs up to two seconds.
-const MAX_BYZANTINE_LATENCY: Duration = Duration::from_secs(10);
 const SLOW_PROPOSAL_GAP: Duration = Duration::from_millis(1900);
 
-/// Runs the faults of `seed`, heals them and checks liveness. `validator_count` defaults to a
-/// number from 4 to 10.
+/// An even `seed` injects faults, heals them and checks liveness. An odd one checks the bounds on
+/// delay and work beside generative adversaries. `validator_count` defaults to a number from 4 to 10.
 pub fn run_seed(seed: u64, validator_count: Option<usize>) -> Result<Report, Violation> {
     let mut randomness = Randomness::from_seed(seed).fork();
     let config = sample_config(seed, validator_count, &mut randomness);
@@ -45,6 +44,12 @@ pub fn run_seed(seed: u64, validator_count: Option<usize>) -> Result<Report, Vio
         change: None,
         decision: Decision::default(),
     };
+    campaign.simulation.clients.insolvent_percent = campaign.randomness.sample_choice([0, 10, 50]);
+    if seed % 2 == 1 {
+        let byzantine_nodes = campaign.select_generative_nodes();
+        campaign.simulation.check_bounds(&byzantine_nodes, &mut campaign.randomness)?;
+        return Ok(campaign.simulation.get_report());
+    }
     campaign.add_byzantine_nodes()?;
     let mut kinds: Vec<_> = (0..FAULT_KIND_COUNT).collect();
     let kind_percent = campaign.randomness.sample_choice([10, 25, 45]);
@@ -94,6 +99,8 @@ fn sample_config(seed: u64, validator_count: Option<usize>, randomness: &mut Ran
         0 => (7, Some(Regions::load_benchmark())),
         // Each region is large enough for its aggregators to relay proposals.
         1 => (GROUPED_VALIDATOR_COUNT, Some(TWO_REGIONS.parse().expect("the matrix is valid"))),
+        2 | 3 => (5, Some(Regions::load_benchmark())),
+        4 | 5 => (4, Some(TWO_REGIONS.parse().expect("the matrix is valid"))),
         _ => (randomness.sample_choice([4, 4, 5, 5, 6, 7]), None),
     };
     let count = validator_count.unwrap_or(default_count) as u64;
@@ -102,16 +109,30 @@ fn sample_config(seed: u64, validator_count: Option<usize>, randomness: &mut Ran
         2 => (0..count).map(|rank| 100 + 600 / (rank + 2)).collect(),
         _ => (0..count).map(|rank| if rank == 1 { 1 } else { 90 + rank % 3 * 10 }).collect(),
     };
+    let defaults = Parameters::default();
+    // Short terms put many handovers into a run.
+    let (leader_term_rounds, block_interval_ms) = match randomness.sample_chance(65) {
+        true => (defaults.leader_term_rounds, defaults.block_interval_ms),
+        false => (randomness.sample_choice([1, 2, 3, 8]), randomness.sample_choice([125, 125, 25])),
+    };
+    // A seed with faults must reach a handoff.
+    let long_epoch_ms = if seed % 2 == 1 { defaults.epoch_duration_ms } else { 8000 };
+    let has_long_epochs = randomness.sample_chance(if seed % 2 == 1 { 65 } else { 25 });
     Config {
         hardware: None,
         max_backlog_bytes: handoff_engine::MAX_BACKLOG_BYTES,
         seed,
-        has_stake_limits: seed.is_multiple_of(2),
+        has_stake_limits: randomness.sample_chance(85),
+        transaction_fee: Amount(randomness.sample_choice([0, 3])),
         chain: ChainConfig {
             stakes,
-            epoch_duration_ms: randomness.sample_choice([300, 800, 1500, 8000]),
-            leader_term_rounds: randomness.sample_choice([1, 2, 3, 8, 64]),
-            block_interval_ms: randomness.sample_choice([125, 125, 125, 25]),
+            epoch_duration_ms: if has_long_epochs {
+                long_epoch_ms
+            } else {
+                randomness.sample_choice([300, 800, 1500])
+            },
+            leader_term_rounds,
+            block_interval_ms,
             name: None,
         },
         max_latency: Duration::from_millis(randomness.sample_choice([1, 20, 80])),
@@ -163,6 +184,17 @@ impl Campaign {
             || self.simulation.nodes.iter().enumerate().any(has_whole_log)
     }
 
+    fn select_generative_nodes(&mut self) -> Vec<NodeIndex> {
+        let (count, mut nodes) = (self.simulation.get_node_count(), Vec::new());
+        for _ in 0..if self.randomness.sample_chance(90) { count / 2 } else { 0 } {
+            let node = self.randomness.sample_index(count);
+            if !nodes.contains(&node) && self.can_be_faulty(&[&nodes[..], &[node]].concat()) {
+                nodes.push(node);
+            }
+        }
+        nodes
+    }
+
     fn add_byzantine_nodes(&mut self) -> Result<(), Violation> {
         let count = self.simulation.get_node_count();
         let EpochRecord { validators, group_key, .. } = self.simulation.get_model().get_current();
@@ -191,6 +223,9 @@ impl Campaign {
                 self.simulation.make_byzantine(twin, &misbehaviors, percent);
             } else {
                 self.simulation.make_byzantine(node, &misbehaviors, percent);
+                if self.randomness.sample_chance(35) {
+                    self.simulation.make_generative(node);
+                }
             }
         }
         Ok(())

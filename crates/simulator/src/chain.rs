@@ -8,6 +8,8 @@ use handoff_signer::OnlineKeys;
 use handoff_types::*;
 use parking_lot::Mutex;
 
+use crate::Config;
+
 /// The wall clock at the start of every run.
 pub const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
 /// Accounts beyond those of the genesis validators, which joiners use.
@@ -46,19 +48,20 @@ pub fn format_address(owner: usize) -> String {
 }
 
 impl Chain {
-    pub fn get_shared(config: &ChainConfig, has_stake_limits: bool) -> Arc<Self> {
-        static CHAINS: Mutex<BTreeMap<(ChainConfig, bool), Arc<Chain>>> =
+    pub fn get_shared(config: &Config) -> Arc<Self> {
+        static CHAINS: Mutex<BTreeMap<(ChainConfig, bool, Amount), Arc<Chain>>> =
             Mutex::new(BTreeMap::new());
-        let key = (config.clone(), has_stake_limits);
+        let key = (config.chain.clone(), config.has_stake_limits, config.transaction_fee);
         let cached = CHAINS.lock().get(&key).cloned();
         cached.unwrap_or_else(|| {
-            let chain = Arc::new(Self::run_ceremony(config, has_stake_limits));
+            let chain = Arc::new(Self::run_ceremony(config));
             CHAINS.lock().insert(key, chain.clone());
             chain
         })
     }
 
-    fn run_ceremony(config: &ChainConfig, has_stake_limits: bool) -> Self {
+    fn run_ceremony(config: &Config) -> Self {
+        let Config { chain: ref config, has_stake_limits, transaction_fee, .. } = *config;
         let randomness = &mut Randomness::from_seed(0);
         let config_hash = hash_parts(&[format!("{config:?}").as_bytes()]);
         let chain_name = config.name.clone().unwrap_or(format!("simulation-{config_hash}"));
@@ -87,6 +90,7 @@ impl Chain {
                 max_expiry_ms: 60 * 60 * 1000,
                 max_validators: limits::MAX_VALIDATORS as u16,
                 has_stake_limits,
+                transaction_fee,
                 ..Parameters::default()
             },
             validators: config.stakes.iter().enumerate().map(register).collect(),

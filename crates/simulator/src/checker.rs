@@ -26,6 +26,8 @@ pub struct Checker {
     pub newest_certificate: Option<Certificate>,
     /// The lowest lock round of any timeout certificate for each term.
     timeouts: BTreeMap<(Epoch, Term), Round>,
+    /// The highest term of each epoch that a certificate or a timeout certificate leads into.
+    current_terms: BTreeMap<Epoch, Term>,
     /// The preferred leaders after each placement of each epoch.
     preferred_leaders: BTreeMap<(Epoch, u64), Vec<ValidatorIndex>>,
     checkpoints: BTreeMap<Height, Checkpoint>,
@@ -44,14 +46,23 @@ impl Checker {
             certificates,
             newest_certificate,
             timeouts,
+            current_terms: BTreeMap::new(),
             preferred_leaders,
             checkpoints,
         }
     }
 
+    fn record_term(&mut self, epoch: Epoch, term: Term) {
+        self.current_terms.insert(epoch, term.max(self.get_current_term(epoch)));
+    }
+
     pub fn record_certificate(&mut self, certificate: &Certificate) {
         let hash = certificate.get_target().block_hash;
         if certificate.get_round() > Round(0) && !self.certificates.contains_key(&hash) {
+            self.record_term(
+                certificate.get_target().epoch,
+                certificate.get_round().next().get_term(),
+            );
             self.certificates.insert(hash, certificate.clone());
             self.newest_certificate = Some(certificate.clone());
         }
@@ -69,6 +80,7 @@ impl Checker {
             timeouts.extend(timeout.map(|it| (proposal.header.epoch, it)));
         }
         for (epoch, timeout) in timeouts {
+            self.record_term(epoch, timeout.term.next());
             let lock_round = timeout.get_lock_round();
             let lowest_round = self.timeouts.entry((epoch, timeout.term)).or_insert(lock_round);
             *lowest_round = lock_round.min(*lowest_round);
@@ -85,10 +97,7 @@ impl Checker {
 
     /// Returns the highest term of `epoch` that any certificate justifies.
     pub fn get_current_term(&self, epoch: Epoch) -> Term {
-        let targets = self.certificates.values().map(Certificate::get_target);
-        let certified = targets.filter(|it| it.epoch == epoch).map(|it| it.round.next().get_term());
-        let timeouts = self.timeouts.keys().filter(|(other, _)| *other == epoch);
-        certified.chain(timeouts.map(|(_, term)| term.next())).fold(Term::FIRST, Term::max)
+        self.current_terms.get(&epoch).copied().unwrap_or(Term::FIRST)
     }
 
     /// Copies the payload, so that the checker's reference does not count as the node's memory.

@@ -7,6 +7,7 @@ use handoff_engine::{ReplicaInput, Resolution};
 use handoff_types::*;
 
 use crate::chain::GENESIS_TIME_MS;
+use crate::insolvent_clients::InsolventClient;
 use crate::sampler::Sampler;
 use crate::simulation::Event;
 use crate::{NodeIndex, Simulation};
@@ -21,6 +22,9 @@ pub struct Clients {
     /// With the time of the next submission.
     pub unresolved: BTreeMap<TransactionId, (VerifiedTransaction, Duration)>,
     pub is_stopped: bool,
+    /// The share of the requests that also advance an insolvent client.
+    pub insolvent_percent: usize,
+    pub(crate) insolvent_client: Option<InsolventClient>,
     nonce: u64,
     next_request_at: Duration,
 }
@@ -75,9 +79,13 @@ impl Simulation {
 
     /// Returns a transfer that succeeds and does not expire during a run.
     pub(crate) fn sign_valid_transfer(&mut self) -> VerifiedTransaction {
+        self.sign_transfer("")
+    }
+
+    pub(crate) fn sign_transfer(&mut self, reference: &str) -> VerifiedTransaction {
         let [sender, recipient] =
             [(); 2].map(|()| self.randomness.sample_index(self.chain.owners.len()));
-        let (recipient, reference) = (self.chain.get_account(recipient), String::new());
+        let (recipient, reference) = (self.chain.get_account(recipient), reference.to_owned());
         let action = Action::Transfer { recipient, amount: Amount(1000), reference };
         self.sign_action(sender, action, LONG_EXPIRY_MS)
     }
@@ -133,6 +141,9 @@ impl Simulation {
             if self.randomness.sample_chance(60) {
                 let node = self.randomness.sample_index(self.nodes.len());
                 self.send_read(node);
+            }
+            if self.randomness.sample_chance(self.clients.insolvent_percent) {
+                self.advance_insolvent_client();
             }
             if self.clients.unresolved.len() < MAX_UNRESOLVED {
                 let transfer = self.sample_transfer();

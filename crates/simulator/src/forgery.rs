@@ -87,8 +87,9 @@ impl Simulation {
         &mut self,
         (sender, node): (NodeIndex, NodeIndex),
         channel: Channel,
-        bytes: &[u8],
+        bytes: &Bytes,
     ) {
+        self.show_to_generator((sender, node), channel, bytes);
         let Some(adversary) = &mut self.nodes[node].adversary else { return };
         let (Content::Consensus(message), _) = Content::decode(channel, bytes).remove_signature()
         else {

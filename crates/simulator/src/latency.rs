@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use handoff_engine::Resolution;
-use handoff_types::{TransactionId, VerifiedTransaction};
+use handoff_types::{Transaction, TransactionId, VerifiedTransaction};
 
 use crate::sampler::Sampler;
 use crate::simulation::Event;
@@ -157,6 +157,13 @@ impl Simulation {
             }
         }
         self.cancel_probes(nodes);
+    }
+
+    /// Lists the transactions that probes and other clients wait for.
+    pub(crate) fn list_pending_transactions(&self) -> Vec<Transaction> {
+        let probes = self.probes.transfers.values().map(|transfer| &transfer.transaction);
+        let others = self.clients.unresolved.values().map(|(transaction, _)| transaction);
+        probes.chain(others).map(|transaction| transaction.get_transaction().clone()).collect()
     }
 
     pub(crate) fn send_probe(&mut self) {

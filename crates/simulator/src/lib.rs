@@ -5,6 +5,7 @@
 //! checked after every step, and liveness by [`Simulation::finish`]. [`run_seed`] derives the
 //! configuration and a sequence of faults from one number.
 
+mod bounds;
 mod byzantine;
 mod campaign;
 mod chain;
@@ -16,6 +17,8 @@ mod faults;
 mod filters;
 mod floods;
 mod forgery;
+mod generative;
+mod insolvent_clients;
 mod latency;
 mod leader_faults;
 mod liveness;
@@ -37,6 +40,7 @@ mod study;
 mod study_report;
 mod violation;
 
+pub use bounds::{MAX_PEER_WORK_PER_SECOND, MAX_REPLICA_STEP_WORK, WorkLimit};
 pub use byzantine::Misbehavior;
 pub use campaign::run_seed;
 pub use chain::{ChainConfig, GENESIS_TIME_MS};

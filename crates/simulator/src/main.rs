@@ -22,9 +22,12 @@ struct Arguments {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// How many consecutive seeds to run.
+    /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// The distance between two seeds. With 2, all are of the first seed's kind.
+    #[arg(long, default_value_t = 1)]
+    stride: u64,
     /// The size of the genesis set [default: 4 to 10, by seed]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
     validators: Option<u16>,
@@ -103,7 +106,8 @@ fn run_seeds(
         if index >= arguments.count {
             return;
         }
-        let (seed, started_at) = (arguments.seed.wrapping_add(index), Instant::now());
+        let (seed, started_at) =
+            (arguments.seed.wrapping_add(index.wrapping_mul(arguments.stride)), Instant::now());
         CURRENT_SEED.set(seed);
         let result = std::panic::catch_unwind(|| run_simulation(arguments, seed, fault));
         let mut totals = totals.lock();

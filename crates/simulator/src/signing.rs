@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use handoff_consensus::{ConsensusMessage, Timeout};
 use handoff_types::{
     Epoch, Hash, Header, Round, SafetyRecord, Term, ValidatorIndex, VoteKind, VoteTarget,
+    is_regular_link,
 };
 
 use crate::Violation;
@@ -67,6 +68,13 @@ impl EpochHistory {
             HonestSigning,
             "a {kind:?} vote in round {round} of epoch {epoch} after a timeout of term {abandoned_term}"
         );
+        let current_term = checker.get_current_term(epoch);
+        require!(
+            round.get_term() <= current_term.next(),
+            HonestSigning,
+            "a {kind:?} vote in term {} of epoch {epoch}, whose current term is {current_term}",
+            round.get_term()
+        );
         let is_fresh = carrier != Carrier::Certificate;
         match kind {
             VoteKind::Prepare if is_fresh => {
@@ -106,7 +114,22 @@ impl EpochHistory {
             hash = header.get_parent_hash();
             let parent_round = header.parent.target.round;
             let is_certified = checker.certificates.contains_key(&hash) || parent_round == Round(0);
-            if is_certified && (parent_round >= previous.round || checker.follows_timeout(header)) {
+            let is_justified = is_certified && checker.follows_timeout(header);
+            require!(
+                is_justified || is_regular_link(parent_round, header.round),
+                HonestSigning,
+                "the vote in round {round} of epoch {epoch} covers a link from round {parent_round} \
+                 to round {} that is neither regular nor justified",
+                header.round
+            );
+            let parent = checker.blocks.get(&hash).filter(|parent| parent.header.epoch == epoch);
+            require!(
+                parent.is_none_or(|parent| parent.header.round == parent_round),
+                HonestSigning,
+                "the vote in round {round} of epoch {epoch} covers a block with the false parent \
+                 round {parent_round}"
+            );
+            if is_justified || (is_certified && parent_round >= previous.round) {
                 break;
             }
         }

@@ -37,6 +37,8 @@ pub struct Config {
     pub chain: ChainConfig,
     /// The genesis parameter. Without the limits, a third of the stake or more can join at once.
     pub has_stake_limits: bool,
+    /// The genesis parameter.
+    pub transaction_fee: Amount,
     /// The largest one-way delay between two nodes, without faults.
     pub max_latency: Duration,
     /// If this is set, it replaces `max_latency`.
@@ -63,6 +65,7 @@ impl Config {
         Self {
             seed,
             has_stake_limits: true,
+            transaction_fee: Amount(0),
             chain: ChainConfig {
                 stakes,
                 epoch_duration_ms: 1500,
@@ -123,6 +126,7 @@ pub(crate) enum Event {
     Request,
     Probe,
     Volley { flood_id: u64 },
+    Generate { node: NodeIndex },
     Undo(Undo),
 }
 
@@ -156,7 +160,7 @@ pub struct Simulation {
 impl Simulation {
     /// Starts the genesis validators and the clients.
     pub fn new(config: Config) -> Result<Self, Violation> {
-        let chain = Chain::get_shared(&config.chain, config.has_stake_limits);
+        let chain = Chain::get_shared(&config);
         let mut simulation = Self {
             randomness: Randomness::from_seed(config.seed),
             checker: Checker::new(chain.clone()),
@@ -340,6 +344,7 @@ impl Simulation {
             Event::Request => self.send_request(),
             Event::Probe => self.send_probe(),
             Event::Volley { flood_id } => self.send_volley(flood_id),
+            Event::Generate { node } => self.run_generator(node),
             Event::Undo(undo) => self.undo_fault(undo)?,
         }
         Ok(())
@@ -583,6 +588,9 @@ impl Simulation {
         let find_nodes = |identity| self.list_recipients(sender, identity);
         let recipients: Vec<_> = identities.iter().flat_map(find_nodes).collect();
         tracing::trace!("to {recipients:?}: {}", content.summarize());
+        if !self.offer_to_generator(sender, &recipients, (channel, &content, &bytes)) {
+            return Ok(());
+        }
         self.censorship.record_origins(sender, &content);
         self.recent_messages.add_message(channel, bytes.clone());
         let throttle = self.nodes[sender].throttle.as_mut().filter(|_| !is_relayed);

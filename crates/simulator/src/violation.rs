@@ -23,6 +23,8 @@ pub enum Property {
     BoundedLatency,
     /// A process retains at most [`crate::MAX_RETAINED_BYTES`].
     BoundedMemory,
+    /// A peer causes a bounded number of pairings and signature checks, in a step and in a second.
+    BoundedWork,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,7 +2,10 @@
 //!
 //! The work that a flood causes is the difference between a run with it and one without it.
 
-use handoff_simulator::{Flood, FloodSource, Misbehavior, StakeChange, Usage};
+use handoff_simulator::{
+    Flood, FloodSource, MAX_PEER_WORK_PER_SECOND, MAX_REPLICA_STEP_WORK, Misbehavior, StakeChange,
+    Usage,
+};
 use handoff_types::{Action, Amount, Transaction};
 
 use crate::{
@@ -13,14 +16,7 @@ use crate::{
 const FLOOD_SECONDS: u32 = 4;
 const VOLLEY_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_LATENCY: Duration = Duration::from_secs(2);
-/// One validator, or all other peers together, may cost a node this much. Each rate is about a
-/// tenth of a core.
-const MAX_SIGNATURES_PER_SECOND: u64 = 5000;
-const MAX_PAIRINGS_PER_SECOND: u64 = 300;
 const MAX_EXTRA_BYTES: usize = 64 << 20;
-/// About 25 ms of each kind.
-const MAX_SIGNATURES_PER_REPLICA_STEP: u64 = 1000;
-const MAX_PAIRINGS_PER_REPLICA_STEP: u64 = 80;
 
 /// Returns the usage of the leader and of two followers, and the simulation.
 fn run_flood(
@@ -54,10 +50,12 @@ fn check_flood(flood: Flood) -> Outcome {
             assert!(baseline.peak_retained_bytes > 0 && baseline.work.pairing_count > 0);
             assert!(
                 usage.peak_retained_bytes <= baseline.peak_retained_bytes + MAX_EXTRA_BYTES
-                    && work.signature_count <= MAX_SIGNATURES_PER_SECOND * u64::from(FLOOD_SECONDS)
-                    && work.pairing_count <= MAX_PAIRINGS_PER_SECOND * u64::from(FLOOD_SECONDS)
-                    && step_work.signature_count <= MAX_SIGNATURES_PER_REPLICA_STEP
-                    && step_work.pairing_count <= MAX_PAIRINGS_PER_REPLICA_STEP,
+                    && work.signature_count
+                        <= MAX_PEER_WORK_PER_SECOND.signature_count * u64::from(FLOOD_SECONDS)
+                    && work.pairing_count
+                        <= MAX_PEER_WORK_PER_SECOND.pairing_count * u64::from(FLOOD_SECONDS)
+                    && step_work.signature_count <= MAX_REPLICA_STEP_WORK.signature_count
+                    && step_work.pairing_count <= MAX_REPLICA_STEP_WORK.pairing_count,
                 "is_from_validator {is_from_validator}: {usage:?}, without the flood {baseline:?}"
             );
         }

@@ -1,0 +1,188 @@
+//! Checks the bounds on delay and work while generative adversaries and insolvent clients act on an
+//! otherwise healthy network. Memory and the safety properties are checked after every step.
+
+use std::time::Duration;
+
+use handoff_crypto::VerificationWork;
+use handoff_types::Randomness;
+
+use crate::sampler::Sampler;
+use crate::violation::require;
+use crate::{Fault, NodeIndex, Simulation, Violation};
+
+/// It allows for a few Byzantine leaders in a row, each of which costs up to two seconds.
+pub(crate) const MAX_BYZANTINE_LATENCY: Duration = Duration::from_secs(10);
+/// A leader that gets nothing committed is replaced within this time, even if its blocks are full.
+const MAX_TERM_STALL: Duration = Duration::from_secs(5);
+/// One validator, or all other peers together, may cost a node this much. Each rate is about a
+/// tenth of a core.
+pub const MAX_PEER_WORK_PER_SECOND: WorkLimit =
+    WorkLimit { signature_count: 5000, pairing_count: 300 };
+/// This is about 25 ms of each kind.
+pub const MAX_REPLICA_STEP_WORK: WorkLimit = WorkLimit { signature_count: 1000, pairing_count: 80 };
+/// The honest peers of a campaign's network cost a node less than this.
+const HONEST_WORK_PER_SECOND: WorkLimit = WorkLimit { signature_count: 1000, pairing_count: 500 };
+
+const START_TIMEOUT: Duration = Duration::from_secs(30);
+const PROBE_INTERVAL: Duration = Duration::from_millis(150);
+/// The run lasts this long after the last stall.
+const MIN_ACTIVE_DURATION: Duration = Duration::from_millis(700);
+const MAX_ACTIVE_DURATION: Duration = Duration::from_secs(12);
+const MAX_LEADER_CHANGES: usize = 12;
+
+#[derive(Clone, Copy, Debug)]
+pub struct WorkLimit {
+    pub signature_count: u64,
+    pub pairing_count: u64,
+}
+
+impl WorkLimit {
+    fn allows_work(self, work: VerificationWork) -> bool {
+        work.signature_count <= self.signature_count && work.pairing_count <= self.pairing_count
+    }
+}
+
+impl Simulation {
+    /// Whether any other node takes `node` for its leader.
+    pub(crate) fn is_followed(&self, node: NodeIndex) -> bool {
+        let others = (0..self.nodes.len()).filter(|other| *other != node);
+        others.filter_map(|other| self.get_status(other)).any(|status| {
+            let members = status.view.get_validators().get_members();
+            let leader = status.leader.and_then(|index| members.get(usize::from(index)));
+            leader.is_some_and(|leader| leader.account == self.get_account(node))
+        })
+    }
+
+    fn wait_until_current(&mut self) -> Result<(), Violation> {
+        self.run_until(START_TIMEOUT, |simulation| {
+            (0..simulation.nodes.len())
+                .all(|node| simulation.get_status(node).is_some_and(|status| status.is_current))
+        })
+    }
+
+    /// Pauses each leader until it is replaced, because waiting for the end of a default term
+    /// would take most of a seed's CPU time.
+    fn rotate_leaders_to(&mut self, node: NodeIndex) -> Result<(), Violation> {
+        for _ in 0..MAX_LEADER_CHANGES {
+            let Some(leader) = self.find_leader().filter(|leader| *leader != node) else { break };
+            self.inject_fault(&[leader], Fault::Pause, START_TIMEOUT)?;
+            self.run_while(Duration::from_secs(2), |simulation| {
+                simulation.find_leader().is_none_or(|successor| successor == leader)
+            })?;
+            self.heal_faults()?;
+            if self.find_leader() != Some(node) {
+                let height = self.get_model().get_height().next();
+                self.run_until(START_TIMEOUT, |simulation| {
+                    simulation.get_model().get_height() > height
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn count_timeouts(&self) -> u64 {
+        let statuses = (0..self.nodes.len()).filter_map(|node| self.get_status(node));
+        statuses.map(|status| status.timeout_count).max().unwrap_or(0)
+    }
+
+    /// Runs for `min_duration`, and then until blocks commit without a stall.
+    fn run_until_steady(&mut self, min_duration: Duration) -> Result<(), Violation> {
+        let get_progress = |simulation: &Self| {
+            let model = simulation.get_model();
+            (model.get_height(), simulation.checker.get_current_term(model.get_epoch()))
+        };
+        let (mut ends_at, deadline) = (self.now + min_duration, self.now + MAX_ACTIVE_DURATION);
+        while self.now < ends_at.min(deadline) {
+            let (progress, waiting_since) = (get_progress(self), self.now);
+            let is_stalled =
+                self.run_while(MAX_TERM_STALL, |simulation| get_progress(simulation) == progress)?;
+            require!(
+                !is_stalled,
+                BoundedLatency,
+                "at {:?}: term {} has had no commit for {MAX_TERM_STALL:?}\n{}",
+                self.now,
+                progress.1,
+                self.describe_nodes()
+            );
+            if self.now - waiting_since > 2 * PROBE_INTERVAL {
+                ends_at = ends_at.max(self.now + MIN_ACTIVE_DURATION);
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `byzantine_nodes` generative adversaries, and requires that the clients of the other
+    /// nodes get their answers in time and at a bounded cost. Without any, no term may time out.
+    pub(crate) fn check_bounds(
+        &mut self,
+        byzantine_nodes: &[NodeIndex],
+        randomness: &mut Randomness,
+    ) -> Result<(), Violation> {
+        self.clients.is_stopped = true;
+        self.wait_until_current()?;
+        if let Some(node) = byzantine_nodes.first().filter(|_| randomness.sample_chance(80)) {
+            self.rotate_leaders_to(*node)?;
+        }
+        byzantine_nodes.iter().for_each(|node| self.make_generative(*node));
+        let honest_nodes = self.list_honest_nodes();
+        honest_nodes.iter().for_each(|node| _ = self.take_usage(*node));
+        let (started_at, initial_timeout_count) = (self.now, self.count_timeouts());
+        // On an idle chain, no overdue transfer or read replaces a leader.
+        let is_idle = !byzantine_nodes.is_empty() && randomness.sample_chance(40);
+        self.clients.is_stopped = is_idle;
+        self.start_probes(if is_idle { &[] } else { &honest_nodes }, PROBE_INTERVAL);
+        self.run_until_steady(randomness.sample_choice([1, 1, 4]) * MIN_ACTIVE_DURATION)?;
+        let first_summary = self.finish_probes(MAX_BYZANTINE_LATENCY)?;
+        let last_summary =
+            self.check_latency(&honest_nodes, PROBE_INTERVAL, MAX_BYZANTINE_LATENCY)?;
+        let commit_gap = first_summary.longest_commit_gap.max(last_summary.longest_commit_gap);
+        require!(
+            commit_gap <= MAX_BYZANTINE_LATENCY,
+            BoundedLatency,
+            "expected a commit every {MAX_BYZANTINE_LATENCY:?}, found a gap of {commit_gap:?}\n{}",
+            self.describe_nodes()
+        );
+        self.recovery_times.insert("a commit beside generative adversaries", commit_gap);
+        let timeout_count = self.count_timeouts() - initial_timeout_count;
+        require!(
+            timeout_count == 0 || !byzantine_nodes.is_empty(),
+            BoundedLatency,
+            "expected no timeout without a faulty validator, found {timeout_count}"
+        );
+        let (duration, peer_count) = (self.now - started_at, byzantine_nodes.len() as u64);
+        honest_nodes.iter().try_for_each(|node| self.check_work(*node, duration, peer_count))
+    }
+
+    fn check_work(
+        &mut self,
+        node: NodeIndex,
+        duration: Duration,
+        byzantine_count: u64,
+    ) -> Result<(), Violation> {
+        let Some(usage) = self.take_usage(node) else { return Ok(()) };
+        let (work, step_work) = (usage.work, usage.peak_replica_step_work);
+        require!(
+            MAX_REPLICA_STEP_WORK.allows_work(step_work),
+            BoundedWork,
+            "node {node}: expected at most {MAX_REPLICA_STEP_WORK:?} in a step, found {step_work:?}"
+        );
+        let seconds = duration.as_secs() + 1;
+        let compute_limit = |get_count: fn(WorkLimit) -> u64| {
+            let peer_rate = byzantine_count * get_count(MAX_PEER_WORK_PER_SECOND);
+            seconds * (get_count(HONEST_WORK_PER_SECOND) + peer_rate)
+        };
+        // A leader may fill the blocks that get votes.
+        let payloads = self.checker.blocks.values().map(|block| &block.payload);
+        let transaction_count: usize = payloads.map(|payload| payload.transactions.len()).sum();
+        let limit = WorkLimit {
+            signature_count: compute_limit(|work| work.signature_count) + transaction_count as u64,
+            pairing_count: compute_limit(|work| work.pairing_count),
+        };
+        require!(
+            limit.allows_work(work),
+            BoundedWork,
+            "node {node}: expected at most {limit:?} in {duration:?}, found {work:?}"
+        );
+        Ok(())
+    }
+}
