@@ -24,7 +24,7 @@ use crate::latency::compute_window;
 use crate::probes::Probes;
 use crate::report::Report;
 use crate::scenario::Scenario;
-use crate::scraper::Scraper;
+use crate::scraper::{NodeReport, Scraper};
 use crate::upload::{DriverReport, RunIdentity, Summary, Upload, send_upload};
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -258,7 +258,7 @@ impl<'a> Driver<'a> {
             .errors
             .extend(result.err().map(|error| format!("cannot upload to {address}: {error:#}")));
         let timeline = network.timeline.borrow().clone();
-        report.add_latencies(&history.submissions, &timeline, self.list_epochs(), load_us);
+        report.add_latencies(&history.submissions, &timeline, self.list_epochs(), load_us, None);
         report.harness_max_rss_mib = read_own_usage().max_rss_bytes as f64 / BYTES_PER_MIB;
         report
     }
@@ -315,7 +315,13 @@ impl<'a> Driver<'a> {
         history.submissions = std::mem::take(&mut *network.submissions.lock());
         history.checkpoints =
             timeline.first_checkpoints.values().map(|(_, signed)| signed.clone()).collect();
-        report.add_latencies(&history.submissions, &timeline, self.list_epochs(), load_us);
+        report.add_latencies(
+            &history.submissions,
+            &timeline,
+            self.list_epochs(),
+            load_us,
+            Some(&scraper),
+        );
         report.refused_reads = self.probes.refusals.lock().clone();
         let check = async {
             self.check_history(&ChainReader::new(&nodes, timeout)?, history, output, &mut report)
@@ -364,9 +370,18 @@ impl<'a> Driver<'a> {
     }
 }
 
+/// The median ignores the nodes that were stopped for a part of the run.
+fn find_median(nodes: &[NodeReport], get_count: fn(&NodeReport) -> f64) -> u64 {
+    let mut counts: Vec<_> = nodes.iter().map(|node| get_count(node) as u64).collect();
+    counts.sort_unstable();
+    counts.get(counts.len() / 2).copied().unwrap_or_default()
+}
+
 /// `usage` holds the readings from the end and the start of the load.
 fn add_usage(report: &mut Report, scraper: &Scraper, usage: Option<(Usage, Usage)>) {
     report.nodes = scraper.list_reports();
+    report.term_timeout_count = find_median(&report.nodes, |node| node.term_timeout_count);
+    report.takeover_count = find_median(&report.nodes, |node| node.takeover_count);
     report.bytes_sent = report.nodes.iter().map(|node| node.bytes_sent).sum();
     if let Some((mut usage, start_usage)) = usage {
         report.cpu_seconds = usage.cpu_seconds;

@@ -43,6 +43,7 @@ pub struct Latencies {
     gaps: Vec<(u64, u64)>,
     pub acknowledged_count: usize,
     pub unacknowledged_count: usize,
+    pub first_acknowledged_us: u64,
     pub last_acknowledged_us: u64,
 }
 
@@ -60,9 +61,15 @@ impl Latencies {
             gaps: list_gaps(&transfers, &times_us),
             acknowledged_count: times_us.len(),
             unacknowledged_count: transfers.len() - times_us.len(),
+            first_acknowledged_us: times_us.first().copied().unwrap_or_default(),
             last_acknowledged_us: times_us.last().copied().unwrap_or_default(),
             transfers,
         }
+    }
+
+    pub fn compute_mean_ms(&self) -> f64 {
+        let total_us = self.transfers.iter().map(|(_, latency_us)| latency_us).sum();
+        convert_to_ms(total_us) / self.transfers.len().max(1) as f64
     }
 
     pub fn summarize_interval(&self, interval_us: Range<u64>) -> Percentiles {

@@ -73,7 +73,7 @@ impl Environment for LocalEnvironment {
     }
 }
 
-fn find_node_program(scenario: &Scenario, node_program: Option<PathBuf>) -> Result<PathBuf> {
+pub fn find_node_program(scenario: &Scenario, node_program: Option<PathBuf>) -> Result<PathBuf> {
     let own_program = std::env::current_exe()?;
     if scenario.faults.iter().any(Fault::requires_hooks) {
         return Ok(own_program);

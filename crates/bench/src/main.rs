@@ -6,6 +6,7 @@ mod dkg;
 mod driver;
 mod faults;
 mod history;
+mod host;
 mod injector;
 mod latency;
 mod local;
@@ -16,6 +17,7 @@ mod remote;
 mod report;
 mod scenario;
 mod scraper;
+mod stages;
 mod upload;
 
 use std::path::PathBuf;
@@ -35,6 +37,8 @@ enum Command {
     Generate(remote::GenerateArguments),
     /// Write one host's files of a generated network, and print its nodes' configuration paths
     Install(remote::InstallArguments),
+    /// Install and run one host's nodes of a generated network, with the scenario's faults
+    Host(host::HostArguments),
     /// Run a scenario's load, churn and checks against a generated network that is running
     Drive(remote::DriveArguments),
     /// Set or end the fault of a node on this host that runs as `handoff-bench node`
@@ -58,7 +62,10 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Inject(arguments) => operator::inject_fault(arguments)?,
         Command::Dkg(arguments) => dkg::run_benchmark(&arguments)?,
         Command::Generate(arguments) => remote::generate_network(arguments)?,
-        Command::Install(arguments) => remote::install_host(arguments)?,
+        Command::Install(arguments) => {
+            remote::install_host(&arguments)?.iter().for_each(|path| println!("{}", path.display()))
+        }
+        Command::Host(arguments) => host::run_host(arguments)?,
         Command::Plot(arguments) => plot::plot_report(&arguments)?,
         Command::Node { config } => injector::run_node(&config)?,
     }

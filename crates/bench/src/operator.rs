@@ -1,7 +1,7 @@
 //! `handoff-bench inject` and `wait`: commands for one host of a network on separate machines.
 
 use std::net::Ipv4Addr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -116,6 +116,23 @@ fn get_last_event(status: &Status) -> Event {
     Event::new(status.local_epoch, EventKind::from(status.phase))
 }
 
+pub fn connect_to_node(config: &Path) -> Result<NodeClient> {
+    let mut address = Config::read(config)?.api_address;
+    if address.ip().is_unspecified() {
+        address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    Ok(NodeClient::new(&format!("http://{address}"))?)
+}
+
+/// Returns the node's first status from `event` on.
+pub async fn wait_for_status(client: &NodeClient, event: Event) -> Result<Status> {
+    let mut status = client.get_status().await?;
+    while get_last_event(&status) < event {
+        status = client.wait_for_status_change(status.change_token, POLL_WAIT).await?;
+    }
+    Ok(status)
+}
+
 fn is_selected(arguments: &WaitArguments, status: &Status, mut validators: Vec<Validator>) -> bool {
     let leader = status.leader.filter(|_| arguments.leader);
     validators.retain(|validator| Some(validator.account) != leader);
@@ -127,27 +144,16 @@ fn is_selected(arguments: &WaitArguments, status: &Status, mut validators: Vec<V
 
 /// Prints one line of JSON once the event has happened at this node.
 pub fn wait_for_event(arguments: WaitArguments) -> Result<ExitCode> {
-    let mut address = Config::read(&arguments.config)?.api_address;
-    if address.ip().is_unspecified() {
-        address.set_ip(Ipv4Addr::LOCALHOST.into());
-    }
     build_runtime(1)?.block_on(async {
-        let client = NodeClient::new(&format!("http://{address}"))?;
-        let mut status = client.get_status().await?;
-        let epoch = arguments.epoch.map_or(status.local_epoch, Epoch);
-        let wait_until = async |status: &mut Status, kind| {
-            while get_last_event(status) < Event::new(epoch, kind) {
-                *status = client.wait_for_status_change(status.change_token, POLL_WAIT).await?;
-            }
-            anyhow::Ok(())
-        };
-        wait_until(&mut status, EventKind::EpochStart).await?;
+        let client = connect_to_node(&arguments.config)?;
+        let epoch = arguments.epoch.map_or(client.get_status().await?.local_epoch, Epoch);
+        wait_for_status(&client, Event::new(epoch, EventKind::EpochStart)).await?;
         // The set is read before the event, after which the chain may be stopped.
         let validators = match arguments.largest {
             Some(_) => client.get_epoch(epoch).await.context("cannot read the set")?.validators,
             None => Vec::new(),
         };
-        wait_until(&mut status, arguments.at).await?;
+        let status = wait_for_status(&client, Event::new(epoch, arguments.at)).await?;
         let is_selected = is_selected(&arguments, &status, validators);
         let line = serde_json::json!({
             "unix_ms": get_unix_time_ms(),

@@ -23,7 +23,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::driver::{Driver, Environment, Output, OutputArguments, print_progress};
-use crate::scenario::{Scenario, read_text};
+use crate::latency::compute_window;
+use crate::scenario::{Fault, Scenario, read_text};
 use crate::upload::{RunIdentity, Upload, UploadReceiver};
 
 const LAYOUT_FORMAT_VERSION: u32 = 1;
@@ -58,13 +59,13 @@ pub struct GenerateArguments {
 #[derive(clap::Args)]
 pub struct InstallArguments {
     /// The directory that `generate` wrote.
-    network: PathBuf,
+    pub network: PathBuf,
     /// This machine, as the hosts file names it.
     #[arg(long)]
-    host: String,
+    pub host: String,
     /// Receives the keys, the configuration and the data of this host's nodes.
     #[arg(long)]
-    directory: PathBuf,
+    pub directory: PathBuf,
     /// The address to listen on.
     #[arg(long, default_value = "0.0.0.0")]
     listen: IpAddr,
@@ -102,7 +103,7 @@ pub struct DriveArguments {
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Layout {
+pub struct Layout {
     format_version: u32,
     hosts: Vec<String>,
     nodes_per_host: u16,
@@ -110,7 +111,15 @@ struct Layout {
 }
 
 impl Layout {
-    fn count_nodes(&self) -> usize {
+    /// Returns at least one index.
+    pub fn list_node_indices(&self, host: &str) -> Result<Vec<usize>> {
+        let indices = (0..self.count_nodes()).filter(|index| self.locate_node(*index).0 == host);
+        let indices = Vec::from_iter(indices);
+        ensure!(!indices.is_empty(), "--host {host} is not in the network's {LAYOUT_FILE}");
+        Ok(indices)
+    }
+
+    pub fn count_nodes(&self) -> usize {
         self.hosts.len() * usize::from(self.nodes_per_host)
     }
 
@@ -147,7 +156,7 @@ fn read_hosts(path: &Path) -> Result<Vec<String>> {
     Ok(hosts)
 }
 
-fn read_network(directory: &Path) -> Result<(Scenario, Layout, handoff_types::Genesis)> {
+pub fn read_network(directory: &Path) -> Result<(Scenario, Layout, handoff_types::Genesis)> {
     let layout: Layout = files::read_json(&directory.join(LAYOUT_FILE))?;
     let version = layout.format_version;
     ensure!(
@@ -184,37 +193,35 @@ pub fn generate_network(arguments: GenerateArguments) -> Result<()> {
     Ok(())
 }
 
-/// Prints the path of each node's configuration.
-pub fn install_host(arguments: InstallArguments) -> Result<()> {
+/// Returns the path of each node's configuration.
+pub fn install_host(arguments: &InstallArguments) -> Result<Vec<PathBuf>> {
     let InstallArguments { network, host, directory, listen, replacement } = arguments;
-    let (scenario, layout, genesis) = read_network(&network)?;
-    ensure!(
-        layout.hosts.contains(&host),
-        "--host {host} is not in {}",
-        network.join(LAYOUT_FILE).display()
-    );
+    let (scenario, layout, genesis) = read_network(network)?;
+    let indices = layout.list_node_indices(host)?;
     let spec = scenario.build_network_spec()?;
     let balances = spec.derive_balances();
     ensure!(
         hash_balances(&balances) == genesis.spec.balances_hash,
         "{SCENARIO_FILE} does not match {GENESIS_FILE}"
     );
-    spec.write_shared_files(&directory, &genesis, &balances)?;
+    spec.write_shared_files(directory, &genesis, &balances)?;
     let node_count = layout.count_nodes();
-    for index in (0..node_count).filter(|index| layout.locate_node(*index).0 == host) {
+    for &index in &indices {
         let (_, peer_port, api_port) = layout.locate_node(index);
-        let addresses = (SocketAddr::new(listen, peer_port), SocketAddr::new(listen, api_port));
+        let addresses = (SocketAddr::new(*listen, peer_port), SocketAddr::new(*listen, api_port));
         // Each node has its own seeds, so that no node serves all observers.
         let seed_indices = (1..node_count.min(SEED_COUNT + 1))
             .map(|step| (index + node_count - step) % node_count);
         let seeds = seed_indices.map(|seed_index| layout.get_peer_address(seed_index)).collect();
-        let data_directory = spec.write_node_files(&directory, index, addresses, seeds, false)?;
+        let data_directory = spec.write_node_files(directory, index, addresses, seeds, false)?;
         if !replacement {
             files::initialize_data_directory(&data_directory)?;
         }
-        println!("{}", get_node_directory(&directory, index).join(CONFIG_FILE).display());
     }
-    Ok(())
+    Ok(indices
+        .iter()
+        .map(|index| get_node_directory(directory, *index).join(CONFIG_FILE))
+        .collect())
 }
 
 /// Spares and retired leavers, which run as observers until they join.
@@ -222,6 +229,8 @@ struct RemoteNodes {
     network: Arc<Network>,
     spares: Mutex<VecDeque<Arc<Node>>>,
     uploads: Mutex<Option<UploadReceiver>>,
+    /// Those that `host` applies. Their epochs are the chain's.
+    faults: Vec<Fault>,
 }
 
 impl NodePool for RemoteNodes {
@@ -246,6 +255,21 @@ impl NodePool for RemoteNodes {
 }
 
 impl Environment for RemoteNodes {
+    /// The load continues through the window in which the faulted nodes return.
+    async fn run_faults(&self) -> Result<()> {
+        for fault in &self.faults {
+            if let Some(duration_ms) = fault.duration_ms {
+                let start_us =
+                    self.network.wait_for_trigger(fault.get_start_event(), fault.offset_ms).await;
+                self.network
+                    .clock
+                    .sleep_until(compute_window(start_us + duration_ms * 1000).end)
+                    .await;
+            }
+        }
+        Ok(())
+    }
+
     async fn collect_uploads(&self, run: RunIdentity) -> Vec<Result<Upload>> {
         let Some(mut receiver) = self.uploads.lock().take() else { return Vec::new() };
         print_progress(self.network.clock, "waiting for the other drivers' records");
@@ -315,7 +339,7 @@ pub fn drive_network(arguments: DriveArguments) -> Result<ExitCode> {
         scenario.replace_workload(Scenario::read_file(path)?)?;
     }
     if !scenario.faults.is_empty() {
-        eprintln!("The scenario's faults are not applied: drive does not control the nodes");
+        eprintln!("The scenario's faults apply only to nodes that `handoff-bench host` runs");
     }
     let submit_hosts = arguments.submit_hosts.as_deref().map(read_hosts).transpose()?;
     if let Some(host) = submit_hosts.iter().flatten().find(|host| !layout.hosts.contains(host)) {
@@ -374,6 +398,7 @@ pub fn drive_network(arguments: DriveArguments) -> Result<ExitCode> {
             network: network.clone(),
             spares: Mutex::new(spares.into()),
             uploads: Mutex::new(uploads),
+            faults: scenario.list_faults_from(first_epoch),
         });
         let driver = Driver::new(&scenario, network, first_epoch, share)?;
         anyhow::Ok(match first_driver.filter(|_| share.index > 0) {

@@ -16,7 +16,8 @@ use crate::faults::FaultReport;
 use crate::history::{EpochRecord, History};
 use crate::latency::{Bucket, Gap, Latencies, compute_window};
 use crate::scenario::{FaultAction, Scenario};
-use crate::scraper::NodeReport;
+use crate::scraper::{NodeReport, Scraper};
+use crate::stages::{StageReports, sum_stage_means};
 use crate::upload::{DriverReport, Summary};
 
 const REPORT_FORMAT_VERSION: u32 = 1;
@@ -42,6 +43,8 @@ pub struct Report {
     pub max_commit_gap_ms: Option<f64>,
     pub max_commit_gap_time_ms: Option<f64>,
     pub max_gate_ms: Option<f64>,
+    pub term_timeout_count: u64,
+    pub takeover_count: u64,
     pub transcript_bytes: usize,
     pub cpu_seconds: f64,
     pub max_rss_mib: f64,
@@ -59,6 +62,8 @@ pub struct Report {
     pub max_time_to_serve_ms: Option<f64>,
     pub overall_latency: Percentiles,
     pub send_delay: Percentiles,
+    pub steady_stages: StageReports,
+    pub client_mean_ms: Option<f64>,
     pub failed_attempts: BTreeMap<String, u64>,
     pub rejections: BTreeMap<String, u64>,
     pub refused_reads: BTreeMap<String, u64>,
@@ -99,6 +104,10 @@ pub struct HandoffReport {
     pub validators: usize,
     pub joined: usize,
     pub left: usize,
+    #[serde(default)]
+    pub p99_ms: Option<f64>,
+    #[serde(default)]
+    pub stages: StageReports,
 }
 
 impl HandoffReport {
@@ -131,7 +140,7 @@ fn describe_handoff(
     let (freeze_us, switch_us) = (find_event(EventKind::Freeze)?, find_event(EventKind::Switch)?);
     let get_delay_ms = |time_us: u64| convert_to_ms(time_us.saturating_sub(freeze_us));
     let (freeze_window, switch_window) = (compute_window(freeze_us), compute_window(switch_us));
-    Some(HandoffReport {
+    let report = HandoffReport {
         epoch,
         freeze_time_ms: convert_to_ms(freeze_us),
         transcript_ms: get_delay_ms(find_event(EventKind::Transcript)?),
@@ -141,7 +150,8 @@ fn describe_handoff(
         freeze_window: latencies.summarize_interval(freeze_window),
         switch_window: latencies.summarize_interval(switch_window),
         ..HandoffReport::default()
-    })
+    };
+    Some(HandoffReport { p99_ms: report.get_worst_p99_ms(), ..report })
 }
 
 impl Report {
@@ -158,6 +168,7 @@ impl Report {
         timeline: &Timeline,
         epochs: Range<u64>,
         load_us: Range<u64>,
+        scraper: Option<&Scraper>,
     ) {
         let latencies = Latencies::new(submissions);
         let events = timeline.events.iter();
@@ -172,9 +183,9 @@ impl Report {
         self.worst_window_p99_ms = worst.map(|(_, p99_ms)| p99_ms);
         self.worst_window_time_ms = worst.map(|(start_us, _)| convert_to_ms(start_us));
         self.handoff_p99_ms =
-            find_maximum(windows.into_iter().map(|w| latencies.summarize_interval(w).p99_ms));
+            find_maximum(windows.iter().cloned().map(|w| latencies.summarize_interval(w).p99_ms));
         self.overall_latency = latencies.summarize_interval(0..u64::MAX);
-        let gap = latencies.find_longest_gap(0..u64::MAX);
+        let gap = latencies.find_longest_gap(latencies.first_acknowledged_us..u64::MAX);
         self.max_commit_gap_ms = gap.map(|gap| gap.duration_ms);
         self.max_commit_gap_time_ms = gap.map(|gap| gap.time_ms);
 
@@ -182,6 +193,7 @@ impl Report {
             .map_while(|epoch| describe_handoff(Epoch(epoch), timeline, &latencies))
             .collect();
         self.handoffs_completed = self.handoffs.len();
+        scraper.inspect(|scraper| self.add_stages(scraper, &windows, &latencies));
         self.max_gate_ms = find_maximum(self.handoffs.iter().map(|handoff| handoff.gate_ms));
 
         let busy_us = load_us.end.max(latencies.last_acknowledged_us) - load_us.start;
@@ -195,6 +207,25 @@ impl Report {
         self.load_start_time_ms = convert_to_ms(load_us.start);
         self.load_seconds = convert_to_ms(load_us.end - load_us.start) / 1000.0;
         self.latency_series = latencies.build_series(load_us);
+    }
+
+    fn add_stages(&mut self, scraper: &Scraper, windows_us: &[Range<u64>], latencies: &Latencies) {
+        let has_overlap = |left: &Range<u64>, right: &Range<u64>| {
+            left.start < right.end && right.start < left.end
+        };
+        self.steady_stages = scraper.summarize_stages(|interval_us| {
+            !windows_us.iter().any(|window_us| has_overlap(window_us, &interval_us))
+        });
+        for HandoffReport { freeze_time_ms, switch_ms, stages, .. } in &mut self.handoffs {
+            let [freeze_us, switch_us] =
+                [0.0, *switch_ms].map(|offset_ms| (1000.0 * (*freeze_time_ms + offset_ms)) as u64);
+            let handoff_us = freeze_us..compute_window(switch_us).end;
+            *stages =
+                scraper.summarize_stages(|interval_us| has_overlap(&handoff_us, &interval_us));
+        }
+        let node_mean_ms = sum_stage_means(&scraper.summarize_stages(|_| true));
+        self.client_mean_ms =
+            node_mean_ms.map(|node_mean_ms| latencies.compute_mean_ms() - node_mean_ms);
     }
 
     pub fn add_driver(&mut self, Summary { driver, failed_attempts, violations, errors }: Summary) {
@@ -286,6 +317,11 @@ impl Report {
         ] {
             println!("  {name:<20}{}", format_ms(value));
         }
+        let Self { term_timeout_count, takeover_count, .. } = self;
+        println!(
+            "  {:<20}{term_timeout_count} timeouts, {takeover_count} takeovers",
+            "failed terms"
+        );
         if self.refused > 0 {
             println!(
                 "  {:<20}{}, p99 {}",

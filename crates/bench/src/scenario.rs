@@ -11,6 +11,8 @@ use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{Epoch, Parameters};
 use serde::{Deserialize, Serialize};
 
+use crate::injector::Effect;
+
 /// The limit of every duration, offset, delay and skew: 30 days.
 const MAX_DURATION_MS: u64 = 30 * 24 * 60 * 60 * 1000;
 const MAX_HANDOFFS: u64 = 100_000;
@@ -49,6 +51,7 @@ pub enum FaultAction {
     Pause,
     Slow,
     SlowDealer,
+    SlowSync,
     Partition,
     WipeDisk,
     RollbackDisk,
@@ -115,6 +118,40 @@ impl Fault {
         self.include_leader || self.select == Selector::Leader
     }
 
+    /// Returns `None` unless the fault acts inside the processes of `node_indices`.
+    pub fn build_effect(
+        &self,
+        keys: KeySource,
+        node_indices: impl IntoIterator<Item = usize>,
+    ) -> Option<Effect> {
+        let delay_ms = self.delay_ms.unwrap_or_default();
+        let derive_identity = |index| keys.derive_online_keys(index).public.identity_key;
+        Some(match self.action {
+            FaultAction::Slow => Effect::Slow { delay_ms },
+            FaultAction::SlowDealer => Effect::SlowDealer { delay_ms },
+            FaultAction::Partition => {
+                Effect::Partition { side: node_indices.into_iter().map(derive_identity).collect() }
+            }
+            FaultAction::ClockSkew => {
+                Effect::ClockSkew { skew_ms: self.skew_ms.unwrap_or_default() }
+            }
+            FaultAction::ByzantineDealer => Effect::ByzantineDealer,
+            FaultAction::Equivocate => Effect::Equivocate,
+            FaultAction::SlowLeader => Effect::SlowLeader {
+                delay_ms: self.delay_ms,
+                omit_transactions: self.omit_transactions,
+            },
+            FaultAction::Censor => Effect::Censor,
+            FaultAction::WithholdingAggregator => Effect::WithholdingAggregator,
+            FaultAction::Regions => Effect::Regions { delay_ms },
+            FaultAction::SlowSync => Effect::SlowSync { delay_ms },
+            FaultAction::Kill
+            | FaultAction::Pause
+            | FaultAction::WipeDisk
+            | FaultAction::RollbackDisk => return None,
+        })
+    }
+
     pub fn get_start_event(&self) -> Event {
         Event { epoch: self.epoch, kind: self.at }
     }
@@ -150,10 +187,13 @@ impl Fault {
                 || self.delay_ms.is_some()
                     == matches!(
                         self.action,
-                        FaultAction::Slow | FaultAction::SlowDealer | FaultAction::Regions
+                        FaultAction::Slow
+                            | FaultAction::SlowDealer
+                            | FaultAction::SlowSync
+                            | FaultAction::Regions
                     ),
-            "delay_ms is required by the actions slow, slow_dealer and regions, optional with \
-             slow_leader, and invalid with any other"
+            "delay_ms is required by the actions slow, slow_dealer, slow_sync and regions, \
+             optional with slow_leader, and invalid with any other"
         );
         ensure!(
             is_slow_leader || !self.omit_transactions,
@@ -209,6 +249,13 @@ impl Scenario {
             fault.validate(handoffs).with_context(|| format!("fault {number}"))?;
         }
         Ok(())
+    }
+
+    /// Returns the faults of a run whose epoch 0 is the chain's `first_epoch`.
+    pub fn list_faults_from(&self, first_epoch: Epoch) -> Vec<Fault> {
+        let shift_epoch =
+            |fault: Fault| Fault { epoch: Epoch(fault.epoch.0 + first_epoch.0), ..fault };
+        self.faults.iter().cloned().map(shift_epoch).collect()
     }
 
     pub fn get_timeout(&self) -> Duration {

@@ -1,8 +1,9 @@
-//! CPU, memory and traffic of each node, accumulated from its `/metrics`.
+//! CPU, memory, traffic, view changes and stage timings of each node, accumulated from its `/metrics`.
 //!
 //! What a node uses between its last scrape and a crash is not counted.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +11,16 @@ use handoff_devnet::{Network, Node};
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use crate::stages::{StageHistograms, StageReports};
+
 const SCRAPE_INTERVAL: Duration = Duration::from_secs(5);
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
+const SECOND_US: u64 = 1_000_000;
 const CPU_SECONDS: &str = "process_cpu_seconds_total";
 const SENT_BYTES: &str = "handoff_peer_sent_bytes_total";
 const RECEIVED_BYTES: &str = "handoff_peer_received_bytes_total";
+const TIMEOUTS: &str = "handoff_round_timeouts_total";
+const TAKEOVERS: &str = "handoff_takeovers_total";
 const RSS_BYTES: [&str; 2] =
     ["process_resident_memory_bytes", "process_peak_resident_memory_bytes"];
 
@@ -28,9 +34,11 @@ pub struct NodeReport {
     pub bytes_sent: f64,
     pub bytes_received: f64,
     pub max_rss_mib: f64,
+    pub term_timeout_count: f64,
+    pub takeover_count: f64,
     /// The time and the counters of the last scrape.
     #[serde(skip)]
-    previous: Option<(u64, [f64; 3])>,
+    previous: Option<(u64, [f64; 5], StageHistograms)>,
 }
 
 /// Sums the samples of a metric over all of its labels.
@@ -41,30 +49,42 @@ fn sum_samples(text: &str, name: &str) -> f64 {
 }
 
 impl NodeReport {
-    fn add_scrape(&mut self, time_us: u64, text: &str) {
-        let counters =
-            [CPU_SECONDS, SENT_BYTES, RECEIVED_BYTES].map(|name| sum_samples(text, name));
-        if let Some((previous_us, previous)) = self.previous.replace((time_us, counters)) {
-            let has_restarted = counters.iter().zip(previous).any(|(now, before)| *now < before);
-            let totals = [&mut self.cpu_seconds, &mut self.bytes_sent, &mut self.bytes_received];
-            for (index, total) in totals.into_iter().enumerate() {
-                *total += counters[index] - if has_restarted { 0.0 } else { previous[index] };
-            }
-            self.seconds += time_us.saturating_sub(previous_us) as f64 / 1e6;
-        }
+    /// Returns the time of the previous scrape, and the stage timings since then.
+    fn add_scrape(&mut self, time_us: u64, text: &str) -> Option<(u64, StageHistograms)> {
         let rss_mib = RSS_BYTES.map(|name| sum_samples(text, name) / f64::from(1 << 20));
         self.max_rss_mib = rss_mib.into_iter().fold(self.max_rss_mib, f64::max);
+        let totals = [
+            (CPU_SECONDS, &mut self.cpu_seconds),
+            (SENT_BYTES, &mut self.bytes_sent),
+            (RECEIVED_BYTES, &mut self.bytes_received),
+            (TIMEOUTS, &mut self.term_timeout_count),
+            (TAKEOVERS, &mut self.takeover_count),
+        ];
+        let counters = totals.each_ref().map(|(name, _)| sum_samples(text, name));
+        let mut stages = StageHistograms::parse_metrics(text);
+        let (previous_us, previous, previous_stages) =
+            self.previous.replace((time_us, counters, stages.clone()))?;
+        let has_restarted = counters.iter().zip(previous).any(|(now, before)| *now < before);
+        let previous_factor = if has_restarted { 0.0 } else { -1.0 };
+        for (index, (_, total)) in totals.into_iter().enumerate() {
+            *total += counters[index] + previous_factor * previous[index];
+        }
+        stages.add_scaled(&previous_stages, previous_factor);
+        self.seconds += time_us.saturating_sub(previous_us) as f64 / 1e6;
+        Some((previous_us, stages))
     }
 }
 
 pub struct Scraper {
     network: Arc<Network>,
     nodes: Mutex<BTreeMap<usize, NodeReport>>,
+    /// What all nodes recorded between two scrapes, by the second of each scrape.
+    stages: Mutex<BTreeMap<[u64; 2], StageHistograms>>,
 }
 
 impl Scraper {
     pub fn new(network: Arc<Network>) -> Self {
-        Self { network, nodes: Mutex::default() }
+        Self { network, nodes: Mutex::default(), stages: Mutex::default() }
     }
 
     async fn scrape_node(&self, node: &Node) {
@@ -72,7 +92,11 @@ impl Scraper {
             let create_report = || NodeReport { name: node.name.clone(), ..NodeReport::default() };
             let mut nodes = self.nodes.lock();
             let report = nodes.entry(node.index).or_insert_with(create_report);
-            report.add_scrape(self.network.clock.get_time_us(), &text);
+            let time_us = self.network.clock.get_time_us();
+            if let Some((previous_us, stages)) = report.add_scrape(time_us, &text) {
+                let seconds = [previous_us, time_us].map(|time_us| time_us / SECOND_US);
+                self.stages.lock().entry(seconds).or_default().add_scaled(&stages, 1.0);
+            }
         }
     }
 
@@ -91,6 +115,17 @@ impl Scraper {
         loop {
             self.scrape_nodes(SCRAPE_INTERVAL).await;
         }
+    }
+
+    /// Summarizes the intervals between two scrapes that `is_included` accepts.
+    pub fn summarize_stages(&self, is_included: impl Fn(Range<u64>) -> bool) -> StageReports {
+        let mut sum = StageHistograms::default();
+        for ([start, end], stages) in self.stages.lock().iter() {
+            if is_included(start * SECOND_US..(end + 1) * SECOND_US) {
+                sum.add_scaled(stages, 1.0);
+            }
+        }
+        sum.summarize_stages()
     }
 
     pub fn list_reports(&self) -> Vec<NodeReport> {

@@ -195,8 +195,8 @@ fn fault_without_effect_fails_the_run() {
     assert!(error.contains("did not take effect"), "{error}");
 }
 
-/// Generates, installs and starts four validators and two spares. Returns them and a free port.
-async fn start_network(workspace: &Workspace, tables: &str) -> (Vec<Process>, u16) {
+/// Generates four validators and two spares, and returns a free port.
+fn generate_network(workspace: &Workspace, tables: &str) -> u16 {
     let mut allocator = PortAllocator::default();
     let ports: Vec<_> = (0..60).map(|_| allocator.allocate_address().unwrap().port()).collect();
     let first_port = ports.windows(13).find(|range| range[12] == range[0] + 12).unwrap()[0];
@@ -207,6 +207,12 @@ async fn start_network(workspace: &Workspace, tables: &str) -> (Vec<Process>, u1
     assert!(
         workspace.run_command(&format!("{generate} --first-port {first_port}")).status.success()
     );
+    first_port + 12
+}
+
+/// Generates, installs and starts a network. Returns its nodes and a free port.
+async fn start_network(workspace: &Workspace, tables: &str) -> (Vec<Process>, u16) {
+    let free_port = generate_network(workspace, tables);
     let install = workspace
         .run_command("install network --host 127.0.0.1 --listen 127.0.0.1 --directory host");
 
@@ -218,7 +224,43 @@ async fn start_network(workspace: &Workspace, tables: &str) -> (Vec<Process>, u1
         nodes.push(Process::spawn(&command, &config.with_file_name("node.log")).await.unwrap());
     }
     assert_eq!(nodes.len(), 6);
-    (nodes, first_port + 12)
+    (nodes, free_port)
+}
+
+#[tokio::test]
+async fn host_applies_each_fault_to_the_selected_nodes_and_the_report_has_the_stages() {
+    let workspace = Workspace::new();
+    let format_fault = |epoch, keys| {
+        format!("[[fault]]\nepoch = {epoch}\nat = 'freeze'\nduration_ms = 1500\n{keys}\n")
+    };
+    let slow_sync =
+        format_fault(0, "action = 'slow_sync'\ndelay_ms = 50\nselect = 'largest'\ncount = 3");
+    generate_network(
+        &workspace,
+        &(slow_sync + &format_fault(1, "action = 'kill'\nselect = 'random'\ncount = 1")),
+    );
+    let [network, directory] =
+        ["network", "host"].map(|name| workspace.get_path(name).display().to_string());
+    let options = ["--host=127.0.0.1", "--listen=127.0.0.1", "--first-epoch=2"];
+    let command = [PROGRAM, "host", &network, "--directory", &directory, "--node-program", PROGRAM];
+    let command: Vec<_> = command.into_iter().chain(options).map(String::from).collect();
+    let host = Process::spawn(&command, &workspace.get_path("host.log")).await.unwrap();
+
+    let report = workspace.assert_success("drive network --first-epoch 2 --report report.json");
+    assert_eq!(host.get_exit_status(), None, "{}", workspace.read_file("host.log"));
+    let parse_number = |line: &str| serde_json::from_str::<Value>(line).unwrap()["fault"].take();
+    assert_eq!(
+        Vec::from_iter(workspace.read_file("host.log").lines().map(parse_number)),
+        [1, 1, 1, 2]
+    );
+    let stages = &report["handoffs"][0]["stages"];
+    assert!(
+        stages["sync"]["p99_bound_ms"].as_f64().is_none_or(|bound_ms| bound_ms >= 50.0),
+        "{stages}"
+    );
+    for name in ["forwarding", "queue", "verification", "sync", "prepare", "commit", "execution"] {
+        assert!(stages[name]["mean_ms"].as_f64() > Some(0.0), "{name} is missing from {stages}");
+    }
 }
 
 #[tokio::test]

@@ -1,17 +1,22 @@
 //! Running an actor on its own thread, and what its effects mean in a real node.
 
+use std::any::Any;
 use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_engine::{
-    Actor, ActorInput, ArchiveInput, EngineError, Host, Input, JournalInput, KeysInput,
-    Notification, ReplicaInput, SnapshotsInput, SyncInput, VerifierInput,
+    Actor, ActorId, ActorInput, ArchiveInput, EngineError, Host, Input, JournalInput, KeysInput,
+    Notification, ReplicaInput, Resolution, SnapshotsInput, SyncInput, VerifierInput,
 };
 use handoff_network::{Event, Network, Permit};
-use handoff_types::{Channel, PeerSource, PublicKey, Time, Transport};
+use handoff_types::{Channel, PeerSource, PublicKey, Time, TransactionId, Transport};
 
 use crate::NodeHandle;
 use crate::mailbox::{Batch, Mailbox};
+use crate::stages::StageTracer;
+
+/// The stages of at most this many of one commit's transactions are recorded.
+const MAX_TRACED_RESOLUTIONS: usize = 16;
 
 #[derive(Clone, Default)]
 pub(crate) struct Mailboxes {
@@ -51,11 +56,38 @@ pub(crate) struct NodeHost {
     node: NodeHandle,
     network: Network,
     mailboxes: Mailboxes,
+    /// Only the replica has one.
+    tracer: Option<StageTracer>,
 }
 
 impl NodeHost {
     pub(crate) fn new(node: &NodeHandle, mailboxes: &Mailboxes) -> Self {
-        Self { node: node.clone(), network: node.network.clone(), mailboxes: mailboxes.clone() }
+        Self {
+            node: node.clone(),
+            network: node.network.clone(),
+            mailboxes: mailboxes.clone(),
+            tracer: None,
+        }
+    }
+
+    fn trace_step(&mut self, input: Option<&dyn Any>) {
+        let Some(tracer) = &mut self.tracer else { return };
+        tracer.step_started_at = self.node.clock.started_at.elapsed();
+        if let Some(input) = input.and_then(<dyn Any>::downcast_ref) {
+            tracer.record_input(input);
+        }
+    }
+
+    fn trace_resolutions(&self, resolutions: &[(TransactionId, Resolution)]) {
+        let (node, started_at) = (&self.node, self.node.clock.started_at);
+        let step = resolutions.len().div_ceil(MAX_TRACED_RESOLUTIONS).max(1);
+        let list_stages = |(id, resolution): &(TransactionId, Resolution)| {
+            let Resolution::Committed { position, .. } = resolution else { return None };
+            let submitted_at = node.clients.submissions.find_submission_time(id)? - started_at;
+            self.tracer.as_ref()?.list_stages(*position, submitted_at, started_at.elapsed())
+        };
+        let stages = resolutions.iter().step_by(step).filter_map(list_stages).flatten();
+        stages.for_each(|stage| node.metrics.record_stage(stage));
     }
 
     /// Returns after `mailbox` is closed, or at the actor's first error.
@@ -64,12 +96,17 @@ impl NodeHost {
         mailbox: &Mailbox<T>,
         actor: &mut dyn Actor<Input = T>,
     ) -> Result<(), EngineError> {
+        self.tracer = (T::ACTOR_ID == ActorId::Replica).then(StageTracer::default);
         let mut batch = Batch::new();
         let mut deadline = actor.poll(&mut self)?;
         loop {
             let wake_at = deadline.and_then(|time| self.node.clock.started_at.checked_add(time));
             let is_open = mailbox.take_batch(&mut batch, wake_at);
-            mailbox.process_batch(&mut batch, |input| actor.handle_input(input, &mut self))?;
+            mailbox.process_batch(&mut batch, |input| {
+                self.trace_step(Some(&input));
+                actor.handle_input(input, &mut self)
+            })?;
+            self.trace_step(None);
             deadline = actor.poll(&mut self)?;
             if !is_open {
                 return Ok(());
@@ -102,6 +139,11 @@ impl Host for NodeHost {
     }
 
     fn post_input(&mut self, input: Input) {
+        if let Some(tracer) = &mut self.tracer
+            && let Some(stage) = tracer.record_output(&input, self.node.get_time())
+        {
+            self.node.metrics.record_stage(stage);
+        }
         self.mailboxes.route_input(input, None);
     }
 
@@ -114,6 +156,7 @@ impl Host for NodeHost {
         match notification {
             Notification::Executed(block) => node.metrics.record_block(&block, node.get_time()),
             Notification::Resolved(resolutions) => {
+                self.trace_resolutions(&resolutions);
                 node.clients.submissions.resolve_ids(&resolutions, &node.metrics)
             }
             Notification::ReadReady { last_read_id, snapshot } => {
@@ -136,6 +179,7 @@ impl Host for NodeHost {
             }
             Notification::Peers(peers) => self.network.set_peers(peers),
             Notification::ReplicaStatus(status) => {
+                self.tracer.iter_mut().for_each(|tracer| tracer.own_index = status.own_index);
                 node.signer.as_ref().inspect(|signer| signer.follow_state(&status.view));
                 if let Some(previous) = &*latest.replica_status.borrow() {
                     node.metrics.record_progress(previous, &status);

@@ -18,6 +18,7 @@ mod process;
 mod runtime;
 mod signer_process;
 mod spiller;
+mod stages;
 mod submissions;
 
 pub use clock::GetClockOffset;

@@ -20,6 +20,7 @@ use prometheus_client::registry::Registry;
 
 use crate::handle::Node;
 use crate::process;
+use crate::stages::Stage;
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// A handoff's window runs from its freeze until this long after its switch.
@@ -27,10 +28,12 @@ const HANDOFF_WINDOW_MS: u64 = 2000;
 
 type StakeFamily = Family<[(&'static str, String); 3], Gauge<f64, AtomicU64>>;
 type CounterFamily = Family<[(&'static str, &'static str); 1], Counter>;
+type HistogramFamily = Family<[(&'static str, &'static str); 1], Histogram>;
 
 pub struct Metrics {
     commit_latency: Histogram,
     block_latency: Histogram,
+    stages: HistogramFamily,
     pub(crate) signer_vote_latency: Histogram,
     resolutions: CounterFamily,
     pub(crate) overloaded_responses: Counter,
@@ -45,6 +48,10 @@ impl Default for Metrics {
         Self {
             commit_latency: create_histogram(),
             block_latency: create_histogram(),
+            // From 1 ms to 4 s.
+            stages: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(0.001, 2_f64.sqrt(), 25))
+            }),
             // From 0.25 ms to 4 s.
             signer_vote_latency: Histogram::new(exponential_buckets(0.00025, 2.0, 15)),
             resolutions: Family::default(),
@@ -75,6 +82,10 @@ impl Metrics {
         if matches!(resolution, Resolution::Committed { .. }) {
             self.commit_latency.observe(latency.as_secs_f64());
         }
+    }
+
+    pub(crate) fn record_stage(&self, (name, duration): Stage) {
+        self.stages.get_or_create(&[("stage", name)]).observe(duration.as_secs_f64());
     }
 
     pub(crate) fn record_block(&self, block: &ExecutedBlock, now: Time) {
@@ -122,6 +133,8 @@ impl Metrics {
         registry.register("commit_latency_seconds", help, self.commit_latency.clone());
         let help = "From a block's timestamp until its execution on this node";
         registry.register("block_latency_seconds", help, self.block_latency.clone());
+        let help = "The stages of the latency of a sample of transactions";
+        registry.register("transfer_stage_seconds", help, self.stages.clone());
         if let Some(link) = node.signer.as_ref().map(RemoteSigner::get_status) {
             let help = "1 if the remote signer answers";
             registry.register(

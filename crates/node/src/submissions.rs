@@ -91,6 +91,10 @@ impl Submissions {
         self.waiters.lock().contains_key(id)
     }
 
+    pub fn find_submission_time(&self, id: &TransactionId) -> Option<Instant> {
+        Some(self.waiters.lock().get(id)?.submitted_at)
+    }
+
     /// Keeps those of `transactions` that the replica must get. Past a limit, a transaction is
     /// [`Resolution::Overloaded`] at once.
     pub fn add_submission(

@@ -21,7 +21,7 @@ use serde::Serialize;
 use tokio::sync::OwnedRwLockReadGuard;
 use tokio::task::JoinSet;
 
-use self::selection::{Candidate, select_nodes};
+pub use self::selection::{Candidate, select_nodes};
 use crate::driver::print_progress;
 use crate::injector::{
     COUNT_WRITE_INTERVAL, Effect, Injections, read_effect_count, write_injections,
@@ -394,29 +394,9 @@ impl Faults {
         number: usize,
         nodes: &[Arc<LocalNode>],
     ) -> Result<()> {
-        let delay_ms = fault.delay_ms.unwrap_or_default();
-        let derive_identity = |local: &Arc<LocalNode>| {
-            self.cluster.network.keys.derive_online_keys(local.node.index).public.identity_key
-        };
-        let effect = match fault.action {
-            FaultAction::Slow => Effect::Slow { delay_ms },
-            FaultAction::SlowDealer => Effect::SlowDealer { delay_ms },
-            FaultAction::Partition => {
-                Effect::Partition { side: nodes.iter().map(derive_identity).collect() }
-            }
-            FaultAction::ClockSkew => {
-                Effect::ClockSkew { skew_ms: fault.skew_ms.unwrap_or_default() }
-            }
-            FaultAction::ByzantineDealer => Effect::ByzantineDealer,
-            FaultAction::Equivocate => Effect::Equivocate,
-            FaultAction::SlowLeader => Effect::SlowLeader {
-                delay_ms: fault.delay_ms,
-                omit_transactions: fault.omit_transactions,
-            },
-            FaultAction::Censor => Effect::Censor,
-            FaultAction::WithholdingAggregator => Effect::WithholdingAggregator,
-            FaultAction::Regions => Effect::Regions { delay_ms },
-            action => return self.stop_nodes(action, number, nodes).await,
+        let indices = nodes.iter().map(|local| local.node.index);
+        let Some(effect) = fault.build_effect(self.cluster.network.keys, indices) else {
+            return self.stop_nodes(fault.action, number, nodes).await;
         };
         nodes.iter().try_for_each(|local| self.set_injection(local, number, Some(effect.clone())))
     }

@@ -7,6 +7,7 @@
 
 mod actor;
 mod byzantine;
+mod journal;
 mod leader;
 
 use std::collections::BTreeMap;
@@ -35,6 +36,9 @@ pub enum Effect {
         delay_ms: u64,
     },
     SlowDealer {
+        delay_ms: u64,
+    },
+    SlowSync {
         delay_ms: u64,
     },
     /// Drops all messages to and from peers outside `side`. Connections stay open.
@@ -68,6 +72,7 @@ impl Effect {
             Self::Slow { delay_ms } | Self::Regions { delay_ms } => *delay_ms > TOLERATED_OFFSET_MS,
             Self::ClockSkew { skew_ms } => skew_ms.unsigned_abs() > TOLERATED_OFFSET_MS,
             Self::SlowDealer { .. }
+            | Self::SlowSync { .. }
             | Self::ByzantineDealer
             | Self::Equivocate
             | Self::SlowLeader { .. }
@@ -187,7 +192,8 @@ pub fn run_node(config_path: &Path) -> Result<()> {
             let control = control.clone();
             Box::new(move || control.read_clock_skew_ms())
         },
-        wrap_actors: Box::new(move |actors, keyring| {
+        wrap_actors: Box::new(move |mut actors, keyring| {
+            actors.journal = journal::wrap_journal(actors.journal, control.clone());
             actor::wrap_actors(actors, &control, keyring, timing)
         }),
     };
