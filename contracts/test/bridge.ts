@@ -80,7 +80,7 @@ export function runRelayerCommand(...args: string[]): Promise<{ stdout: string }
   return promisify(execFile)(process.execPath, [RELAYER_PATH, ...args]);
 }
 
-export async function startEvm(context: TestContext) {
+export async function startEvm(context: TestContext, ...anvilOptions: string[]) {
   const directory = mkdtempSync(join(tmpdir(), "handoff-relayer-"));
   context.after(() => {
     rmSync(directory, { recursive: true });
@@ -90,7 +90,7 @@ export async function startEvm(context: TestContext) {
   startProcess(
     context,
     anvilPath,
-    "--host 127.0.0.1 --port 0 --hardfork prague".split(" "),
+    [..."--host 127.0.0.1 --port 0 --hardfork prague".split(" "), ...anvilOptions],
     (line) => {
       host ??= /^Listening on (.*)$/.exec(line)?.[1];
     },

@@ -4,15 +4,12 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { chmodSync, readFileSync } from "node:fs";
-import { text } from "node:stream/consumers";
-import { type TestContext, test } from "node:test";
-import { fileURLToPath } from "node:url";
+import { test } from "node:test";
 import { promisify } from "node:util";
 
 import {
   Client,
   LightClient,
-  type SignedMessage,
   createTrustedState,
   describeEpoch,
   parseGenesis,
@@ -25,16 +22,18 @@ import {
   buildReceiptCall,
   encodeCall,
 } from "../relayer/calldata.js";
-import { type RelayerProcess, runRelayerCommand, startEvm, startServer } from "./bridge.js";
+import { type RelayerProcess, runRelayerCommand, startEvm } from "./bridge.js";
 import { BINARY, startDevnet, waitUntil } from "./devnet.js";
 import { MAX_HANDOFF_GAS, artifact } from "./fixtures.js";
+import { createAnchor, createFirstEpoch, signCheckpoint, signHandoff } from "./forks.js";
 import {
-  type ForkEpoch,
-  createAnchor,
-  createFirstEpoch,
-  signCheckpoint,
-  signHandoff,
-} from "./forks.js";
+  VECTOR_GENESIS,
+  listEvents,
+  repeatOption,
+  startForkBridge,
+  startForkNode,
+  startProxy,
+} from "./providers.js";
 
 const HANDOFF_COUNT = Number(process.env.HANDOFF_COUNT ?? 10);
 /** The calldata and the check of a handoff that the contract already has. */
@@ -42,79 +41,10 @@ const MAX_SKIPPED_HANDOFF_GAS = 35_000n;
 const HANDOFFS_TIMEOUT_MS = 60_000 + 6000 * HANDOFF_COUNT;
 /** Each wait has a shorter timeout, whose error names its condition. */
 const OPTIONS = { timeout: 2 * HANDOFFS_TIMEOUT_MS };
-const VECTOR_GENESIS = fileURLToPath(import.meta.resolve("@handoff/client/vectors/genesis.json"));
 /** The constructor and the bytecode that `npm run artifact` printed in release 0.3.0. */
 const RELEASED_ARTIFACT = JSON.parse(
   readFileSync(new URL("../../test/artifact-0.3.0.json", import.meta.url), "utf8"),
 ) as object;
-
-const repeatOption = (name: string, values: string[]) => values.flatMap((value) => [name, value]);
-const listEvents = ({ events }: RelayerProcess, name: string) =>
-  events.filter(({ event }) => event === name);
-
-/** Forwards to `target` until `fail` is called, and then closes every connection. */
-async function startProxy(context: TestContext, target: string) {
-  let hasFailed = false;
-  const url = await startServer(context, (request, response) => {
-    const forwardRequest = async () => {
-      if (hasFailed) throw new Error("the provider has failed");
-      const post = {
-        method: "POST",
-        headers: { "content-type": "application/json" },
-        body: await text(request),
-      };
-      const reply = await fetch(
-        target + String(request.url),
-        request.method === "POST" ? post : {},
-      );
-      const body = await reply.text();
-      response.writeHead(reply.status, { "content-type": "application/json" }).end(body);
-    };
-    forwardRequest().catch(() => response.destroy());
-  });
-  return { url, fail: () => (hasFailed = true) };
-}
-
-/** Serves `epochs`, which begin at epoch 1 and may grow. */
-function startForkNode(
-  context: TestContext,
-  epochs: ForkEpoch[],
-  checkpoint?: SignedMessage,
-): Promise<string> {
-  return startServer(context, (request, response) => {
-    const { pathname, searchParams } = new URL(String(request.url), "http://127.0.0.1");
-    const start = Number(searchParams.get("from")) - 1;
-    const handoffs = epochs
-      .slice(start, start + Number(searchParams.get("limit")))
-      .map(({ message, signature }) => ({ message, signature }));
-    response.end(JSON.stringify(pathname === "/v1/handoffs" ? { handoffs } : (checkpoint ?? {})));
-  });
-}
-
-async function startForkBridge(context: TestContext, contractArtifact: object = artifact) {
-  const [evm, first] = [await startEvm(context), createFirstEpoch(Date.now())];
-  const address = await evm.deployContract(
-    contractArtifact,
-    "--state",
-    evm.writeFile(JSON.stringify(createAnchor(first))),
-  );
-  const keyPath = await evm.createKeyFile();
-  const startRelayer = (urls: string[], ...options: string[]) =>
-    evm.startRelayer(
-      address,
-      keyPath,
-      "--rpc",
-      evm.url,
-      "--genesis",
-      VECTOR_GENESIS,
-      ...repeatOption("--api", urls),
-      ...options,
-    );
-  const isHalted = () =>
-    evm.rpc.readContract({ abi: artifact.abi, address, functionName: "isHalted" });
-  const getLatestEpoch = async () => (await evm.readProgress(address)).latestEpoch;
-  return { evm, first, address, startRelayer, isHalted, getLatestEpoch };
-}
 
 test(
   "contracts stay current through failed providers, a restart and a competitor",

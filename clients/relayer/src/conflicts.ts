@@ -10,7 +10,6 @@ import {
 import {
   type CheckpointWithSigner,
   type ContractCall,
-  MAX_HANDOFFS_PER_CALL,
   buildCheckpointConflictCall,
   buildHandoffConflictCall,
   buildSignedMessage,
@@ -19,6 +18,8 @@ import {
 import { sha256 } from "viem";
 
 import type { AcceptedHandoff, ContractView } from "./contract.js";
+import { HandoffEvents } from "./events.js";
+import { collectResults, logFailure } from "./log.js";
 
 export function listCheckpointReports(checkpoints: CheckpointWithSigner[]): ContractCall[] {
   const decode = ({ checkpoint }: CheckpointWithSigner) => decodeCheckpoint(checkpoint.message);
@@ -30,44 +31,94 @@ export function listCheckpointReports(checkpoints: CheckpointWithSigner[]): Cont
   );
 }
 
-/** Compares the handoffs that the contract has accepted, from any relayer, with those of one node. */
+/**
+ * Compares the handoffs that the contract has accepted, from any relayer, with those of each node.
+ * A node's history can be replaced at any time, so no agreement is remembered.
+ */
 export class HistoryMonitor {
-  /** The newest statement that the node and the contract share. */
-  #sharedHash = "";
+  /** It exists while some node lacks the contract's latest statement. */
+  #events: HandoffEvents | undefined;
 
   constructor(
-    readonly node: NodeClient,
+    private readonly nodes: NodeClient[],
     private readonly genesis: TrustedEpoch,
+    private readonly monitoredBlockCount: bigint,
   ) {}
 
-  async findReport(
-    view: ContractView,
-    accepted: AcceptedHandoff[],
-  ): Promise<ContractCall | undefined> {
-    const unchecked = accepted.slice(
-      accepted.findIndex(({ statementHash }) => statementHash === this.#sharedHash) + 1,
+  /** Logs every failure and throws none, so that relaying continues. */
+  async findReports(view: ContractView, latestEpoch: number): Promise<ContractCall[]> {
+    const getUrl = (node: NodeClient) => node.url;
+    const nodes = await collectResults(this.nodes, getUrl, async (node) =>
+      (await hasLatestStatement(view, node, latestEpoch)) ? undefined : node,
     );
-    if (unchecked[0] === undefined) return undefined;
-    const handoffs = await this.node.getHandoffs(unchecked[0].epoch, MAX_HANDOFFS_PER_CALL);
-    for (const [index, { epoch, statementHash }] of unchecked.entries()) {
-      const handoff = handoffs[index];
-      if (handoff === undefined) break;
-      if (describeEpoch(handoff.message).statement_hash === statementHash) {
-        this.#sharedHash = statementHash;
-        continue;
-      }
-      const { group_key } = await fetchSigner(this.node, this.genesis, epoch - 1);
-      const shared = epoch > 1 ? await this.node.getHandoffs(epoch - 1, 1) : [];
-      const fork = await fetchAcceptedMessages(view, unchecked.slice(index));
-      if (fork[0] === undefined) break;
-      const statements = [
-        ...shared.map(({ message }) => message),
-        ...fork.map(({ message }) => message.slice(2)),
-      ];
-      return buildHandoffConflictCall(fork[0], buildSignedMessage(group_key, handoff), statements);
+    if (nodes.length === 0) {
+      this.#events = undefined;
+      return [];
     }
-    return undefined;
+    const events = (this.#events ??= new HandoffEvents(this.monitoredBlockCount));
+    const [accepted] = await collectResults(
+      [view],
+      ({ rpc }) => rpc.name,
+      () => events.fetchHandoffs(view),
+    );
+    if (accepted === undefined) return [];
+    return collectResults(nodes, getUrl, async (node) => {
+      const sharedCount = await countSharedHandoffs(node, accepted);
+      if (sharedCount === 0) events.requestOlderBlocks();
+      return this.#buildReport(view, node, accepted.slice(sharedCount));
+    });
   }
+
+  /** Pairs the first of `unshared` with the node's handoff to the same epoch. */
+  async #buildReport(
+    view: ContractView,
+    node: NodeClient,
+    unshared: AcceptedHandoff[],
+  ): Promise<ContractCall | undefined> {
+    if (unshared[0] === undefined) return undefined;
+    const { epoch } = unshared[0];
+    const [handoff] = await node.getHandoffs(epoch, 1);
+    if (handoff === undefined) return undefined;
+    const { group_key } = await fetchSigner(node, this.genesis, epoch - 1);
+    const shared = epoch > 1 ? await node.getHandoffs(epoch - 1, 1) : [];
+    const fork = await fetchAcceptedMessages(view, unshared);
+    if (fork[0] === undefined) return undefined;
+    const statements = [
+      ...shared.map(({ message }) => message),
+      ...fork.map(({ message }) => message.slice(2)),
+    ];
+    return buildHandoffConflictCall(fork[0], buildSignedMessage(group_key, handoff), statements);
+  }
+}
+
+/** The contract compares a known epoch's statement with its own, and reads no signature. */
+async function hasLatestStatement(
+  view: ContractView,
+  node: NodeClient,
+  latestEpoch: number,
+): Promise<boolean> {
+  if (latestEpoch === 0) return true;
+  const [handoff] = await node.getHandoffs(latestEpoch, 1);
+  if (handoff === undefined) return false;
+  const args = [[{ message: `0x${handoff.message}`, points: "0x" }]];
+  const errorName = await view.findRevert({ functionName: "verifyHandoffs", args });
+  if (errorName !== undefined)
+    logFailure(
+      node.url,
+      `the contract refuses the statement of epoch ${latestEpoch} with ${errorName}`,
+    );
+  return errorName === undefined;
+}
+
+/** Each statement has the hash of the previous one, so the shared handoffs are a prefix of `accepted`. */
+async function countSharedHandoffs(node: NodeClient, accepted: AcceptedHandoff[]): Promise<number> {
+  const index = accepted.length >> 1;
+  const middle = accepted[index];
+  if (middle === undefined) return 0;
+  const [handoff] = await node.getHandoffs(middle.epoch, 1);
+  return handoff && describeEpoch(handoff.message).statement_hash === middle.statementHash
+    ? index + 1 + (await countSharedHandoffs(node, accepted.slice(index + 1)))
+    : countSharedHandoffs(node, accepted.slice(0, index));
 }
 
 /** The event has only a hash, so the message and the signature come from the transaction. */

@@ -9,6 +9,8 @@ import {
   type Hex,
   type PublicClient,
   decodeFunctionData,
+  getAbiItem,
+  toFunctionSelector,
 } from "viem";
 
 export interface AcceptedHandoff {
@@ -45,7 +47,18 @@ export class ContractView {
     };
   }
 
-  /** Simulates `call`, and returns the name of its error if it reverts. Throws if the RPC fails. */
+  /** Returns whether the contract accepts reports, which that of release 0.3.0 does not. */
+  async canHalt(): Promise<boolean> {
+    const code = await this.rpc.getCode({ address: this.address, blockNumber: this.blockNumber });
+    if (code === undefined) throw new Error(`the provider has no code for ${this.address}`);
+    const item = getAbiItem({ abi: RELAYER_ABI, name: "reportConflictingHandoffs" });
+    return code.includes(toFunctionSelector(item).slice(2));
+  }
+
+  /**
+   * Simulates `call`, and returns the name of the contract's error if it reverts. Any other failure
+   * throws, because a revert without data looks the same as an internal error of the provider.
+   */
   async findRevert(call: ContractCall): Promise<string | undefined> {
     const { address, blockNumber } = this;
     try {
@@ -56,20 +69,19 @@ export class ContractView {
       const cause =
         error instanceof BaseError &&
         error.walk((inner) => inner instanceof ContractFunctionRevertedError);
-      if (cause instanceof ContractFunctionRevertedError)
-        return cause.data?.errorName ?? "a revert without data";
+      if (cause instanceof ContractFunctionRevertedError && cause.data) return cause.data.errorName;
       throw error;
     }
   }
 
-  /** Returns the handoffs that the last `blockCount` blocks accepted, oldest first. */
-  async listAcceptedHandoffs(blockCount: bigint): Promise<AcceptedHandoff[]> {
+  /** Returns the handoffs that the blocks from `fromBlock` to `toBlock` accepted, oldest first. */
+  async listAcceptedHandoffs(fromBlock: bigint, toBlock: bigint): Promise<AcceptedHandoff[]> {
     const logs = await this.rpc.getContractEvents({
       abi: RELAYER_ABI,
       address: this.address,
       eventName: "HandoffVerified",
-      fromBlock: this.blockNumber < blockCount ? 0n : this.blockNumber - blockCount + 1n,
-      toBlock: this.blockNumber,
+      fromBlock,
+      toBlock,
       strict: true,
     });
     return logs.map(({ args, transactionHash }) => ({

@@ -6,7 +6,7 @@ export const EXIT_USAGE = 2;
 /** As for `handoff`: trust has expired, or two proofs conflict. */
 export const EXIT_VERIFICATION_FAILED = 7;
 
-/** No retry and no other provider can repair this error. */
+/** This error ends the program, unless another RPC provider still works. */
 export class FatalError extends Error {
   constructor(
     readonly exitCode: number,
@@ -24,4 +24,28 @@ export function logEvent(event: string, fields: Record<string, unknown>): void {
 export function describeError(error: unknown): string {
   if (error instanceof BaseError) return [error.shortMessage, error.details].join(" ").trim();
   return error instanceof Error ? error.message : String(error);
+}
+
+export function logFailure(provider: string, error: unknown): void {
+  logEvent("provider_failed", { provider, error: describeError(error) });
+}
+
+/** Runs `operation` on all providers at once, and logs and leaves out those that fail. */
+export async function collectResults<P, T>(
+  providers: P[],
+  getName: (provider: P) => string,
+  operation: (provider: P) => Promise<T | undefined>,
+): Promise<T[]> {
+  const results: T[][] = await Promise.all(
+    providers.map(async (provider) => {
+      try {
+        const result = await operation(provider);
+        return result === undefined ? [] : [result];
+      } catch (error) {
+        logFailure(getName(provider), error);
+        return [];
+      }
+    }),
+  );
+  return results.flat();
 }

@@ -2,7 +2,6 @@
 /** The command line. `docs/bridges.md` describes it. */
 
 import { readFileSync, statSync } from "node:fs";
-import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
 import {
@@ -29,6 +28,7 @@ import { privateKeyToAccount } from "viem/accounts";
 import { EXIT_VERIFICATION_FAILED, EXIT_USAGE, FatalError, describeError } from "./log.js";
 import { Relayer } from "./relayer.js";
 import { Sender } from "./sender.js";
+import { Worker, runWorkers } from "./workers.js";
 
 const USAGE = `usage: handoff-relayer deploy --rpc URL --key FILE --artifact FILE (--genesis FILE | --state FILE)
        handoff-relayer run --rpc URL... --key FILE --contract ADDRESS --genesis FILE --api URL...
@@ -151,24 +151,18 @@ function prepareDeployment(options: Options): () => Promise<void> {
 function prepareRelaying(options: Options): () => Promise<void> {
   const pollIntervalMs = parsePositiveInteger(options, "poll-interval-ms");
   const maxFeeWei = parseGwei(String(parsePositiveInteger(options, "max-fee-gwei")));
-  const relayer = new Relayer({
-    genesis: readGenesis(options),
-    address: getAddress(requireOption(options, "contract")),
-    nodes: requireOption(options, "api").map((url) => new NodeClient(url, REQUEST_TIMEOUT_MS)),
-    rpcs: requireOption(options, "rpc").map(createRpc),
-    sender: new Sender(
-      readAccount(options),
-      maxFeeWei,
-      parsePositiveInteger(options, "replacement-timeout-ms"),
-    ),
-    monitoredBlockCount: BigInt(parsePositiveInteger(options, "monitored-blocks")),
+  const replacementTimeoutMs = parsePositiveInteger(options, "replacement-timeout-ms");
+  const monitoredBlockCount = BigInt(parsePositiveInteger(options, "monitored-blocks"));
+  const genesis = readGenesis(options);
+  const address = getAddress(requireOption(options, "contract"));
+  const nodes = requireOption(options, "api").map((url) => new NodeClient(url, REQUEST_TIMEOUT_MS));
+  const rpcs = requireOption(options, "rpc").map(createRpc);
+  const account = readAccount(options);
+  const workers = rpcs.map((rpc) => {
+    const sender = new Sender(account, maxFeeWei, replacementTimeoutMs);
+    return new Worker(rpc, address, new Relayer({ genesis, nodes, sender, monitoredBlockCount }));
   });
-  return async () => {
-    for (;;) {
-      await relayer.runStep();
-      await setTimeout(pollIntervalMs);
-    }
-  };
+  return () => runWorkers(workers, pollIntervalMs);
 }
 
 /** Checks all input before anything is sent. */

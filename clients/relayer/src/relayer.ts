@@ -1,6 +1,7 @@
 /**
- * One step reads the contract, asks every node, and sends at most one transaction. The contract is
- * the only durable state and the only verifier: nothing is sent unless its simulation succeeds.
+ * One step reads the contract through one RPC provider, asks every node, and sends at most one call.
+ * The contract is the only durable state and the only verifier: nothing is sent unless its simulation
+ * succeeds.
  */
 
 import {
@@ -22,24 +23,21 @@ import {
   encodePoints,
   fetchSigner,
 } from "@handoff/contracts";
-import type { Address, PublicClient } from "viem";
 
 import { HistoryMonitor, listCheckpointReports } from "./conflicts.js";
-import { ContractView } from "./contract.js";
+import type { ContractView } from "./contract.js";
 import {
   EXIT_VERIFICATION_FAILED,
   EXIT_USAGE,
   FatalError,
-  describeError,
+  collectResults,
   logEvent,
 } from "./log.js";
 import type { Sender } from "./sender.js";
 
 export interface RelayerOptions {
   genesis: TrustedState;
-  address: Address;
   nodes: NodeClient[];
-  rpcs: PublicClient[];
   sender: Sender;
   monitoredBlockCount: bigint;
 }
@@ -50,26 +48,6 @@ interface Extension {
   handoffs: SignedMessage[];
 }
 
-/** Runs `operation` on all providers at once, and logs and leaves out those that fail. */
-async function collectResults<P, T>(
-  providers: P[],
-  getName: (provider: P) => string,
-  operation: (provider: P) => Promise<T | undefined>,
-): Promise<T[]> {
-  const results: T[][] = await Promise.all(
-    providers.map(async (provider) => {
-      try {
-        const result = await operation(provider);
-        return result === undefined ? [] : [result];
-      } catch (error) {
-        logEvent("provider_failed", { provider: getName(provider), error: describeError(error) });
-        return [];
-      }
-    }),
-  );
-  return results.flat();
-}
-
 async function requireSuccess(view: ContractView, call: ContractCall): Promise<ContractCall> {
   const errorName = await view.findRevert(call);
   if (errorName === undefined) return call;
@@ -77,42 +55,25 @@ async function requireSuccess(view: ContractView, call: ContractCall): Promise<C
 }
 
 export class Relayer {
-  readonly #monitors: HistoryMonitor[];
+  readonly #monitor: HistoryMonitor;
   #loggedProgress = "";
 
   constructor(private readonly options: RelayerOptions) {
-    this.#monitors = options.nodes.map((node) => new HistoryMonitor(node, options.genesis.current));
-  }
-
-  /** Tries the RPC providers from the highest block down. Throws only `FatalError`. */
-  async runStep(): Promise<void> {
-    const { rpcs, address } = this.options;
-    const views = await collectResults(
-      rpcs,
-      (rpc) => rpc.name,
-      async (rpc) => new ContractView(rpc, address, await rpc.getBlockNumber({ cacheTime: 0 })),
+    this.#monitor = new HistoryMonitor(
+      options.nodes,
+      options.genesis.current,
+      options.monitoredBlockCount,
     );
-    for (const view of views.sort((first, second) =>
-      Number(second.blockNumber - first.blockNumber),
-    )) {
-      try {
-        await this.#updateContract(view);
-        return;
-      } catch (error) {
-        if (error instanceof FatalError) throw error;
-        logEvent("provider_failed", { provider: view.rpc.name, error: describeError(error) });
-      }
-    }
   }
 
-  async #updateContract(view: ContractView): Promise<void> {
+  async runStep(view: ContractView): Promise<void> {
     const { nodes, sender } = this.options;
     const { latestEpoch, renewalTimeMs } = await this.#checkContract(view);
     const getUrl = (node: NodeClient) => node.url;
     const [extensions, checkpoints, historyReports] = await Promise.all([
       collectResults(nodes, getUrl, (node) => this.#fetchExtension(view, node, latestEpoch)),
       collectResults(nodes, getUrl, (node) => this.#fetchCheckpoint(node, latestEpoch)),
-      this.#findHistoryReports(view),
+      this.#monitor.findReports(view, latestEpoch),
     ]);
     const getName = (call: ContractCall) => call.functionName;
     const selectValid = async (calls: ContractCall[]) =>
@@ -123,14 +84,14 @@ export class Relayer {
       (await findExtensionReport(view, extensions));
     if (report !== undefined) {
       logEvent("conflict", { call: report.functionName, arguments: report.args });
-      return sender.sendCall(view, report, true);
+      return sender.sendCall(view, report, "report");
     }
     // Checkpoints keep the contract alive while a handoff is overdue.
     const renewals = checkpoints
       .filter(({ checkpoint }) => decodeCheckpoint(checkpoint.message).timestamp_ms > renewalTimeMs)
       .map(({ signer, checkpoint }) => buildCheckpointCall(signer, checkpoint));
     const call = buildUndisputedCall(extensions) ?? (await selectValid(renewals));
-    if (call !== undefined) await sender.sendCall(view, call, false);
+    if (call !== undefined) await sender.sendCall(view, call, "update");
   }
 
   async #checkContract(
@@ -158,7 +119,11 @@ export class Relayer {
     }
     const progress = `${latestEpoch}/${expiryMs}`;
     if (progress !== this.#loggedProgress)
-      logEvent("progress", { latest_epoch: latestEpoch, trust_expires_at_ms: expiryMs });
+      logEvent("progress", {
+        provider: view.rpc.name,
+        latest_epoch: latestEpoch,
+        trust_expires_at_ms: expiryMs,
+      });
     this.#loggedProgress = progress;
     return { latestEpoch, renewalTimeMs: trustedAtMs + trustingPeriodMs / 2 };
   }
@@ -197,20 +162,6 @@ export class Relayer {
     encodePoints(signer.group_key, checkpoint.signature);
     return { signer, checkpoint };
   }
-
-  /** A provider that refuses to list events does not stop relaying. */
-  async #findHistoryReports(view: ContractView): Promise<ContractCall[]> {
-    const [accepted = []] = await collectResults(
-      [view],
-      ({ rpc }) => rpc.name,
-      () => view.listAcceptedHandoffs(this.options.monitoredBlockCount),
-    );
-    return collectResults(
-      this.#monitors,
-      ({ node }) => node.url,
-      (monitor) => monitor.findReport(view, accepted),
-    );
-  }
 }
 
 function areMessagesDifferent(first: SignedMessage, second: SignedMessage | undefined): boolean {
@@ -233,7 +184,7 @@ async function findExtensionReport(
     buildSignedMessage(group_key, first.handoff),
     buildSignedMessage(group_key, second.handoff),
   );
-  if ((await view.findRevert(report)) === undefined) return report;
+  if (await view.canHalt()) return requireSuccess(view, report);
   logEvent("conflict", { call: report.functionName, arguments: report.args });
   throw new FatalError(
     EXIT_VERIFICATION_FAILED,

@@ -1,24 +1,38 @@
 /**
- * Sends one transaction at a time, always with the account's first unconfirmed nonce. A stuck
- * transaction, even one of an earlier process, is therefore replaced and never queued behind.
+ * Sends one transaction at a time through one provider, with the account's first unconfirmed nonce.
+ * A stuck transaction, even one of an earlier process, is therefore replaced.
+ *
+ * The nonce is read at the block of the simulation. The senders of all providers thus give the same
+ * call the same nonce, and only one of their transactions is paid for.
  */
 
 import { type ContractCall, encodeCall } from "@handoff/contracts";
-import type { LocalAccount } from "viem";
+import type { FeeValuesEIP1559, LocalAccount } from "viem";
 
 import type { ContractView } from "./contract.js";
-import { logEvent } from "./log.js";
+import { describeError, logEvent } from "./log.js";
 
 /** EVM nodes accept a replacement only if both fees rise by 10%. */
+const MIN_REPLACEMENT_FEE_PERCENT = 110n;
 const REPLACEMENT_FEE_PERCENT = 125n;
+/** An update stays below the fee limit, so that a report can replace it. */
+const MAX_UPDATE_FEE_PERCENT = 90n;
 const GAS_MARGIN_PERCENT = 120n;
+/** EVM nodes have no error code for a nonce that another transaction has taken. */
+const NONCE_CONFLICT_PATTERN =
+  /replacement.*(underpriced|too low)|already (known|imported)|nonce too low/i;
+
+export type CallKind = "update" | "report";
 
 interface Attempt {
+  kind: CallKind;
   nonce: number;
   startTimeMs: number;
-  maxFeePerGas: bigint;
-  maxPriorityFeePerGas: bigint;
+  fees: FeeValuesEIP1559;
 }
+
+const selectMin = (first: bigint, second: bigint) => (first < second ? first : second);
+const selectMax = (first: bigint, second: bigint) => (first > second ? first : second);
 
 export class Sender {
   #attempt: Attempt | undefined;
@@ -29,15 +43,15 @@ export class Sender {
     private readonly replacementTimeoutMs: number,
   ) {}
 
-  /** Does nothing while a recent transaction is pending, unless `isUrgent`. */
+  /** Does nothing while a recent transaction is pending, unless a report would replace an update. */
   async sendCall(
     { rpc, address, blockNumber }: ContractView,
     call: ContractCall,
-    isUrgent: boolean,
+    kind: CallKind,
   ): Promise<void> {
     const request = { account: this.account.address, to: address, data: encodeCall(call) };
-    const [nonce, pendingNonce, fees, gas, chainId] = await Promise.all([
-      rpc.getTransactionCount({ address: request.account }),
+    const [nonce, pendingNonce, marketFees, gas, chainId] = await Promise.all([
+      rpc.getTransactionCount({ address: request.account, blockNumber }),
       rpc.getTransactionCount({ address: request.account, blockTag: "pending" }),
       rpc.estimateFeesPerGas(),
       // An estimate on the pending state omits the work of the transaction that this one replaces.
@@ -46,39 +60,70 @@ export class Sender {
     ]);
     const startTimeMs = performance.now();
     if (this.#attempt?.nonce !== nonce) {
-      this.#attempt = pendingNonce > nonce ? { nonce, startTimeMs, ...fees } : undefined;
+      this.#attempt =
+        pendingNonce > nonce ? { kind: "update", nonce, startTimeMs, fees: marketFees } : undefined;
     }
     const previous = this.#attempt;
+    const isUrgent = kind === "report" && previous?.kind === "update";
     if (previous && !isUrgent && startTimeMs - previous.startTimeMs < this.replacementTimeoutMs)
       return;
 
-    const selectFee = (name: "maxFeePerGas" | "maxPriorityFeePerGas") => {
-      const raised = previous ? (previous[name] * REPLACEMENT_FEE_PERCENT) / 100n + 1n : 0n;
-      const fee = raised > fees[name] ? raised : fees[name];
-      return fee < this.maxFeeWei ? fee : this.maxFeeWei;
+    /** Returns false if another transaction has the nonce. */
+    const sendTransaction = async (event: string, nonce: number, fees: FeeValuesEIP1559) => {
+      const serializedTransaction = await this.account.signTransaction({
+        to: address,
+        data: request.data,
+        chainId,
+        nonce,
+        gas: (gas * GAS_MARGIN_PERCENT) / 100n,
+        ...fees,
+      });
+      const fields = {
+        provider: rpc.name,
+        call: call.functionName,
+        nonce,
+        max_fee_wei: String(fees.maxFeePerGas),
+      };
+      try {
+        logEvent(event, {
+          ...fields,
+          hash: await rpc.sendRawTransaction({ serializedTransaction }),
+        });
+        return true;
+      } catch (error) {
+        if (!NONCE_CONFLICT_PATTERN.test(describeError(error))) throw error;
+        logEvent("nonce_in_use", fields);
+        return false;
+      }
     };
-    const offer = {
-      maxFeePerGas: selectFee("maxFeePerGas"),
-      maxPriorityFeePerGas: selectFee("maxPriorityFeePerGas"),
-    };
-    const attempt = { nonce, startTimeMs, ...offer };
+    const fees = this.#selectFees(kind, marketFees, previous);
+    const isAccepted = await sendTransaction(previous ? "replaced" : "sent", nonce, fees);
+    if (!isAccepted && kind === "report") {
+      // The other transaction appeared during this step, and the next step replaces it.
+      if (previous === undefined) return;
+      await sendTransaction("sent", nonce + 1, this.#selectFees(kind, marketFees));
+    }
     // The pending transaction's fees may be unknown, so a refused replacement also raises the next offer.
-    if (pendingNonce > nonce) this.#attempt = attempt;
-    const serializedTransaction = await this.account.signTransaction({
-      to: address,
-      data: request.data,
-      chainId,
-      nonce,
-      gas: (gas * GAS_MARGIN_PERCENT) / 100n,
-      ...offer,
+    this.#attempt = { kind, nonce, startTimeMs, fees };
+  }
+
+  #selectFees(kind: CallKind, market: FeeValuesEIP1559, previous?: Attempt): FeeValuesEIP1559 {
+    const limit =
+      kind === "report" ? this.maxFeeWei : (this.maxFeeWei * MAX_UPDATE_FEE_PERCENT) / 100n;
+    const applyLimit = (maxFee: bigint, tip: bigint) => ({
+      maxFeePerGas: selectMin(maxFee, limit),
+      maxPriorityFeePerGas: selectMin(tip, limit),
     });
-    const hash = await rpc.sendRawTransaction({ serializedTransaction });
-    this.#attempt = attempt;
-    logEvent(previous ? "replaced" : "sent", {
-      call: call.functionName,
-      hash,
-      nonce,
-      max_fee_wei: String(offer.maxFeePerGas),
-    });
+    if (previous === undefined) return applyLimit(market.maxFeePerGas, market.maxPriorityFeePerGas);
+    const raiseFee = (name: "maxFeePerGas" | "maxPriorityFeePerGas") =>
+      selectMax((previous.fees[name] * REPLACEMENT_FEE_PERCENT) / 100n + 1n, market[name]);
+    const tip = raiseFee("maxPriorityFeePerGas");
+    // A report must outbid unknown fees at once. Only the base fee and the tip are paid.
+    if (kind === "report" && previous.kind === "update")
+      return applyLimit(limit, selectMax(tip, 2n * market.maxPriorityFeePerGas));
+    // At the limit no tip makes a replacement valid. The offer matters only if the pool has dropped the nonce.
+    if (previous.fees.maxFeePerGas * MIN_REPLACEMENT_FEE_PERCENT > limit * 100n)
+      return applyLimit(limit, market.maxPriorityFeePerGas);
+    return applyLimit(raiseFee("maxFeePerGas"), tip);
   }
 }

@@ -1,0 +1,209 @@
+/** The relayer with a restored chain, faulty RPC providers and pending transactions. */
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { type TestContext, test } from "node:test";
+
+import { describeEpoch } from "@handoff/client";
+import { type Hex, parseGwei, toFunctionSelector, zeroHash } from "viem";
+import { privateKeyToAccount } from "viem/accounts";
+
+import { buildHandoffsCall, encodeCall } from "../relayer/calldata.js";
+import { type RelayerProcess, startEvm } from "./bridge.js";
+import { waitUntil } from "./devnet.js";
+import { type ForkEpoch, signHandoff } from "./forks.js";
+import {
+  type RpcOverride,
+  listEvents,
+  repeatOption,
+  startForkBridge,
+  startForkNode,
+  startProxy,
+} from "./providers.js";
+
+const OPTIONS = { timeout: 60_000 };
+const INTERNAL_ERROR = { error: { code: -32603, message: "internal error" } };
+const REPORT_SELECTOR = toFunctionSelector(
+  "reportConflictingHandoffs((bytes,bytes),(bytes,bytes),bytes[])",
+);
+
+/** Returns `count` consecutive handoffs after `signer`, with new keys on each call. */
+function signHandoffs(signer: ForkEpoch, count: number): ForkEpoch[] {
+  return Array.from({ length: count }, () => (signer = signHandoff(signer)));
+}
+
+/** Starts a contract that has accepted epochs 2 to 4, and a node with other handoffs after epoch 1. */
+async function startForkedBridge(context: TestContext, nodeHandoffCount = 3) {
+  const bridge = await startForkBridge(context);
+  const { evm, first, address } = bridge;
+  const data = encodeCall(buildHandoffsCall(describeEpoch(first.message), signHandoffs(first, 3)));
+  const [account = null] = await evm.rpc.getAddresses();
+  const hash = await evm.rpc.sendTransaction({ account, chain: null, to: address, data });
+  await evm.rpc.waitForTransactionReceipt({ hash, pollingInterval: 100 });
+  const nodeUrl = await startForkNode(context, [first, ...signHandoffs(first, nodeHandoffCount)]);
+  return { ...bridge, nodeUrl };
+}
+
+const hasSentReport = ({ events }: RelayerProcess) =>
+  events.some(
+    ({ event, call }) =>
+      ["sent", "replaced"].includes(event) && call === "reportConflictingHandoffs",
+  );
+
+const overrideMethod =
+  (name: string, fields: object): RpcOverride =>
+  (method) =>
+    method === name ? fields : undefined;
+
+const limitLogRange: RpcOverride = (method, [filter]) => {
+  if (method !== "eth_getLogs") return undefined;
+  const { fromBlock, toBlock } = filter as { fromBlock: Hex; toBlock: Hex };
+  if (Number(toBlock) - Number(fromBlock) < 500) return undefined;
+  return { error: { code: -32602, message: "the range exceeds 500 blocks" } };
+};
+
+test(
+  "a running relayer reports a chain that was restored to an earlier epoch",
+  OPTIONS,
+  async (context) => {
+    const { first, startRelayer, getLatestEpoch, isHalted } = await startForkBridge(context);
+    const epochs = [first, ...signHandoffs(first, 3)];
+    const relayer = startRelayer([await startForkNode(context, epochs)]);
+    await waitUntil("the contract is at epoch 4", async () => (await getLatestEpoch()) === 4);
+    // The node serves no checkpoint, so each step logs one failure.
+    const countSteps = () => listEvents(relayer, "provider_failed").length;
+    const stepCount = countSteps();
+    await waitUntil("the relayer has compared the histories", () => countSteps() > stepCount + 2);
+    epochs.splice(1, 3, ...signHandoffs(first, 8));
+    assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
+  },
+);
+
+for (const [name, nodeHandoffCount] of Object.entries({ behind: 1, "ahead of": 5 })) {
+  test(
+    `a fork before the monitored blocks is reported with a node ${name} the contract`,
+    OPTIONS,
+    async (context) => {
+      const { evm, nodeUrl, startRelayer, isHalted } = await startForkedBridge(
+        context,
+        nodeHandoffCount,
+      );
+      await evm.rpc.mine({ blocks: 35 });
+      const relayer = startRelayer([nodeUrl], "--monitored-blocks", "10");
+      assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
+    },
+  );
+}
+
+test(
+  "a fork is reported through a provider that lists events of 500 blocks",
+  OPTIONS,
+  async (context) => {
+    const { evm, nodeUrl, startRelayer, isHalted } = await startForkedBridge(context);
+    await evm.rpc.mine({ blocks: 510 });
+    const { url } = await startProxy(context, evm.url, limitLogRange);
+    assert.deepEqual(
+      [await startRelayer([nodeUrl], "--rpc", url).exitCode, await isHalted()],
+      [7, true],
+    );
+  },
+);
+
+for (const [name, override] of Object.entries({
+  "refuses to list events": overrideMethod("eth_getLogs", INTERNAL_ERROR),
+  "omits all events": overrideMethod("eth_getLogs", { result: [] }),
+  "has no transaction index": overrideMethod("eth_getTransactionByHash", { result: null }),
+  "discards transactions": overrideMethod("eth_sendRawTransaction", { result: zeroHash }),
+  "reports a wrong nonce": overrideMethod("eth_getTransactionCount", { result: "0x40" }),
+  "claims that the contract has halted": ((method, [call]) => {
+    const selector = toFunctionSelector("verifyHandoffs((bytes,bytes)[])");
+    if (method !== "eth_call" || !JSON.stringify(call).includes(selector)) return undefined;
+    return {
+      error: { code: 3, message: "execution reverted", data: toFunctionSelector("Halted()") },
+    };
+  }) satisfies RpcOverride,
+})) {
+  test(`updates and reports pass a first provider that ${name}`, OPTIONS, async (context) => {
+    const { evm, first, startRelayer, getLatestEpoch, isHalted } = await startForkBridge(context);
+    const rpcOptions = repeatOption("--rpc", [
+      (await startProxy(context, evm.url, override)).url,
+      evm.url,
+    ]);
+    const startNode = () => startForkNode(context, [first, ...signHandoffs(first, 3)]);
+    const relayer = startRelayer([await startNode()], ...rpcOptions);
+    await waitUntil("the contract is at epoch 4", async () => (await getLatestEpoch()) === 4);
+    await relayer.kill();
+    startRelayer([await startNode()], ...rpcOptions);
+    await waitUntil("the contract has halted", async () => (await isHalted()) === true);
+  });
+}
+
+test("an internal error of the provider is not taken for a revert", OPTIONS, async (context) => {
+  const { evm, first, startRelayer, isHalted } = await startForkBridge(context);
+  let reportCallCount = 0;
+  const { url } = await startProxy(context, evm.url, (_, params) =>
+    JSON.stringify(params).includes(REPORT_SELECTOR) && ++reportCallCount === 1
+      ? INTERNAL_ERROR
+      : undefined,
+  );
+  const startNode = () => startForkNode(context, [first, signHandoff(first)]);
+  const relayer = startRelayer([await startNode(), await startNode()], "--rpc", url);
+  assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
+});
+
+test("providers of two EVM networks are both served, with a warning", OPTIONS, async (context) => {
+  const { evm, first, address, startRelayer } = await startForkBridge(context);
+  const otherEvm = await startEvm(context, "--chain-id", "5");
+  await otherEvm.rpc.loadState({ state: await evm.rpc.dumpState() });
+  const nodeUrl = await startForkNode(context, [first, signHandoff(first)]);
+  const relayer = startRelayer([nodeUrl], ...repeatOption("--rpc", [evm.url, otherEvm.url]));
+  for (const { url, readProgress } of [evm, otherEvm]) {
+    await waitUntil(
+      `the contract at ${url} is at epoch 2`,
+      async () => (await readProgress(address)).latestEpoch === 2,
+    );
+  }
+  await waitUntil("the mismatch is logged", () =>
+    relayer.events.some(({ error }) => error?.includes("EVM chain id")),
+  );
+});
+
+for (const isOwnTransaction of [true, false]) {
+  const origin = isOwnTransaction ? "this process" : "an earlier process";
+  test(
+    `a report has a normal tip after a transaction of ${origin} at the fee limit`,
+    OPTIONS,
+    async (context) => {
+      const { evm, first, address, keyPath, startRelayer, isHalted } =
+        await startForkBridge(context);
+      const maxFeePerGas = parseGwei("200");
+      await evm.rpc.setAutomine(false);
+      await evm.rpc.setNextBlockBaseFeePerGas({ baseFeePerGas: parseGwei("170") });
+      await evm.rpc.mine({ blocks: 1 });
+      if (!isOwnTransaction) {
+        const account = privateKeyToAccount(readFileSync(keyPath, "utf8") as Hex);
+        await evm.rpc.sendTransaction({ account, chain: null, to: account.address, maxFeePerGas });
+      }
+      const epochs = [first];
+      const urls = [
+        await startForkNode(context, [first, signHandoff(first)]),
+        await startForkNode(context, epochs),
+      ];
+      const relayer = startRelayer(urls);
+      if (isOwnTransaction)
+        await waitUntil("an update is pending", () => listEvents(relayer, "sent").length > 0);
+      epochs.push(signHandoff(first));
+      await waitUntil("the report is pending", () => hasSentReport(relayer), OPTIONS.timeout);
+      await evm.rpc.mine({ blocks: 1 });
+      assert.equal(await isHalted(), true);
+      const { transactions } = await evm.rpc.getBlock({ includeTransactions: true });
+      const report = transactions.find(
+        ({ to, input }) => to === address && input.startsWith(REPORT_SELECTOR),
+      );
+      assert.ok(report?.type === "eip1559");
+      assert.ok(
+        report.maxFeePerGas <= maxFeePerGas && report.maxPriorityFeePerGas <= parseGwei("3"),
+      );
+    },
+  );
+}
