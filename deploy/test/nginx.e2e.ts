@@ -18,13 +18,15 @@ const REFUSED_BODY_COUNT = 20;
 const ROUND_COUNT = 10;
 
 /** Returns the path of the socket on which nginx listens. */
-async function startNginx(context: TestContext, site: string): Promise<string> {
+async function startNginx(context: TestContext, site: string, nodeUrl: string): Promise<string> {
   // nginx writes its process id after it begins to listen.
   const directory = await startProcess(context, "nginx", "nginx.pid", (directory) => {
     const temporaryPaths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(
       (name) => `${name}_temp_path ${name};`,
     );
-    const localSite = site.replace("127.0.0.1:8080", `unix:${directory}/nginx.sock`);
+    const localSite = site
+      .replace("127.0.0.1:8080", `unix:${directory}/nginx.sock`)
+      .replace("127.0.0.1:7480", new URL(nodeUrl).host);
     const http = `http { access_log off; ${temporaryPaths.join(" ")}\n${localSite} }`;
     const configuration = `daemon off; master_process off; pid nginx.pid; events {} ${http}`;
     writeFileSync(join(directory, "nginx.conf"), configuration);
@@ -60,13 +62,23 @@ for (const [name, site] of Object.entries({
   "the supplied site": SITE,
   "HTTP/1.0": SITE.replaceAll(/^.*(proxy_http_version|proxy_set_header).*$/gm, ""),
 })) {
+  test(`heartbeats pass nginx unbuffered with ${name}`, TEST_OPTIONS, async (context) => {
+    const { nodes } = await startDevnet(context, "--rate 0");
+    const socketPath = await startNginx(context, site, nodes[0].api_url);
+    // The stream is smaller than one of nginx's buffers, so a buffered one would arrive as one chunk.
+    const pending = request({ socketPath, path: "/v1/heartbeats?wait_ms=1000" }).end();
+    const [response] = (await once(pending, "response")) as [IncomingMessage];
+    let readCount = 0;
+    response.socket.on("data", () => readCount++);
+    await once(response.resume(), "end");
+    assert.equal(response.statusCode, 200);
+    assert.ok(readCount > 5, `the stream arrived in ${readCount} reads`);
+  });
+
   test(`a 429 before the body is read passes nginx with ${name}`, TEST_OPTIONS, async (context) => {
     const { nodes } = await startDevnet(context, "--rate 0");
     const nodeUrl = nodes[0].api_url;
-    const socketPath = await startNginx(
-      context,
-      site.replace("127.0.0.1:7480", new URL(nodeUrl).host),
-    );
+    const socketPath = await startNginx(context, site, nodeUrl);
     // The steps never overlap: a batch through nginx could take the bytes of a reservation.
     for (let round = 0; round < ROUND_COUNT; round++) {
       const checkStatusCodes = async (

@@ -1,9 +1,4 @@
-/**
- * The HTTP API with failover. Responses are a node's word: `LightClient` verifies them.
- *
- * A request moves to the next node after a retryable error, and pauses after each round of nodes.
- * The node that answered last is asked first.
- */
+/** The HTTP API with failover. Responses are a node's word: `LightClient` verifies them. */
 
 import { base64 } from "@scure/base";
 
@@ -11,14 +6,15 @@ import { parseAccount } from "./account.js";
 import type { BalanceProof } from "./balance.js";
 import { type Hex, bytesToHex, decodeHex } from "./encoding.js";
 import { ApiError, UnknownOutcomeError } from "./errors.js";
+import { NodePool } from "./failover.js";
+import type { Heartbeat } from "./heartbeats.js";
 import type { Commit, LogEntry } from "./log.js";
 import type { SignedMessage } from "./statement.js";
 import type { Transaction } from "./transaction.js";
 import type { Receipt } from "./verifier.js";
 
 const MAX_RESPONSE_BYTES = 32 << 20;
-const MIN_BACKOFF_MS = 50;
-const MAX_BACKOFF_MS = 1000;
+const MAX_HEARTBEAT_STREAM_BYTES = 128 << 10;
 /** After these, the transaction has not committed and never can. */
 const FINAL_SUBMISSION_CODES = ["invalid_transaction", "expired"];
 
@@ -39,17 +35,16 @@ export interface AccountInfo {
   log_size: number;
 }
 
-async function readJson(response: Response): Promise<unknown> {
+function limitBody(response: Response, maxBytes: number): ReadableStream<Uint8Array> | undefined {
   let byteCount = 0;
   const limiter = new TransformStream<Uint8Array, Uint8Array>({
     transform(chunk, controller) {
       byteCount += chunk.length;
-      if (byteCount > MAX_RESPONSE_BYTES)
-        throw new Error(`the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
+      if (byteCount > maxBytes) throw new Error(`the response exceeds ${maxBytes} bytes`);
       controller.enqueue(chunk);
     },
   });
-  return new Response(response.body?.pipeThrough(limiter)).json();
+  return response.body?.pipeThrough(limiter);
 }
 
 /** An error never quotes `text`, because any part of a malformed URL may be the password. */
@@ -101,7 +96,7 @@ export class NodeClient {
         const message = `${url}: status ${response.status}; check the credentials in the node URL`;
         throw new ApiError("access_denied", message, false);
       }
-      const value = await readJson(response);
+      const value: unknown = await new Response(limitBody(response, MAX_RESPONSE_BYTES)).json();
       if (response.ok) return value as T;
       const { code, message, retryable } = value as Partial<ApiError>;
       if (code === undefined) throw new Error(`status ${response.status} without an error code`);
@@ -110,6 +105,20 @@ export class NodeClient {
       if (error instanceof ApiError) throw error;
       const cause = (error as Error).cause ?? error;
       throw new ApiError("unreachable", `${url}: ${(cause as Error).message}`, true);
+    }
+  }
+
+  /** Yields the node's heartbeats for `durationMs`, and none if it refuses the request. */
+  async *streamHeartbeats(durationMs: number, signal: AbortSignal): AsyncGenerator<Heartbeat> {
+    const url = `${this.url}/v1/heartbeats?wait_ms=${durationMs}`;
+    const response = await fetch(url, { headers: this.#headers, signal, redirect: "error" });
+    const reader = limitBody(response, MAX_HEARTBEAT_STREAM_BYTES)?.getReader();
+    const decoder = new TextDecoder();
+    let partialLine = "";
+    for (let chunk; (chunk = (await reader?.read())?.value);) {
+      const lines = (partialLine + decoder.decode(chunk)).split("\n");
+      partialLine = lines.pop() ?? "";
+      if (response.ok) yield* lines.map((line) => JSON.parse(line) as Heartbeat);
     }
   }
 
@@ -135,52 +144,24 @@ export class NodeClient {
 }
 
 export class Client {
-  readonly #nodes: NodeClient[];
-  readonly #retryTimeoutMs: number;
-  #preferredIndex = 0;
+  readonly #pool: NodePool;
 
   constructor(urls: readonly string[], options: ClientOptions = {}) {
     if (urls.length === 0) throw new TypeError("urls must name at least one node");
-    this.#nodes = urls.map((url) => new NodeClient(url, options.attemptTimeoutMs));
-    this.#retryTimeoutMs = options.retryTimeoutMs ?? 60_000;
+    const nodes = urls.map((url) => new NodeClient(url, options.attemptTimeoutMs));
+    this.#pool = new NodePool(nodes, options.retryTimeoutMs ?? 60_000);
   }
 
   /**
    * Returns the first success of `operation` on any node. An error for which `isFinal` holds is
    * thrown at once. A node that fails with any other error that is not retryable is not asked again.
+   * While a node is silent, `operation` also runs on another.
    */
-  async runWithFailover<T>(
+  runWithFailover<T>(
     operation: (node: NodeClient) => Promise<T>,
     isFinal: (error: unknown) => boolean,
   ): Promise<T> {
-    const deadline = performance.now() + this.#retryTimeoutMs;
-    let nodes = [
-      ...this.#nodes.slice(this.#preferredIndex),
-      ...this.#nodes.slice(0, this.#preferredIndex),
-    ];
-    let permanentError: unknown, transientError: unknown;
-    for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-      const remainingNodes = [];
-      for (const node of nodes) {
-        try {
-          const result = await operation(node);
-          this.#preferredIndex = this.#nodes.indexOf(node);
-          return result;
-        } catch (error) {
-          if (isFinal(error)) throw error;
-          if (error instanceof ApiError && error.retryable) {
-            remainingNodes.push(node);
-            transientError = error;
-          } else {
-            permanentError = error;
-          }
-        }
-      }
-      nodes = remainingNodes;
-      if (nodes.length === 0 || performance.now() + backoffMs >= deadline)
-        throw permanentError ?? transientError;
-      await new Promise((resolve) => setTimeout(resolve, backoffMs));
-    }
+    return this.#pool.runOperation(operation, isFinal);
   }
 
   /** Requests any `GET` route with failover. */

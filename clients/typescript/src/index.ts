@@ -6,6 +6,7 @@ export * from "./client.js";
 export { type Hex, decodeHex } from "./encoding.js";
 export * from "./errors.js";
 export * from "./genesis.js";
+export type { Heartbeat } from "./heartbeats.js";
 export * from "./light-client.js";
 export * from "./log.js";
 export type { ParameterChanges, Proposal } from "./proposal.js";

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { type IncomingHttpHeaders, createServer } from "node:http";
+import { type IncomingHttpHeaders, type ServerResponse, createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
@@ -28,11 +28,28 @@ function createError(status: number, code: string): Reply {
   return [status, { code, message: code, retryable: status === 429 || status >= 500 }];
 }
 
+function streamHeartbeats(response: ServerResponse, shouldSend: () => boolean): void {
+  const timer = setInterval(() => {
+    const heartbeat = { uptime_ms: Math.floor(performance.now()), height: 0 };
+    if (shouldSend()) response.write(`${JSON.stringify(heartbeat)}\n`);
+  }, 20);
+  response.on("close", () => {
+    clearInterval(timer);
+  });
+}
+
+/** Without `shouldSendHeartbeat`, the server lacks heartbeats, like a node of release 0.4.0. */
 async function startServer(
   context: TestContext,
   createReply: (url: URL, body: string, headers: IncomingHttpHeaders) => Reply,
+  shouldSendHeartbeat?: () => boolean,
 ): Promise<string> {
   const server = createServer((request, response) => {
+    if (request.url?.startsWith("/v1/heartbeats")) {
+      if (shouldSendHeartbeat) streamHeartbeats(response, shouldSendHeartbeat);
+      else response.writeHead(404).end();
+      return;
+    }
     void text(request).then((body) => {
       const reply = createReply(
         new URL(request.url ?? "", "http://127.0.0.1"),
@@ -84,6 +101,62 @@ test("a node that does not respond is abandoned after the attempt timeout", asyn
   assert.deepEqual(
     await new Client(urls, { attemptTimeoutMs: 200 }).submitTransaction(transaction),
     commit,
+  );
+});
+
+/** Without heartbeats, an attempt would outlast the test. */
+const HEARTBEAT_OPTIONS = { timeout: 30_000, attemptTimeoutMs: 60_000 };
+
+test(
+  "all requests leave a node whose heartbeats stop, and no new one goes there",
+  HEARTBEAT_OPTIONS,
+  async (context) => {
+    let [heartbeatCount, requestCount] = [0, 0];
+    const holdRequest = (): Reply => (requestCount++, "no_response");
+    const urls = [
+      await startServer(context, holdRequest, () => ++heartbeatCount <= 5 || requestCount < 20),
+      await startServer(
+        context,
+        () => [200, commit],
+        () => true,
+      ),
+    ];
+    const client = new Client(urls, HEARTBEAT_OPTIONS);
+    for (let round = 0; round < 2; round++) {
+      const submissions = Array.from({ length: 20 }, () => client.submitTransaction(transaction));
+      assert.deepEqual(await Promise.all(submissions), Array(20).fill(commit));
+      assert.equal(requestCount, 20);
+    }
+  },
+);
+
+test("a retry does not wait for a silent node", HEARTBEAT_OPTIONS, async (context) => {
+  const replies = [createError(429, "overloaded"), createError(503, "stale")];
+  const urls = [
+    await startServer(
+      context,
+      () => "no_response",
+      () => false,
+    ),
+    await startServer(context, () => replies.shift() ?? [200, commit]),
+  ];
+  assert.deepEqual(await new Client(urls, HEARTBEAT_OPTIONS).getJson("/v1/status"), commit);
+});
+
+test("a stall of the client moves no request", HEARTBEAT_OPTIONS, async (context) => {
+  let [heartbeatCount, heartbeatCountAtMove] = [0, 0];
+  const shouldSendHeartbeat = () => {
+    if (++heartbeatCount === 5) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 500);
+    return heartbeatCount <= 20;
+  };
+  const urls = [
+    await startServer(context, () => "no_response", shouldSendHeartbeat),
+    await startServer(context, () => ((heartbeatCountAtMove = heartbeatCount), [200, commit])),
+  ];
+  await new Client(urls, HEARTBEAT_OPTIONS).submitTransaction(transaction);
+  assert.ok(
+    heartbeatCountAtMove > 20,
+    `the request moved after ${heartbeatCountAtMove} heartbeats`,
   );
 });
 

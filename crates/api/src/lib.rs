@@ -9,6 +9,7 @@ mod diagnosis;
 mod epoch;
 mod error;
 mod governance;
+mod heartbeat;
 mod proof;
 mod schema;
 mod state;
@@ -21,6 +22,7 @@ pub use diagnosis::{AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingV
 pub use epoch::*;
 pub use error::*;
 pub use governance::{Admission, DropWindow, GovernanceInfo, OpenProposal, ScheduledParameters};
+pub use heartbeat::{HEARTBEAT_INTERVAL_MS, Heartbeat};
 pub use proof::*;
 pub use schema::normalize_openapi_document;
 pub use state::StateValue;

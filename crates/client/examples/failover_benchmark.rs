@@ -1,5 +1,7 @@
 //! Compares failover policies under open-loop load on mock nodes in this process.
 //!
+//! A mock node takes the whole latency for a repeated transaction, where a real one joins the first.
+//!
 //! `cargo run --release -p handoff-client --example failover_benchmark -- NODES RATE LATENCY_MS`
 
 #[path = "../tests/support/mod.rs"]
@@ -31,10 +33,16 @@ enum Policy {
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     None,
-    /// 27% of the nodes hang until the end.
+    /// One node in 15 sends nothing until the end.
     Pause,
-    /// All nodes hang for a second.
+    /// One node in 15 sends only heartbeats.
+    Partition,
+    /// One node in 15 sends everything 300 ms late.
+    Delay,
+    /// All nodes send only heartbeats for a second.
     Stall,
+    /// All nodes send nothing for a second.
+    PauseAll,
 }
 
 async fn submit_with_fixed_hedge(nodes: &[NodeClient], nonce: u64, delay: Duration) {
@@ -61,12 +69,21 @@ async fn run_case(node_count: u32, rate: u32, latency: Duration, policy: Policy,
     let inject_fault = async {
         sleep(FAULT_START).await;
         for (node, index) in nodes.iter().zip(0..) {
-            if matches!((fault, index * 37 % 100), (Fault::Stall, _) | (Fault::Pause, ..27)) {
-                node.behavior.send_replace(Behavior::Hang);
+            match (fault, index % 15) {
+                (Fault::PauseAll, _) | (Fault::Pause, 0) => {
+                    _ = node.behavior.send_replace(Behavior::Pause)
+                }
+                (Fault::Stall, _) | (Fault::Partition, 0) => {
+                    _ = node.behavior.send_replace(Behavior::Hang)
+                }
+                (Fault::Delay, 0) => _ = node.send_delay.send_replace(Duration::from_millis(300)),
+                _ => {}
             }
         }
         sleep(Duration::from_secs(1)).await;
-        for (node, index) in nodes.iter().zip(0..).filter(|_| matches!(fault, Fault::Stall)) {
+        for (node, index) in
+            nodes.iter().zip(0..).filter(|_| matches!(fault, Fault::Stall | Fault::PauseAll))
+        {
             node.behavior.send_replace(get_behavior(index));
         }
     };
@@ -112,7 +129,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Err("expected NODES RATE LATENCY_MS".into());
     };
     let latency = Duration::from_millis(latency_ms.into());
-    for fault in [Fault::None, Fault::Pause, Fault::Stall] {
+    for fault in
+        [Fault::None, Fault::Pause, Fault::Partition, Fault::Delay, Fault::Stall, Fault::PauseAll]
+    {
         for policy in
             [Policy::Sdk(Protocol::Http1), Policy::Sdk(Protocol::Http2), Policy::FixedHedge]
         {

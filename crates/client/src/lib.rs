@@ -9,6 +9,7 @@ mod audit;
 mod endpoint;
 mod error;
 mod failover;
+mod heartbeats;
 mod light;
 mod node;
 mod signing;

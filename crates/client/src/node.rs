@@ -1,6 +1,7 @@
 //! One method for each route of one node, over persistent connections. No call is retried.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,8 +13,9 @@ use handoff_api::{
 };
 use handoff_types::{AccountId, Epoch, Genesis, Position, Transaction, TransactionId};
 use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request};
+use hyper::{Method, Request, Response};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -36,6 +38,7 @@ pub(crate) const MAX_CALLS_IN_FLIGHT: usize = 2048;
 const MAX_RESPONSE_BYTES: usize = 32 << 20;
 
 type Result<T> = std::result::Result<T, ClientError>;
+pub(crate) type TransportError = Box<dyn std::error::Error + Send + Sync>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Protocol {
@@ -54,6 +57,8 @@ pub struct NodeClient {
     http: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
     calls: Arc<Semaphore>,
     timeout: Duration,
+    /// The transactions in all requests so far. The nodes of a [`crate::Client`] share it.
+    pub(crate) submission_count: Arc<AtomicU64>,
 }
 
 pub(crate) fn encode_json(value: &impl Serialize) -> Bytes {
@@ -93,7 +98,13 @@ impl NodeClient {
             .http2_keep_alive_timeout(PING_INTERVAL)
             .build(connector);
         let calls = Arc::new(Semaphore::new(MAX_CALLS_IN_FLIGHT));
-        Ok(Self { endpoint, http, calls, timeout: DEFAULT_TIMEOUT })
+        Ok(Self {
+            endpoint,
+            http,
+            calls,
+            timeout: DEFAULT_TIMEOUT,
+            submission_count: Arc::default(),
+        })
     }
 
     /// Replaces the timeout of each call, 15 s by default. A long poll adds its `wait`.
@@ -111,24 +122,32 @@ impl NodeClient {
         self.endpoint == other.endpoint
     }
 
-    /// Returns the status and the body of a response. A `body` makes the request a POST.
-    async fn send_request(&self, path: &str, body: Option<Bytes>) -> Result<(u16, Bytes)> {
-        let _permit = self.calls.acquire().await;
-        let url = format!("{}{path}", self.get_url());
+    /// Returns the head of a response, with no timeout. A `body` makes the request a POST.
+    pub(crate) async fn start_request(
+        &self,
+        url: &str,
+        body: Option<Bytes>,
+    ) -> std::result::Result<Response<Incoming>, TransportError> {
         let method = if body.is_some() { Method::POST } else { Method::GET };
         let mut request = Request::builder()
             .method(method)
-            .uri(&url)
+            .uri(url)
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         if let Some(authorization) = &self.endpoint.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
-        let request = request.body(Full::new(body.unwrap_or_default()));
+        Ok(self.http.request(request.body(Full::new(body.unwrap_or_default()))?).await?)
+    }
+
+    /// Returns the status and the body of a response.
+    async fn send_request(&self, path: &str, body: Option<Bytes>) -> Result<(u16, Bytes)> {
+        let _permit = self.calls.acquire().await;
+        let url = format!("{}{path}", self.get_url());
         let exchange = async {
-            let response = self.http.request(request?).await?;
+            let response = self.start_request(&url, body).await?;
             let status = response.status().as_u16();
             let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await?;
-            Ok::<_, Box<dyn std::error::Error + Send + Sync>>((status, body.to_bytes()))
+            Ok::<_, TransportError>((status, body.to_bytes()))
         };
         match tokio::time::timeout(self.timeout, exchange).await {
             Err(_) => Err(ClientError::Timeout { url, timeout: self.timeout }),
@@ -147,7 +166,13 @@ impl NodeClient {
         })
     }
 
-    async fn post_json<T: DeserializeOwned>(&self, path: &str, body: Bytes) -> Result<T> {
+    async fn post_transactions<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: Bytes,
+        transaction_count: usize,
+    ) -> Result<T> {
+        self.submission_count.fetch_add(transaction_count as u64, Ordering::Relaxed);
         let (status, body) = self.send_request(path, Some(body)).await?;
         self.parse_json(status, &body)
     }
@@ -174,7 +199,7 @@ impl NodeClient {
     }
 
     pub(crate) async fn submit_json(&self, transaction: Bytes) -> Result<Commit> {
-        self.post_json("/v1/transactions", transaction).await
+        self.post_transactions("/v1/transactions", transaction, 1).await
     }
 
     /// Returns once the node has queued the transaction in memory, which promises nothing.
@@ -182,13 +207,14 @@ impl NodeClient {
         &self,
         transaction: &Transaction,
     ) -> Result<TransactionStatus> {
-        self.post_json("/v1/transactions?wait=false", encode_json(transaction)).await
+        self.post_transactions("/v1/transactions?wait=false", encode_json(transaction), 1).await
     }
 
     /// Waits for each commit, and returns one item for each transaction.
     pub async fn submit_batch(&self, transactions: Vec<Transaction>) -> Result<Vec<BatchItem>> {
-        let body = encode_json(&Batch { transactions });
-        Ok(self.post_json::<BatchResults>("/v1/transactions/batch", body).await?.results)
+        let (count, body) = (transactions.len(), encode_json(&Batch { transactions }));
+        let request = self.post_transactions::<BatchResults>("/v1/transactions/batch", body, count);
+        Ok(request.await?.results)
     }
 
     pub async fn get_transaction(&self, id: &TransactionId) -> Result<TransactionStatus> {

@@ -73,6 +73,59 @@ async fn the_observer_sees_failed_abandoned_and_committed_attempts() {
     assert_eq!(seen.len(), 3);
 }
 
+/// The other node commits nothing before it has every request, so no latency can reveal the pause.
+#[tokio::test]
+async fn all_requests_leave_a_paused_node_which_is_avoided_until_it_resumes() {
+    for protocol in [Protocol::Http1, Protocol::Http2] {
+        let nodes = join_all([Behavior::Hang; 2].map(MockNode::start)).await;
+        let client = Client::with_protocol(nodes.iter().map(|node| &node.url), protocol)
+            .expect("the URLs are valid");
+        let transactions: Vec<_> = (0..100).map(build_transaction).collect();
+        let singles =
+            join_all(transactions.iter().map(|transaction| client.submit_transaction(transaction)));
+        let batches = join_all([(); 2].map(|()| client.submit_batch(&transactions)));
+        let pause_node = async {
+            let mut heartbeat_count = nodes[0].heartbeat_count.subscribe();
+            heartbeat_count.wait_for(|count| *count >= 5).await.expect("the node runs");
+            nodes[0].behavior.send_replace(Behavior::Pause);
+            // Rate-limited hedges would take 2.5 s, which is 125 heartbeats.
+            let max_heartbeat_count = *nodes[1].heartbeat_count.borrow() + 100;
+            while nodes[1].get_submission_count() < transactions.len() + 2 {
+                assert!(*nodes[1].heartbeat_count.borrow() < max_heartbeat_count, "{protocol:?}");
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            nodes[1].behavior.send_replace(COMMIT);
+        };
+        let (singles, batches, ()) = tokio::join!(singles, batches, pause_node);
+        assert!(singles.iter().chain(batches.iter().flatten()).all(Result::is_ok));
+
+        let paused_count = nodes[0].get_submission_count();
+        submit_sequentially(&client, 20).await;
+        assert_eq!(nodes[0].get_submission_count(), paused_count, "{protocol:?}");
+        nodes[0].behavior.send_replace(COMMIT);
+        let resubmit = async {
+            while nodes[0].get_submission_count() == paused_count {
+                submit_sequentially(&client, 1).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), resubmit)
+            .await
+            .expect("the node is live again");
+    }
+}
+
+#[tokio::test]
+async fn nodes_without_heartbeats_get_each_transaction_once() {
+    let (nodes, client) = start_nodes([Behavior::OldRelease; 2]).await;
+    let batch = [build_transaction(0), build_transaction(1)];
+    for _ in 0..10 {
+        assert!(client.submit_batch(&batch).await.iter().all(Result::is_ok));
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert!(nodes.iter().all(|node| node.get_submission_count() == 5));
+    assert_eq!(client.get_submission_count(), 20);
+}
+
 #[tokio::test]
 async fn an_invalid_transaction_is_not_retried() {
     let (nodes, client) = start_nodes([Behavior::Refuse(ErrorCode::InvalidTransaction); 3]).await;

@@ -1,4 +1,5 @@
-//! Batch submission with failover. A batch is costly to repeat, so it is retried but not hedged.
+//! Batch submission with failover. A batch is costly to repeat, so it is not hedged. It moves to
+//! another node after an error, or when its node has failed.
 //!
 //! While a node acknowledges other requests, its slow or failed ones neither make it suspect nor are
 //! abandoned. Otherwise a backlog makes most nodes suspect, and the rest get all the load.
@@ -10,9 +11,10 @@ use handoff_api::{BatchItem, Commit, ErrorCode, MAX_BATCH_SIZE};
 use handoff_types::Transaction;
 use tokio::time::Instant;
 
-use super::pool::{Node, contains_node};
+use super::health::Node;
+use super::pool::contains_node;
 use super::refusals::Refusals;
-use super::{Backoff, Client, SubmitError};
+use super::{Backoff, Client, SubmitError, wait_for_replacement};
 use crate::ClientError;
 use crate::node::DEFAULT_TIMEOUT;
 
@@ -33,12 +35,19 @@ impl Slot<'_> {
     }
 }
 
+/// When and where the open transactions of a batch are sent next.
+enum NextAttempt {
+    Immediate,
+    AfterBackoff,
+    Replacement(Arc<Node>),
+}
+
 async fn send_attempt(
     node: &Node,
     transactions: Vec<Transaction>,
     timeout: Duration,
 ) -> Result<Vec<BatchItem>, ClientError> {
-    let wait_for_silence = async {
+    let wait_for_timeout = async {
         let mut heard_at = Instant::now();
         loop {
             tokio::time::sleep_until(heard_at + timeout).await;
@@ -52,7 +61,7 @@ async fn send_attempt(
     let client = node.client.with_timeout(timeout.max(DEFAULT_TIMEOUT));
     tokio::select! {
         result = client.submit_batch(transactions) => result,
-        () = wait_for_silence => Err(ClientError::Timeout { url: client.get_url().into(), timeout }),
+        () = wait_for_timeout => Err(ClientError::Timeout { url: client.get_url().into(), timeout }),
     }
 }
 
@@ -79,31 +88,43 @@ impl Client {
     /// Resends the transactions that have no result until all have one.
     async fn retry_batch(&self, slots: &mut [Slot<'_>]) {
         let (mut backoff, mut timeout) = (Backoff::default(), INITIAL_ATTEMPT_TIMEOUT);
-        let mut should_back_off = false;
+        let mut next_attempt = NextAttempt::Immediate;
         while let Some(first_open) = slots.iter().find(|slot| slot.result.is_none()) {
-            if should_back_off {
+            if matches!(next_attempt, NextAttempt::AfterBackoff) {
                 let delay = backoff.sample_delay(&mut self.state.lock().randomness);
                 tokio::time::sleep(delay).await;
             }
-            let node = self.state.lock().pool.select_any(first_open.refusals.get_refusing_nodes());
-            should_back_off = match node {
+            let node = match next_attempt {
+                NextAttempt::Replacement(node) => Some(node),
+                _ => self.state.lock().pool.select_any(first_open.refusals.get_refusing_nodes()),
+            };
+            next_attempt = match node {
                 Some(node) => self.send_open_slots(&node, slots, &mut timeout).await,
-                None => true,
+                None => NextAttempt::AfterBackoff,
             };
         }
     }
 
-    /// Sends one request. Returns whether a transaction should be retried after a backoff.
+    /// Sends one request. `node` has not refused the first open slot.
     async fn send_open_slots(
         &self,
         node: &Arc<Node>,
         slots: &mut [Slot<'_>],
         timeout: &mut Duration,
-    ) -> bool {
+    ) -> NextAttempt {
         let slots: Vec<_> = slots.iter_mut().filter(|slot| slot.should_send_to(node)).collect();
         let transactions = slots.iter().map(|slot| slot.transaction.clone()).collect();
         let started_at = Instant::now();
-        let answers: Vec<_> = match send_attempt(node, transactions, *timeout).await {
+        let _monitor = self.state.lock().pool.start_monitor(node);
+        let excluded = slots[0].refusals.get_refusing_nodes().iter().chain([node]).collect();
+        let result = tokio::select! {
+            biased;
+            result = send_attempt(node, transactions, *timeout) => result,
+            other = wait_for_replacement(&self.state, node, excluded, slots.len()) => {
+                return NextAttempt::Replacement(other);
+            }
+        };
+        let answers: Vec<_> = match result {
             Ok(items) => {
                 items.into_iter().map(BatchItem::into_result).map(|result| Ok(result?)).collect()
             }
@@ -122,13 +143,14 @@ impl Client {
             match answer {
                 Ok(status) => {
                     node.record_acknowledgement(Instant::now());
+                    self.state.lock().hedging.replenish_budget();
                     slot.result = status.get_commit().map(Ok);
                     should_back_off |= slot.result.is_none();
                 }
                 Err(error) => {
                     should_back_off |= error.is_retryable();
                     if error.is_retryable() && error.get_code() != Some(ErrorCode::Overloaded) {
-                        node.suspect_if_silent(started_at);
+                        node.suspect_if_unresponsive(started_at);
                     }
                     let result = slot.refusals.record_error(node, error).and_then(|()| {
                         slot.refusals.check_remaining_nodes(&self.state.lock().pool)
@@ -137,6 +159,6 @@ impl Client {
                 }
             }
         }
-        should_back_off
+        if should_back_off { NextAttempt::AfterBackoff } else { NextAttempt::Immediate }
     }
 }

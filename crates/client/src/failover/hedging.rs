@@ -1,10 +1,12 @@
 //! When to send a transaction to a second node while the first has not answered.
 //!
-//! A slow answer means either that the node hangs or that the whole chain is slow, and in the
-//! second case a hedge only adds load. So a late attempt is hedged once it is *overtaken*: an
-//! attempt that started later has been acknowledged. If its node is then found silent, the node's
-//! other attempts are hedged at once. Other hedges are rate-limited. A client that lacks CPU also
-//! sees attempts overtaken, so those hedges have a budget too.
+//! Heartbeats reveal a silent node. This policy covers a node that sends them but is cut off from its
+//! peers or censors, and one that offers none. A slow answer may also mean that the whole chain is
+//! slow, and then a hedge only adds load. So a late attempt is hedged once it is *overtaken*: an
+//! attempt that started later has been acknowledged. Other hedges are rate-limited.
+//!
+//! A client that lacks CPU also sees attempts overtaken and heartbeats late, so these hedges and those
+//! that replace a failed node share one budget.
 //! `journal/client-failover.md` has the measurements.
 
 use std::collections::VecDeque;
@@ -22,7 +24,7 @@ const MAX_SAMPLE_COUNT: usize = 64;
 /// The shortest time between two hedges of attempts that are not overtaken.
 const SPECULATIVE_HEDGE_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The long-run ratio of acknowledgements to hedges of overtaken attempts.
+/// The long-run ratio of acknowledgements to hedges within the budget.
 const ACKNOWLEDGEMENTS_PER_HEDGE: usize = 10;
 /// Covers a third of the nodes hanging at once at 20,000 submissions/s and 1 s of latency.
 const MAX_HEDGE_BURST: usize = 8192;
@@ -55,7 +57,7 @@ impl HedgePolicy {
 
     pub fn record_acknowledgement(&mut self, started_at: Instant, now: Instant) {
         self.newest_acknowledged_start = self.newest_acknowledged_start.max(Some(started_at));
-        self.hedge_debt = self.hedge_debt.saturating_sub(1);
+        self.replenish_budget();
         if !acquire_interval(&mut self.last_sample_at, now, SAMPLE_INTERVAL) {
             return;
         }
@@ -73,12 +75,26 @@ impl HedgePolicy {
         self.newest_acknowledged_start > Some(started_at)
     }
 
-    pub fn acquire_hedge(&mut self, is_overtaken: bool, now: Instant) -> bool {
-        if is_overtaken && self.hedge_debt < MAX_HEDGE_BURST * ACKNOWLEDGEMENTS_PER_HEDGE {
-            self.hedge_debt += ACKNOWLEDGEMENTS_PER_HEDGE;
-            return true;
+    /// Adds what one acknowledgement earns.
+    pub fn replenish_budget(&mut self) {
+        self.hedge_debt = self.hedge_debt.saturating_sub(1);
+    }
+
+    pub fn acquire_budget(&mut self, transaction_count: usize) -> bool {
+        let has_budget = self.hedge_debt < MAX_HEDGE_BURST * ACKNOWLEDGEMENTS_PER_HEDGE;
+        if has_budget {
+            self.hedge_debt += transaction_count * ACKNOWLEDGEMENTS_PER_HEDGE;
         }
-        acquire_interval(&mut self.last_speculative_hedge_at, now, SPECULATIVE_HEDGE_INTERVAL)
+        has_budget
+    }
+
+    pub fn acquire_hedge(&mut self, is_overtaken: bool, now: Instant) -> bool {
+        (is_overtaken && self.acquire_budget(1))
+            || acquire_interval(
+                &mut self.last_speculative_hedge_at,
+                now,
+                SPECULATIVE_HEDGE_INTERVAL,
+            )
     }
 }
 

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | Refuses the connection or answers 5xx | Suspects it and retries at once on another node |
 //! | Answers 429, or is the last one left | Retries after an exponential backoff with jitter |
+//! | Stops its heartbeats | Sends all of its open attempts to a live node too (see [`detector`]) |
 //! | Does not answer | Keeps the attempt open and hedges on another node (see [`hedging`]) |
 //! | Answers `expired` or `invalid_transaction` | Returns [`SubmitError::Refused`] |
 //! | Answers another 4xx | Asks every other node (see [`refusals`]) |
@@ -13,7 +14,10 @@
 //! arrival, without timers or requests, for up to half of the time to their expiry or timeout.
 
 mod batch;
+mod detector;
+mod health;
 mod hedging;
+mod monitor;
 mod pool;
 mod refusals;
 
@@ -27,10 +31,11 @@ use handoff_api::{ApiError, Commit, ErrorCode};
 use handoff_types::{Randomness, Transaction};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use self::health::Node;
 use self::hedging::HedgePolicy;
-use self::pool::{Node, Pool};
+use self::pool::Pool;
 use self::refusals::Refusals;
 use crate::node::{MAX_CALLS_IN_FLIGHT, encode_json};
 use crate::{ClientError, DEFAULT_EXPIRY, NodeClient, Protocol, get_unix_time_ms};
@@ -100,6 +105,34 @@ struct State {
     permit_count: usize,
 }
 
+/// Returns the node that takes over `transaction_count` transactions once `node` has failed.
+///
+/// When many nodes or this client's network fail at once, they are found silent one by one. So a node
+/// whose own heartbeat is overdue is no replacement.
+async fn wait_for_replacement(
+    state: &Mutex<State>,
+    node: &Node,
+    excluded: Vec<&Arc<Node>>,
+    transaction_count: usize,
+) -> Arc<Node> {
+    let select_replacement = || {
+        let State { pool, hedging, .. } = &mut *state.lock();
+        let other = pool.select_responsive(&excluded)?;
+        let is_overdue =
+            other.get_last_heartbeat().is_some_and(|time| time.elapsed() > detector::INTERVAL);
+        (!is_overdue && hedging.acquire_budget(transaction_count)).then_some(other)
+    };
+    let mut retry_delay = detector::INTERVAL / 4;
+    loop {
+        node.wait_for_failure().await;
+        if let Some(replacement) = select_replacement() {
+            return replacement;
+        }
+        sleep(retry_delay).await;
+        retry_delay = (2 * retry_delay).min(MAX_BACKOFF);
+    }
+}
+
 /// Clones share their nodes, connections and latency estimate.
 #[derive(Clone)]
 pub struct Client {
@@ -157,7 +190,12 @@ impl Client {
         self.state.lock().pool.get_clients()
     }
 
-    /// Returns the next node that is not suspect, or else any node, for a read.
+    /// Returns how many transactions this client and its nodes have sent, with hedges and retries.
+    pub fn get_submission_count(&self) -> u64 {
+        self.state.lock().pool.get_submission_count()
+    }
+
+    /// Returns the next available node, or else any node, for a read.
     pub fn select_node(&self) -> Option<NodeClient> {
         self.state.lock().pool.select_any(&[]).map(|node| node.client.clone())
     }
@@ -195,7 +233,6 @@ impl Client {
             refusals: Refusals::default(),
             backoff: Backoff::default(),
             was_overtaken: false,
-            is_node_suspected: false,
             wake_at: Instant::now(),
         };
         let attempts = Box::pin(submission.run_attempts(encode_json(transaction)));
@@ -224,27 +261,31 @@ struct Submission<'a, Observer> {
     backoff: Backoff,
     /// Whether the newest request was already overtaken at the previous wake-up.
     was_overtaken: bool,
-    /// Whether another submission has just found the newest request's node suspect.
-    is_node_suspected: bool,
     wake_at: Instant,
 }
 
 impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
     async fn run_attempts(&mut self, body: Bytes) -> Result<Commit, SubmitError> {
-        let mut responses = FuturesUnordered::new();
+        let (mut responses, mut replacement) = (FuturesUnordered::new(), None);
         loop {
             let now = Instant::now();
-            if now >= self.wake_at
-                && let Some(node) = self.select_node(now)
-            {
+            if let Some(node) = replacement.take().or_else(|| self.select_node(now)) {
+                let monitor = self.state.lock().pool.start_monitor(&node);
                 let (request, body) = (Request { node, started_at: now }, body.clone());
                 self.in_flight.push(request.clone());
-                responses
-                    .push(async move { (request.node.client.submit_json(body).await, request) });
+                self.was_overtaken = false;
+                responses.push(async move {
+                    let _monitor = monitor;
+                    (request.node.client.submit_json(body).await, request)
+                });
             }
-            let newest_node = self.in_flight.last().map(|request| request.node.clone());
-            let suspicion =
-                OptionFuture::from(newest_node.as_deref().map(Node::wait_for_suspicion));
+            let newest =
+                self.in_flight.last().filter(|_| self.in_flight.len() < MAX_CONCURRENT_ATTEMPTS);
+            let failover = OptionFuture::from(newest.map(|Request { node, .. }| {
+                let busy_nodes = self.in_flight.iter().map(|request| &request.node);
+                let excluded = busy_nodes.chain(self.refusals.get_refusing_nodes()).collect();
+                wait_for_replacement(self.state, node, excluded, 1)
+            }));
             tokio::select! {
                 biased;
                 Some((result, request)) = responses.next() => {
@@ -254,7 +295,7 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
                         Err(error) => self.handle_error(request, error)?,
                     }
                 }
-                Some(()) = suspicion => (self.is_node_suspected, self.wake_at) = (true, Instant::now()),
+                Some(node) = failover => replacement = Some(node),
                 () = sleep_until(self.wake_at) => {}
             }
         }
@@ -262,10 +303,12 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
 
     /// Returns the node for a new request if one is due, and schedules the next wake-up.
     fn select_node(&mut self, now: Instant) -> Option<Arc<Node>> {
+        if now < self.wake_at {
+            return None;
+        }
         let State { pool, hedging, .. } = &mut *self.state.lock();
         let delay = hedging.get_delay();
         self.wake_at = now + delay / 4;
-        let is_node_suspected = std::mem::take(&mut self.is_node_suspected);
         let busy_nodes = self.in_flight.iter().map(|request| &request.node);
         let refusing_nodes = self.refusals.get_refusing_nodes();
         let excluded: Vec<_> = busy_nodes.chain(&self.failed_node).chain(refusing_nodes).collect();
@@ -277,18 +320,18 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
                 // from one wake-up to the next.
                 let is_overtaken = hedging.is_overtaken(*started_at);
                 let was_overtaken = std::mem::replace(&mut self.was_overtaken, is_overtaken);
-                let is_late = is_node_suspected || now >= *started_at + delay;
+                let is_late = now >= *started_at + delay;
                 if !is_late || self.in_flight.len() >= MAX_CONCURRENT_ATTEMPTS {
                     return None;
                 }
                 if was_overtaken {
-                    node.suspect_if_silent(now - delay / 2);
+                    node.suspect_if_unresponsive(now - delay / 2);
                 }
-                let is_allowed = hedging.acquire_hedge(was_overtaken || is_node_suspected, now);
+                let is_allowed = hedging.acquire_hedge(was_overtaken, now);
                 is_allowed.then(|| pool.select_responsive(&excluded))?
             }
         }?;
-        (self.was_overtaken, self.wake_at) = (false, now + delay * 3 / 4);
+        self.wake_at = now + delay * 3 / 4;
         Some(node)
     }
 
@@ -296,10 +339,10 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
         let now = Instant::now();
         request.node.record_acknowledgement(now);
         self.state.lock().hedging.record_acknowledgement(request.started_at, now);
-        // Without other traffic, only a lost race reveals a node that hangs.
+        // Without other traffic, only a lost race reveals a node that is cut off.
         for Request { node, started_at } in &self.in_flight {
             if *started_at < request.started_at {
-                node.suspect_if_silent(*started_at);
+                node.suspect_if_unresponsive(*started_at);
             }
         }
         self.report_attempt(request, AttemptResult::Committed(&commit));

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use handoff_api::ErrorCode;
 
 use super::SubmitError;
-use super::pool::{Node, Pool, contains_node};
+use super::health::Node;
+use super::pool::{Pool, contains_node};
 use crate::ClientError;
 
 /// The failed requests of one transaction.

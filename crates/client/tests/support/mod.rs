@@ -4,18 +4,25 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use axum::serve::ListenerExt;
 use axum::{Json, Router};
+use futures_util::{StreamExt, stream};
 use handoff_api::{
-    ApiError, Batch, BatchItem, BatchResults, Commit, ErrorCode, Health, TransactionStatus,
+    ApiError, Batch, BatchItem, BatchResults, Commit, ErrorCode, HEARTBEAT_INTERVAL_MS, Health,
+    Heartbeat, TransactionStatus,
 };
 use handoff_types::{
     AccountId, Action, Epoch, Nonce, Outcome, Position, Transaction, TransactionBody, TransactionId,
 };
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+const HEARTBEATS_PER_STREAM: usize = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Behavior {
@@ -23,15 +30,23 @@ pub enum Behavior {
         latency: Duration,
     },
     Refuse(ErrorCode),
-    /// Holds every request until the behavior changes.
+    /// Holds every request until the behavior changes, but sends heartbeats.
     Hang,
+    /// Sends nothing until the behavior changes.
+    Pause,
+    /// Commits at once, and answers 404 to a request for heartbeats.
+    OldRelease,
 }
 
 #[derive(Clone)]
 pub struct MockNode {
     pub url: String,
     pub behavior: watch::Sender<Behavior>,
+    /// The delay of everything that the node sends.
+    pub send_delay: watch::Sender<Duration>,
+    pub heartbeat_count: watch::Sender<usize>,
     submission_count: Arc<AtomicUsize>,
+    started_at: Instant,
 }
 
 pub fn build_transaction(nonce: u64) -> Transaction {
@@ -46,12 +61,36 @@ fn build_status(transaction: &Transaction) -> TransactionStatus {
     Commit::new(id, position, Epoch(0), Outcome::Transferred).into()
 }
 
+async fn stream_heartbeats(State(node): State<MockNode>) -> Response {
+    if *node.behavior.borrow() == Behavior::OldRelease {
+        return StatusCode::NOT_FOUND.into_response();
+    }
+    let lines = stream::unfold((node, Instant::now()), async |(node, due_at)| {
+        let send_delay = *node.send_delay.borrow();
+        sleep_until(due_at + send_delay).await;
+        node.wait_for_behavior(|behavior| *behavior != Behavior::Pause).await;
+        node.heartbeat_count.send_modify(|count| *count += 1);
+        let sent_at = Instant::now() - send_delay;
+        let heartbeat =
+            Heartbeat { uptime_ms: (sent_at - node.started_at).as_millis() as u64, height: 0 };
+        let line = serde_json::to_string(&heartbeat).map(|json| json + "\n");
+        Some((line, (node, sent_at + Duration::from_millis(HEARTBEAT_INTERVAL_MS))))
+    });
+    Body::from_stream(lines.take(HEARTBEATS_PER_STREAM)).into_response()
+}
+
 impl MockNode {
     pub async fn start(behavior: Behavior) -> Self {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
         let url = format!("http://{}", listener.local_addr().expect("the socket is bound"));
-        let node =
-            Self { url, behavior: watch::Sender::new(behavior), submission_count: Arc::default() };
+        let node = Self {
+            url,
+            behavior: watch::Sender::new(behavior),
+            send_delay: Default::default(),
+            heartbeat_count: Default::default(),
+            submission_count: Arc::default(),
+            started_at: Instant::now(),
+        };
         let submit = async |State(node): State<Self>, Json(transaction): Json<Transaction>| {
             node.submission_count.fetch_add(1, Ordering::Relaxed);
             node.send_response(Json(build_status(&transaction))).await
@@ -68,7 +107,10 @@ impl MockNode {
             .route("/v1/transactions", post(submit))
             .route("/v1/transactions/batch", post(submit_batch))
             .route("/health/ready", get(check_readiness))
+            .route("/v1/heartbeats", get(stream_heartbeats))
             .with_state(node.clone());
+        let listener =
+            listener.tap_io(|stream| stream.set_nodelay(true).expect("it is a TCP socket"));
         tokio::spawn(axum::serve(listener, router).into_future());
         node
     }
@@ -77,19 +119,27 @@ impl MockNode {
         self.submission_count.load(Ordering::Relaxed)
     }
 
+    async fn wait_for_behavior(&self, predicate: impl Fn(&Behavior) -> bool) -> Behavior {
+        *self.behavior.subscribe().wait_for(predicate).await.expect("the node holds the sender")
+    }
+
     async fn send_response(&self, success: impl IntoResponse) -> Response {
-        let mut receiver = self.behavior.subscribe();
-        let behavior = receiver.wait_for(|it| *it != Behavior::Hang).await.map(|it| *it);
-        match behavior.expect("the node holds the sender") {
+        let is_answering =
+            |behavior: &Behavior| !matches!(behavior, Behavior::Hang | Behavior::Pause);
+        match self.wait_for_behavior(is_answering).await {
+            Behavior::OldRelease => success.into_response(),
             Behavior::Commit { latency } => {
-                tokio::time::sleep(latency).await;
+                // The transaction and the response are both delayed.
+                let send_delay = *self.send_delay.borrow();
+                sleep(latency + 2 * send_delay).await;
+                self.wait_for_behavior(|behavior| *behavior != Behavior::Pause).await;
                 success.into_response()
             }
             Behavior::Refuse(code) => {
                 let status = StatusCode::from_u16(code.get_http_status()).expect("it is a status");
                 (status, Json(ApiError::new(code, "refused"))).into_response()
             }
-            Behavior::Hang => unreachable!("the wait has ended"),
+            Behavior::Hang | Behavior::Pause => unreachable!("the wait has ended"),
         }
     }
 }

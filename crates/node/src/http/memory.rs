@@ -147,18 +147,27 @@ impl Account {
         self.charge_bytes(header_bytes + path_bytes + body_bytes)
     }
 
+    fn charge_data(&self, bytes: Bytes) -> Bytes {
+        let _charge = self.charge_bytes(bytes.len() + RESPONSE_OVERHEAD_BYTES);
+        Bytes::from_owner(ChargedBytes { bytes, _charge })
+    }
+
     /// Returns `response` with a charge that ends when it is sent or its connection closes.
     pub async fn charge_response(&self, response: Response) -> Result<Response> {
         let (mut parts, body) = response.into_parts();
+        if body.size_hint().exact().is_none() {
+            let account = self.clone();
+            let body =
+                body.map_frame(move |frame| frame.map_data(|data| account.charge_data(data)));
+            return Ok(Response::from_parts(parts, Body::new(body)));
+        }
         let bytes = body.collect().await.map_err(Error::report_internal)?.to_bytes();
-        let _charge = self.charge_bytes(bytes.len() + RESPONSE_OVERHEAD_BYTES);
         if !bytes.is_empty() {
-            let body = Bytes::from_owner(ChargedBytes { bytes, _charge });
-            return Ok(Response::from_parts(parts, body.into()));
+            return Ok(Response::from_parts(parts, self.charge_data(bytes).into()));
         }
         // An empty body is dropped at once, so a header holds the charge. HTTP/2 keeps no
         // sensitive value in its compression table, where the charge would never end.
-        let bytes = Bytes::from_owner(ChargedBytes { bytes: "no-store".into(), _charge });
+        let bytes = self.charge_data("no-store".into());
         let mut value = HeaderValue::from_maybe_shared(bytes).map_err(Error::report_internal)?;
         value.set_sensitive(true);
         parts.headers.insert(header::CACHE_CONTROL, value);

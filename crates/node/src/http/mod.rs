@@ -28,6 +28,7 @@ use axum::{Router, middleware};
 use handoff_api::ErrorCode;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use self::activity::ActivityFeed;
 pub(crate) use self::cors::build_cors_layer;
@@ -40,6 +41,8 @@ use crate::NodeHandle;
 /// Each transaction of a batch counts as one.
 const MAX_REQUESTS: usize = 32_768;
 const MAX_LONG_POLLS: usize = 1024;
+/// Each stream costs 50 small writes a second.
+const MAX_HEARTBEAT_STREAMS: usize = 256;
 /// Of batches that are being received, parsed or verified.
 const MAX_INCOMING_BATCH_BYTES: usize = 32 << 20;
 /// One less than the runtime's blocking threads, so that signature verification always has one.
@@ -74,6 +77,7 @@ impl Limit {
 /// The state that all requests share.
 struct Api {
     node: NodeHandle,
+    started_at: Instant,
     chain_id_header: HeaderValue,
     signatures: SignatureQueue,
     activity: ActivityFeed,
@@ -82,6 +86,7 @@ struct Api {
     oldest_position: AtomicU64,
     requests: Limit,
     long_polls: Limit,
+    heartbeat_streams: Limit,
     incoming_batch_bytes: Limit,
     memory: MemoryBudget,
     /// Each HTTP/2 stream holds a reference until its task is first polled.
@@ -131,11 +136,13 @@ pub async fn serve(
         chain_id_header: node.chain_id.to_string().try_into().map_err(std::io::Error::other)?,
         signatures: SignatureQueue::start(node.chain_id),
         node,
+        started_at: Instant::now(),
         activity: ActivityFeed::default(),
         latencies: LatencyWindow::default(),
         oldest_position: AtomicU64::default(),
         requests: Limit::new("requests in progress", MAX_REQUESTS),
         long_polls: Limit::new("long polls", MAX_LONG_POLLS),
+        heartbeat_streams: Limit::new("heartbeat streams", MAX_HEARTBEAT_STREAMS),
         incoming_batch_bytes: Limit::new("bytes of incoming batches", MAX_INCOMING_BATCH_BYTES),
         memory: MemoryBudget::default(),
         unstarted_streams: Arc::default(),

@@ -4,6 +4,7 @@ mod accounts;
 mod diagnostics;
 mod epochs;
 mod governance;
+mod heartbeats;
 mod log;
 mod state;
 mod transactions;
@@ -88,6 +89,7 @@ pub(super) fn build_router(state: &Snapshot) -> Router<Arc<Api>> {
         .routes(routes!(diagnostics::get_status))
         .routes(routes!(epochs::get_local_epoch))
         .routes(routes!(diagnostics::get_latency))
+        .routes(routes!(heartbeats::stream_heartbeats))
         .routes(routes!(diagnostics::check_liveness))
         .routes(routes!(diagnostics::check_readiness))
         .routes(routes!(diagnostics::get_metrics))

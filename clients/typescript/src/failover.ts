@@ -1,0 +1,139 @@
+/**
+ * Runs an operation on whichever node works.
+ *
+ * It moves to the next node after a retryable error, and pauses after each round of nodes. It also
+ * moves on from a silent node, whose attempt stays open. A node that answers is asked first the next
+ * time, and a silent one last.
+ */
+
+import type { NodeClient } from "./client.js";
+import { ApiError } from "./errors.js";
+import { HeartbeatMonitor } from "./heartbeats.js";
+
+const MIN_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 1000;
+const MAX_CONCURRENT_ATTEMPTS = 3;
+/** A hedge is an attempt that starts while another is open. After a burst, each costs ten successes. */
+const MAX_HEDGE_BURST = 1024;
+const HEDGES_PER_SUCCESS = 0.1;
+
+interface Node {
+  client: NodeClient;
+  monitor: HeartbeatMonitor;
+}
+
+type Outcome<T> = { node: Node } & ({ value: T } | { error: unknown });
+
+/** The attempts of one operation. */
+class Attempts<T> {
+  readonly openNodes = new Set<Node>();
+  /** These nodes failed with an error that is not retryable. */
+  readonly refusingNodes = new Set<Node>();
+  /** It is the first success or final error. */
+  outcome: Outcome<T> | undefined;
+  #permanentError: unknown;
+  #transientError: unknown;
+  #notifyChange: (() => void) | undefined;
+
+  constructor(private readonly isFinal: (error: unknown) => boolean) {}
+
+  getLastError(): unknown {
+    return this.#permanentError ?? this.#transientError;
+  }
+
+  async runAttempt(node: Node, request: (onSilence: () => void) => Promise<T>): Promise<void> {
+    this.openNodes.add(node);
+    try {
+      const value = await request(() => this.#notifyChange?.());
+      this.outcome ??= { node, value };
+    } catch (error) {
+      if (this.isFinal(error)) {
+        this.outcome ??= { node, error };
+      } else if (error instanceof ApiError && error.retryable) {
+        this.#transientError = error;
+      } else {
+        this.#permanentError = error;
+        this.refusingNodes.add(node);
+      }
+    }
+    this.openNodes.delete(node);
+    this.#notifyChange?.();
+  }
+
+  /** Returns when `isDone` holds, the operation has its outcome, or `timeoutMs` has passed. */
+  async waitUntil(isDone: () => boolean, timeoutMs?: number): Promise<void> {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    await new Promise<void>((resolve) => {
+      if (timeoutMs !== undefined) timer = setTimeout(resolve, timeoutMs);
+      this.#notifyChange = () => {
+        if (this.outcome !== undefined || isDone()) resolve();
+      };
+      this.#notifyChange();
+    });
+    clearTimeout(timer);
+  }
+}
+
+export class NodePool {
+  /** They are in order of preference. The array is replaced and never changed. */
+  #nodes: readonly Node[];
+  #hedgeBudget = MAX_HEDGE_BURST;
+
+  constructor(
+    clients: readonly NodeClient[],
+    private readonly retryTimeoutMs: number,
+  ) {
+    this.#nodes = clients.map((client) => ({
+      client,
+      monitor: new HeartbeatMonitor(client.streamHeartbeats.bind(client)),
+    }));
+  }
+
+  async runOperation<T>(
+    operation: (node: NodeClient) => Promise<T>,
+    isFinal: (error: unknown) => boolean,
+  ): Promise<T> {
+    const [nodes, attempts] = [this.#nodes, new Attempts<T>(isFinal)];
+    const deadlineMs = performance.now() + this.retryTimeoutMs;
+    for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
+      for (const node of nodes) await this.#tryNode(node, operation, attempts);
+      const hasEnded =
+        attempts.outcome !== undefined || attempts.refusingNodes.size === nodes.length;
+      if (hasEnded || performance.now() + backoffMs >= deadlineMs) break;
+      await attempts.waitUntil(() => false, backoffMs);
+    }
+    await attempts.waitUntil(() => attempts.openNodes.size === 0);
+    const { outcome } = attempts;
+    if (outcome === undefined) throw attempts.getLastError();
+    if ("error" in outcome) throw outcome.error;
+    this.#hedgeBudget = Math.min(this.#hedgeBudget + HEDGES_PER_SUCCESS, MAX_HEDGE_BURST);
+    if (!outcome.node.monitor.isSilent()) this.#rotateNodes(this.#nodes.indexOf(outcome.node));
+    return outcome.value;
+  }
+
+  /** Returns when the node's attempt has ended or the node is silent. */
+  async #tryNode<T>(
+    node: Node,
+    operation: (node: NodeClient) => Promise<T>,
+    attempts: Attempts<T>,
+  ): Promise<void> {
+    const { openNodes } = attempts;
+    if (attempts.outcome !== undefined || attempts.refusingNodes.has(node)) return;
+    if (!openNodes.has(node)) {
+      if (openNodes.size > 0) {
+        if (openNodes.size >= MAX_CONCURRENT_ATTEMPTS || this.#hedgeBudget < 1) return;
+        this.#hedgeBudget -= 1;
+      }
+      const request = () => operation(node.client);
+      void attempts.runAttempt(node, (onSilence) =>
+        this.#nodes.length > 1 ? node.monitor.monitorRequest(request, onSilence) : request(),
+      );
+    }
+    await attempts.waitUntil(() => !openNodes.has(node) || node.monitor.isSilent());
+    if (node.monitor.isSilent() && node === this.#nodes[0]) this.#rotateNodes(1);
+  }
+
+  #rotateNodes(firstIndex: number): void {
+    this.#nodes = [...this.#nodes.slice(firstIndex), ...this.#nodes.slice(0, firstIndex)];
+  }
+}

@@ -1,0 +1,116 @@
+/**
+ * Notices a silent node by its heartbeats, with the timeout of the Rust SDK's `SilenceDetector`.
+ *
+ * A heartbeat is due when it would arrive over the fastest path seen so far. The node is silent once
+ * the next one is overdue by one interval, the round trip and twice the longest recent gap.
+ */
+
+const INTERVAL_MS = 20;
+const STREAM_DURATION_MS = 2000;
+/** It applies until the round trip is known. */
+const INITIAL_TIMEOUT_MS = 1000;
+/** An open stream keeps a process from exiting, so it ends this long after the last request. */
+const IDLE_TIMEOUT_MS = 100;
+/** After a stream has failed or ended early, none is requested for this long. */
+const RETRY_DELAY_MS = 1000;
+const MAX_JITTER_MS = 1000;
+/** It halves the jitter allowance in 7 s. */
+const JITTER_DECAY_FACTOR = 511 / 512;
+/** The due times slip by this factor, which absorbs clock drift and a longer route. */
+const DRIFT_FACTOR = 1.01;
+
+export interface Heartbeat {
+  uptime_ms: number;
+  height: number;
+}
+
+type OpenStream = (durationMs: number, signal: AbortSignal) => AsyncIterable<Heartbeat>;
+type Timer = ReturnType<typeof setTimeout>;
+
+export class HeartbeatMonitor {
+  #isSilent = false;
+  readonly #listeners = new Set<() => void>();
+  #stream: AbortController | undefined;
+  #retryAtMs = 0;
+  #deadlineTimer: Timer | undefined;
+  #idleTimer: Timer | undefined;
+  #roundTripMs = Infinity;
+  #jitterMs = 0;
+  #newest: { uptimeMs: number; dueAtMs: number; receivedAtMs: number } | undefined;
+
+  constructor(private readonly openStream: OpenStream) {}
+
+  isSilent(): boolean {
+    return this.#isSilent;
+  }
+
+  /** Follows the heartbeats during `request`, and calls `onSilence` each time that they stop. */
+  async monitorRequest<T>(request: () => Promise<T>, onSilence: () => void): Promise<T> {
+    this.#listeners.add(onSilence);
+    clearTimeout(this.#idleTimer);
+    if (!this.#stream && performance.now() >= this.#retryAtMs) void this.#followHeartbeats();
+    try {
+      return await request();
+    } finally {
+      this.#listeners.delete(onSilence);
+      if (this.#listeners.size === 0)
+        this.#idleTimer = setTimeout(() => this.#stream?.abort(), IDLE_TIMEOUT_MS);
+    }
+  }
+
+  async #followHeartbeats(): Promise<void> {
+    const { signal } = (this.#stream = new AbortController());
+    // A new connection takes two more round trips, for TCP and TLS.
+    const timeoutMs = INTERVAL_MS + 2 * this.#roundTripMs + this.#getToleranceMs();
+    this.#setDeadline(performance.now() + (timeoutMs < Infinity ? timeoutMs : INITIAL_TIMEOUT_MS));
+    try {
+      do {
+        const requestedAtMs = performance.now();
+        this.#retryAtMs = requestedAtMs + RETRY_DELAY_MS;
+        for await (const { uptime_ms } of this.openStream(STREAM_DURATION_MS, signal)) {
+          this.#roundTripMs = Math.min(this.#roundTripMs, performance.now() - requestedAtMs);
+          this.#recordHeartbeat(uptime_ms, performance.now());
+        }
+      } while (performance.now() >= this.#retryAtMs);
+    } catch {
+      // Older releases offer no heartbeats, and a request reports a lost connection by itself.
+      if (signal.aborted) this.#retryAtMs = 0;
+    }
+    clearTimeout(this.#deadlineTimer);
+    [this.#stream, this.#newest, this.#isSilent] = [undefined, undefined, false];
+  }
+
+  #getToleranceMs(): number {
+    return INTERVAL_MS + this.#roundTripMs + this.#jitterMs;
+  }
+
+  #recordHeartbeat(uptimeMs: number, nowMs: number): void {
+    const previous = this.#newest;
+    let dueAtMs = nowMs;
+    if (previous && uptimeMs >= previous.uptimeMs) {
+      dueAtMs = Math.min(nowMs, previous.dueAtMs + (uptimeMs - previous.uptimeMs) * DRIFT_FACTOR);
+      const gapMs = Math.min(nowMs - previous.receivedAtMs - INTERVAL_MS, this.#getToleranceMs());
+      this.#jitterMs = Math.max(
+        Math.min(2 * gapMs, MAX_JITTER_MS),
+        this.#jitterMs * JITTER_DECAY_FACTOR,
+      );
+    }
+    this.#newest = { uptimeMs, dueAtMs, receivedAtMs: nowMs };
+    if (nowMs > dueAtMs + this.#getToleranceMs()) return;
+    this.#isSilent = false;
+    this.#setDeadline(dueAtMs + INTERVAL_MS + this.#getToleranceMs());
+  }
+
+  /** A late timer shows that this process was stalled and may have unread heartbeats, so it waits again. */
+  #setDeadline(deadlineMs: number): void {
+    const reportSilence = () => {
+      this.#isSilent = true;
+      for (const listener of this.#listeners) listener();
+    };
+    clearTimeout(this.#deadlineTimer);
+    this.#deadlineTimer = setTimeout(() => {
+      const extensionMs = Math.max(performance.now() - deadlineMs, INTERVAL_MS / 4);
+      this.#deadlineTimer = setTimeout(reportSilence, Math.min(extensionMs, MAX_JITTER_MS));
+    }, deadlineMs - performance.now());
+  }
+}

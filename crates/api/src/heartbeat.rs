@@ -1,0 +1,16 @@
+//! The heartbeats by which a client notices a silent node.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The time between two heartbeats of a stream.
+pub const HEARTBEAT_INTERVAL_MS: u64 = 20;
+
+/// One line of a heartbeat stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Heartbeat {
+    /// The time since the node's API started, on a monotonic clock.
+    pub uptime_ms: u64,
+    /// The height of the node's last committed block.
+    pub height: u64,
+}

@@ -1,0 +1,71 @@
+//! The heartbeat stream of a real node, and the failover that it causes.
+
+use anyhow::Result;
+use handoff_client::api::{ErrorCode, Heartbeat, Status};
+use handoff_client::{Attempt, AttemptResult, Client, NodeClient, Protocol};
+use handoff_devnet::Signal;
+use handoff_types::Transaction;
+use tokio::task::JoinSet;
+
+use crate::cluster::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_has_one_line_for_each_interval_and_streams_are_limited() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let node = NodeClient::with_protocol(cluster.get_node(0).get_url(), Protocol::Http2)?;
+    let body = node.get_bytes("/v1/heartbeats?wait_ms=2000").await?;
+    let heartbeats: Vec<Heartbeat> =
+        str::from_utf8(&body)?.lines().map(serde_json::from_str).collect::<Result<_, _>>()?;
+    assert!((2..=101).contains(&heartbeats.len()), "{heartbeats:?}");
+    assert!(heartbeats.is_sorted_by(|first, second| first.uptime_ms < second.uptime_ms));
+    assert!(heartbeats[0].height > 0);
+
+    let open_stream = |_| {
+        let node = node.clone();
+        async move { node.get_bytes("/v1/heartbeats?wait_ms=30000").await }
+    };
+    let mut streams: JoinSet<_> = (0..257).map(open_stream).collect();
+    let first_result = streams.join_next().await.transpose()?;
+    assert_eq!(first_result.and_then(get_error_code), Some(ErrorCode::Overloaded));
+    cluster.commit_transfers(0..1).await?;
+    drop(streams);
+    wait_until(async || node.get_bytes("/v1/heartbeats?wait_ms=20").await.is_ok()).await
+}
+
+/// The chain is stopped meanwhile, so no commit latency can reveal the paused nodes.
+#[tokio::test(flavor = "multi_thread")]
+async fn pending_transfers_leave_a_paused_node_and_commit_once() -> Result<()> {
+    const TRANSFER_COUNT: u64 = 1000;
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let urls = [0, 1].map(|index| cluster.get_node(index).get_url());
+    let client = Client::with_protocol(urls, Protocol::Http2)?;
+    let transfers = sign_transfers(0..TRANSFER_COUNT + 2);
+    for transfer in &transfers[..2] {
+        client.submit_transaction(transfer).await?;
+    }
+    cluster.send_signal(&[0, 3], Signal::STOP)?;
+    let submit = |transfer: &Transaction| {
+        let (client, transfer) = (client.clone(), transfer.clone());
+        let paused_url = urls[0].to_owned();
+        async move {
+            let check_attempt = |attempt: Attempt<'_>| {
+                let has_failed = matches!(attempt.result, AttemptResult::Failed(_));
+                assert!(!has_failed || attempt.node_url != paused_url, "{attempt:?}");
+            };
+            client.submit_with_observer(&transfer, check_attempt).await
+        }
+    };
+    let submissions: JoinSet<_> = transfers[2..].iter().map(submit).collect();
+    let has_all_transfers =
+        |status: Status| status.pending_transaction_count as u64 == TRANSFER_COUNT;
+    wait_until(async || cluster.get_node(1).get_status().await.is_ok_and(has_all_transfers))
+        .await?;
+    cluster.send_signal(&[3], Signal::CONT)?;
+    let mut positions = Vec::new();
+    for result in submissions.join_all().await {
+        positions.push(result?.position.0);
+    }
+    positions.sort_unstable();
+    assert!(positions.into_iter().eq(2..TRANSFER_COUNT + 2));
+    Ok(())
+}

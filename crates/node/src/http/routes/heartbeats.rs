@@ -1,0 +1,58 @@
+//! The heartbeat stream. It shares a thread with the other responses, so it stops when they stop.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use handoff_api::{HEARTBEAT_INTERVAL_MS, Heartbeat};
+use tokio::time::{Instant, sleep_until};
+
+use crate::http::request::Query;
+use crate::http::{Api, ApiState, Result};
+
+/// The second header makes nginx forward each line at once.
+const STREAM_HEADERS: [(&str, &str); 2] =
+    [("content-type", "application/x-ndjson"), ("x-accel-buffering", "no")];
+
+impl Api {
+    fn build_heartbeat(&self) -> Heartbeat {
+        let uptime_ms = self.started_at.elapsed().as_millis() as u64;
+        Heartbeat { uptime_ms, height: self.node.get_replica_status().head.height.0 }
+    }
+}
+
+/// Returns one heartbeat at once, and one more line every 20 ms for `wait_ms`.
+#[utoipa::path(
+    get,
+    path = "/v1/heartbeats",
+    params(("wait_ms" = Option<u64>, Query, description = "How long the stream lasts.")),
+    responses((
+        status = 200,
+        content((Heartbeat = "application/json"), (Heartbeat = "application/x-ndjson")),
+        description = "One heartbeat, or a stream of lines if `wait_ms` is at least 20."
+    ))
+)]
+pub async fn stream_heartbeats(State(api): ApiState, query: Query) -> Result<Response> {
+    let duration = query.get_poll_timeout();
+    if duration < Duration::from_millis(HEARTBEAT_INTERVAL_MS) {
+        return Ok(Json(api.build_heartbeat()).into_response());
+    }
+    let (permit, opened_at) = (api.heartbeat_streams.acquire_permits(1)?, Instant::now());
+    let lines = futures_util::stream::unfold((api, permit, opened_at), move |state| async move {
+        let (api, permit, due_at) = state;
+        if due_at > opened_at + duration {
+            return None;
+        }
+        sleep_until(due_at).await;
+        let heartbeat = api.build_heartbeat();
+        let line = serde_json::to_string(&heartbeat).expect("a heartbeat has only numbers") + "\n";
+        // All streams are due at the same times, so they share one wake-up of the thread.
+        let next_uptime_ms = (heartbeat.uptime_ms + 1).next_multiple_of(HEARTBEAT_INTERVAL_MS);
+        let next_due_at = api.started_at + Duration::from_millis(next_uptime_ms);
+        Some((Ok::<_, Infallible>(line), (api, permit, next_due_at)))
+    });
+    Ok((STREAM_HEADERS, Body::from_stream(lines)).into_response())
+}
