@@ -17,8 +17,6 @@ pub struct Proposal {
     /// The leader's highest prepare and commit certificates, for nodes that no aggregator reaches.
     pub certificates: Vec<Certificate>,
     pub routing: Routing,
-    /// Whether the leader's queue of transactions is long. Consensus ignores it.
-    pub is_congested: bool,
 }
 
 /// Shows that a term's first block extends every block that an earlier term can have committed.

@@ -16,7 +16,7 @@ mod snapshots;
 mod synchronizer;
 mod verifier;
 
-pub use handoff_mempool::Resolution;
+pub use handoff_mempool::{Resolution, Segment};
 pub use inputs::{
     ActorId, ActorInput, ArchiveInput, Input, JournalInput, KeysInput, ReplicaInput,
     SignedSnapshot, SnapshotsInput, SyncInput, VerifierInput,
@@ -29,4 +29,4 @@ pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, hash_proposal};
 pub use open::{open_engine, read_chain};
 pub use overflow::{MAX_BACKLOG_BYTES, OverflowPolicy, QueuedInput};
 pub use relay_plan::RelayPlan;
-pub use verifier::{PayloadError, TransactionPurpose, VerificationJob, VerificationResult};
+pub use verifier::{PayloadError, VerificationJob, VerificationResult};

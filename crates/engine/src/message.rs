@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_consensus::{Certificates, ConsensusMessage, Proposal};
 use handoff_crypto::Signature;
 use handoff_dissemination::{Manifest, Shard};
+use handoff_mempool::Segment;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
     Barrier, Block, Channel, CommittedBlocks, Domain, Epoch, Hash, Height, Payload, PublicKey,
-    ReconfigurationCommand, RoundTripReport, Transaction, encode,
+    ReconfigurationCommand, RoundTripReport, encode,
 };
 
 use crate::{Host, RelayPlan};
@@ -56,9 +57,13 @@ pub enum Message {
     Committed(Box<CommittedBlocks>),
     /// The lowest identity near the sender. Peers that name the same one are near each other.
     Locality(PublicKey),
-    /// For a proposer, like the next three.
-    Transactions(Vec<Transaction>),
-    Barriers(Vec<Barrier>),
+    /// A part of the sender's stream, for a proposer.
+    Stream(Segment),
+    /// A part of the sender's stream, for a gateway, which relays it to the proposers.
+    GatewayStream(Segment),
+    /// A gateway's verified parts of streams, each with its origin.
+    RelayedStreams(Vec<(PublicKey, Segment)>),
+    /// A handoff step. The receiver sends it to the proposers too, and complains if it stays out.
     Command(ReconfigurationCommand),
     RoundTrips {
         epoch: Epoch,
@@ -66,20 +71,13 @@ pub enum Message {
         report: RoundTripReport,
     },
     /// What the leader has left out. The receiver forwards it too, and complains if it stays out.
-    Appeal {
-        transactions: Vec<Transaction>,
-        barrier: Option<Barrier>,
-    },
-    /// The leader's queue is long: the receiver should refuse new transactions for a moment.
-    Overloaded,
+    Appeal(Segment),
     /// A proposal that its round's aggregators pass on to their groups, and the leader's relays to the other relays.
     SignedProposal {
         proposal: Box<Proposal>,
         payload: Delivery,
         signature: Signature,
     },
-    /// For an aggregator, which passes them on to the proposers.
-    GatewayTransactions(Vec<Transaction>),
     /// Tells a subscriber where to send its transactions.
     Proposers(Vec<PublicKey>),
     /// Consecutive proposals with empty payloads, at most one for each block of a switch's tail.

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_epoch::{CommandError, verify_command};
+use handoff_mempool::Batch;
 use handoff_types::limits::{
     MAX_BARRIERS_PER_BLOCK, MAX_PAYLOAD_BYTES, MAX_STAKE_CHANGES_PER_BLOCK,
 };
 use handoff_types::{
     Block, ChainId, Epoch, EpochState, Hash, HashedTransaction, Payload, PublicKey, Randomness,
-    ReconfigurationCommand, TransactionError, VerifiedTransaction, get_encoded_size,
-    verify_all_transactions, verify_transaction_groups,
+    ReconfigurationCommand, TransactionError, TransactionVerifier, VerifiedTransaction,
+    get_encoded_size,
 };
 
 use crate::{Actor, EngineError, Host, ReplicaInput, VerifierInput};
@@ -27,14 +28,6 @@ pub enum PayloadError {
     Command(#[from] CommandError),
 }
 
-/// Why a peer sent transactions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TransactionPurpose {
-    Proposal,
-    Appeal,
-    Gateway,
-}
-
 pub enum VerificationJob {
     /// Asks whether a vote may vouch for the payload. Its command is verified against `state`, and
     /// without one the command will not execute.
@@ -42,11 +35,7 @@ pub enum VerificationJob {
         block: Box<Block>,
         state: Option<Arc<EpochState>>,
     },
-    /// Each group is from one peer, and is valid or invalid as a whole.
-    Transactions {
-        purpose: TransactionPurpose,
-        groups: Vec<(PublicKey, Vec<HashedTransaction>)>,
-    },
+    Batches(Vec<Batch<HashedTransaction>>),
     Command {
         peer: PublicKey,
         command: ReconfigurationCommand,
@@ -60,9 +49,10 @@ pub enum VerificationResult {
         block_hash: Hash,
         result: Result<(), PayloadError>,
     },
-    Transactions {
-        purpose: TransactionPurpose,
-        groups: Vec<(PublicKey, Result<Vec<VerifiedTransaction>, TransactionError>)>,
+    Batches {
+        valid: Vec<Batch<VerifiedTransaction>>,
+        /// The peer that sent each of the other batches.
+        invalid: Vec<(PublicKey, TransactionError)>,
     },
     Command {
         peer: PublicKey,
@@ -71,13 +61,12 @@ pub enum VerificationResult {
 }
 
 pub(crate) struct Verifier {
-    chain_id: ChainId,
-    randomness: Randomness,
+    transactions: TransactionVerifier,
 }
 
 impl Verifier {
     pub fn new(chain_id: ChainId, randomness: Randomness) -> Self {
-        Self { chain_id, randomness }
+        Self { transactions: TransactionVerifier::new(chain_id, randomness) }
     }
 
     fn run_job(&mut self, job: VerificationJob) -> VerificationResult {
@@ -91,19 +80,25 @@ impl Verifier {
                     result,
                 }
             }
-            VerificationJob::Transactions { purpose, groups } => {
-                let (peers, groups): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
-                let results = verify_transaction_groups(groups, &mut self.randomness);
-                VerificationResult::Transactions {
-                    purpose,
-                    groups: peers.into_iter().zip(results).collect(),
-                }
-            }
+            VerificationJob::Batches(batches) => self.verify_batches(batches),
             VerificationJob::Command { peer, command, state } => VerificationResult::Command {
                 peer,
                 result: verify_command(&state, &command).map(|()| command),
             },
         }
+    }
+
+    fn verify_batches(&mut self, mut batches: Vec<Batch<HashedTransaction>>) -> VerificationResult {
+        let groups = batches.iter_mut().map(|batch| std::mem::take(&mut batch.transactions));
+        let results = self.transactions.verify_groups(groups.collect());
+        let (mut valid, mut invalid) = (Vec::new(), Vec::new());
+        for (Batch { lane_id, barriers, .. }, result) in batches.into_iter().zip(results) {
+            match result {
+                Ok(transactions) => valid.push(Batch { lane_id, barriers, transactions }),
+                Err(error) => invalid.push((lane_id.0.peer, error)),
+            }
+        }
+        VerificationResult::Batches { valid, invalid }
     }
 
     fn verify_payload(
@@ -125,7 +120,7 @@ impl Verifier {
         if let (Some(command), Some(state)) = (&payload.command, state) {
             verify_command(state, command)?;
         }
-        Ok(verify_all_transactions(&self.chain_id, &payload.transactions, &mut self.randomness)?)
+        Ok(self.transactions.verify_block(&payload.transactions)?)
     }
 }
 

@@ -1,30 +1,38 @@
 //! Transactions and read barriers, from their submission to their commit. Nothing here does I/O or
-//! verifies a signature.
+//! verifies a signature. `docs/flow-control.md` describes the model.
 //!
-//! The node that a client submits to keeps the transaction, forwards it to each new proposer, and
-//! watches the proposals for it. A proposer queues what it receives, within a budget for each peer.
+//! Each node sends one stream of items to the proposers, within a credit. A block acknowledges the
+//! items that it contains, so no peer's claim affects a credit, a refusal or a complaint.
 
-mod admission;
 mod barriers;
-mod forwarder;
-mod pending;
+mod fair_queue;
+mod inclusion;
+mod intake;
+mod item;
 mod proposed;
 mod queue;
+mod receiving;
+mod stream;
+mod tracking;
+mod tuning;
+mod window;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use handoff_types::{
-    Block, ChainId, Epoch, HashedTransaction, LogEntry, Outcome, Payload, Position, PublicKey,
-    Round, Transaction, TransactionId, VerifiedTransaction,
+    ChainId, Epoch, Outcome, Position, PublicKey, Transaction, TransactionId, VerifiedTransaction,
 };
 
 pub use barriers::{BarrierIndex, Barriers, OwnBarrier};
-pub use forwarder::{APPEAL_INTERVAL, Appeal, Forward, MAX_APPEAL_TRANSACTIONS};
-pub use queue::{ProposalQueue, Source};
+pub use fair_queue::{LaneId, Purpose, Route, Source};
+pub use inclusion::{BlockArrivals, InclusionBound, InclusionTimer, Lateness};
+pub use intake::{Batch, Intake};
+use item::ItemId;
+pub use item::{Class, Item, Segment};
+pub use stream::InclusionReport;
+pub use tuning::FlowTuning;
 
-/// A congested leader repeats its notice this often.
-pub const OVERLOAD_NOTICE_INTERVAL: Duration = Duration::from_millis(100);
 /// The most transactions of unknown senders that wait for a barrier. The rest are refused at once.
 const MAX_UNKNOWN_SENDER_COUNT: usize = 1024;
 
@@ -46,8 +54,13 @@ pub enum Resolution {
     ExpiryTooFar,
     /// Its sender has never been credited and has no stake, or cannot pay the fee.
     UnknownAccount,
-    /// The mempool is full.
+    /// It was pending when its sender became unable to pay the fee. A proposer may still hold it,
+    /// so it may commit if the sender is credited.
+    Evicted,
+    /// This node's queue is full.
     Overloaded,
+    /// The sender's share of this node's queue is full.
+    SenderOverloaded,
     /// This node is not following the chain. A transaction that it had accepted may still commit.
     Stale,
 }
@@ -59,10 +72,33 @@ pub trait CommittedState {
     /// Knows every committed transaction that has not expired.
     fn find_position(&self, id: &TransactionId) -> Option<Position>;
 
-    fn is_sender_known(&self, transaction: &Transaction) -> bool;
+    /// Whether the application accepts the transaction in this state.
+    fn is_acceptable(&self, transaction: &Transaction) -> bool;
 }
 
-/// This node's situation when transactions arrive.
+impl dyn CommittedState + '_ {
+    /// The one rule for what is admitted, pending, proposable and overdue.
+    fn check_item<T: AsRef<Transaction>>(
+        &self,
+        id: &ItemId,
+        item: &Item<T>,
+    ) -> Result<(), Resolution> {
+        let (ItemId::Transaction(id), Some(transaction)) = (id, item.get_transaction()) else {
+            return Ok(());
+        };
+        if let Some(position) = self.find_position(id) {
+            Err(Resolution::Duplicate { position })
+        } else if id.get_expiry_ms() <= self.get_chain_time_ms() {
+            Err(Resolution::Expired)
+        } else if !self.is_acceptable(transaction) {
+            Err(Resolution::UnknownAccount)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// This node's present situation.
 #[derive(Clone, Copy)]
 pub struct Conditions<'a> {
     pub state: &'a dyn CommittedState,
@@ -70,74 +106,67 @@ pub struct Conditions<'a> {
     pub is_current: bool,
     /// The latest expiry that a block may accept soon.
     pub max_expiry_ms: u64,
+    pub validator_count: usize,
+    /// An acknowledgement adds to the credit for this long.
+    pub commit_timeout: Duration,
     pub now: Duration,
+}
+
+impl Conditions<'_> {
+    fn get_base_credit(&self, tuning: &FlowTuning) -> usize {
+        tuning.total_credit_bytes / self.validator_count
+    }
 }
 
 pub struct Mempool {
     chain_id: ChainId,
     max_pending_count: usize,
+    pub tuning: FlowTuning,
     pub barriers: Barriers,
-    pub queue: ProposalQueue,
-    admission: admission::Admission,
-    forwarder: forwarder::Forwarder,
-    pending: pending::PendingTransactions,
-    proposed: proposed::ProposedTransactions,
+    pub intake: Intake,
+    pub arrivals: BlockArrivals,
+    stream: stream::Stream,
+    queue: queue::ProposalQueue,
+    proposed: proposed::ProposedBlocks,
+    /// The last appeal of each peer.
+    appeals: BTreeMap<PublicKey, receiving::Appeal>,
     /// Another node may have confirmed the sender's first credit already, so a refusal waits until
     /// the barrier shows that this node is not behind.
     unknown_senders: VecDeque<(BarrierIndex, VerifiedTransaction)>,
-    resolutions: Vec<(TransactionId, Resolution)>,
-}
-
-fn is_proposable(
-    state: &dyn CommittedState,
-    proposed: &proposed::ProposedTransactions,
-    id: &TransactionId,
-    transaction: &Transaction,
-) -> bool {
-    id.get_expiry_ms() > state.get_chain_time_ms()
-        && !proposed.contains(id)
-        && state.find_position(id).is_none()
-        && state.is_sender_known(transaction)
+    next_batch_at: Duration,
 }
 
 impl Mempool {
     /// `max_pending_count` limits the transactions of this node's clients.
-    pub fn new(chain_id: ChainId, max_pending_count: usize) -> Self {
+    pub fn new(chain_id: ChainId, max_pending_count: usize, tuning: FlowTuning) -> Self {
         Self {
             chain_id,
             max_pending_count,
+            tuning: tuning.assert_valid(),
             barriers: Barriers::default(),
-            queue: ProposalQueue::default(),
-            admission: Default::default(),
-            forwarder: Default::default(),
-            pending: Default::default(),
+            intake: Intake::new(tuning),
+            arrivals: BlockArrivals::default(),
+            stream: stream::Stream::new(tuning),
+            queue: queue::ProposalQueue::new(tuning),
             proposed: Default::default(),
+            appeals: BTreeMap::new(),
             unknown_senders: VecDeque::new(),
-            resolutions: Vec::new(),
+            next_batch_at: Duration::ZERO,
         }
     }
 
     pub fn count_pending(&self) -> usize {
-        self.pending.count_own()
+        self.stream.submitted_count
     }
 
     /// Whether a pending transaction or a barrier may be in a block that has not committed.
     pub fn is_awaiting_commit(&self) -> bool {
-        const MAX_SCANNED_COUNT: usize = 64;
-        let mut pending = self.pending.iter().enumerate();
-        self.barriers.has_outstanding()
-            || pending
-                .any(|(index, (id, _))| index == MAX_SCANNED_COUNT || self.proposed.contains(id))
-    }
-
-    /// Returns the number of transactions that were proposed in the last second.
-    pub fn get_proposal_rate(&self, now: Duration) -> usize {
-        self.proposed.get_rate(now)
+        self.barriers.has_outstanding() || self.stream.has_proposed()
     }
 
     /// Returns the answers that clients are owed.
     pub fn take_resolutions(&mut self) -> Vec<(TransactionId, Resolution)> {
-        std::mem::take(&mut self.resolutions)
+        std::mem::take(&mut self.stream.resolutions)
     }
 
     /// Takes the transactions of this node's clients.
@@ -147,219 +176,72 @@ impl Mempool {
         conditions: Conditions,
     ) {
         for transaction in transactions {
-            match self.check_admission(&transaction, conditions) {
-                Err(Resolution::UnknownAccount)
-                    if self.unknown_senders.len() < MAX_UNKNOWN_SENDER_COUNT =>
-                {
-                    self.unknown_senders.push_back((self.barriers.request_barrier(), transaction));
-                }
-                result => self.finish_admission(transaction, result, conditions.now),
-            }
+            let can_wait = self.unknown_senders.len() < MAX_UNKNOWN_SENDER_COUNT;
+            self.admit_transaction(transaction, can_wait, conditions);
         }
     }
 
-    fn finish_admission(
+    /// `can_wait` says whether the transaction of an unknown sender waits for a barrier.
+    fn admit_transaction(
         &mut self,
         transaction: VerifiedTransaction,
-        result: Result<(), Resolution>,
-        now: Duration,
+        can_wait: bool,
+        conditions: Conditions,
     ) {
-        match result {
-            Ok(()) => self.pending.add_transaction(transaction, false, now),
-            Err(resolution) => self.resolutions.push((transaction.get_id(), resolution)),
-        }
-    }
-
-    fn check_admission(
-        &mut self,
-        transaction: &VerifiedTransaction,
-        conditions: Conditions,
-    ) -> Result<(), Resolution> {
-        let (id, transaction) = (transaction.get_id(), transaction.get_transaction());
-        check_validity(&id, transaction, conditions)?;
-        let is_overloaded = self.pending.get(&id).is_none()
-            && (self.pending.count_own() >= self.max_pending_count
-                || ((self.forwarder.is_leader_congested(conditions.now)
-                    || self.forwarder.was_leader_congested(conditions.now)
-                        && self.pending.count_own() >= self.admission.get_window(conditions.now))
-                    && !transaction.body.action.is_stake_change()
-                    && !self.admission.acquire_exemption(id.get_expiry_ms())));
-        if is_overloaded { Err(Resolution::Overloaded) } else { Ok(()) }
-    }
-
-    /// Returns the transactions of a peer's appeal that this node would adopt once they are verified.
-    pub fn filter_appeal(
-        &self,
-        transactions: Vec<Transaction>,
-        conditions: Conditions,
-    ) -> Vec<HashedTransaction> {
-        let hashed = transactions.into_iter().take(MAX_APPEAL_TRANSACTIONS);
-        let hashed = hashed.map(|transaction| HashedTransaction::new(&self.chain_id, transaction));
-        hashed.filter(|it| self.can_adopt(&it.get_id(), it.get_transaction(), conditions)).collect()
-    }
-
-    pub fn adopt_transaction(&mut self, transaction: VerifiedTransaction, conditions: Conditions) {
-        if self.can_adopt(&transaction.get_id(), transaction.get_transaction(), conditions) {
-            self.pending.add_transaction(transaction, true, conditions.now);
-        }
-    }
-
-    fn can_adopt(
-        &self,
-        id: &TransactionId,
-        transaction: &Transaction,
-        conditions: Conditions,
-    ) -> bool {
-        self.pending.get(id).is_none()
-            && !self.proposed.contains(id)
-            && !transaction.body.action.is_stake_change()
-            && check_validity(id, transaction, conditions).is_ok()
-    }
-
-    /// Returns the next forwarded transactions to verify, grouped by the peer that sent them.
-    pub fn take_verification_job(
-        &mut self,
-        state: &dyn CommittedState,
-    ) -> Vec<(PublicKey, Vec<HashedTransaction>)> {
-        let is_new =
-            |id: &_, transaction: &_| is_proposable(state, &self.proposed, id, transaction);
-        self.queue.take_verification_job(&self.chain_id, is_new)
-    }
-
-    /// Drops the transactions that a leader would drop.
-    pub fn retain_proposable(
-        &self,
-        transactions: &mut Vec<HashedTransaction>,
-        state: &dyn CommittedState,
-    ) {
-        transactions
-            .retain(|it| is_proposable(state, &self.proposed, &it.get_id(), it.get_transaction()));
-    }
-
-    /// Moves queued barriers and transactions to `payload`, which stays within `max_bytes`.
-    /// Returns the ids of the transactions.
-    pub fn fill_payload(
-        &mut self,
-        payload: &mut Payload,
-        max_bytes: usize,
-        state: &dyn CommittedState,
-    ) -> Vec<TransactionId> {
-        // The state was consulted before their verification, and `record_proposal` has removed those
-        // that other leaders proposed since.
-        let is_new = |id: &TransactionId| {
-            id.get_expiry_ms() > state.get_chain_time_ms() && !self.proposed.contains(id)
+        let Conditions { state, is_current, max_expiry_ms, now, .. } = conditions;
+        let (id, item) = (transaction.get_id(), Item::Transaction(transaction));
+        let resolution = match (state.check_item(&item.get_id(), &item), item) {
+            (Err(duplicate @ Resolution::Duplicate { .. }), _) => duplicate,
+            _ if !is_current => Resolution::Stale,
+            _ if id.get_expiry_ms() > max_expiry_ms => Resolution::ExpiryTooFar,
+            (Err(Resolution::UnknownAccount), Item::Transaction(transaction)) if can_wait => {
+                return self
+                    .unknown_senders
+                    .push_back((self.barriers.request_barrier(), transaction));
+            }
+            (Err(resolution), _) => resolution,
+            (Ok(()), item) => match self.stream.check_room(&item, self.max_pending_count, now) {
+                Ok(()) => return self.stream.add_item(item, true, now),
+                Err(resolution) => resolution,
+            },
         };
-        self.queue.fill_payload(payload, max_bytes, is_new)
+        self.stream.resolutions.push((id, resolution));
     }
 
-    /// Records an uncommitted block on the chain that this node follows. `own_ids` are what
-    /// `fill_payload` returned, if this node proposed it.
-    pub fn record_proposal(&mut self, block: &Block, own_ids: Option<Vec<TransactionId>>) {
-        match own_ids {
-            Some(ids) => self.proposed.add_ids(&block.header, ids.into_iter()),
-            None => {
-                self.proposed.add_block(&self.chain_id, block);
-                if let Some(ids) = self.proposed.get_ids(&block.header) {
-                    self.queue.remove_proposed(|id| ids.contains(id));
-                }
-            }
-        }
-        self.barriers.record_proposed(block);
-    }
-
-    /// Counts a block towards the proposal rate. An observer does so when the block commits.
-    pub fn record_load(&mut self, block: &Block, now: Duration) {
-        self.proposed.record_arrival(block.payload.transactions.len(), now);
-    }
-
-    /// After a timeout, only `surviving_blocks` count as proposed, and the rest is forwarded again.
-    pub fn record_timeout(&mut self, surviving_blocks: &[Block]) {
-        self.proposed.clear();
-        self.barriers.forget_proposed();
-        self.forwarder.forget_targets();
-        for block in surviving_blocks {
-            self.proposed.add_block(&self.chain_id, block);
-            self.barriers.record_proposed(block);
-        }
-    }
-
-    /// Resolves what an executed block settles. `entries` are those that it added to the log.
-    /// Returns the newest of this node's barriers in it.
-    pub fn record_commit<'a>(
+    /// Returns the next items of the stream, and when to call this again.
+    pub fn take_sendable(
         &mut self,
-        block: &Block,
-        entries: impl Iterator<Item = (&'a TransactionId, &'a LogEntry)>,
         conditions: Conditions,
-    ) -> Option<OwnBarrier> {
-        let resolved_count = self.resolutions.len();
-        for (id, &LogEntry { position, epoch, outcome, .. }) in entries {
-            if self.pending.remove_transaction(id) {
-                self.resolutions.push((*id, Resolution::Committed { position, epoch, outcome }));
-            }
+    ) -> (Vec<(Class, Item)>, Option<Duration>) {
+        if self.stream.find_sendable_class(conditions).is_none() {
+            return (Vec::new(), None);
         }
-        self.admission.record_commits(self.resolutions.len() - resolved_count, conditions.now);
-        for id in self.pending.list_expired(conditions.state.get_chain_time_ms()) {
-            self.resolve_pending(id, Resolution::Expired);
+        if conditions.now < self.next_batch_at {
+            return (Vec::new(), Some(self.next_batch_at));
         }
-        let settled = self.proposed.remove_through((block.header.epoch, block.header.round));
-        if !settled.is_empty() {
-            let is_dropped = |id: &_| settled.contains(id) && !self.proposed.contains(id);
-            self.pending.restart_waiting(is_dropped, conditions.now);
-        }
-        let barrier = self.barriers.record_committed(block)?;
-        while let Some((_, transaction)) =
-            self.unknown_senders.pop_front_if(|(index, _)| *index <= barrier.index)
-        {
-            let result = self.check_admission(&transaction, conditions);
-            self.finish_admission(transaction, result, conditions.now);
-        }
-        Some(barrier)
+        let items = self.stream.take_sendable(&self.proposed, conditions);
+        let delay = self.tuning.batch_delay_per_item * self.stream.count_in_flight() as u32;
+        self.next_batch_at = conditions.now + delay.min(self.tuning.max_batch_delay);
+        (items, None)
     }
 
-    /// Catches up with a state that skipped blocks, the last of which was `head`.
-    pub fn record_snapshot(&mut self, head: (Epoch, Round), state: &dyn CommittedState) {
-        let committed =
-            self.pending.iter().filter_map(|(id, _)| Some((*id, state.find_position(id)?)));
-        for (id, position) in committed.collect::<Vec<_>>() {
-            self.resolve_pending(id, Resolution::Duplicate { position });
-        }
-        self.proposed.remove_through(head);
-        if self.barriers.has_outstanding() {
-            self.barriers.request_barrier();
-        }
+    /// Lists the items that a new proposer lacks.
+    pub fn list_in_flight(&self) -> Vec<(Class, Item)> {
+        self.stream.list_in_flight()
+    }
+
+    pub fn check_inclusion(
+        &mut self,
+        bound: InclusionBound,
+        conditions: Conditions,
+    ) -> InclusionReport {
+        self.stream.check_inclusion(bound, self.arrivals, conditions)
     }
 
     /// Lets clients fail over. The transactions stay, since some clients did not wait.
     pub fn report_stale(&mut self) {
-        let own = self.pending.iter().filter(|(_, pending)| !pending.is_adopted).map(|(id, _)| *id);
-        let ids = own.chain(self.unknown_senders.drain(..).map(|(_, it)| it.get_id()));
-        self.resolutions.extend(ids.map(|id| (id, Resolution::Stale)));
-    }
-
-    fn resolve_pending(&mut self, id: TransactionId, resolution: Resolution) {
-        if self.pending.remove_transaction(&id) {
-            self.resolutions.push((id, resolution));
-        }
-    }
-}
-
-fn check_validity(
-    id: &TransactionId,
-    transaction: &Transaction,
-    conditions: Conditions,
-) -> Result<(), Resolution> {
-    let Conditions { state, is_current, max_expiry_ms, .. } = conditions;
-    if let Some(position) = state.find_position(id) {
-        Err(Resolution::Duplicate { position })
-    } else if !is_current {
-        Err(Resolution::Stale)
-    } else if id.get_expiry_ms() <= state.get_chain_time_ms() {
-        Err(Resolution::Expired)
-    } else if id.get_expiry_ms() > max_expiry_ms {
-        Err(Resolution::ExpiryTooFar)
-    } else if !state.is_sender_known(transaction) {
-        Err(Resolution::UnknownAccount)
-    } else {
-        Ok(())
+        self.stream.report_stale();
+        let ids = self.unknown_senders.drain(..).map(|(_, transaction)| transaction.get_id());
+        self.stream.resolutions.extend(ids.map(|id| (id, Resolution::Stale)));
     }
 }

@@ -1,23 +1,42 @@
-//! Budgets, turns, overdue transfers and unknown senders.
+//! Admission, credits, quotas, fair turns and orphaned blocks.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_crypto::SigningKey;
-use handoff_mempool::{CommittedState, Conditions, Mempool, Resolution, Source};
+use handoff_mempool::{
+    Class, CommittedState, Conditions, FlowTuning, InclusionBound, Item, Lateness, Mempool,
+    Purpose, Resolution, Route, Segment,
+};
 use handoff_types::{
     Action, Amount, Block, ChainId, Header, Nonce, Payload, Position, PublicKey, Randomness, Round,
     Transaction, TransactionBody, TransactionId, VerifiedTransaction,
 };
 
-const PEER: PublicKey = PublicKey([1; 32]);
-const NOW: Duration = Duration::ZERO;
+const TUNING: FlowTuning = FlowTuning::DEFAULT;
+const VALIDATOR_COUNT: usize = 50;
+const TRANSFER_BYTES: usize = 165;
+const BASE_CREDIT_COUNT: usize =
+    (TUNING.total_credit_bytes / VALIDATOR_COUNT).div_ceil(TRANSFER_BYTES);
+const BOUND: InclusionBound = InclusionBound {
+    timeout: Duration::from_millis(300),
+    block_interval: Duration::from_millis(25),
+    term_started_at: Duration::ZERO,
+};
+const FUNDED: Conditions = Conditions {
+    state: &State { is_funded: true },
+    is_current: true,
+    max_expiry_ms: 100_000,
+    validator_count: VALIDATOR_COUNT,
+    commit_timeout: Duration::from_millis(500),
+    now: Duration::ZERO,
+};
+const UNFUNDED: Conditions = Conditions { state: &State { is_funded: false }, ..FUNDED };
 
 struct State {
-    is_sender_known: bool,
+    is_funded: bool,
 }
-
-const FUNDED: &State = &State { is_sender_known: true };
 
 impl CommittedState for State {
     fn get_chain_time_ms(&self) -> u64 {
@@ -28,125 +47,235 @@ impl CommittedState for State {
         None
     }
 
-    fn is_sender_known(&self, _: &Transaction) -> bool {
-        self.is_sender_known
+    fn is_acceptable(&self, _: &Transaction) -> bool {
+        self.is_funded
     }
 }
 
-fn build_conditions(state: &State) -> Conditions<'_> {
-    Conditions { state, is_current: true, max_expiry_ms: 100_000, now: NOW }
+fn create_mempool(max_pending_count: usize) -> Mempool {
+    Mempool::new(ChainId::from_name("test"), max_pending_count, TUNING)
 }
 
-fn create_mempool() -> Mempool {
-    Mempool::new(ChainId::from_name("test"), 2)
-}
-
-fn sign_transfer(nonce: u64) -> VerifiedTransaction {
-    let (key, chain_id) = (SigningKey::from_seed(&[1; 32]), ChainId::from_name("test"));
-    let action = Action::Transfer { recipient: PEER, amount: Amount(1), reference: String::new() };
-    let body = TransactionBody {
-        sender: key.get_public_key(),
-        nonce: Nonce(nonce),
-        expires_at_ms: 60_000,
-        action,
+fn sign_actions(seed: u8, nonces: Range<usize>, action: &Action) -> Vec<VerifiedTransaction> {
+    let (key, chain_id) = (SigningKey::from_seed(&[seed; 32]), ChainId::from_name("test"));
+    let sign_action = |nonce| {
+        let (sender, nonce) = (key.get_public_key(), Nonce(nonce as u64));
+        let body = TransactionBody { sender, nonce, expires_at_ms: 60_000, action: action.clone() };
+        body.sign(&chain_id, &key).verify(&chain_id).expect("the transaction is valid")
     };
-    body.sign(&chain_id, &key).verify(&chain_id).expect("the transfer is valid")
+    nonces.map(sign_action).collect()
 }
 
-fn build_block(payload: Payload) -> Block {
-    Block { header: Header::default(), payload: Arc::new(payload) }
+fn sign_transfers(seed: u8, nonces: Range<usize>) -> Vec<VerifiedTransaction> {
+    let (recipient, reference) = (PublicKey([1; 32]), String::new());
+    sign_actions(seed, nonces, &Action::Transfer { recipient, amount: Amount(1), reference })
+}
+
+fn build_route(peer: u8, is_staked: bool) -> Route {
+    Route { peer: PublicKey([peer; 32]), is_staked, origin: None, purpose: Purpose::Propose }
+}
+
+fn enqueue_transfers(mempool: &mut Mempool, route: Route, transfers: Vec<VerifiedTransaction>) {
+    let items =
+        transfers.into_iter().map(|transfer| (Class::Transfer, Item::Transaction(transfer)));
+    mempool.enqueue_items(route, items, FUNDED);
+}
+
+fn build_block(round: u64, Segment { transactions, barriers, .. }: Segment) -> Block {
+    let header = Header { round: Round(round), ..Header::default() };
+    Block { header, payload: Arc::new(Payload { transactions, barriers, ..Payload::default() }) }
+}
+
+fn take_segment(mempool: &mut Mempool, now: Duration) -> Segment {
+    let mut segment = Segment::default();
+    segment.extend(mempool.take_sendable(Conditions { now, ..FUNDED }).0);
+    segment
+}
+
+fn propose_nonces(mempool: &mut Mempool) -> Vec<u64> {
+    let mut payload = Payload::default();
+    mempool.fill_payload(&mut payload, TUNING.min_block_bytes, FUNDED);
+    payload.transactions.iter().map(|transaction| transaction.body.nonce.0).collect()
+}
+
+fn count_refusals(
+    mempool: &mut Mempool,
+    transactions: Vec<VerifiedTransaction>,
+    now: Duration,
+) -> usize {
+    mempool.submit_transactions(transactions, Conditions { now, ..FUNDED });
+    let resolutions = mempool.take_resolutions();
+    assert!(resolutions.iter().all(|(_, resolution)| *resolution == Resolution::SenderOverloaded));
+    resolutions.len()
 }
 
 #[test]
-fn a_flood_from_other_peers_shares_one_budget_and_leaves_a_validator_its_turn() {
-    let (mut mempool, transfer) = (create_mempool(), sign_transfer(0).into_transaction());
-    let counts = [2, 3].map(|byte| {
-        let sender = (Source::Other, PublicKey([byte; 32]));
-        mempool.queue.add_unverified(sender, vec![transfer.clone(); 100_000], true, NOW);
-        mempool.queue.count_verifiable()
+fn a_submission_past_the_limit_is_refused_unless_it_is_pending() {
+    let mut mempool = create_mempool(2);
+    assert_eq!(count_refusals(&mut mempool, sign_transfers(1, 0..3), Duration::ZERO), 1);
+    assert_eq!(count_refusals(&mut mempool, sign_transfers(1, 0..2), Duration::ZERO), 0);
+}
+
+#[test]
+fn one_sender_neither_fills_the_queue_nor_delays_another() {
+    let (mut mempool, now) = (create_mempool(3200), Duration::ZERO);
+    assert_eq!(count_refusals(&mut mempool, sign_actions(1, 0..100, &Action::Leave {}), now), 84);
+    assert_eq!(count_refusals(&mut mempool, sign_transfers(1, 0..3200), now), 216);
+    let others = [sign_transfers(2, 0..1), sign_actions(2, 0..1, &Action::Leave {})].concat();
+    assert_eq!(count_refusals(&mut mempool, others.clone(), now), 0);
+    let sent = take_segment(&mut mempool, now).transactions;
+    assert!(others.iter().all(|other| sent.contains(other.get_transaction())));
+}
+
+#[test]
+fn a_node_refuses_transfers_while_its_oldest_unsent_one_has_waited_too_long() {
+    let (mut mempool, now) = (create_mempool(20_000), TUNING.max_queue_delay);
+    mempool.submit_transactions(sign_transfers(1, 0..BASE_CREDIT_COUNT + 1), FUNDED);
+    let block = build_block(1, take_segment(&mut mempool, Duration::ZERO));
+    assert_eq!(count_refusals(&mut mempool, sign_transfers(1, 9000..9001), now / 2), 0);
+    assert_eq!(count_refusals(&mut mempool, sign_transfers(1, 9001..9002), now), 1);
+    mempool.record_proposal(&block, None, now);
+    assert_eq!(take_segment(&mut mempool, now).count_items(), 2);
+    assert_eq!(count_refusals(&mut mempool, sign_transfers(1, 9001..9002), now), 0);
+}
+
+#[test]
+fn the_credit_grows_by_what_recent_blocks_have_acknowledged() {
+    let mut mempool = create_mempool(20_000);
+    mempool.submit_transactions(sign_transfers(1, 0..9 * BASE_CREDIT_COUNT), FUNDED);
+    let counts = [0, 100, 200, 1000].map(|time_ms| {
+        let now = Duration::from_millis(time_ms);
+        let block = build_block(time_ms, take_segment(&mut mempool, now));
+        assert_eq!(take_segment(&mut mempool, now + BOUND.block_interval).count_items(), 0);
+        mempool.record_proposal(&block, None, now + BOUND.block_interval);
+        block.payload.transactions.len()
     });
-    assert!(counts[0] < 100_000 && counts[1] == counts[0], "{counts:?}");
-    mempool.queue.congestion_threshold = 24_000;
-    assert!(!mempool.queue.is_congested());
-    mempool.take_verification_job(FUNDED);
-    mempool.queue.add_unverified((Source::Validator(PEER), PEER), vec![transfer], false, NOW);
-    assert!(mempool.take_verification_job(FUNDED).iter().any(|(peer, _)| *peer == PEER));
-    mempool.queue.remove_source(Source::Other);
-    assert_eq!(mempool.queue.count_verifiable(), 0);
+    assert_eq!(counts, [1, 2, 4, 1].map(|factor| factor * BASE_CREDIT_COUNT));
+}
+
+/// A leader includes `count` transfers of a backlog in each block. Returns when one is overdue.
+fn find_complaint_time(count: usize, block_gap: Duration) -> Option<Duration> {
+    let (mut mempool, mut received) = (create_mempool(20_000), Vec::new());
+    mempool.submit_transactions(sign_transfers(1, 0..2000), FUNDED);
+    (0..200).map(|round| (round, round * block_gap)).find_map(|(round, now)| {
+        let conditions = Conditions { now, ..FUNDED };
+        received.extend(take_segment(&mut mempool, now).transactions);
+        let block = build_block(round.into(), Vec::from_iter(received.drain(..count)).into());
+        mempool.record_proposal(&block, None, now);
+        mempool.arrivals.committed_at = now;
+        (mempool.check_inclusion(BOUND, conditions).lateness > Lateness::Timely).then_some(now)
+    })
 }
 
 #[test]
-fn a_transfer_is_proposed_once_and_again_only_after_its_block_timed_out() {
-    let mut mempool = create_mempool();
-    let propose_transfers = |mempool: &mut Mempool| {
-        [0, 1, 0].into_iter().for_each(|it| mempool.queue.add_verified(sign_transfer(it), NOW));
-        let mut payload = Payload::default();
-        mempool.fill_payload(&mut payload, 1 << 20, FUNDED);
-        let nonces: Vec<_> = payload.transactions.iter().map(|it| it.body.nonce.0).collect();
-        mempool.record_proposal(&build_block(payload), None);
-        nonces
-    };
-    assert_eq!(propose_transfers(&mut mempool), [0, 1]);
-    assert!(propose_transfers(&mut mempool).is_empty());
-    mempool.record_timeout(&[]);
-    assert_eq!(propose_transfers(&mut mempool), [0, 1]);
+fn a_backlog_is_overdue_only_if_blocks_give_it_less_than_the_quota() {
+    let quota_count = (TUNING.total_quota_bytes / VALIDATOR_COUNT).div_ceil(TRANSFER_BYTES);
+    let (interval, timeout) = (BOUND.block_interval, BOUND.timeout);
+    assert_eq!(find_complaint_time(quota_count, interval), None);
+    assert_eq!(find_complaint_time(2 * quota_count, 4 * interval), None);
+    assert!(find_complaint_time(0, interval).is_some_and(|at| at < 2 * timeout));
+    assert!(find_complaint_time(quota_count / 2, interval).is_some_and(|at| at < 5 * timeout));
 }
 
 #[test]
-fn a_submission_past_the_limit_is_refused() {
-    let mut mempool = create_mempool();
-    mempool.submit_transactions([0, 1, 2, 0].map(sign_transfer).to_vec(), build_conditions(FUNDED));
-    assert_eq!(mempool.take_resolutions(), [(sign_transfer(2).get_id(), Resolution::Overloaded)]);
+fn transfers_that_become_invalid_are_evicted_whether_or_not_they_were_sent() {
+    let mut mempool = create_mempool(20_000);
+    mempool.submit_transactions(sign_transfers(1, 0..2 * BASE_CREDIT_COUNT), FUNDED);
+    take_segment(&mut mempool, Duration::ZERO);
+    let conditions = Conditions { now: BOUND.timeout, ..UNFUNDED };
+    mempool.record_commit(&build_block(1, Segment::default()), std::iter::empty(), conditions);
+    assert!(mempool.take_sendable(conditions).0.is_empty());
+    let resolutions: Vec<_> =
+        mempool.take_resolutions().into_iter().map(|(_, resolution)| resolution).collect();
+    assert_eq!(
+        (resolutions, mempool.count_pending()),
+        (vec![Resolution::Evicted; 2 * BASE_CREDIT_COUNT], 0)
+    );
 }
 
 #[test]
-fn a_transfer_is_overdue_only_while_the_present_leader_omits_it() {
-    let (mut mempool, timeout) = (create_mempool(), Duration::from_secs(1));
-    mempool.submit_transactions(vec![sign_transfer(0)], build_conditions(FUNDED));
-    assert!(!mempool.find_overdue_items((timeout, NOW), 0, timeout / 2).0);
-    assert!(!mempool.find_overdue_items((timeout, timeout), 0, timeout).0);
-    assert!(matches!(mempool.find_overdue_items((timeout, NOW), 0, timeout), (true, None)));
-    let (_, appeal) = mempool.find_overdue_items((timeout, NOW), 0, 2 * timeout);
-    let transactions = appeal.expect("the appeal is due").transactions;
-    assert_eq!(transactions, [sign_transfer(0).into_transaction()]);
-    mempool.record_proposal(&build_block(Payload { transactions, ..Payload::default() }), None);
-    assert!(!mempool.find_overdue_items((timeout, NOW), 0, 9 * timeout).0);
+fn validators_share_full_blocks_equally_and_unstaked_peers_get_a_quarter() {
+    let mut mempool = create_mempool(0);
+    for peer in 0..12 {
+        let first = 1000 * usize::from(peer);
+        enqueue_transfers(
+            &mut mempool,
+            build_route(peer, peer < 3),
+            sign_transfers(1, first..first + 1000),
+        );
+    }
+    let nonces: Vec<_> = (0..4).flat_map(|_| propose_nonces(&mut mempool)).collect();
+    for share_index in 0..4 {
+        let count = nonces.iter().filter(|nonce| (*nonce / 1000).min(3) == share_index).count();
+        assert!((23..=27).contains(&(100 * count / nonces.len())), "{count} of {}", nonces.len());
+    }
+}
+
+#[test]
+fn a_flood_from_unstaked_peers_wastes_little_verification_and_leaves_a_validator_its_turn() {
+    let (mut mempool, transfer) =
+        (create_mempool(0), sign_transfers(1, 0..1).remove(0).into_transaction());
+    for (peer, count) in [(1, 100_000), (2, 100_000), (0, 1)] {
+        mempool.receive_segment(
+            build_route(peer, peer == 0),
+            vec![transfer.clone(); count].into(),
+            FUNDED,
+        );
+    }
+    let job = mempool.take_verification_job(FUNDED);
+    let mut counts: Vec<_> =
+        job.iter().map(|batch| (batch.lane_id.0.peer.0[0], batch.transactions.len())).collect();
+    counts.sort_unstable();
+    let allowance = TUNING.initial_unstaked_allowance;
+    assert_eq!(counts, [(0, 1), (1, allowance), (2, allowance)]);
+    assert!(mempool.take_verification_job(FUNDED).is_empty());
+    [1, 2].iter().for_each(|peer| mempool.intake.remove_peer(&PublicKey([*peer; 32])));
+    assert!(mempool.intake.is_empty());
+}
+
+#[test]
+fn a_standby_proposes_each_transfer_once_unless_an_ancestor_has_it() {
+    let (mut mempool, transfers) = (create_mempool(0), sign_transfers(1, 0..3));
+    for gateway in [1, 2] {
+        enqueue_transfers(&mut mempool, build_route(gateway, true), transfers.clone());
+    }
+    let blocks = [0, 1].map(|index| {
+        build_block(index as u64, vec![transfers[index].get_transaction().clone()].into())
+    });
+    blocks.iter().for_each(|block| mempool.record_proposal(block, None, Duration::ZERO));
+    mempool.follow_branch(&blocks[..1], FUNDED);
+    let mut nonces = propose_nonces(&mut mempool);
+    nonces.sort_unstable();
+    assert_eq!(nonces, [1, 2]);
 }
 
 #[test]
 fn an_unknown_sender_is_judged_only_after_a_barrier_commits() {
-    for is_sender_known in [false, true] {
-        let (mut mempool, before) = (create_mempool(), State { is_sender_known: false });
-        mempool.submit_transactions(vec![sign_transfer(0)], build_conditions(&before));
-        mempool.barriers.sample_barrier(NOW, &mut Randomness::from_seed(1));
-        let barriers = mempool.take_forwards(&[PEER], false, NOW).0.remove(0).barriers;
-        let (empty, after) = (build_block(Payload::default()), State { is_sender_known });
-        mempool.record_commit(&empty, std::iter::empty(), build_conditions(&before));
+    for (later_conditions, refusal_count) in [(UNFUNDED, 1), (FUNDED, 0)] {
+        let mut mempool = create_mempool(2);
+        mempool.submit_transactions(sign_transfers(1, 0..1), UNFUNDED);
+        mempool.sample_barrier(Duration::ZERO, &mut Randomness::from_seed(1));
+        let block = build_block(2, take_segment(&mut mempool, Duration::ZERO));
+        mempool.record_commit(&build_block(1, Segment::default()), std::iter::empty(), UNFUNDED);
         assert!(mempool.take_resolutions().is_empty());
-        let block = build_block(Payload { barriers, ..Payload::default() });
-        mempool.record_commit(&block, std::iter::empty(), build_conditions(&after));
-        let refusal =
-            (!is_sender_known).then_some((sign_transfer(0).get_id(), Resolution::UnknownAccount));
-        assert_eq!(mempool.take_resolutions().pop(), refusal);
-        assert_eq!(mempool.count_pending(), usize::from(is_sender_known));
+        mempool.record_commit(&block, std::iter::empty(), later_conditions);
+        let refusal = (sign_transfers(1, 0..1)[0].get_id(), Resolution::UnknownAccount);
+        assert_eq!(mempool.take_resolutions(), vec![refusal; refusal_count]);
+        assert_eq!(mempool.count_pending(), 1 - refusal_count);
     }
 }
 
 #[test]
-fn a_barrier_is_resent_once_a_commit_passes_its_orphaned_block() {
-    let (mut mempool, state) = (create_mempool(), State { is_sender_known: true });
+fn items_are_resent_once_a_commit_passes_their_orphaned_block() {
+    let mut mempool = create_mempool(2);
+    mempool.submit_transactions(sign_transfers(1, 0..1), FUNDED);
     mempool.barriers.add_read(0);
-    mempool.barriers.sample_barrier(NOW, &mut Randomness::from_seed(1));
-    let barriers = mempool.take_forwards(&[PEER], false, NOW).0.remove(0).barriers;
-    let mut orphan = build_block(Payload { barriers: barriers.clone(), ..Payload::default() });
-    orphan.header.round = Round(2);
-    mempool.record_proposal(&orphan, None);
-    for (round, expected) in [(1, None), (3, Some(barriers))] {
-        let mut block = build_block(Payload::default());
-        block.header.round = Round(round);
-        mempool.record_commit(&block, std::iter::empty(), build_conditions(&state));
-        mempool.resend_old_items(Duration::ZERO, true, NOW);
-        let forward = mempool.take_forwards(&[PEER], false, NOW).0.pop();
-        assert_eq!(forward.map(|it| it.barriers), expected);
+    mempool.sample_barrier(Duration::ZERO, &mut Randomness::from_seed(1));
+    let segment = take_segment(&mut mempool, Duration::ZERO);
+    assert_eq!(segment.count_items(), 2);
+    mempool.record_proposal(&build_block(2, segment.clone()), None, Duration::ZERO);
+    for (round, expected) in [(1, Segment::default()), (3, segment)] {
+        mempool.record_commit(&build_block(round, Segment::default()), std::iter::empty(), FUNDED);
+        assert_eq!(take_segment(&mut mempool, BOUND.timeout), expected);
     }
 }

@@ -75,7 +75,8 @@ impl Metrics {
             Resolution::Expired => "expired",
             Resolution::ExpiryTooFar => "expiry_too_far",
             Resolution::UnknownAccount => "unknown_account",
-            Resolution::Overloaded => "overloaded",
+            Resolution::Evicted => "evicted",
+            Resolution::Overloaded | Resolution::SenderOverloaded => "overloaded",
             Resolution::Stale => "stale",
         };
         self.resolutions.get_or_create(&[("result", result)]).inc();

@@ -128,11 +128,8 @@ impl StageTracer {
             Input::Verifier(VerifierInput::Verify(VerificationJob::Payload { block, .. })) => {
                 self.record_header(&block.header, now);
             }
-            Input::Verifier(VerifierInput::Verify(VerificationJob::Transactions {
-                groups,
-                ..
-            })) => {
-                let transaction = groups.first()?.1.first()?;
+            Input::Verifier(VerifierInput::Verify(VerificationJob::Batches(batches))) => {
+                let transaction = batches.first()?.transactions.first()?;
                 self.arrival.get_or_insert((transaction.get_id(), now.monotonic));
             }
             Input::Journal(JournalInput::Append { records, sync_id }) => {

@@ -240,7 +240,11 @@ impl Checker {
             }
             Resolution::Expired => id.get_expiry_ms() <= self.model.timestamp_ms,
             Resolution::UnknownAccount => entry.is_none(),
-            Resolution::ExpiryTooFar | Resolution::Overloaded | Resolution::Stale => true,
+            Resolution::ExpiryTooFar
+            | Resolution::Evicted
+            | Resolution::Overloaded
+            | Resolution::SenderOverloaded
+            | Resolution::Stale => true,
         };
         require!(
             is_true,

@@ -39,6 +39,10 @@ impl Clients {
 }
 
 impl Simulation {
+    pub fn get_owner_key(&self, node: NodeIndex) -> &handoff_crypto::SigningKey {
+        &self.chain.owners[self.nodes[node].owner]
+    }
+
     fn sign_action(
         &mut self,
         owner: usize,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use handoff_consensus::{ConsensusMessage, PartialAggregate, Vote};
 use handoff_crypto::SigningKey;
 use handoff_dissemination::Shard;
-use handoff_engine::{Input, Message};
+use handoff_engine::{Input, Message, Segment};
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
     Action, Amount, Barrier, Channel, Epoch, Hash, Header, Height, Nonce, Payload, Peer, PublicKey,
@@ -38,6 +38,8 @@ pub enum Flood {
     InvalidCertificates,
     /// Appeals with invalid transactions, and with barriers that it never forwarded.
     InvalidAppeals,
+    /// Appeals with such barriers alone, which no node can tell from valid ones.
+    BarrierAppeals,
     /// Sends invalid votes and partial aggregates, for the newest block and for unknown ones.
     InvalidVotes,
     /// Sends shards that no proposal names.
@@ -53,12 +55,13 @@ pub enum Flood {
 }
 
 impl Flood {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::OversizedAddresses,
         Self::InvalidTransactions,
         Self::UnfundedTransfers,
         Self::InvalidCertificates,
         Self::InvalidAppeals,
+        Self::BarrierAppeals,
         Self::InvalidVotes,
         Self::UnusedShards,
         Self::FutureProposals,
@@ -143,25 +146,25 @@ impl Simulation {
         match flood {
             Flood::OversizedAddresses => {
                 let action = Action::SetAddress { address: "a".repeat(MAX_PAYLOAD_BYTES) };
-                vec![Message::Transactions(self.forge_transactions(action, 1))]
+                vec![Message::Stream(self.forge_transactions(action, 1).into())]
             }
             Flood::InvalidTransactions => {
                 let count = INVALID_TRANSACTION_COUNT / 2;
                 let mut transactions = self.forge_transactions(Action::Leave {}, count);
                 transactions.extend(self.forge_transactions(self.create_transfer(), count));
-                vec![Message::Transactions(transactions)]
+                vec![Message::Stream(transactions.into())]
             }
             Flood::UnfundedTransfers => {
                 let sign_transfer = |_| self.sign_as_unfunded_account(self.create_transfer());
-                vec![Message::Transactions(
-                    (0..UNFUNDED_TRANSFER_COUNT).map(sign_transfer).collect(),
-                )]
+                let transfers: Vec<_> = (0..UNFUNDED_TRANSFER_COUNT).map(sign_transfer).collect();
+                vec![Message::Stream(transfers.into())]
             }
-            Flood::InvalidAppeals => {
+            Flood::InvalidAppeals | Flood::BarrierAppeals => {
+                let count = if flood == Flood::InvalidAppeals { 16 } else { 0 };
                 let create_message = |_| {
-                    let transactions = self.forge_transactions(self.create_transfer(), 16);
-                    let barrier = Some(Barrier(self.randomness.sample_bytes()));
-                    Message::Appeal { transactions, barrier }
+                    let transactions = self.forge_transactions(self.create_transfer(), count);
+                    let barriers = vec![Barrier(self.randomness.sample_bytes())];
+                    Message::Appeal(Segment { barriers, ..transactions.into() })
                 };
                 (0..SMALL_MESSAGE_COUNT).map(create_message).collect()
             }
@@ -215,7 +218,10 @@ impl Simulation {
             }
             Flood::Requests => {
                 let create_message = |index| match index % 5 {
-                    0 => Message::Barriers(vec![Barrier(self.randomness.sample_bytes()); 64]),
+                    0 => Message::Stream(Segment {
+                        barriers: vec![Barrier(self.randomness.sample_bytes()); 64],
+                        ..Segment::default()
+                    }),
                     1 => Message::Locality(PublicKey(self.randomness.sample_bytes())),
                     2 => Message::Subscribe,
                     3 => Message::Probe { challenge: Barrier(self.randomness.sample_bytes()) },

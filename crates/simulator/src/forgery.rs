@@ -23,8 +23,7 @@ use crate::{Content, Misbehavior, Model, NodeIndex, Simulation};
 /// Returns a proposal without certificates, whether or not the header needs a justification.
 pub fn create_proposal_message(header: Header, payload: Arc<Payload>) -> Message {
     let (justification, certificates, routing) = (None, Vec::new(), Routing::default());
-    let proposal =
-        Box::new(Proposal { header, justification, certificates, routing, is_congested: false });
+    let proposal = Box::new(Proposal { header, justification, certificates, routing });
     Message::Proposal { proposal, payload: Delivery::Inline(payload) }
 }
 

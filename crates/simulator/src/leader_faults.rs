@@ -58,22 +58,23 @@ pub(crate) struct Censorship {
 /// message is of another kind, and otherwise whether anything remains.
 fn retain_requests(message: &mut Message, mut predicate: impl FnMut(Hash) -> bool) -> Option<bool> {
     let mut is_retained = |bytes: Vec<u8>| predicate(handoff_crypto::hash_parts(&[&bytes]));
-    match message {
-        Message::Transactions(transactions) | Message::GatewayTransactions(transactions) => {
-            transactions.retain(|transaction| is_retained(encode(transaction)));
-            Some(!transactions.is_empty())
+    let segments = match message {
+        Message::Stream(segment) | Message::GatewayStream(segment) | Message::Appeal(segment) => {
+            vec![segment]
         }
-        Message::Barriers(barriers) => {
-            barriers.retain(|barrier| is_retained(encode(barrier)));
-            Some(!barriers.is_empty())
+        Message::RelayedStreams(streams) => {
+            streams.iter_mut().map(|(_, segment)| segment).collect()
         }
-        Message::Appeal { transactions, barrier } => {
-            transactions.retain(|transaction| is_retained(encode(transaction)));
-            *barrier = barrier.filter(|barrier| is_retained(encode(barrier)));
-            Some(!transactions.is_empty() || barrier.is_some())
-        }
-        _ => None,
+        _ => return None,
+    };
+    let mut item_count = 0;
+    for segment in segments {
+        segment.barriers.retain(|barrier| is_retained(encode(barrier)));
+        segment.urgent.retain(|transaction| is_retained(encode(transaction)));
+        segment.transactions.retain(|transaction| is_retained(encode(transaction)));
+        item_count += segment.count_items();
     }
+    Some(item_count > 0)
 }
 
 impl Censorship {

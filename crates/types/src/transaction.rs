@@ -184,7 +184,7 @@ impl Transaction {
 
 /// An unverified transaction with its digest, so that its id and its verification share one hash.
 pub struct HashedTransaction {
-    digest: Hash,
+    pub(crate) digest: Hash,
     transaction: Transaction,
 }
 
@@ -208,12 +208,12 @@ impl HashedTransaction {
         Ok(self.into_verified())
     }
 
-    fn into_verified(self) -> VerifiedTransaction {
+    pub(crate) fn into_verified(self) -> VerifiedTransaction {
         VerifiedTransaction { id: self.get_id(), transaction: self.transaction }
     }
 }
 
-fn verify_with_digests<'a>(
+pub(crate) fn verify_with_digests<'a>(
     items: impl Iterator<Item = (&'a Transaction, &'a Hash)> + Clone,
     randomness: &mut Randomness,
 ) -> Result<(), TransactionError> {
@@ -260,26 +260,6 @@ pub fn verify_hashed_transactions(
     let mut results = verify_hashed_transactions(transactions, randomness);
     results.extend(verify_hashed_transactions(second_half, randomness));
     results
-}
-
-/// Returns one result for each group: one batch if all are valid, and otherwise one more batch for
-/// each group. So an invalid group costs no search for the transactions at fault.
-pub fn verify_transaction_groups(
-    groups: Vec<Vec<HashedTransaction>>,
-    randomness: &mut Randomness,
-) -> Vec<Result<Vec<VerifiedTransaction>, TransactionError>> {
-    let mut verify_groups = |groups: &[Vec<HashedTransaction>]| {
-        let items = groups.iter().flatten().map(|hashed| (&hashed.transaction, &hashed.digest));
-        verify_with_digests(items, randomness)
-    };
-    let are_all_valid = groups.len() > 1 && verify_groups(&groups).is_ok();
-    let verify_group = |group: Vec<HashedTransaction>| {
-        if !are_all_valid {
-            verify_groups(std::slice::from_ref(&group))?;
-        }
-        Ok(group.into_iter().map(HashedTransaction::into_verified).collect())
-    };
-    groups.into_iter().map(verify_group).collect()
 }
 
 /// A transaction whose form and signature this process has checked.

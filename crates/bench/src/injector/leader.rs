@@ -67,10 +67,10 @@ impl ProposalThrottle {
 pub(super) fn is_forwarded(message: &Message) -> bool {
     matches!(
         message,
-        Message::Transactions(_)
-            | Message::GatewayTransactions(_)
-            | Message::Barriers(_)
-            | Message::Appeal { .. }
+        Message::Stream(_)
+            | Message::GatewayStream(_)
+            | Message::RelayedStreams(_)
+            | Message::Appeal(_)
     )
 }
 

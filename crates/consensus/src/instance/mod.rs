@@ -456,6 +456,12 @@ impl Consensus {
         self.aggregator.has_role()
     }
 
+    /// Lists the validators through which `member` sends its stream to the proposers.
+    pub fn list_gateways(&self, member: ValidatorIndex) -> Vec<ValidatorIndex> {
+        let group = self.leadership.routing.find_group(member);
+        group.map(|group| group.aggregators.clone()).unwrap_or_default()
+    }
+
     /// Whether the validator complains or bypasses its aggregator, and so may be missing proposals.
     pub fn needs_direct_proposals(&self, index: ValidatorIndex, now: Duration) -> bool {
         self.timeouts.is_complaining(index, now) || self.selector.is_bypassing(index, now)

@@ -216,8 +216,7 @@ impl Consensus {
         let slot_at = self.handover.last_slot_at + interval;
         let is_on_schedule = (slot_at..slot_at + interval / 2).contains(&now.monotonic);
         self.handover.last_slot_at = if is_on_schedule { slot_at } else { now.monotonic };
-        let proposal =
-            Proposal { header, justification, certificates, routing, is_congested: false };
+        let proposal = Proposal { header, justification, certificates, routing };
         if let Some(hash) = self.accept_proposal(&proposal, get_round_trip, now.monotonic) {
             self.tree.insert_payload(&hash, payload, true);
             self.approve_payload(&hash);

@@ -13,7 +13,6 @@ use super::voting::MAX_PENDING_SYNCS;
 use super::{Consensus, Effect, Recipients, RoundTrips};
 use crate::pacemaker::LeaderFault;
 use crate::timeouts::COMPLAINT_LIFETIME;
-use crate::window::BUSY_WINDOW;
 use crate::{Certificates, ConsensusMessage, Timeout};
 
 #[derive(Default)]
@@ -34,13 +33,10 @@ impl Consensus {
         self.own_complaint.is_overdue = is_overdue;
     }
 
-    /// Returns how long the leader may take to propose what it receives, unless it is waiting for
-    /// commits.
-    pub fn get_inclusion_timeout(&self) -> Option<Duration> {
+    /// Returns how long the leader may take to propose what it receives.
+    pub fn get_inclusion_timeout(&self) -> Duration {
         let timing = &self.pacemaker.timing;
-        let (window, _) = self.measure_undecided_blocks();
-        let timeout = timing.block_interval + timing.processing_margin;
-        (!window.exceeds(BUSY_WINDOW)).then(|| timeout * self.pacemaker.get_backoff_factor())
+        (timing.block_interval + timing.processing_margin) * self.pacemaker.get_backoff_factor()
     }
 
     /// Whether this node has received a proposal of the leader's term, and expects another.

@@ -70,8 +70,7 @@ fn deliver_routing(
         Routing { groups: groups.iter().map(build_group).collect(), ..Routing::default() };
     let block = build_block(None, build_round(1, 0));
     let (header, certificates) = (block.header.clone(), Vec::new());
-    let proposal =
-        Proposal { header, justification: None, certificates, routing, is_congested: false };
+    let proposal = Proposal { header, justification: None, certificates, routing };
     let result = committee.node.handle_proposal(&proposal, &get_round_trip, Duration::ZERO);
     result.expect("the proposal is well-formed");
     block.header.compute_vote_target()

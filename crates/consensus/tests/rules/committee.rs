@@ -170,7 +170,6 @@ impl Committee {
             justification: justification.map(Box::new),
             certificates: Vec::new(),
             routing: Routing::default(),
-            is_congested: false,
         };
         let acceptance = self.node.handle_proposal(&proposal, &get_round_trip, self.now.monotonic);
         if let Acceptance::Accepted(hash) = acceptance? {

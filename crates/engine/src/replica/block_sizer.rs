@@ -2,13 +2,16 @@
 //!
 //! Blocks that exceed what the validators can take in only queue up in their links and mailboxes,
 //! where they cause fetches and timeouts. So blocks grow while commits are quick and shrink while
-//! they are late, and a backlog stays in the leader's queue, which refuses clients.
+//! they are late, and a backlog stays in the queues of the leader and the origins.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A block may always have this size, which leaves room for transfers beside the most barriers
-/// and stake changes.
-pub(super) const MIN_CONTENT_BYTES: usize = 128 << 10;
+use handoff_mempool::FlowTuning;
+
+pub(super) const MIN_CONTENT_BYTES: usize = FlowTuning::DEFAULT.min_block_bytes;
+const TRANSFER_BYTES: usize = 165;
+const SECOND: Duration = Duration::from_secs(1);
 /// While commits are quick, a burst starts at this rate, which is 38,000 transfers a second.
 const INITIAL_BYTES_PER_SECOND: f64 = (6 << 20) as f64;
 /// The most by which the stream may exceed its recent peak.
@@ -23,6 +26,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(super) struct BlockSizer {
+    /// The arrival time and the transaction count of each block of the last second.
+    recent_counts: VecDeque<(Duration, usize)>,
     /// It decays from `last_block_at` on.
     peak_bytes_per_second: f64,
     last_block_at: Duration,
@@ -31,8 +36,20 @@ pub(super) struct BlockSizer {
 }
 
 impl BlockSizer {
-    /// Follows every leader's blocks. `bytes_per_second` is the rate of the last second.
-    pub fn record_block(&mut self, bytes_per_second: usize, now: Duration) {
+    /// Returns the number of transactions that were proposed in the last second.
+    pub fn get_transaction_rate(&self, now: Duration) -> usize {
+        let recent = self.recent_counts.iter().filter(|(at, _)| now < *at + SECOND);
+        recent.map(|(_, count)| count).sum()
+    }
+
+    /// Follows every leader's blocks.
+    pub fn record_block(&mut self, transaction_count: usize, now: Duration) {
+        while self.recent_counts.pop_front_if(|(at, _)| now >= *at + SECOND).is_some() {}
+        self.recent_counts.push_back((now, transaction_count));
+        self.record_rate(self.get_transaction_rate(now) * TRANSFER_BYTES, now);
+    }
+
+    fn record_rate(&mut self, bytes_per_second: usize, now: Duration) {
         self.peak_bytes_per_second = self.get_peak_rate(now).max(bytes_per_second as f64);
         self.last_block_at = now;
     }
@@ -79,7 +96,7 @@ mod tests {
 
     fn create_loaded_sizer() -> BlockSizer {
         let mut sizer = BlockSizer::default();
-        sizer.record_block(10 * BLOCK_BYTES, Duration::ZERO);
+        sizer.record_rate(10 * BLOCK_BYTES, Duration::ZERO);
         sizer
     }
 
@@ -95,7 +112,7 @@ mod tests {
     #[test]
     fn the_rate_resumes_after_a_second_without_blocks() {
         let (mut sizer, now) = (create_loaded_sizer(), Duration::from_secs(1));
-        sizer.record_block(0, now);
+        sizer.record_rate(0, now);
         assert!(sizer.update_limit(Duration::ZERO, TIMEOUT, now + INTERVAL) > BLOCK_BYTES);
     }
 
@@ -104,7 +121,7 @@ mod tests {
         let (mut sizer, mut block_bytes) = (create_loaded_sizer(), 0);
         for now in (1..200).map(|index| index * INTERVAL) {
             block_bytes = sizer.update_limit(2 * TIMEOUT, TIMEOUT, now);
-            sizer.record_block(10 * block_bytes, now);
+            sizer.record_rate(10 * block_bytes, now);
         }
         assert!(block_bytes > BLOCK_BYTES, "{block_bytes} bytes");
     }

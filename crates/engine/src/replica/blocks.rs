@@ -17,7 +17,7 @@ use handoff_types::{
 use super::Replica;
 use super::peer_limits::Sender;
 use super::progress::sample_peer;
-use super::proposing::{MAX_RELAYED_INLINE_BYTES, TRANSFER_BYTES};
+use super::proposing::MAX_RELAYED_INLINE_BYTES;
 use crate::{Delivery, Host, Message, hash_proposal};
 
 /// Committed blocks stay in memory, up to both limits, for peers that just missed them.
@@ -104,9 +104,6 @@ impl Replica {
         tracing::trace!(epoch = %header.epoch, round = %header.round, "received a header");
         let acceptance =
             live.consensus.handle_proposal(&proposal, &live.bind_round_trips(host), now)?;
-        if proposal.is_congested && matches!(acceptance, Acceptance::Accepted(_)) {
-            self.mempool.record_overload(now);
-        }
         match (acceptance, payload) {
             (Acceptance::Accepted(block_hash), Delivery::Inline(payload)) => {
                 self.add_payload(&block_hash, payload, now)?;
@@ -141,7 +138,6 @@ impl Replica {
         host: &mut dyn Host,
     ) {
         let (header, now) = (&proposal.header, host.get_time().monotonic);
-        let load_delay = self.get_load_delay(now);
         let Some(live) = self.epochs.find_epoch(header.epoch) else { return };
         let Some(member) =
             live.state.get_validators().get_members().get(usize::from(header.proposer))
@@ -189,15 +185,6 @@ impl Replica {
         {
             sender_index.into_iter().for_each(|index| live.consensus.distrust_validator(index));
             return self.limits.penalize_peer(sender, &error, now);
-        }
-        let own_group =
-            live.consensus.get_own_index().and_then(|it| proposal.routing.find_group(it));
-        if !is_direct
-            && own_group
-                .zip(sender_index)
-                .is_some_and(|(group, it)| group.aggregators.contains(&it))
-        {
-            self.gateway.record_relay(sender.identity, load_delay, now);
         }
         let relayed = (!recipients.is_empty()).then(|| Message::SignedProposal {
             proposal: proposal.clone(),
@@ -247,22 +234,11 @@ impl Replica {
         now: Duration,
     ) {
         tracing::trace!(epoch = %block.header.epoch, round = %block.header.round, "has the payload");
-        self.mempool.record_proposal(block, own_ids);
-        self.record_load(block, now);
-        if self.options.has_shared_cores
-            && get_encoded_size(&block.payload) >= self.get_shared_core_content_bytes() * 9 / 10
-        {
-            self.last_full_block_at = Some(now);
-        }
+        self.mempool.record_proposal(block, own_ids, now);
+        self.block_sizer.record_block(block.payload.transactions.len(), now);
         if let Some(switch) = block.payload.get_switch() {
             self.predicted_leader = predict_first_leader(self.get_state(), &block.header, switch);
         }
-    }
-
-    /// Counts a block towards the rate from which the timers and the block size follow.
-    pub(super) fn record_load(&mut self, block: &Block, now: Duration) {
-        self.mempool.record_load(block, now);
-        self.block_sizer.record_block(self.mempool.get_proposal_rate(now) * TRANSFER_BYTES, now);
     }
 
     pub(super) fn receive_fetched_blocks(

@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_epoch::match_command;
+use handoff_mempool::{BlockArrivals, InclusionBound, InclusionTimer, Lateness};
 use handoff_types::{
     Epoch, EpochState, Phase, Placement, PlacementError, PublicKey, ReconfigurationCommand,
-    RoundTripReport, Threshold, ValidatorIndex, check_stake,
+    RoundTripReport, Threshold, ValidatorIndex, check_stake, compute_transfer_time,
+    get_encoded_size,
 };
 
 /// An epoch's first placement is due this long after its start. The time grows eightfold for each
@@ -22,13 +24,19 @@ const REPORT_GRACE_PERIOD: Duration = Duration::from_millis(400);
 /// In one locality, reports start once some validator has been unreachable for this long.
 const MIN_REPORTED_ABSENCE: Duration = Duration::from_secs(30);
 
+/// A verified handoff step that has not committed. It is too large and too urgent for a gateway to
+/// verify, so it goes directly to every proposer.
+struct PendingCommand {
+    command: ReconfigurationCommand,
+    informed_proposers: Vec<PublicKey>,
+    /// It runs from the first send on, while the command is in no block.
+    timer: Option<InclusionTimer>,
+    has_appealed: bool,
+}
+
 #[derive(Default)]
 pub(super) struct CommandPool {
-    /// It is verified.
-    command: Option<ReconfigurationCommand>,
-    /// The proposers that have been sent the command, and when to send it to them again.
-    informed_proposers: Vec<PublicKey>,
-    resend_at: Duration,
+    pending: Option<PendingCommand>,
     /// The epoch and the sequence number of the placement that the reports are for.
     placement_id: (Epoch, u64),
     reports: BTreeMap<ValidatorIndex, RoundTripReport>,
@@ -40,7 +48,7 @@ pub(super) struct CommandPool {
 impl CommandPool {
     /// Whether `command` is the handoff step that the phase waits for, and this pool lacks it.
     pub fn is_needed(&self, state: &EpochState, command: &ReconfigurationCommand) -> bool {
-        self.command.is_none()
+        self.pending.is_none()
             && !matches!(command, ReconfigurationCommand::Placement(_))
             && match_command(state, command).is_ok()
     }
@@ -48,14 +56,19 @@ impl CommandPool {
     /// `command` must be verified.
     pub fn add_command(&mut self, state: &EpochState, command: ReconfigurationCommand) {
         if self.is_needed(state, &command) {
-            self.command = Some(command);
-            self.informed_proposers.clear();
+            let informed_proposers = Vec::new();
+            self.pending = Some(PendingCommand {
+                command,
+                informed_proposers,
+                timer: None,
+                has_appealed: false,
+            });
         }
     }
 
     /// Drops what the new state no longer accepts.
     pub fn follow_state(&mut self, state: &EpochState) {
-        self.command.take_if(|command| match_command(state, command).is_err());
+        self.pending.take_if(|pending| match_command(state, &pending.command).is_err());
         let placement_id = (state.get_epoch(), state.get_placement_sequence());
         if std::mem::replace(&mut self.placement_id, placement_id) != placement_id {
             self.reports.clear();
@@ -63,24 +76,50 @@ impl CommandPool {
         }
     }
 
+    pub fn get_pending_command(&self) -> Option<&ReconfigurationCommand> {
+        self.pending.as_ref().map(|pending| &pending.command)
+    }
+
     /// Returns the command, with those of `proposers` that are due to be sent it.
     pub fn take_forward(
         &mut self,
         proposers: &[PublicKey],
-        resend_interval: Duration,
         now: Duration,
     ) -> Option<(ReconfigurationCommand, Vec<PublicKey>)> {
-        let command = self.command.as_ref()?;
-        if now >= self.resend_at {
-            self.informed_proposers.clear();
-        }
+        let pending = self.pending.as_mut()?;
+        pending.timer.get_or_insert(InclusionTimer::new(now));
+        let informed = std::mem::replace(&mut pending.informed_proposers, proposers.to_vec());
         let recipients: Vec<_> =
-            proposers.iter().filter(|it| !self.informed_proposers.contains(it)).copied().collect();
-        if recipients.is_empty() {
-            return None;
+            proposers.iter().filter(|proposer| !informed.contains(proposer)).copied().collect();
+        (!recipients.is_empty()).then(|| (pending.command.clone(), recipients))
+    }
+
+    /// Applies the inclusion bound to the command. `is_proposed` says whether an uncommitted block
+    /// has the step that the phase waits for.
+    pub fn check_inclusion(
+        &mut self,
+        is_proposed: bool,
+        mut bound: InclusionBound,
+        arrivals: BlockArrivals,
+        now: Duration,
+    ) -> Lateness {
+        let Some(pending) = &mut self.pending else { return Lateness::Timely };
+        pending.timer.take_if(|_| is_proposed);
+        let Some(timer) = &mut pending.timer else { return Lateness::Timely };
+        bound.timeout += compute_transfer_time(get_encoded_size(&pending.command));
+        let (is_resend_due, lateness) = timer.assess_delay(Duration::ZERO, bound, arrivals);
+        if is_resend_due {
+            timer.record_resend(now);
+            pending.informed_proposers.clear();
         }
-        (self.informed_proposers, self.resend_at) = (proposers.to_vec(), now + resend_interval);
-        Some((command.clone(), recipients))
+        pending.has_appealed &= lateness > Lateness::Timely;
+        lateness
+    }
+
+    /// Returns the command for all validators, once for each leader that omits it.
+    pub fn take_appeal(&mut self) -> Option<ReconfigurationCommand> {
+        let pending = self.pending.as_mut()?;
+        (!std::mem::replace(&mut pending.has_appealed, true)).then(|| pending.command.clone())
     }
 
     /// Whether a validator has long been unreachable, or an earlier placement may need correcting.
@@ -135,7 +174,7 @@ impl CommandPool {
     }
 
     pub fn has_command(&self, state: &EpochState, now: Duration) -> bool {
-        self.command.is_some()
+        self.pending.is_some()
             || (matches!(state.phase, Phase::Active)
                 && self.placement_due_at.is_some_and(|at| now >= at))
     }
@@ -146,6 +185,7 @@ impl CommandPool {
             let placement = Placement::new(state, self.reports.values().cloned());
             ReconfigurationCommand::Placement(Arc::new(placement))
         };
-        self.has_command(state, now).then(|| self.command.clone().unwrap_or_else(build_placement))
+        self.has_command(state, now)
+            .then(|| self.get_pending_command().cloned().unwrap_or_else(build_placement))
     }
 }

@@ -10,7 +10,6 @@ use handoff_types::{CommittedBlocks, Time};
 
 use super::Replica;
 use super::epochs::Environment;
-use super::forwarding::ChainState;
 use crate::{ArchiveInput, Host, KeysInput, Notification};
 
 impl Replica {
@@ -42,7 +41,7 @@ impl Replica {
             self.apply_page(page, true, host);
             let executed = head.next()..=self.chain.get_head().height;
             for block in blocks.iter().filter(|it| executed.contains(&it.header.height)) {
-                self.record_load(block, now);
+                self.block_sizer.record_block(block.payload.transactions.len(), now);
             }
             return Ok(());
         }
@@ -138,7 +137,9 @@ impl Replica {
             host.post(ArchiveInput::Installed(Box::new(self.chain.take_snapshot())));
             host.post(KeysInput::EpochState(self.chain.get_view().clone()));
             self.adopt_chain_state(host);
-            self.mempool.record_snapshot((epoch, head.round), &ChainState(&self.chain));
+            self.use_mempool(host.get_time(), |mempool, conditions| {
+                mempool.record_snapshot((epoch, head.round), conditions)
+            });
         }
         self.report_progress(host);
     }

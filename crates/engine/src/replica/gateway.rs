@@ -1,72 +1,121 @@
-//! Forwarding transactions through the aggregators, which batch them for the leader.
+//! Receiving other nodes' streams as a proposer or a gateway, and relaying them as a gateway.
 //!
 //! A message for each transaction from each node would be most of a leader's packets. So a node
-//! sends its transactions to the aggregator that last relayed a proposal to it. That *gateway*
-//! verifies them, since the leader holds it responsible, and passes them on every few milliseconds.
+//! sends its stream to the aggregators of its locality. Each of these *gateways* verifies it, since
+//! the proposers hold the gateway responsible, and relays it in batches.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use handoff_types::{ChainId, HashedTransaction, PublicKey, Transaction};
+use handoff_mempool::{Batch, Purpose, Route, Segment};
+use handoff_types::{PublicKey, VerifiedTransaction};
 
-/// An aggregator counts as running for this long after it relayed a proposal.
-const RELAY_LIFETIME: Duration = Duration::from_millis(60);
-const BATCH_INTERVAL: Duration = Duration::from_millis(6);
-/// Past either limit, which is about 2 MiB for all, transactions are dropped. Their node then
-/// sends them directly.
-const MAX_TRANSACTION_COUNT: usize = 8192;
-const MAX_COUNT_PER_PEER: usize = 2048;
+use super::Replica;
+use super::epochs::LiveEpoch;
+use super::peer_limits::Sender;
+use crate::{Host, Message};
 
-#[derive(Default)]
-pub(super) struct Gateway {
-    last_relay: Option<(PublicKey, Duration)>,
-    received: BTreeMap<PublicKey, Vec<HashedTransaction>>,
-    received_count: usize,
-    next_batch_at: Duration,
-}
-
-impl Gateway {
-    /// `load_delay` is what the present load adds between two proposals.
-    pub fn record_relay(&mut self, aggregator: PublicKey, load_delay: Duration, now: Duration) {
-        self.last_relay = Some((aggregator, now + load_delay + RELAY_LIFETIME));
+impl Replica {
+    /// Lists the gateways of `origin` in the newest live epoch that gives it any.
+    pub(super) fn list_gateways(&self, origin: &PublicKey) -> Vec<PublicKey> {
+        let epochs = self.epochs.next.iter().chain([&self.epochs.current]);
+        let mut lists = epochs.filter_map(|live| {
+            let indices =
+                live.consensus.list_gateways(live.state.get_validators().find_identity(origin)?);
+            Some(indices.into_iter().map(|index| live.get_identity(index)).collect::<Vec<_>>())
+        });
+        lists.find(|gateways| !gateways.is_empty()).unwrap_or_default()
     }
 
-    /// Returns the gateway of this node's own transactions.
-    pub fn find_gateway(&self, now: Duration) -> Option<PublicKey> {
-        self.last_relay
-            .filter(|(_, expires_at)| now < *expires_at)
-            .map(|(aggregator, _)| aggregator)
-    }
-
-    pub fn add_transactions(
+    /// Takes a segment of the sender's own stream.
+    pub(super) fn receive_segment(
         &mut self,
-        peer: PublicKey,
-        transactions: Vec<Transaction>,
-        chain_id: &ChainId,
+        sender: &Sender,
+        purpose: Purpose,
+        segment: Segment,
+        host: &dyn Host,
     ) {
-        let received = self.received.entry(peer).or_default();
-        let free_count =
-            (MAX_COUNT_PER_PEER - received.len()).min(MAX_TRANSACTION_COUNT - self.received_count);
-        self.received_count += transactions.len().min(free_count);
-        received.extend(
-            transactions
-                .into_iter()
-                .take(free_count)
-                .map(|it| HashedTransaction::new(chain_id, it)),
-        );
+        let (peer, is_staked) = (sender.identity, sender.is_validator());
+        let is_gateway = || {
+            self.observers.has_subscriber(&peer)
+                || (is_staked && self.epochs.iter().any(|live| live.consensus.is_aggregating()))
+        };
+        if purpose != Purpose::Relay || is_gateway() {
+            let route = Route { peer, is_staked, origin: Some(peer), purpose };
+            self.use_mempool(host.get_time(), |mempool, conditions| {
+                mempool.receive_segment(route, segment, conditions)
+            });
+        }
     }
 
-    pub fn get_batch_time(&self) -> Option<Duration> {
-        (self.received_count > 0).then_some(self.next_batch_at)
+    /// A validator gets separate lanes only for the origins whose gateway it is.
+    fn build_relayed_route(&self, gateway: PublicKey, origin: PublicKey) -> Route {
+        let origin = self.list_gateways(&origin).contains(&gateway).then_some(origin);
+        Route { peer: gateway, is_staked: true, origin, purpose: Purpose::Propose }
     }
 
-    /// The batches move apart with the blocks, since each costs the leader a packet.
-    pub fn take_batch(
+    pub(super) fn receive_relayed_segments(
         &mut self,
-        load_delay: Duration,
-        now: Duration,
-    ) -> Vec<(PublicKey, Vec<HashedTransaction>)> {
-        (self.received_count, self.next_batch_at) = (0, now + BATCH_INTERVAL + load_delay / 3);
-        std::mem::take(&mut self.received).into_iter().collect()
+        gateway: PublicKey,
+        segments: Vec<(PublicKey, Segment)>,
+        host: &dyn Host,
+    ) {
+        for (origin, segment) in segments {
+            let route = self.build_relayed_route(gateway, origin);
+            self.use_mempool(host.get_time(), |mempool, conditions| {
+                mempool.receive_segment(route, segment, conditions)
+            });
+        }
+    }
+
+    /// Has the received items verified, and returns when to continue. A leader does so at once,
+    /// and any other node collects a batch first.
+    pub(super) fn verify_received_items(&mut self, host: &mut dyn Host) -> Option<Duration> {
+        if self.mempool.intake.is_empty() {
+            return None;
+        }
+        let now = host.get_time();
+        let is_leader =
+            |live: &LiveEpoch| live.consensus.get_leader() == live.consensus.get_own_index();
+        if now.monotonic < self.forwarder.next_job_at && !self.epochs.iter().any(is_leader) {
+            return Some(self.forwarder.next_job_at);
+        }
+        while self.verification.can_request_batches() {
+            let batches = self
+                .use_mempool(now, |mempool, conditions| mempool.take_verification_job(conditions));
+            if batches.is_empty() {
+                break;
+            }
+            self.forwarder.next_job_at = now.monotonic + self.mempool.tuning.gateway_interval;
+            self.verification.request_batches(batches, host);
+        }
+        None
+    }
+
+    pub(super) fn receive_verified_batches(
+        &mut self,
+        batches: Vec<Batch<VerifiedTransaction>>,
+        host: &mut dyn Host,
+    ) {
+        let (now, mut segments) = (host.get_time(), BTreeMap::<PublicKey, Segment>::new());
+        let (own_identity, recipients) = self.split_own_identity(&self.forwarder.targets);
+        for batch in batches {
+            let relayed = self.use_mempool(now, |mempool, conditions| {
+                mempool.receive_verified(batch, conditions)
+            });
+            let Some(batch) = relayed else { continue };
+            let (Route { peer: origin, .. }, class) = batch.lane_id;
+            let items: Vec<_> = batch.into_items().map(|item| (class, item)).collect();
+            if let Some(own_identity) = own_identity {
+                let route = self.build_relayed_route(own_identity, origin);
+                self.use_mempool(now, |mempool, conditions| {
+                    mempool.enqueue_items(route, items.iter().cloned(), conditions)
+                });
+            }
+            segments.entry(origin).or_default().extend(items);
+        }
+        if !segments.is_empty() {
+            Message::RelayedStreams(segments.into_iter().collect()).send(&recipients, host);
+        }
     }
 }

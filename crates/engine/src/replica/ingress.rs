@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use handoff_consensus::{ConsensusError, ConsensusMessage};
+use handoff_mempool::Purpose;
 use handoff_types::{
     Certificate, Epoch, Peer, Phase, SWITCH_TAIL_LENGTH, Term, ValidatorIndex, decode,
 };
@@ -74,14 +75,12 @@ impl Replica {
         }
         let has_certificates = message.get_epoch().is_some()
             || matches!(message, Message::Progress { .. } | Message::Committed(_));
-        let needs_verification = has_certificates
-            || matches!(message, Message::Transactions(_) | Message::Appeal { .. });
-        let is_trusted = sender.is_validator() || self.observers.is_upstream(&sender.peer);
-        if (has_certificates && self.has_trust_expired(now))
-            || (needs_verification
-                && !is_trusted
-                && self.limits.is_shared_penalty_active(now.monotonic))
-        {
+        // Identities are free, so an unstaked peer gets certificates verified only on request.
+        let is_requested = sender.is_validator()
+            || self.observers.is_upstream(&sender.peer)
+            || (matches!(message, Message::Progress { .. })
+                && self.limits.take_probe(&sender.peer));
+        if has_certificates && (!is_requested || self.has_trust_expired(now)) {
             return;
         }
         if let Err(error) = self.dispatch_message(&sender, message, host) {
@@ -167,27 +166,15 @@ impl Replica {
                     self.localities.record_anchor(*identity, anchor);
                 }
             }
-            Message::Transactions(transactions) => {
-                let is_expected = self.is_proposer();
-                self.mempool.queue.add_unverified(
-                    (source, identity),
-                    transactions,
-                    is_expected,
-                    now,
-                );
+            Message::Stream(segment) => {
+                self.receive_segment(sender, Purpose::Propose, segment, host)
             }
-            Message::GatewayTransactions(transactions)
-                if sender.is_validator()
-                    && self.epochs.iter().any(|it| it.consensus.is_aggregating()) =>
-            {
-                self.gateway.add_transactions(
-                    identity,
-                    transactions,
-                    &self.epochs.current.state.session.chain_id,
-                );
+            Message::GatewayStream(segment) => {
+                self.receive_segment(sender, Purpose::Relay, segment, host)
             }
-            Message::Barriers(barriers) => {
-                self.mempool.queue.add_barriers(source, identity, barriers, now)
+            Message::Appeal(segment) => self.receive_segment(sender, Purpose::Adopt, segment, host),
+            Message::RelayedStreams(segments) if sender.is_validator() => {
+                self.receive_relayed_segments(identity, segments, host)
             }
             Message::Command(command) if sender.is_validator() => {
                 self.verification.request_command(
@@ -209,22 +196,14 @@ impl Replica {
                     self.limits.penalize_peer(sender, &error, now);
                 }
             }
-            Message::Appeal { transactions, barrier } if self.limits.admit_appeal(source, now) => {
-                self.receive_appeal(identity, transactions, barrier, host);
-            }
-            Message::Overloaded if self.list_proposers().contains(&identity) => {
-                self.mempool.record_overload(now)
-            }
             Message::Shard(_)
             | Message::SignedProposal { .. }
             | Message::EmptyProposals(_)
-            | Message::GatewayTransactions(_)
+            | Message::RelayedStreams(_)
             | Message::Proposers(_)
             | Message::Committed(_)
             | Message::Command(_)
-            | Message::RoundTrips { .. }
-            | Message::Appeal { .. }
-            | Message::Overloaded => {}
+            | Message::RoundTrips { .. } => {}
         }
         Ok(())
     }

@@ -25,7 +25,7 @@ use std::time::Duration;
 use handoff_chain::Chain;
 use handoff_consensus::{ConsensusMessage, Effect, Timing};
 use handoff_dissemination::{Assembler, Fetcher, Localities};
-use handoff_mempool::Mempool;
+use handoff_mempool::{FlowTuning, Mempool};
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_storage::JournalRecord;
 use handoff_types::{
@@ -55,7 +55,7 @@ pub(crate) struct Replica {
     localities: Localities,
     block_sizer: block_sizer::BlockSizer,
     commands: commands::CommandPool,
-    gateway: gateway::Gateway,
+    forwarder: forwarding::Forwarder,
     limits: peer_limits::PeerLimits,
     observers: observers::Observers,
     progress: progress::Progress,
@@ -72,11 +72,6 @@ pub(crate) struct Replica {
     unposted_records: Vec<JournalRecord>,
     next_tick_at: Option<Duration>,
     next_measurement_at: Duration,
-    next_overload_notice_at: Duration,
-    /// When the aggregators were last sent a proposal that reports congestion.
-    congestion_relayed_at: Option<Duration>,
-    /// When a block last reached the limit that applies on shared cores.
-    last_full_block_at: Option<Duration>,
     timeout_count: u64,
 }
 
@@ -98,9 +93,13 @@ impl Replica {
         commands.follow_state(chain.get_view());
         Self {
             epochs: LiveEpochs::new(&chain, blocks, options.has_shared_cores, environment),
-            mempool: Mempool::new(spec.get_chain_id(), options.max_pending_transactions),
+            mempool: Mempool::new(
+                spec.get_chain_id(),
+                options.max_pending_transactions,
+                FlowTuning::DEFAULT,
+            ),
             fetcher: Fetcher::new(timing.silence_margin / 4),
-            verification: verification::VerificationQueue::new(options.has_shared_cores),
+            verification: Default::default(),
             recovery: recovery::Recovery::new(&mut randomness),
             spec,
             keyring,
@@ -112,7 +111,7 @@ impl Replica {
             assembler: Default::default(),
             localities: Default::default(),
             block_sizer: Default::default(),
-            gateway: Default::default(),
+            forwarder: Default::default(),
             limits: Default::default(),
             observers: Default::default(),
             progress: Default::default(),
@@ -123,9 +122,6 @@ impl Replica {
             unposted_records: Vec::new(),
             next_tick_at: None,
             next_measurement_at: Duration::ZERO,
-            next_overload_notice_at: Duration::ZERO,
-            congestion_relayed_at: None,
-            last_full_block_at: None,
             timeout_count: 0,
         }
     }
@@ -142,6 +138,7 @@ impl Replica {
     /// proposal or forward is due.
     fn drive_consensus(&mut self, host: &mut dyn Host) -> [Option<Duration>; 2] {
         loop {
+            self.check_inclusion(host);
             for live in self.epochs.iter_mut() {
                 live.consensus.is_storage_backlogged = host.is_storage_backlogged();
                 let get_round_trip = live.bind_round_trips(host);
@@ -183,11 +180,7 @@ impl Replica {
             }
         }
         if has_timed_out {
-            let blocks: Vec<_> =
-                self.epochs.iter().flat_map(|it| it.consensus.list_uncommitted_blocks()).collect();
-            self.mempool.record_timeout(&blocks);
-            self.predicted_leader
-                .take_if(|_| blocks.iter().all(|it| it.payload.get_switch().is_none()));
+            self.follow_branch(host);
         }
     }
 
@@ -203,9 +196,9 @@ impl Replica {
         self.post_records(None, host);
         self.update_sync_status(host);
         self.probe_peers(host);
-        self.check_inclusion(host);
         self.renew_subscription(host);
         self.limits.start_tick(now);
+        self.mempool.intake.retain_allowances(|peer| host.is_connected(peer));
         self.assembler.remove_expired_shards(now);
         if now >= self.next_measurement_at {
             self.next_measurement_at = now + measurement::MEASUREMENT_INTERVAL;
@@ -284,11 +277,9 @@ impl Actor for Replica {
             self.next_tick_at,
             proposal_deadline,
             forward_deadline,
-            self.serve_proposal_queue(host),
-            self.serve_gateway(host),
+            self.verify_received_items(host),
             self.fetch_missing_blocks(host),
         ];
-        self.verification.advance_flush(host.get_time().monotonic);
         let consensus_deadlines = self.epochs.iter().map(|live| live.consensus.get_deadline());
         Ok(deadlines.into_iter().chain(consensus_deadlines).flatten().min())
     }

@@ -23,7 +23,7 @@ const UPSTREAM_SAMPLE_COUNT: usize = 16;
 /// An observer looks for a much nearer upstream after this long, at first.
 const IMPROVEMENT_DELAY: Duration = Duration::from_secs(1);
 const MIN_IMPROVEMENT: Duration = Duration::from_millis(15);
-const MAX_ANNOUNCED_PROPOSERS: usize = 4;
+const MAX_ANNOUNCED_PROPOSERS: usize = 8;
 
 struct Upstream {
     identity: PublicKey,
@@ -57,6 +57,14 @@ impl Observers {
         if subscribers.insert(peer, now + SUBSCRIPTION_DURATION).is_none() {
             self.announced_proposers.clear();
         }
+    }
+
+    pub fn get_upstream(&self) -> Option<PublicKey> {
+        self.upstream.as_ref().map(|upstream| upstream.identity)
+    }
+
+    pub fn has_subscriber(&self, peer: &PublicKey) -> bool {
+        self.subscribed_until.contains_key(peer)
     }
 
     pub fn is_upstream(&self, peer: &Peer) -> bool {

@@ -1,11 +1,11 @@
 //! What one peer may cost the replica. Each validator has its own budgets. Identities are free, so
 //! all other peers share one set.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use handoff_mempool::{APPEAL_INTERVAL, Source};
-use handoff_types::{EpochState, Peer, PublicKey};
+use handoff_mempool::Source;
+use handoff_types::{EpochState, Peer, PublicKey, Transport};
 
 use crate::Message;
 
@@ -14,8 +14,6 @@ use crate::Message;
 const PENALTY: Duration = Duration::from_secs(5);
 const MAX_PENALTY_REPETITIONS: u32 = 5;
 const MAX_PENALIZED_OTHERS: usize = 4096;
-/// After any other peer is penalized, none of them gets anything verified for this long.
-const SHARED_PENALTY: Duration = Duration::from_millis(500);
 /// The answers to block and progress requests between two ticks, for one source and for all.
 const MAX_ANSWER_BYTES: usize = 2 << 20;
 const MAX_TOTAL_ANSWER_BYTES: usize = 16 << 20;
@@ -62,9 +60,9 @@ pub(super) struct PeerLimits {
     /// When each validator's penalty ends, and how many it has had.
     validator_penalties: BTreeMap<PublicKey, (Duration, u32)>,
     other_penalties: BTreeMap<PublicKey, Duration>,
-    shared_penalty_until: Duration,
+    /// The peers that owe this node an answer to a probe.
+    probed_peers: BTreeSet<PublicKey>,
     answer_bytes: BTreeMap<Source, usize>,
-    next_appeal_at: BTreeMap<Source, Duration>,
     early_messages: VecDeque<EarlyMessage>,
     early_bytes: BTreeMap<PublicKey, usize>,
 }
@@ -81,9 +79,9 @@ impl PeerLimits {
             (*until, *count) = (now + penalty, count.saturating_add(1));
             return tracing::warn!(%peer, %cause, "ignoring a validator for {penalty:?}");
         }
-        if !self.is_shared_penalty_active(now) {
+        // Identities are free, so only the first of several overlapping penalties is logged.
+        if self.other_penalties.is_empty() {
             tracing::warn!(%peer, %cause, "ignoring a peer for {PENALTY:?}");
-            self.shared_penalty_until = now + SHARED_PENALTY;
         }
         if self.other_penalties.len() < MAX_PENALIZED_OTHERS {
             self.other_penalties.insert(peer, now + PENALTY);
@@ -98,8 +96,14 @@ impl PeerLimits {
         until.is_some_and(|until| now < *until)
     }
 
-    pub fn is_shared_penalty_active(&self, now: Duration) -> bool {
-        now < self.shared_penalty_until
+    pub fn record_probes(&mut self, peers: &[PublicKey], transport: &dyn Transport) {
+        self.probed_peers.extend(peers);
+        self.probed_peers.retain(|peer| transport.is_connected(peer));
+    }
+
+    /// Returns whether this node has probed `peer` since its last answer.
+    pub fn take_probe(&mut self, peer: &Peer) -> bool {
+        peer.get_identities().iter().any(|identity| self.probed_peers.remove(identity))
     }
 
     /// Whether `source` may get another answer in this tick.
@@ -113,15 +117,6 @@ impl PeerLimits {
 
     pub fn record_answer(&mut self, source: Source, bytes: usize) {
         *self.answer_bytes.entry(source).or_default() += bytes.max(MIN_ANSWER_BYTES);
-    }
-
-    pub fn admit_appeal(&mut self, source: Source, now: Duration) -> bool {
-        let next_at = self.next_appeal_at.entry(source).or_default();
-        let is_admitted = now >= *next_at;
-        if is_admitted {
-            *next_at = now + APPEAL_INTERVAL / 2;
-        }
-        is_admitted
     }
 
     /// `sender` must be a validator.
@@ -151,7 +146,6 @@ impl PeerLimits {
     pub fn start_tick(&mut self, now: Duration) {
         self.answer_bytes.clear();
         self.other_penalties.retain(|_, until| now < *until);
-        self.next_appeal_at.retain(|_, next_at| now < *next_at);
         while let Some(early) = self.early_messages.pop_front_if(|early| now >= early.expires_at) {
             self.early_bytes.entry(early.sender.identity).and_modify(|bytes| *bytes -= early.bytes);
         }

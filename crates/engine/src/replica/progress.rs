@@ -120,6 +120,7 @@ impl Replica {
                 (0..PROBED_PEER_COUNT)
                     .filter_map(|_| sample_peer(validators, &mut self.randomness, host)),
             );
+            self.limits.record_probes(&peers, host);
             Message::Probe { challenge: self.recovery.challenge }.send(&peers, host);
         }
     }

@@ -17,21 +17,15 @@ use handoff_types::{
 use super::Replica;
 use super::block_sizer::MIN_CONTENT_BYTES;
 use super::epochs::LiveEpoch;
-use super::forwarding::ChainState;
 use crate::{Delivery, Host, MIN_CPU_BOUND_VALIDATOR_COUNT, Message, RelayPlan, hash_proposal};
 
 /// It leaves room for what compression may add.
 const MAX_BLOCK_BYTES: usize = MAX_PAYLOAD_BYTES - (16 << 10);
-pub(super) const TRANSFER_BYTES: usize = 165;
-/// A leader is congested once its queue has this many transfers, and would take this long to drain.
-const MIN_CONGESTED_COUNT: usize = 24_000;
-const MAX_QUEUE_SECONDS: f64 = 0.5;
 /// Odd and even rounds have different relays if a locality has twice this many.
 const RELAYS_PER_ROUND: usize = 12;
 /// Processes that share cores execute all copies of a block on those cores, so they limit the sum of
 /// the copies instead. That keeps a commit short under overload.
 const MAX_SHARED_CORE_CONTENT_BYTES: usize = 24 << 20;
-const SHARED_CORE_QUEUED_BLOCKS: usize = 3;
 /// A payload goes inside its proposal while the leader sends at most this many bytes in all,
 /// which takes 4 ms at 1 Gbit/s. Processes on one machine have no link to fill.
 const MAX_INLINE_BYTES: usize = 512 << 10;
@@ -48,7 +42,7 @@ impl Replica {
     /// Returns the time that the present load adds between two blocks.
     pub(super) fn get_load_delay(&self, now: Duration) -> Duration {
         let timing = self.epochs.current.consensus.get_timing();
-        timing.compute_load_delay(self.mempool.get_proposal_rate(now))
+        timing.compute_load_delay(self.block_sizer.get_transaction_rate(now))
     }
 
     /// Returns the time that a slow DKG on shared cores adds between two blocks. The DKG gets only
@@ -84,11 +78,14 @@ impl Replica {
             self.propose_padding(epoch, host);
             return Ok(());
         }
+        if now >= slot.busy_at {
+            self.follow_branch(host);
+        }
         let state = &self.epochs.current.state;
         let has_command =
             epoch == current_epoch && !slot.has_command && self.commands.has_command(state, now);
         let load_delay = self.get_load_delay(now).max(self.get_dkg_delay());
-        let due_at = if has_command || self.mempool.queue.has_payload() {
+        let due_at = if has_command || self.mempool.has_payload() {
             slot.busy_at + load_delay
         } else {
             slot.idle_at.max(slot.busy_at + load_delay)
@@ -96,11 +93,10 @@ impl Replica {
         if now < due_at {
             return Err(Some(due_at));
         }
-        if self.options.has_shared_cores {
-            if let Some(at) = self.epochs.get_overlap_deadline(epoch).filter(|at| now < *at) {
-                return Err(Some(at));
-            }
-            self.verification.poll_flush(now)?;
+        if self.options.has_shared_cores
+            && let Some(at) = self.epochs.get_overlap_deadline(epoch).filter(|at| now < *at)
+        {
+            return Err(Some(at));
         }
         let (mut payload, mut ids) = (Payload::default(), Vec::new());
         // Under load, the tail's first block takes what is queued, and the next epoch's the rest.
@@ -111,7 +107,9 @@ impl Replica {
             let commit_delay = slot.oldest_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
             let content_bytes = self.update_content_limit(commit_delay, now);
             let max_bytes = (get_encoded_size(&payload) + content_bytes).min(MAX_BLOCK_BYTES);
-            ids = self.mempool.fill_payload(&mut payload, max_bytes, &ChainState(&self.chain));
+            ids = self.use_mempool(host.get_time(), |mempool, conditions| {
+                mempool.fill_payload(&mut payload, max_bytes, conditions)
+            });
         }
         self.propose_block(epoch, Arc::new(payload), ids, host);
         Ok(())
@@ -135,18 +133,7 @@ impl Replica {
         Message::EmptyProposals(proposals).send(&recipients, host);
     }
 
-    /// Returns the number of queued transfers at which the leader is congested.
-    pub(super) fn get_max_queued_count(&self, now: Duration) -> usize {
-        if self.options.has_shared_cores {
-            let count =
-                SHARED_CORE_QUEUED_BLOCKS * self.get_shared_core_content_bytes() / TRANSFER_BYTES;
-            return count.min(MIN_CONGESTED_COUNT);
-        }
-        let queue_bytes = self.block_sizer.get_peak_rate(now) * MAX_QUEUE_SECONDS;
-        (queue_bytes as usize / TRANSFER_BYTES).max(MIN_CONGESTED_COUNT)
-    }
-
-    pub(super) fn get_shared_core_content_bytes(&self) -> usize {
+    fn get_shared_core_content_bytes(&self) -> usize {
         let validator_count = self.get_state().get_validators().get_members().len();
         (MAX_SHARED_CORE_CONTENT_BYTES / validator_count).clamp(MIN_CONTENT_BYTES, MAX_BLOCK_BYTES)
     }
@@ -171,9 +158,8 @@ impl Replica {
         let has_shared_cores = self.options.has_shared_cores;
         let localities =
             if has_shared_cores { Vec::new() } else { list_localities(live, &self.localities) };
-        let mut proposal =
+        let proposal =
             live.consensus.propose(payload.clone(), &localities, &live.bind_round_trips(host), now);
-        proposal.is_congested = self.mempool.queue.is_congested();
         let header = proposal.header.clone();
         tracing::debug!(%epoch, round = %header.round, transaction_count = payload.transactions.len(), "proposing");
         let (groups, near_index) = group_recipients(live, &proposal, &self.localities, host);
@@ -201,9 +187,6 @@ impl Replica {
             (Delivery::Shards { manifest, plan }, shards)
         };
         if let Some(voter) = live.consensus.get_voter().filter(|_| !aggregators.is_empty()) {
-            if proposal.is_congested {
-                self.congestion_relayed_at = Some(now.monotonic);
-            }
             // The relays do not depend on an aggregator, since every locality needs their shards.
             for relay in shards.iter().flat_map(|(relays, _)| relays) {
                 if !aggregators.contains(relay) {

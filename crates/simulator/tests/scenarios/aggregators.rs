@@ -17,7 +17,7 @@ const MAX_LATENCY: Duration = Duration::from_millis(1500);
 const MAX_LATENCY_WITH_REPLACEMENT: Duration = Duration::from_secs(2);
 
 /// Returns once a leader has named aggregators in every region, with those of each region.
-fn start_regional_network(seed: u64) -> Result<(Simulation, Vec<Vec<NodeIndex>>), Violation> {
+pub fn start_regional_network(seed: u64) -> Result<(Simulation, Vec<Vec<NodeIndex>>), Violation> {
     let mut config = Config::with_default_parameters(seed, vec![1; VALIDATOR_COUNT]);
     (config.regions, config.chain.epoch_duration_ms) = (Some(Regions::load_benchmark()), 7000);
     let mut simulation = start_configured_network(config)?;

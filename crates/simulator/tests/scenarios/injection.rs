@@ -92,11 +92,11 @@ fn transactions_forwarded_to_a_follower_do_not_make_it_refuse_clients() -> Outco
             .sign(&chain_id, &key)
     };
     for batch in 0..3 {
-        let transactions = (batch * 8000..(batch + 1) * 8000).map(sign_transfer).collect();
-        let bytes = encode(&Message::Transactions(transactions));
+        let transactions: Vec<_> = (batch * 8000..(batch + 1) * 8000).map(sign_transfer).collect();
+        let bytes = encode(&Message::Stream(transactions.into()));
         simulation.inject_message(sender, victim, Channel::Consensus, bytes);
     }
-    let keep_alive = [Message::Transactions(Vec::new())];
+    let keep_alive = [Message::Stream(Default::default())];
     inject_repeatedly(&mut simulation, (sender, victim), &keep_alive, SECOND)?;
     let ids = simulation.submit_transfers(victim, 500);
     inject_repeatedly(&mut simulation, (sender, victim), &keep_alive, SECOND)?;

@@ -94,22 +94,19 @@ fn transfers_in_the_shards_of_a_failed_leader_commit_under_the_next() -> Outcome
 }
 
 #[test]
-fn a_backlog_is_announced_to_every_node_and_commits_without_a_resend() -> Outcome {
+fn a_backlog_commits_without_a_resend() -> Outcome {
     let mut simulation = start_distant_network(7, LONG_EPOCH_MS)?;
     let leader = simulation.find_leader().unwrap();
-    let state = filter_with_state(&mut simulation, |state: &mut (BTreeSet<_>, usize), packet| {
-        match packet.content {
-            Content::Consensus(Message::Overloaded) => _ = state.0.insert(packet.recipient),
-            Content::Consensus(Message::Transactions(forwarded)) => state.1 += forwarded.len(),
-            _ => {}
+    let state = filter_with_state(&mut simulation, |count: &mut usize, packet| {
+        if let Content::Consensus(Message::Stream(segment)) = packet.content {
+            *count += segment.transactions.len();
         }
         Verdict::Deliver
     });
     let nodes = [1, 2].map(|offset| (leader + offset) % VALIDATOR_COUNT);
     let ids = nodes.map(|node| simulation.submit_transfers(node, 16_000)).concat();
     wait_for_commits(&mut simulation, ids)?;
-    let (notified_nodes, forwarded_count) = state.take();
-    assert_eq!(notified_nodes.len(), VALIDATOR_COUNT - 1);
+    let forwarded_count = state.take();
     assert!(forwarded_count < 32_100, "{forwarded_count} transactions were forwarded");
     simulation.finish().map(drop)
 }

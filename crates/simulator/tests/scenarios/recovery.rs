@@ -95,8 +95,9 @@ fn an_epoch_does_not_begin_until_a_quorum_of_its_keys_has_recovered() -> Outcome
         let is_request = matches!(
             packet.content,
             Content::Consensus(
-                Message::Barriers(_)
-                    | Message::Appeal { .. }
+                Message::Stream(_)
+                    | Message::GatewayStream(_)
+                    | Message::Appeal(_)
                     | Message::Consensus(ConsensusMessage::Complaint { .. })
             )
         );

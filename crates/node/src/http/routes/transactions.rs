@@ -130,6 +130,17 @@ impl Api {
                 };
                 Err(Error::new(ErrorCode::UnknownAccount, message))
             }
+            Resolution::Evicted => {
+                let message = format!(
+                    "the sender of transaction {id} can no longer pay the fee, so this node has \
+                     dropped it; it may still commit if the sender is credited"
+                );
+                Err(Error::new(ErrorCode::CommitTimeout, message))
+            }
+            Resolution::SenderOverloaded => {
+                let message = "the sender has too many pending transactions on this node";
+                Err(Error::new(ErrorCode::Overloaded, message))
+            }
             Resolution::Overloaded => Err(describe_full_queue()),
         }
     }

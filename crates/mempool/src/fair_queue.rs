@@ -1,0 +1,160 @@
+//! A queue that serves its lanes in turn, so that no peer can delay another's items.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use handoff_types::PublicKey;
+
+use crate::{Class, FlowTuning};
+
+/// Whose budget a peer's messages count against. Identities are free, so all peers outside the
+/// validator sets share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    Validator(PublicKey),
+    Other,
+}
+
+/// What a peer asks this node to do with a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Purpose {
+    Propose,
+    Relay,
+    Adopt,
+}
+
+/// The path on which a stream reaches this node. Only `peer` is authenticated, so a stream has
+/// separate lanes on each route, and a gateway cannot obstruct the other routes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Route {
+    pub peer: PublicKey,
+    pub is_staked: bool,
+    /// The node whose stream it is. All streams that `peer` has no duty to relay share `None`.
+    pub origin: Option<PublicKey>,
+    pub purpose: Purpose,
+}
+
+pub type LaneId = (Route, Class);
+
+/// A first-in, first-out queue of values with their weights.
+pub(crate) struct Lane<T> {
+    values: VecDeque<(T, usize)>,
+    bytes: usize,
+}
+
+impl<T> Lane<T> {
+    pub fn pop_if(&mut self, predicate: impl FnOnce(&T) -> bool) -> Option<T> {
+        let (value, weight) = self.values.pop_front_if(|(value, _)| predicate(value))?;
+        self.bytes -= weight;
+        Some(value)
+    }
+}
+
+/// A lane may always hold `reserved_bytes`, and more while its group holds under `shared_bytes`.
+#[derive(Clone, Copy)]
+pub(crate) struct Capacity {
+    pub reserved_bytes: usize,
+    pub shared_bytes: usize,
+}
+
+/// The lanes of the validators, or those of all other peers, in the order of their next turns.
+#[derive(Default)]
+struct Group {
+    lane_ids: VecDeque<LaneId>,
+    bytes: usize,
+}
+
+pub(crate) struct FairQueue<T> {
+    tuning: FlowTuning,
+    /// No lane is empty. Nothing iterates over the map, so its random order has no effect.
+    lanes: HashMap<LaneId, Lane<T>>,
+    /// It is indexed by [`Route::is_staked`].
+    groups: [Group; 2],
+    turn_count: usize,
+}
+
+impl<T> FairQueue<T> {
+    pub fn new(tuning: FlowTuning) -> Self {
+        Self { tuning, lanes: HashMap::default(), groups: Default::default(), turn_count: 0 }
+    }
+
+    pub fn count_lanes(&self) -> usize {
+        self.lanes.len()
+    }
+
+    /// Returns whether the value was within `capacity`.
+    pub fn push_value(&mut self, id: LaneId, value: T, weight: usize, capacity: Capacity) -> bool {
+        let group = &mut self.groups[usize::from(id.0.is_staked)];
+        let lane_bytes = self.lanes.get(&id).map_or(0, |lane| lane.bytes);
+        let Capacity { mut reserved_bytes, mut shared_bytes } = capacity;
+        if !id.0.is_staked {
+            // Only the network limits the number of these peers, so each lane is sure of one value.
+            (reserved_bytes, shared_bytes) = (1, shared_bytes / self.tuning.unstaked_share_divisor);
+        }
+        let has_room = lane_bytes < reserved_bytes
+            || (lane_bytes < self.tuning.max_lane_bytes && group.bytes < shared_bytes);
+        if has_room {
+            let lane = self.lanes.entry(id).or_insert_with(|| {
+                group.lane_ids.push_back(id);
+                Lane { values: VecDeque::new(), bytes: 0 }
+            });
+            lane.values.push_back((value, weight));
+            lane.bytes += weight;
+            group.bytes += weight;
+        }
+        has_room
+    }
+
+    /// Gives the lanes turns until none makes progress, or `take_turn` returns false because its
+    /// budget is spent. The next call continues with the lane whose turn it is.
+    pub fn serve_lanes(&mut self, mut take_turn: impl FnMut(LaneId, &mut Lane<T>) -> bool) {
+        let mut idle_counts = [0; 2];
+        loop {
+            let is_staked_turn =
+                !self.turn_count.is_multiple_of(self.tuning.unstaked_share_divisor);
+            let mut indices = [is_staked_turn, !is_staked_turn].map(usize::from).into_iter();
+            let is_active =
+                |index: &usize| idle_counts[*index] < self.groups[*index].lane_ids.len();
+            let Some(index) = indices.find(is_active) else { return };
+            let (has_budget, has_progressed) = self.visit_next_lane(index, &mut take_turn);
+            self.turn_count += usize::from(has_progressed);
+            idle_counts[index] = if has_progressed { 0 } else { idle_counts[index] + 1 };
+            if !has_budget {
+                return self.groups[index].lane_ids.rotate_right(usize::from(!has_progressed));
+            }
+        }
+    }
+
+    /// Visits each lane once, and keeps the order of their turns.
+    pub fn visit_lanes(&mut self, mut visit_lane: impl FnMut(LaneId, &mut Lane<T>)) {
+        for index in 0..self.groups.len() {
+            for _ in 0..self.groups[index].lane_ids.len() {
+                self.visit_next_lane(index, &mut visit_lane);
+            }
+        }
+    }
+
+    /// Returns the result of `visit_lane`, and whether it removed a value.
+    fn visit_next_lane<R>(
+        &mut self,
+        group_index: usize,
+        visit_lane: &mut impl FnMut(LaneId, &mut Lane<T>) -> R,
+    ) -> (R, bool) {
+        let group = &mut self.groups[group_index];
+        let id = group.lane_ids.pop_front().expect("the group has a lane");
+        let lane = self.lanes.get_mut(&id).expect("each id in a group has a lane");
+        let initial_bytes = lane.bytes;
+        let result = visit_lane(id, lane);
+        let removed_bytes = initial_bytes - lane.bytes;
+        group.bytes -= removed_bytes;
+        if lane.values.is_empty() {
+            self.lanes.remove(&id);
+        } else {
+            if lane.values.capacity() > 4 * lane.values.len() {
+                lane.values.shrink_to(2 * lane.values.len());
+            }
+            group.lane_ids.push_back(id);
+        }
+        (result, removed_bytes > 0)
+    }
+}

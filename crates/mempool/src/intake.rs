@@ -1,0 +1,102 @@
+//! The items that peers have sent and this node has yet to verify.
+//!
+//! Dropping one is safe, since its origin resends it until a block acknowledges it.
+
+use std::collections::BTreeMap;
+
+use handoff_types::{Barrier, ChainId, HashedTransaction, PublicKey, Transaction};
+
+use crate::fair_queue::{Capacity, FairQueue};
+use crate::{FlowTuning, Item, LaneId, Route, Segment};
+
+/// Consecutive items of one lane, which are valid or invalid as a whole.
+pub struct Batch<T> {
+    pub lane_id: LaneId,
+    pub barriers: Vec<Barrier>,
+    pub transactions: Vec<T>,
+}
+
+impl<T> Batch<T> {
+    pub fn into_items(self) -> impl Iterator<Item = Item<T>> {
+        let barriers = self.barriers.into_iter().map(Item::Barrier);
+        barriers.chain(self.transactions.into_iter().map(Item::Transaction))
+    }
+}
+
+pub struct Intake {
+    tuning: FlowTuning,
+    queue: FairQueue<Item<Transaction>>,
+    /// How many more of each unstaked peer's transactions may be at the verifier. Each valid one
+    /// adds two, so invalid ones waste at most as much work as valid ones have used.
+    allowances: BTreeMap<PublicKey, usize>,
+}
+
+impl Intake {
+    pub(crate) fn new(tuning: FlowTuning) -> Self {
+        Self { tuning, queue: FairQueue::new(tuning), allowances: BTreeMap::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.count_lanes() == 0
+    }
+
+    pub(crate) fn add_segment(&mut self, route: Route, segment: Segment, capacity: Capacity) {
+        for (class, item) in segment.into_items() {
+            let weight = item.compute_weight(&self.tuning);
+            self.queue.push_value((route, class), item, weight, capacity);
+        }
+    }
+
+    /// Drops the items of a peer that has sent an invalid transaction.
+    pub fn remove_peer(&mut self, peer: &PublicKey) {
+        self.allowances.remove(peer);
+        self.queue.visit_lanes(
+            |(route, _), lane| while lane.pop_if(|_| route.peer == *peer).is_some() {},
+        );
+    }
+
+    pub fn retain_allowances(&mut self, is_connected: impl Fn(&PublicKey) -> bool) {
+        self.allowances.retain(|peer, _| is_connected(peer));
+    }
+
+    pub(crate) fn record_valid(&mut self, peer: &PublicKey, transaction_count: usize) {
+        self.allowances.entry(*peer).and_modify(|allowance| *allowance += 2 * transaction_count);
+    }
+
+    /// Removes the next items of the lanes in turn, and returns those that need verification.
+    pub(crate) fn take_job(
+        &mut self,
+        chain_id: &ChainId,
+        mut needs_verification: impl FnMut(LaneId, &Item<HashedTransaction>) -> bool,
+    ) -> Vec<Batch<HashedTransaction>> {
+        let (mut batches, mut free_count) = (Vec::new(), self.tuning.max_job_length);
+        let turn_length = free_count.div_ceil(self.queue.count_lanes().max(1));
+        self.queue.serve_lanes(|lane_id @ (route, _), lane| {
+            let mut unlimited = usize::MAX;
+            let allowance = match route.is_staked {
+                true => &mut unlimited,
+                false => (self.allowances.entry(route.peer))
+                    .or_insert(self.tuning.initial_unstaked_allowance),
+            };
+            let (mut barriers, mut transactions) = (Vec::new(), Vec::new());
+            let items = std::iter::from_fn(|| lane.pop_if(|_| true)).map(|item| match item {
+                Item::Barrier(barrier) => Item::Barrier(barrier),
+                Item::Transaction(raw) => Item::Transaction(HashedTransaction::new(chain_id, raw)),
+            });
+            let items = items.filter(|item| needs_verification(lane_id, item));
+            for item in items.take(turn_length.min(free_count).min(*allowance)) {
+                free_count -= 1;
+                match item {
+                    Item::Barrier(barrier) => barriers.push(barrier),
+                    Item::Transaction(transaction) => transactions.push(transaction),
+                }
+            }
+            *allowance -= transactions.len();
+            if !(barriers.is_empty() && transactions.is_empty()) {
+                batches.push(Batch { lane_id, barriers, transactions });
+            }
+            free_count > 0
+        });
+        batches
+    }
+}

@@ -1,0 +1,122 @@
+//! The items of a stream, and the segments in which they travel.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_types::limits::MAX_STAKE_CHANGES_PER_BLOCK;
+use handoff_types::{
+    Barrier, HashedTransaction, Transaction, TransactionId, VerifiedTransaction, get_encoded_size,
+};
+
+use crate::FlowTuning;
+
+/// A barrier occupies as much memory as a transfer, so it is charged almost as much.
+const BARRIER_WEIGHT: usize = 128;
+
+/// A request for space in a block.
+#[derive(Clone, Debug)]
+pub enum Item<T = VerifiedTransaction> {
+    Barrier(Barrier),
+    Transaction(T),
+}
+
+/// Transactions sort first, by their expiry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum ItemId {
+    Transaction(TransactionId),
+    Barrier(Barrier),
+}
+
+/// Each class has its own credit and quota, so a backlog in one does not delay another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Class {
+    /// Barriers, and the transfers that a node has adopted from an appeal.
+    Urgent,
+    /// Stake changes and governance votes.
+    StakeChange,
+    Transfer,
+}
+
+impl Item {
+    pub(crate) fn get_id(&self) -> ItemId {
+        match self {
+            Self::Barrier(barrier) => ItemId::Barrier(*barrier),
+            Self::Transaction(transaction) => ItemId::Transaction(transaction.get_id()),
+        }
+    }
+}
+
+impl Item<HashedTransaction> {
+    pub(crate) fn get_id(&self) -> ItemId {
+        match self {
+            Self::Barrier(barrier) => ItemId::Barrier(*barrier),
+            Self::Transaction(transaction) => ItemId::Transaction(transaction.get_id()),
+        }
+    }
+}
+
+impl<T: AsRef<Transaction>> Item<T> {
+    pub(crate) fn get_transaction(&self) -> Option<&Transaction> {
+        match self {
+            Self::Barrier(_) => None,
+            Self::Transaction(transaction) => Some(transaction.as_ref()),
+        }
+    }
+
+    pub(crate) fn get_class(&self, is_urgent: bool) -> Class {
+        match self.get_transaction() {
+            Some(transaction) if transaction.body.action.is_stake_change() => Class::StakeChange,
+            Some(_) if !is_urgent => Class::Transfer,
+            _ => Class::Urgent,
+        }
+    }
+
+    /// Returns the bytes that credits, quotas and queue limits charge for the item. A stake change
+    /// is charged its share of the smallest block, since their number in a block is limited.
+    pub(crate) fn compute_weight(&self, tuning: &FlowTuning) -> usize {
+        match self.get_class(false) {
+            Class::StakeChange => tuning.min_block_bytes / MAX_STAKE_CHANGES_PER_BLOCK,
+            _ => self.get_transaction().map_or(BARRIER_WEIGHT, get_encoded_size),
+        }
+    }
+}
+
+/// Consecutive items of one node's stream, as they are encoded in a message.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Segment {
+    pub barriers: Vec<Barrier>,
+    /// The transactions of [`Class::Urgent`].
+    pub urgent: Vec<Transaction>,
+    pub transactions: Vec<Transaction>,
+}
+
+impl Segment {
+    pub fn count_items(&self) -> usize {
+        self.barriers.len() + self.urgent.len() + self.transactions.len()
+    }
+
+    pub(crate) fn into_items(self) -> impl Iterator<Item = (Class, Item<Transaction>)> {
+        let barriers = self.barriers.into_iter().map(Item::Barrier);
+        let urgent = barriers.chain(self.urgent.into_iter().map(Item::Transaction));
+        let others = self.transactions.into_iter().map(Item::Transaction);
+        let others = others.map(|item| (item.get_class(false), item));
+        urgent.map(|item| (item.get_class(true), item)).chain(others)
+    }
+}
+
+impl Extend<(Class, Item)> for Segment {
+    fn extend<I: IntoIterator<Item = (Class, Item)>>(&mut self, items: I) {
+        for (class, item) in items {
+            let list =
+                if class == Class::Urgent { &mut self.urgent } else { &mut self.transactions };
+            match item {
+                Item::Barrier(barrier) => self.barriers.push(barrier),
+                Item::Transaction(verified) => list.push(verified.into_transaction()),
+            }
+        }
+    }
+}
+
+impl From<Vec<Transaction>> for Segment {
+    fn from(transactions: Vec<Transaction>) -> Self {
+        Self { transactions, ..Self::default() }
+    }
+}

@@ -1,0 +1,118 @@
+//! Receiving other nodes' streams and appeals.
+
+use std::time::Duration;
+
+use handoff_types::{HashedTransaction, Payload, PublicKey, TransactionId, VerifiedTransaction};
+
+use crate::fair_queue::Capacity;
+use crate::item::ItemId;
+use crate::{Batch, Class, Conditions, Item, Mempool, Purpose, Route, Segment};
+
+/// A peer may appeal again once its items have left the stream and `expires_at` has passed.
+pub(crate) struct Appeal {
+    ids: Vec<ItemId>,
+    expires_at: Duration,
+}
+
+impl Mempool {
+    fn get_capacity(&self, conditions: Conditions) -> Capacity {
+        let reserved_bytes = conditions.get_base_credit(&self.tuning);
+        Capacity { reserved_bytes, shared_bytes: self.tuning.max_queue_bytes }
+    }
+
+    /// Queues a peer's segment for verification.
+    pub fn receive_segment(&mut self, route: Route, mut segment: Segment, conditions: Conditions) {
+        if route.purpose == Purpose::Adopt {
+            if self.appeals.contains_key(&route.peer) {
+                return;
+            }
+            let expires_at = conditions.now + conditions.commit_timeout / 2;
+            self.appeals.insert(route.peer, Appeal { ids: Vec::new(), expires_at });
+            segment.barriers.truncate(self.tuning.appeal_length);
+            segment.transactions.truncate(2 * self.tuning.appeal_length);
+            // These are the peer's adopted transfers, for which their origin appeals.
+            segment.urgent.clear();
+        }
+        self.intake.add_segment(route, segment, self.get_capacity(conditions));
+    }
+
+    pub(crate) fn remove_completed_appeals(&mut self, now: Duration) {
+        self.appeals.retain(|_, appeal| {
+            now < appeal.expires_at || appeal.ids.iter().any(|id| self.stream.contains(id))
+        });
+    }
+
+    /// Returns the next items to verify. A copy of a verified item goes to its lane at once.
+    pub fn take_verification_job(
+        &mut self,
+        conditions: Conditions,
+    ) -> Vec<Batch<HashedTransaction>> {
+        let capacity = self.get_capacity(conditions);
+        self.intake.take_job(&self.chain_id, |lane_id, item| {
+            let id = item.get_id();
+            if lane_id.0.purpose == Purpose::Propose && self.queue.contains(&id) {
+                self.queue.add_id(lane_id, id, item.compute_weight(&self.tuning), capacity);
+                return false;
+            }
+            !self.proposed.contains(&id) && conditions.state.check_item(&id, item).is_ok()
+        })
+    }
+
+    /// Takes a batch from the verifier, and returns it if this node should relay it.
+    pub fn receive_verified(
+        &mut self,
+        batch: Batch<VerifiedTransaction>,
+        conditions: Conditions,
+    ) -> Option<Batch<VerifiedTransaction>> {
+        let (route, class) = batch.lane_id;
+        self.intake.record_valid(&route.peer, batch.transactions.len());
+        match route.purpose {
+            Purpose::Relay => return Some(batch),
+            Purpose::Propose => {
+                self.enqueue_items(route, batch.into_items().map(|item| (class, item)), conditions)
+            }
+            Purpose::Adopt => self.adopt_items(route.peer, batch.into_items(), conditions.now),
+        }
+        None
+    }
+
+    fn adopt_items(&mut self, peer: PublicKey, items: impl Iterator<Item = Item>, now: Duration) {
+        let appeal =
+            self.appeals.entry(peer).or_insert(Appeal { ids: Vec::new(), expires_at: now });
+        for item in items {
+            appeal.ids.push(item.get_id());
+            self.stream.add_item(item, false, now);
+        }
+    }
+
+    /// Queues items for this node's own proposals.
+    pub fn enqueue_items(
+        &mut self,
+        route: Route,
+        items: impl IntoIterator<Item = (Class, Item)>,
+        conditions: Conditions,
+    ) {
+        let capacity = self.get_capacity(conditions);
+        for (class, item) in items {
+            if !self.proposed.contains(&item.get_id()) {
+                self.queue.add_item((route, class), item, capacity);
+            }
+        }
+    }
+
+    /// Whether a proposal would probably have an item in it.
+    pub fn has_payload(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Moves queued items to `payload`, which stays within `max_bytes`. Returns the ids of the
+    /// transactions.
+    pub fn fill_payload(
+        &mut self,
+        payload: &mut Payload,
+        max_bytes: usize,
+        conditions: Conditions,
+    ) -> Vec<TransactionId> {
+        self.queue.fill_payload(payload, max_bytes, conditions.state)
+    }
+}

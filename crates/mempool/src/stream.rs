@@ -1,0 +1,340 @@
+//! This node's stream: the items that it sees through to their commit or expiry.
+//!
+//! An item is unsent while it waits for credit, then in flight until a block acknowledges it, and
+//! then proposed. It is unsent again if that block does not execute it. Items stay here across
+//! leaders and epochs, and after this node has left the validator set.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use handoff_types::limits::MAX_STAKE_CHANGES_PER_BLOCK;
+use handoff_types::{AccountId, TransactionId};
+
+use crate::item::ItemId;
+use crate::proposed::ProposedBlocks;
+use crate::window::CreditWindow;
+use crate::{
+    BlockArrivals, Class, CommittedState, Conditions, FlowTuning, InclusionBound, Item, Lateness,
+    Resolution, Segment,
+};
+
+/// This fraction of a node's queue is reserved for the senders that have little in it.
+const RESERVE_DIVISOR: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Unsent,
+    InFlight { sequence: u64 },
+    Proposed,
+}
+
+struct Entry {
+    item: Item,
+    class: Class,
+    stage: Stage,
+    /// Whether a client of this node submitted it.
+    is_submitted: bool,
+}
+
+#[derive(Default)]
+struct ClassQueue {
+    /// The ids of the other senders and of the light ones, each with the time at which it was
+    /// queued. The two take turns. An id is skipped if its item is no longer unsent.
+    unsent: [VecDeque<(ItemId, Duration)>; 2],
+    is_light_turn: bool,
+    window: CreditWindow,
+}
+
+impl ClassQueue {
+    fn pop_unsent(&mut self) -> Option<ItemId> {
+        self.is_light_turn ^= true;
+        let mut indices = [self.is_light_turn, !self.is_light_turn].map(usize::from).into_iter();
+        indices.find_map(|index| self.unsent[index].pop_front()).map(|(id, _)| id)
+    }
+}
+
+/// A sender, and whether its transactions are stake changes.
+type SenderKey = (AccountId, bool);
+
+fn get_sender_key(item: &Item) -> Option<SenderKey> {
+    let body = &item.get_transaction()?.body;
+    Some((body.sender, body.action.is_stake_change()))
+}
+
+pub(crate) struct Stream {
+    tuning: FlowTuning,
+    entries: BTreeMap<ItemId, Entry>,
+    /// It is indexed by [`Class`].
+    queues: [ClassQueue; 3],
+    proposed_ids: Vec<ItemId>,
+    /// The number of submitted transactions, for each sender and in all.
+    sender_counts: HashMap<SenderKey, usize>,
+    pub submitted_count: usize,
+    /// The answers that clients are owed.
+    pub resolutions: Vec<(TransactionId, Resolution)>,
+}
+
+impl Stream {
+    pub fn new(tuning: FlowTuning) -> Self {
+        Self {
+            tuning,
+            entries: BTreeMap::new(),
+            queues: Default::default(),
+            proposed_ids: Vec::new(),
+            sender_counts: HashMap::default(),
+            submitted_count: 0,
+            resolutions: Vec::new(),
+        }
+    }
+
+    pub fn contains(&self, id: &ItemId) -> bool {
+        self.entries.contains_key(id)
+    }
+
+    pub fn has_proposed(&self) -> bool {
+        !self.proposed_ids.is_empty()
+    }
+
+    pub fn count_in_flight(&self) -> usize {
+        self.queues.iter().map(|queue| queue.window.in_flight.len()).sum()
+    }
+
+    fn count_for_sender(&self, item: &Item) -> usize {
+        get_sender_key(item).and_then(|key| self.sender_counts.get(&key).copied()).unwrap_or(0)
+    }
+
+    /// A sender is light if, with `item`, it has at most half as many transactions as the average.
+    fn is_sender_light(&self, item: &Item) -> bool {
+        2 * (self.count_for_sender(item) + 1) * self.sender_counts.len().max(1)
+            <= self.submitted_count
+    }
+
+    /// Checks that a client's transaction fits a queue of `max_count` transactions.
+    pub fn check_room(
+        &self,
+        item: &Item,
+        max_count: usize,
+        now: Duration,
+    ) -> Result<(), Resolution> {
+        let class = item.get_class(false);
+        let mut oldest = self.queues[class as usize].unsent.iter().filter_map(VecDeque::front);
+        let is_long = self.submitted_count >= max_count - max_count / RESERVE_DIVISOR
+            || oldest.any(|(_, queued_at)| now >= *queued_at + self.tuning.max_queue_delay);
+        let is_within_share = match class {
+            Class::StakeChange => {
+                let limit = if is_long { 1 } else { MAX_STAKE_CHANGES_PER_BLOCK };
+                self.count_for_sender(item) < limit
+            }
+            _ => !is_long || self.is_sender_light(item),
+        };
+        if (self.submitted_count < max_count && is_within_share) || self.contains(&item.get_id()) {
+            Ok(())
+        } else if !is_long || 2 * self.count_for_sender(item) > self.submitted_count {
+            Err(Resolution::SenderOverloaded)
+        } else {
+            Err(Resolution::Overloaded)
+        }
+    }
+
+    /// A transaction that no client submitted is adopted from an appeal.
+    pub fn add_item(&mut self, item: Item, is_submitted: bool, now: Duration) {
+        let (id, class) = (item.get_id(), item.get_class(!is_submitted));
+        let is_light = is_submitted
+            && match class {
+                Class::StakeChange => self.count_for_sender(&item) == 0,
+                _ => self.is_sender_light(&item),
+            };
+        let entry = self.entries.entry(id).or_insert_with(|| {
+            self.queues[class as usize].unsent[usize::from(is_light)].push_back((id, now));
+            Entry { item, class, stage: Stage::Unsent, is_submitted: false }
+        });
+        if let Some(key) =
+            get_sender_key(&entry.item).filter(|_| is_submitted && !entry.is_submitted)
+        {
+            entry.is_submitted = true;
+            self.submitted_count += 1;
+            *self.sender_counts.entry(key).or_default() += 1;
+        }
+    }
+
+    /// Returns whether a client submitted the item.
+    pub fn remove_item(&mut self, id: &ItemId, now: Duration) -> bool {
+        let Some(entry) = self.entries.remove(id) else { return false };
+        if let Stage::InFlight { sequence } = entry.stage {
+            self.queues[entry.class as usize].window.acknowledge_item(sequence, now);
+        }
+        if let Some(key) = get_sender_key(&entry.item).filter(|_| entry.is_submitted) {
+            self.submitted_count -= 1;
+            if let Some(count @ 2..) = self.sender_counts.remove(&key) {
+                self.sender_counts.insert(key, count - 1);
+            }
+        }
+        entry.is_submitted
+    }
+
+    pub fn resolve_item(&mut self, id: ItemId, resolution: Resolution, now: Duration) {
+        if let (true, ItemId::Transaction(id)) = (self.remove_item(&id, now), id) {
+            self.resolutions.push((id, resolution));
+        }
+    }
+
+    /// Answers every client with [`Resolution::Stale`], and keeps the transactions.
+    pub fn report_stale(&mut self) {
+        for (id, _) in self.entries.iter().filter(|(_, entry)| entry.is_submitted) {
+            if let ItemId::Transaction(id) = id {
+                self.resolutions.push((*id, Resolution::Stale));
+            }
+        }
+    }
+
+    /// Resolves the item if no leader would propose it, and returns whether it did.
+    fn evict_if_invalid(&mut self, id: ItemId, state: &dyn CommittedState, now: Duration) -> bool {
+        match state.check_item(&id, &self.entries[&id].item) {
+            Ok(()) => return false,
+            Err(Resolution::UnknownAccount) => self.resolve_item(id, Resolution::Evicted, now),
+            Err(resolution) => self.resolve_item(id, resolution, now),
+        }
+        true
+    }
+
+    /// Checks every item against a state that skipped blocks.
+    pub fn evict_all_invalid(&mut self, state: &dyn CommittedState, now: Duration) {
+        for id in self.entries.keys().copied().collect::<Vec<_>>() {
+            self.evict_if_invalid(id, state, now);
+        }
+    }
+
+    /// Evicts the expired items, and the invalid ones that could become overdue: those that have
+    /// been resent, and the oldest of the others. Unsent items are checked when they are sent.
+    pub fn evict_invalid(&mut self, state: &dyn CommittedState, now: Duration) {
+        while let Some(id) = self.entries.keys().next().copied()
+            && self.evict_if_invalid(id, state, now)
+        {}
+        for index in 0..self.queues.len() {
+            let mut start = 0;
+            while let Some((sequence, item)) =
+                self.queues[index].window.in_flight.range(start..).next()
+            {
+                let (id, was_resent) = (item.id, item.timer.was_resent());
+                start = sequence + 1;
+                if !self.evict_if_invalid(id, state, now) && !was_resent {
+                    break;
+                }
+            }
+        }
+    }
+
+    pub fn acknowledge_items(&mut self, is_in_block: impl Fn(&ItemId) -> bool, now: Duration) {
+        for ClassQueue { window, .. } in &mut self.queues {
+            let in_flight = window.in_flight.iter().map(|(sequence, item)| (*sequence, item.id));
+            for (sequence, id) in in_flight.filter(|(_, id)| is_in_block(id)).collect::<Vec<_>>() {
+                window.acknowledge_item(sequence, now);
+                self.entries.entry(id).and_modify(|entry| entry.stage = Stage::Proposed);
+                self.proposed_ids.push(id);
+            }
+        }
+    }
+
+    /// Puts the items whose blocks are gone at the front of the unsent ones.
+    pub fn requeue_dropped(&mut self, is_dropped: impl Fn(&ItemId) -> bool, now: Duration) {
+        let ids: Vec<_> = self.proposed_ids.extract_if(.., |id| is_dropped(id)).collect();
+        for id in ids.into_iter().rev() {
+            if let Some(entry) =
+                self.entries.get_mut(&id).filter(|entry| entry.stage == Stage::Proposed)
+            {
+                entry.stage = Stage::Unsent;
+                self.queues[entry.class as usize].unsent[0].push_front((id, now));
+            }
+        }
+    }
+
+    /// Returns the index of a class that has credit and an unsent item.
+    pub fn find_sendable_class(&mut self, conditions: Conditions) -> Option<usize> {
+        let base_bytes = conditions.get_base_credit(&self.tuning);
+        let since = conditions.now.saturating_sub(conditions.commit_timeout);
+        self.queues.iter_mut().position(|queue| {
+            queue.window.has_credit(base_bytes, since)
+                && queue.unsent.iter().any(|ids| !ids.is_empty())
+        })
+    }
+
+    /// Returns the unsent items that the credits cover, which are then in flight.
+    pub fn take_sendable(
+        &mut self,
+        proposed: &ProposedBlocks,
+        conditions: Conditions,
+    ) -> Vec<(Class, Item)> {
+        let (Conditions { state, now, .. }, mut items) = (conditions, Vec::new());
+        while let Some(index) = self.find_sendable_class(conditions) {
+            let id = self.queues[index].pop_unsent().expect("the class has an unsent item");
+            let is_unsent = self.entries.get(&id).is_some_and(|entry| entry.stage == Stage::Unsent);
+            if !is_unsent || self.evict_if_invalid(id, state, now) {
+                continue;
+            }
+            let entry = self.entries.get_mut(&id).expect("the item is unsent");
+            if proposed.contains(&id) {
+                entry.stage = Stage::Proposed;
+                self.proposed_ids.push(id);
+            } else {
+                let weight = entry.item.compute_weight(&self.tuning);
+                let sequence = self.queues[index].window.add_item(id, weight, now);
+                entry.stage = Stage::InFlight { sequence };
+                items.push((entry.class, entry.item.clone()));
+            }
+        }
+        items
+    }
+
+    fn iter_in_flight<'a>(
+        &'a self,
+        queue: &'a ClassQueue,
+    ) -> impl Iterator<Item = (Class, Item)> + 'a {
+        let entries = queue.window.in_flight.values().map(|item| &self.entries[&item.id]);
+        entries.map(|entry| (entry.class, entry.item.clone()))
+    }
+
+    pub fn list_in_flight(&self) -> Vec<(Class, Item)> {
+        self.queues.iter().flat_map(|queue| self.iter_in_flight(queue)).collect()
+    }
+
+    /// Applies the inclusion bound to the oldest item of each class. If that is due for a resend,
+    /// so is the rest of its class.
+    pub fn check_inclusion(
+        &mut self,
+        bound: InclusionBound,
+        arrivals: BlockArrivals,
+        Conditions { validator_count, now, .. }: Conditions,
+    ) -> InclusionReport {
+        let block_gap = arrivals.mean_gap.min(bound.timeout).max(bound.block_interval);
+        let byte_time = block_gap * validator_count as u32 / self.tuning.total_quota_bytes as u32;
+        let mut report = InclusionReport::default();
+        for index in 0..self.queues.len() {
+            let window = &mut self.queues[index].window;
+            window.quota_byte_time = byte_time;
+            let Some((_, timer, eligible_at)) = window.find_oldest() else { continue };
+            let (is_resend_due, lateness) = timer.assess_delay(eligible_at, bound, arrivals);
+            if is_resend_due {
+                window.in_flight.values_mut().for_each(|item| item.timer.record_resend(now));
+                report.resent_items.extend(self.iter_in_flight(&self.queues[index]));
+            }
+            if lateness > Lateness::Timely {
+                let oldest =
+                    self.iter_in_flight(&self.queues[index]).take(self.tuning.appeal_length);
+                report.overdue.extend(oldest);
+            }
+            report.lateness = report.lateness.max(lateness);
+        }
+        report
+    }
+}
+
+/// What the leader has left out of its blocks.
+#[derive(Default)]
+pub struct InclusionReport {
+    pub lateness: Lateness,
+    /// The items to send directly to the proposers.
+    pub resent_items: Vec<(Class, Item)>,
+    /// The oldest overdue items, which an appeal carries.
+    pub overdue: Segment,
+}

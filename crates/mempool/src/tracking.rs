@@ -1,0 +1,110 @@
+//! Following blocks: a proposal acknowledges its items, a commit resolves them, and an orphaned
+//! block returns them.
+
+use std::time::Duration;
+
+use handoff_types::{Block, Epoch, LogEntry, PublicKey, Round, TransactionId};
+
+use crate::item::ItemId;
+use crate::proposed::ProposedBlock;
+use crate::{Conditions, Mempool, OwnBarrier, Purpose, Resolution, Route};
+
+/// The items of orphaned blocks return on this route, whose identity no peer can prove.
+const ORPHAN_ROUTE: Route =
+    Route { peer: PublicKey([0; 32]), is_staked: true, origin: None, purpose: Purpose::Propose };
+
+impl Mempool {
+    /// Records an uncommitted block on the chain that this node follows. `own_ids` are what
+    /// `fill_payload` returned, if this node proposed it.
+    pub fn record_proposal(
+        &mut self,
+        block: &Block,
+        own_ids: Option<Vec<TransactionId>>,
+        now: Duration,
+    ) {
+        let Block { header, payload } = block;
+        if self.proposed.has_block(header) || !self.proposed.has_room() {
+            return;
+        }
+        self.arrivals.record_arrival(payload.is_empty(), now);
+        let bodies = payload.transactions.iter().map(|transaction| &transaction.body);
+        let ids =
+            own_ids.unwrap_or_else(|| bodies.map(|body| body.compute_id(&self.chain_id)).collect());
+        let barrier_ids = payload.barriers.iter().copied().map(ItemId::Barrier);
+        let ids = barrier_ids.chain(ids.into_iter().map(ItemId::Transaction));
+        let mut held_items = Vec::new();
+        let ids = ids.inspect(|id| held_items.extend(self.queue.remove_item(id))).collect();
+        let block = ProposedBlock { header: header.clone(), arrived_at: now, ids, held_items };
+        self.stream.acknowledge_items(|id| block.ids.contains(id), now);
+        self.proposed.add_block(block);
+    }
+
+    /// Only `blocks` count as proposed from now on, and the items of all others return.
+    pub fn follow_branch(&mut self, blocks: &[Block], conditions: Conditions) {
+        let orphans = self
+            .proposed
+            .remove_blocks(|header| blocks.iter().all(|block| block.header != *header));
+        blocks.iter().for_each(|block| self.record_proposal(block, None, conditions.now));
+        self.return_items(orphans, conditions);
+    }
+
+    /// Resends and requeues those items of `blocks` that are still pending and in no other block.
+    fn return_items(&mut self, blocks: Vec<ProposedBlock>, conditions: Conditions) {
+        for ProposedBlock { ids, held_items, .. } in blocks {
+            let is_dropped = |id: &_| ids.contains(id) && !self.proposed.contains(id);
+            self.stream.requeue_dropped(is_dropped, conditions.now);
+            let items = held_items.into_iter().map(|item| (item.get_class(false), item));
+            self.enqueue_items(ORPHAN_ROUTE, items, conditions);
+        }
+    }
+
+    /// Resolves what an executed block settles. `entries` are those that it added to the log.
+    /// Returns the newest of this node's barriers in it.
+    pub fn record_commit<'a>(
+        &mut self,
+        Block { header, payload }: &Block,
+        entries: impl Iterator<Item = (&'a TransactionId, &'a LogEntry)>,
+        conditions: Conditions,
+    ) -> Option<OwnBarrier> {
+        let (Conditions { state, now, .. }, last) = (conditions, (header.epoch, header.round));
+        let mut settled = self.proposed.remove_blocks(|other| (other.epoch, other.round) <= last);
+        let proposal = settled.iter_mut().find(|block| block.header == *header);
+        let was_proposed = proposal.is_some();
+        if let Some(proposal) = proposal {
+            proposal.held_items.clear();
+            self.arrivals.committed_at = proposal.arrived_at;
+        } else {
+            self.arrivals.record_arrival(payload.is_empty(), now);
+            self.arrivals.committed_at = now;
+        }
+        for (id, &LogEntry { position, epoch, outcome, .. }) in entries {
+            let id = ItemId::Transaction(*id);
+            self.stream.resolve_item(id, Resolution::Committed { position, epoch, outcome }, now);
+            if !was_proposed {
+                self.queue.remove_item(&id);
+            }
+        }
+        let barrier = self.complete_barriers(&payload.barriers, now);
+        self.return_items(settled, conditions);
+        self.stream.evict_invalid(state, now);
+        self.queue.trim_lanes(state);
+        self.remove_completed_appeals(now);
+        let barrier = barrier?;
+        while let Some((_, transaction)) =
+            self.unknown_senders.pop_front_if(|(index, _)| *index <= barrier.index)
+        {
+            self.admit_transaction(transaction, false, conditions);
+        }
+        Some(barrier)
+    }
+
+    /// Catches up with a state that skipped blocks, the last of which was `head`.
+    pub fn record_snapshot(&mut self, head: (Epoch, Round), conditions: Conditions) {
+        self.stream.evict_all_invalid(conditions.state, conditions.now);
+        let settled = self.proposed.remove_blocks(|header| (header.epoch, header.round) <= head);
+        self.return_items(settled, conditions);
+        if self.barriers.has_outstanding() {
+            self.barriers.request_barrier();
+        }
+    }
+}

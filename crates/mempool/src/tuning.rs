@@ -1,0 +1,81 @@
+//! The tuned numbers of flow control. `docs/flow-control.md` has the model that relates them.
+
+use std::time::Duration;
+
+use handoff_types::limits::{MAX_PAYLOAD_BYTES, MAX_VALIDATORS};
+
+/// None of these numbers affects safety. All nodes should agree on the first three.
+#[derive(Clone, Copy, Debug)]
+pub struct FlowTuning {
+    /// A leader may always fill a block to this size, so the quotas are shares of it.
+    pub min_block_bytes: usize,
+    /// The sum of the validators' quotas in one block. The rest of `min_block_bytes` is slack for
+    /// Byzantine validators, each of which can use several lanes.
+    pub total_quota_bytes: usize,
+    /// The sum of the validators' base credits. It covers one wide-area round trip at 100,000
+    /// transfers/s, so an even load never waits for credit.
+    pub total_credit_bytes: usize,
+    /// The limit of the unverified items, and separately of the verified ones. It covers two copies
+    /// of all credits at 100,000 transfers/s. Each lane may still hold one base credit.
+    pub max_queue_bytes: usize,
+    /// The limit of one lane, which covers a node's 20,000 pending transfers.
+    pub max_lane_bytes: usize,
+    /// Unstaked peers together get one in this many turns, and that fraction of `max_queue_bytes`.
+    pub unstaked_share_divisor: usize,
+    /// The number of an unstaked peer's items that are verified before any has proved valid. It
+    /// bounds the work that a new identity can waste.
+    pub initial_unstaked_allowance: usize,
+    /// A verification job of this many items takes about 3 ms.
+    pub max_job_length: usize,
+    /// A node's queue counts as full once its oldest unsent transfer has waited this long. A leader
+    /// change takes less, so it causes no refusal.
+    pub max_queue_delay: Duration,
+    /// The delay between two stream messages for each item in flight, and its limit. A lightly
+    /// loaded node thus sends at once, and a busy one sends batches.
+    pub batch_delay_per_item: Duration,
+    pub max_batch_delay: Duration,
+    /// The time between two batches of a gateway. It limits a proposer to 250 messages a second
+    /// from each gateway, and the earlier of two gateways adds 1.3 ms on average.
+    pub gateway_interval: Duration,
+    /// The number of items of each class in an appeal, which every validator then forwards.
+    pub appeal_length: usize,
+    /// The time between two barriers. Reads that arrive within it share one.
+    pub barrier_interval: Duration,
+    /// The number of uncommitted barriers that a node keeps, which covers a commit of 5 s.
+    pub max_barrier_count: usize,
+}
+
+impl FlowTuning {
+    pub const DEFAULT: Self = Self {
+        min_block_bytes: 128 << 10,
+        total_quota_bytes: 32 << 10,
+        total_credit_bytes: 4 << 20,
+        max_queue_bytes: 32 << 20,
+        max_lane_bytes: 4 << 20,
+        unstaked_share_divisor: 4,
+        initial_unstaked_allowance: 64,
+        max_job_length: 512,
+        max_queue_delay: Duration::from_secs(1),
+        batch_delay_per_item: Duration::from_micros(100),
+        max_batch_delay: Duration::from_millis(15),
+        gateway_interval: Duration::from_millis(4),
+        appeal_length: 4,
+        barrier_interval: Duration::from_millis(20),
+        max_barrier_count: 256,
+    }
+    .assert_valid();
+
+    /// Panics if the numbers contradict each other. For a constant, that is a compile error.
+    pub const fn assert_valid(self) -> Self {
+        assert!(self.min_block_bytes <= MAX_PAYLOAD_BYTES / 2);
+        assert!(4 * self.total_quota_bytes <= self.min_block_bytes);
+        assert!(self.total_quota_bytes >= MAX_VALIDATORS);
+        assert!(self.total_credit_bytes >= self.min_block_bytes);
+        assert!(self.total_credit_bytes <= self.max_lane_bytes);
+        assert!(2 * self.max_lane_bytes <= self.max_queue_bytes);
+        assert!(self.unstaked_share_divisor >= 2 && self.initial_unstaked_allowance > 0);
+        assert!(self.max_job_length > 0 && self.appeal_length > 0 && self.max_barrier_count > 0);
+        assert!(self.max_batch_delay.as_nanos() < self.max_queue_delay.as_nanos());
+        self
+    }
+}

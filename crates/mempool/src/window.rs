@@ -1,0 +1,71 @@
+//! The items of one class that this node has sent and no block has acknowledged.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::InclusionTimer;
+use crate::item::ItemId;
+
+pub(crate) struct InFlight {
+    pub id: ItemId,
+    pub timer: InclusionTimer,
+    weight: usize,
+    first_sent_at: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct CreditWindow {
+    /// The key is the item's sequence number in the stream.
+    pub in_flight: BTreeMap<u64, InFlight>,
+    /// The time in which the quota covers one more byte.
+    pub quota_byte_time: Duration,
+    next_sequence: u64,
+    in_flight_bytes: usize,
+    /// The time and the weight of the recent acknowledgements, and the sum of those weights.
+    acknowledgements: VecDeque<(Duration, usize)>,
+    acknowledged_bytes: usize,
+    /// When the predecessor of the oldest item was covered by the quota or acknowledged, whichever
+    /// came first. So a leader neither saves up time by being quick, nor gains any by being late.
+    quota_clock: Duration,
+}
+
+impl CreditWindow {
+    /// The credit is `base_bytes`, plus what blocks have acknowledged after `since`.
+    pub fn has_credit(&mut self, base_bytes: usize, since: Duration) -> bool {
+        while let Some((_, weight)) = self.acknowledgements.pop_front_if(|(at, _)| *at < since) {
+            self.acknowledged_bytes -= weight;
+        }
+        self.in_flight_bytes < base_bytes + self.acknowledged_bytes
+    }
+
+    /// Returns the item's sequence number.
+    pub fn add_item(&mut self, id: ItemId, weight: usize, now: Duration) -> u64 {
+        self.next_sequence += 1;
+        self.in_flight_bytes += weight;
+        let item = InFlight { id, timer: InclusionTimer::new(now), weight, first_sent_at: now };
+        self.in_flight.insert(self.next_sequence, item);
+        self.next_sequence
+    }
+
+    pub fn acknowledge_item(&mut self, sequence: u64, now: Duration) {
+        if let Some((oldest_sequence, _, eligible_at)) = self.find_oldest()
+            && oldest_sequence == sequence
+        {
+            self.quota_clock = eligible_at.min(now);
+        }
+        let weight = self.in_flight.remove(&sequence).expect("the item is in flight").weight;
+        self.in_flight_bytes -= weight;
+        self.acknowledged_bytes += weight;
+        match self.acknowledgements.back_mut() {
+            Some((at, total_weight)) if *at == now => *total_weight += weight,
+            _ => self.acknowledgements.push_back((now, weight)),
+        }
+    }
+
+    /// Returns the oldest item's sequence number and timer, and the time at which the quota covers it.
+    pub fn find_oldest(&self) -> Option<(u64, InclusionTimer, Duration)> {
+        let (sequence, item) = self.in_flight.first_key_value()?;
+        let start = self.quota_clock.max(item.first_sent_at);
+        Some((*sequence, item.timer, start + self.quota_byte_time * item.weight as u32))
+    }
+}

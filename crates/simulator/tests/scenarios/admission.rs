@@ -1,0 +1,172 @@
+//! What a node accepts and waits for depends on nothing that another peer or sender claims.
+
+use handoff_crypto::{SigningKey, hash_parts};
+use handoff_engine::Message;
+use handoff_types::{
+    Action, Amount, Channel, Nonce, ParameterChanges, Proposal, PublicKey, TransactionBody,
+    ValidatorIndex, VerifiedTransaction, encode,
+};
+
+use crate::*;
+
+/// Default timing, with ordered links and a round trip of 2 ms.
+pub fn create_lan_config(validator_count: usize) -> Config {
+    let regions = Some("region,a\na,2".parse().unwrap());
+    Config { regions, ..Config::with_default_parameters(1, vec![1; validator_count]) }
+}
+
+fn get_wall_ms(simulation: &Simulation) -> u64 {
+    GENESIS_TIME_MS + simulation.get_time().as_millis() as u64
+}
+
+pub fn sign_action(
+    simulation: &Simulation,
+    key: &SigningKey,
+    (nonce, lifetime_ms): (u64, u64),
+    action: Action,
+) -> VerifiedTransaction {
+    let (sender, chain_id) = (key.get_public_key(), simulation.get_genesis().spec.get_chain_id());
+    let expires_at_ms = get_wall_ms(simulation) + lifetime_ms;
+    let body = TransactionBody { sender, nonce: Nonce(nonce), expires_at_ms, action };
+    body.sign(&chain_id, key).verify(&chain_id).unwrap()
+}
+
+#[test]
+fn transfers_that_can_no_longer_pay_the_fee_cause_no_timeout() -> Outcome {
+    const FEE: Amount = Amount(3);
+    const VALIDATOR_COUNT: usize = 16;
+    let mut config = create_lan_config(VALIDATOR_COUNT);
+    config.chain.epoch_duration_ms = 4000;
+    let mut simulation = start_configured_network(config)?;
+    let changes = ParameterChanges {
+        transaction_fee: Some(FEE),
+        epoch_duration_ms: Some(600_000),
+        ..Default::default()
+    };
+    simulation.submit_votes(&Proposal::SetParameters { changes });
+    simulation.run_until(TIMEOUT, |simulation| {
+        simulation.get_status(1).unwrap().parameters.transaction_fee == FEE
+    })?;
+    simulation.run_for(SECOND)?;
+    let initial_timeout_count = simulation.get_status(1).unwrap().timeout_count;
+    // Nodes admit this expiry, but execution skips it for 1.5 s.
+    let long_lifetime_ms = simulation.get_genesis().spec.parameters.max_expiry_ms + 1500;
+    for seed in 0..10 {
+        let key = SigningKey::from_seed(&[seed; 32]);
+        let build_transfer = |amount| Action::Transfer {
+            recipient: key.get_public_key(),
+            amount,
+            reference: String::new(),
+        };
+        let id = simulation.submit_action(0, build_transfer(FEE));
+        wait_for_commits(&mut simulation, vec![id])?;
+        simulation.run_for(SECOND / 20)?;
+        // The last transfer executes at once, and its fee empties the account.
+        for (node, lifetime_ms) in
+            (0..VALIDATOR_COUNT).map(|node| (node, long_lifetime_ms)).chain([(0, 60_000)])
+        {
+            let transfer = sign_action(
+                &simulation,
+                &key,
+                (node as u64, lifetime_ms),
+                build_transfer(Amount(1)),
+            );
+            simulation.submit_transactions(node, vec![transfer]);
+        }
+        simulation.run_for(5 * SECOND / 2)?;
+    }
+    assert_eq!(simulation.get_status(1).unwrap().timeout_count, initial_timeout_count);
+    Ok(())
+}
+
+/// Ten unstaked peers take turns to send each validator an invalid message every 502 ms.
+fn check_observer_latency(build_message: impl Fn(&Simulation) -> Vec<u8>) -> Outcome {
+    let mut simulation = start_configured_network(create_lan_config(4))?;
+    let observer = simulation.add_observer()?;
+    simulation.run_until(TIMEOUT, are_all_nodes_current)?;
+    simulation.start_probes(&[observer], SECOND / 10);
+    for index in 0..120_u64 {
+        let (identity, bytes) =
+            (PublicKey(hash_parts(&[&(index % 10).to_le_bytes()]).0), build_message(&simulation));
+        for node in 0..4 {
+            simulation.inject_from_stranger(
+                identity,
+                node,
+                Channel::Consensus,
+                bytes.clone().into(),
+            );
+        }
+        simulation.run_for(Duration::from_millis(502))?;
+    }
+    assert_eq!(simulation.finish_probes(2 * SECOND)?.refusal_count, 0);
+    Ok(())
+}
+
+#[test]
+fn invalid_bytes_from_unstaked_peers_do_not_delay_an_observer() -> Outcome {
+    check_observer_latency(|_| vec![0xff])
+}
+
+#[test]
+fn invalid_transactions_from_unstaked_peers_do_not_delay_an_observer() -> Outcome {
+    check_observer_latency(|simulation| {
+        let valid =
+            sign_action(simulation, simulation.get_owner_key(0), (0, 60_000), Action::Leave {});
+        let mut forged = valid.into_transaction();
+        forged.body.nonce = Nonce(1);
+        encode(&Message::Stream(vec![forged].into()))
+    })
+}
+
+/// The Byzantine nodes run the honest engine, and add false abstentions and round trips.
+fn check_refusals(config: Config, byzantine_nodes: &'static [NodeIndex]) -> Outcome {
+    let mut simulation = start_configured_network(config)?;
+    let reports = filter_with_state(&mut simulation, move |reports: &mut Vec<_>, packet| {
+        let is_replaced = byzantine_nodes.contains(&packet.sender)
+            && matches!(packet.content, Content::Consensus(Message::RoundTrips { .. }));
+        reports.extend(is_replaced.then_some((packet.sender, packet.recipient)));
+        drop_if(is_replaced)
+    });
+    let mut honest_nodes = list_nodes(&simulation);
+    honest_nodes.retain(|node| !byzantine_nodes.contains(node));
+    for step in 0..2200 {
+        let status = simulation.get_status(honest_nodes[0]).unwrap();
+        let (state, term) = (status.view.clone(), status.round.get_term());
+        let (epoch, sequence) = (state.get_epoch(), state.get_placement_sequence());
+        for (sender, recipient) in reports.take() {
+            let nodes = (0..simulation.get_node_count() as ValidatorIndex)
+                .map(|index| simulation.find_node(index).unwrap());
+            let round_trips_ms: Vec<_> =
+                nodes.map(|node| if byzantine_nodes.contains(&node) { 0 } else { 1000 }).collect();
+            let member =
+                simulation.get_keyring(sender).find_membership(state.get_validators()).unwrap();
+            let report =
+                member.keys.create_round_trip_report(&state, member.index, &round_trips_ms);
+            let message = Message::RoundTrips { epoch, sequence, report };
+            simulation.inject_message(sender, recipient, Channel::Consensus, encode(&message));
+        }
+        let abstention = encode(&Message::Consensus(ConsensusMessage::Abstention { epoch, term }));
+        for sender in byzantine_nodes {
+            for node in &honest_nodes {
+                simulation.inject_message(*sender, *node, Channel::Consensus, abstention.clone());
+            }
+        }
+        if step == 200 {
+            simulation.start_probes(&honest_nodes, 4 * SECOND / 10);
+        }
+        simulation.run_for(SECOND / 10)?;
+    }
+    assert_eq!(simulation.finish_probes(2 * SECOND)?.refusal_count, 0);
+    Ok(())
+}
+
+#[test]
+fn false_claims_of_30_percent_of_stake_cause_no_refusal_in_one_region() -> Outcome {
+    check_refusals(create_lan_config(10), &[0, 1, 2])
+}
+
+#[test]
+fn false_claims_of_30_percent_of_stake_cause_no_refusal_in_five_regions() -> Outcome {
+    let config = Config { regions: Some(Regions::load_benchmark()), ..create_lan_config(20) };
+    check_refusals(config, &[0, 1, 5, 6, 10, 11])
+}

@@ -1,0 +1,137 @@
+//! Verifies each transaction's signature once, although a node may receive it from two gateways
+//! and then in a block. No result leaves the process.
+
+use foldhash::HashSet;
+use handoff_crypto::{Hash, hash_parts};
+
+use crate::transaction::verify_with_digests;
+use crate::{
+    ChainId, HashedTransaction, Randomness, Transaction, TransactionError, VerifiedTransaction,
+};
+
+/// A generation of the cache takes 2 MiB, and covers half a second at 100,000 transfers/s.
+const GENERATION_LENGTH: usize = 50_000;
+
+pub struct TransactionVerifier {
+    chain_id: ChainId,
+    randomness: Randomness,
+    /// The hashes of the digests and signatures that were valid, newest generation first.
+    generations: [HashSet<Hash>; 2],
+}
+
+fn compute_cache_key(transaction: &Transaction, digest: &Hash) -> Hash {
+    hash_parts(&[&digest.0, &transaction.signature.0])
+}
+
+impl TransactionVerifier {
+    pub fn new(chain_id: ChainId, randomness: Randomness) -> Self {
+        Self { chain_id, randomness, generations: Default::default() }
+    }
+
+    fn is_cached(&self, key: &Hash) -> bool {
+        self.generations.iter().any(|keys| keys.contains(key))
+    }
+
+    /// Checks the form and the signature of all `transactions` of a block.
+    pub fn verify_block(&mut self, transactions: &[Transaction]) -> Result<(), TransactionError> {
+        let bodies = transactions.iter().map(|transaction| &transaction.body);
+        let digests: Vec<_> = bodies.map(|body| body.compute_digest(&self.chain_id)).collect();
+        let mut items: Vec<_> = transactions.iter().zip(&digests).collect();
+        if !items.is_empty() && self.generations.iter().any(|keys| !keys.is_empty()) {
+            items.retain(|(transaction, digest)| {
+                !self.is_cached(&compute_cache_key(transaction, digest))
+            });
+            // A node that no longer receives streams thus frees its cache, and skips the lookups.
+            if items.len() == transactions.len() {
+                self.start_generation();
+            }
+        }
+        verify_with_digests(items.into_iter(), &mut self.randomness)
+    }
+
+    /// Returns one result for each group. It takes one batch if all are valid, and otherwise one more
+    /// for each group, so an invalid group costs no search for the transactions at fault.
+    pub fn verify_groups(
+        &mut self,
+        groups: Vec<Vec<HashedTransaction>>,
+    ) -> Vec<Result<Vec<VerifiedTransaction>, TransactionError>> {
+        let are_all_valid = groups.len() > 1 && self.verify_batch(groups.iter().flatten()).is_ok();
+        let verify_group = |group: Vec<HashedTransaction>| {
+            if !are_all_valid {
+                self.verify_batch(group.iter())?;
+            }
+            Ok(group.into_iter().map(HashedTransaction::into_verified).collect())
+        };
+        groups.into_iter().map(verify_group).collect()
+    }
+
+    fn verify_batch<'a>(
+        &mut self,
+        batch: impl Iterator<Item = &'a HashedTransaction>,
+    ) -> Result<(), TransactionError> {
+        let (mut new_keys, mut items) = (HashSet::default(), Vec::new());
+        for hashed in batch {
+            let key = compute_cache_key(hashed.get_transaction(), &hashed.digest);
+            if !self.is_cached(&key) && new_keys.insert(key) {
+                items.push((hashed.get_transaction(), &hashed.digest));
+            }
+        }
+        verify_with_digests(items.into_iter(), &mut self.randomness)?;
+        if self.generations[0].len() >= GENERATION_LENGTH {
+            self.start_generation();
+        }
+        self.generations[0].extend(new_keys);
+        Ok(())
+    }
+
+    fn start_generation(&mut self) {
+        self.generations[1] = std::mem::take(&mut self.generations[0]);
+    }
+}
+
+impl AsRef<Self> for Transaction {
+    fn as_ref(&self) -> &Self {
+        self
+    }
+}
+
+impl AsRef<Transaction> for HashedTransaction {
+    fn as_ref(&self) -> &Transaction {
+        self.get_transaction()
+    }
+}
+
+impl AsRef<Transaction> for VerifiedTransaction {
+    fn as_ref(&self) -> &Transaction {
+        self.get_transaction()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_crypto::SigningKey;
+
+    use super::*;
+    use crate::{Action, Nonce, TransactionBody};
+
+    #[test]
+    fn a_cached_transaction_is_refused_with_another_signature_or_body() {
+        let (key, chain_id) = (SigningKey::from_seed(&[1; 32]), ChainId::from_name("test"));
+        let (sender, action) = (key.get_public_key(), Action::Leave {});
+        let body = TransactionBody { sender, nonce: Nonce(0), expires_at_ms: 1, action };
+        let valid = body.sign(&chain_id, &key);
+        let (mut other_signature, mut other_body) = (valid.clone(), valid.clone());
+        other_signature.signature = key.sign(b"another message");
+        other_body.body.nonce = Nonce(1);
+        let transactions = [valid, other_signature, other_body];
+        let mut verifier = TransactionVerifier::new(chain_id, Randomness::from_seed(1));
+        for _ in 0..2 {
+            let groups =
+                transactions.clone().map(|raw| vec![HashedTransaction::new(&chain_id, raw)]);
+            let results = verifier.verify_groups(groups.into());
+            assert_eq!(results.iter().map(Result::is_ok).collect::<Vec<_>>(), [true, false, false]);
+            let results = transactions.clone().map(|raw| verifier.verify_block(&[raw]).is_ok());
+            assert_eq!(results, [true, false, false]);
+        }
+    }
+}
