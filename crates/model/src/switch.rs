@@ -5,6 +5,7 @@
 //!
 //! Each epoch's consensus is a committed log here. The consensus model justifies that, provided that
 //! no validator signs with a record that omits its own signatures, which [`RECORD_COMPLETE`] checks.
+//! A standby's takeover may replace any prepared block, including the switch and the boundary.
 //! Node 0 restarts up to twice, with or without its disk. Nodes learn of commits at any time.
 
 use stateright::{Model, Property};
@@ -43,6 +44,10 @@ pub enum Rule {
     SharedCompleteFlag,
     /// A vote in the new epoch overwrites the record of the old one.
     SingleRecord,
+    /// A node that knows of a committed takeover in the tail starts the new instance from it.
+    RootAtTakeover,
+    /// A node ends the tail when a takeover of the tail is prepared.
+    TakeoverEndsTail,
 }
 
 pub struct SwitchModel {
@@ -52,6 +57,8 @@ pub struct SwitchModel {
     pub restart_count: u8,
     /// Without competition, there is one transcript and no member is dropped.
     pub has_competing_keys: bool,
+    /// Whether a standby may take over once in the old epoch.
+    pub has_takeover: bool,
 }
 
 /// Each DKG session has two valid transcripts.
@@ -70,6 +77,8 @@ impl Key {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Payload {
     Transfers,
+    /// A standby's block in the last round of a term. It takes a height like any other block.
+    Takeover,
     /// Drops a member of the frozen set, which starts a new DKG session.
     DropMember,
     TranscriptAndReady(Key),
@@ -211,10 +220,11 @@ impl SwitchModel {
     }
 
     fn list_payloads(&self, state: &State) -> Vec<Payload> {
+        let has_taken_over = state.old_log.contains(&Payload::Takeover);
+        let takeover = (self.has_takeover && !has_taken_over).then_some(Payload::Takeover);
         if let Some(boundary) = self.get_boundary(state) {
-            return Vec::from_iter(
-                (state.get_heights()[OLD] < boundary).then_some(Payload::Transfers),
-            );
+            let payloads = takeover.into_iter().chain([Payload::Transfers]);
+            return payloads.filter(|_| state.get_heights()[OLD] < boundary).collect();
         }
         let keys = [0, 1]
             .into_iter()
@@ -223,10 +233,12 @@ impl SwitchModel {
             state.endorsements.iter().filter(|mask| *mask & key.get_mask() != 0).count() >= 2
         };
         let mut payloads: Vec<_> = keys.clone().filter(is_endorsed).map(Payload::Switch).collect();
+        payloads.extend(takeover);
+        let command_count = state.old_log.len() - usize::from(has_taken_over);
         if !self.has_competing_keys {
             let transcript = Payload::TranscriptAndReady(Key { session: 0, candidate: 0 });
-            payloads.extend(state.old_log.is_empty().then_some(transcript));
-        } else if state.old_log.len() < MAX_BLOCKS_BEFORE_SWITCH {
+            payloads.extend((command_count == 0).then_some(transcript));
+        } else if command_count < MAX_BLOCKS_BEFORE_SWITCH {
             let (session, _) = self.execute_log(state.old_log.iter().copied());
             payloads.push(Payload::DropMember);
             payloads
@@ -257,12 +269,21 @@ impl SwitchModel {
         }
         if start.is_none() {
             let switch = find_switch(iter_log(self.rule == Rule::StartAtPrepareCertificate));
-            actions.extend(switch.map(|(key, root)| Action::StartInstance { node, key, root }));
+            let takeover_index = log.iter().position(|payload| *payload == Payload::Takeover);
+            let takeover_index = takeover_index.filter(|_| self.rule == Rule::RootAtTakeover);
+            let min_root = takeover_index.map_or(0, |index| index as u8 + 1);
+            actions.extend(switch.map(|(key, root)| Action::StartInstance {
+                node,
+                key,
+                root: root.max(min_root),
+            }));
         } else if heights[NEW] < state.new_height {
             actions.push(Action::LearnCommit { node, epoch: NEW });
         }
         let has_boundary = start.is_some_and(|(_, root)| heights[OLD] == root + self.tail_length);
-        let can_execute = has_boundary || self.rule == Rule::ExecuteBeforeBoundary;
+        let can_execute = has_boundary
+            || self.rule == Rule::ExecuteBeforeBoundary
+            || self.rule == Rule::TakeoverEndsTail && state.prepared == Some(Payload::Takeover);
         if can_execute && heights[NEW] > 0 && first_new_position.is_none() {
             actions.push(Action::ExecuteNewBlock { node });
         }
@@ -428,6 +449,12 @@ impl Model for SwitchModel {
                         && Some(state.get_heights()[OLD]) < model.get_boundary(state)
                 },
             ));
+        }
+        if self.has_takeover {
+            let name = "a standby takes over the tail after the new epoch has committed";
+            properties.push(Property::<Self>::sometimes(name, |_, state| {
+                state.new_height > 0 && state.prepared == Some(Payload::Takeover)
+            }));
         }
         if self.tail_length > 0 && self.restart_count > 0 {
             properties.push(Property::<Self>::sometimes(

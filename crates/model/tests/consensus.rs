@@ -1,6 +1,6 @@
 //! The product's rules hold within the bounds, and each weakened rule has a counterexample.
 
-use handoff_model::consensus::{ConsensusModel, Fault, NO_FORK, PROGRESS, Rule};
+use handoff_model::consensus::{ConsensusModel, Fault, NO_FORK, PLAN_COVERS, PROGRESS, Rule};
 use handoff_model::{assert_counterexample, assert_properties};
 
 fn create_model(term_count: u8, rounds_per_term: u8, block_count: usize) -> ConsensusModel {
@@ -66,6 +66,8 @@ test_properties! {
     };
     nonce_recovers_rollback: add_fault(create_model(2, 2, 2), Fault::DetectedRollback);
     covered_rollback_is_safe: add_fault(create_model(2, 2, 3), Fault::UndetectedRollback);
+    immediate_resume_beside_rollback_is_safe: add_fault(create_model(2, 2, 2), Fault::PowerLoss);
+    plan_keeps_commits: add_fault(create_model(4, 1, 2), Fault::LostQuorum);
     upgrade_keeps_commits: add_upgrade(create_model(2, 1, 4), 3);
     upgrade_never_deadlocks: add_progress(add_upgrade(remove_handovers(create_model(2, 1, 3)), 2));
     nonce_recovers_two_lost_disks:
@@ -90,6 +92,12 @@ test_properties! {
     #[ignore = "takes minutes"]
     large_lost_disk_with_four_blocks_is_safe: add_fault(create_model(3, 2, 4), Fault::LostDisk);
     #[ignore = "takes minutes"]
+    large_immediate_resume_is_safe: add_fault(create_model(2, 2, 3), Fault::PowerLoss);
+    #[ignore = "takes minutes"]
+    large_immediate_resume_in_three_terms_is_safe: add_fault(create_model(3, 1, 2), Fault::PowerLoss);
+    #[ignore = "takes minutes"]
+    large_plan_keeps_commits: add_fault(create_model(4, 1, 3), Fault::LostQuorum);
+    #[ignore = "takes minutes"]
     large_upgrade_keeps_commits: add_upgrade(create_model(2, 2, 5), 4);
     #[ignore = "takes minutes"]
     large_honest_validators_never_deadlock: add_progress(create_model(3, 2, 3));
@@ -106,6 +114,18 @@ test_counterexamples! {
     overwritten_lock_forks: OverwriteLock, NO_FORK, remove_handovers(create_model(2, 2, 3));
     unlimited_lookahead_delays_progress:
         UnlimitedLookahead, PROGRESS, add_progress(create_model(3, 1, 3));
+    unlimited_lookahead_exceeds_plan: UnlimitedLookahead, PLAN_COVERS, create_model(3, 1, 3);
+    certified_term_from_vote_exceeds_plan: VoteRaisesCertifiedTerm, PLAN_COVERS, create_model(3, 1, 3);
+    shared_certified_term_forks:
+        SharedCertifiedTerm, NO_FORK, add_fault(remove_handovers(create_model(3, 1, 3)), Fault::LostDisk);
+    early_timeout_forks:
+        EarlyTimeout, NO_FORK, add_fault(remove_handovers(create_model(3, 1, 3)), Fault::LostDisk);
+    takeover_below_last_vote_forks: TakeoverBelowLastVote, NO_FORK, create_model(2, 1, 2);
+    unrecorded_takeover_vote_forks: UnrecordedTakeoverVote, NO_FORK, create_model(2, 1, 2);
+    plan_without_margin_forks:
+        PlanWithoutMargin, NO_FORK, add_fault(remove_handovers(create_model(3, 1, 2)), Fault::LostQuorum);
+    plan_without_lock_forks:
+        PlanWithoutLock, NO_FORK, add_fault(remove_handovers(create_model(4, 1, 2)), Fault::LostQuorum);
     stale_nonce_forks:
         StaleNonce, NO_FORK, add_fault(remove_handovers(create_model(2, 2, 3)), Fault::LostDisk);
     recovery_without_abandoning_forks:

@@ -6,7 +6,42 @@ use handoff_model::switch::{
 use handoff_model::{assert_counterexample, assert_properties};
 
 fn create_model(rule: Rule, restart_count: u8) -> SwitchModel {
-    SwitchModel { rule, tail_length: 2, restart_count, has_competing_keys: restart_count == 0 }
+    let has_competing_keys = restart_count == 0;
+    SwitchModel { rule, tail_length: 2, restart_count, has_competing_keys, has_takeover: false }
+}
+
+fn create_takeover_model(rule: Rule, restart_count: u8) -> SwitchModel {
+    SwitchModel { has_takeover: true, ..create_model(rule, restart_count) }
+}
+
+#[test]
+fn overlap_is_safe_with_takeover_and_restart() {
+    assert_properties(create_takeover_model(Rule::Product, 1));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn large_overlap_is_safe_with_takeover_and_two_restarts() {
+    assert_properties(create_takeover_model(Rule::Product, 2));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn large_overlap_is_safe_with_takeover_and_competing_keys() {
+    assert_properties(SwitchModel {
+        has_competing_keys: true,
+        ..create_takeover_model(Rule::Product, 1)
+    });
+}
+
+#[test]
+fn root_at_takeover_gives_two_roots() {
+    assert_counterexample(create_takeover_model(Rule::RootAtTakeover, 1), ONE_START);
+}
+
+#[test]
+fn takeover_that_ends_tail_changes_positions() {
+    assert_counterexample(create_takeover_model(Rule::TakeoverEndsTail, 1), ONE_LOG);
 }
 
 #[test]

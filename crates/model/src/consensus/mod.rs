@@ -3,6 +3,9 @@
 //! Each signature of an honest validator is one step. Any block may be proposed to any validator at
 //! any time, which covers equivocation, skipped votes and every network schedule. Complaints are
 //! absent, because a validator may time out at any time.
+//!
+//! Blocks have no proposer, so a block in a term's last round is both the leader's handover and any
+//! standby's takeover. It may extend any block of its term or the root, while the other branches grow.
 
 mod block;
 mod recovery;
@@ -20,6 +23,7 @@ pub const NO_FORK: &str = "no two committed blocks conflict";
 pub const COMMIT_EXTENDED: &str =
     "each prepared block at or above a committed one descends from it";
 pub const PROGRESS: &str = "the honest validators alone can commit after two timeout certificates";
+pub const PLAN_COVERS: &str = "a plan from two intact records covers every signature and commit";
 
 /// The product's rules, or the product's rules with one of them weakened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,8 +43,22 @@ pub enum Rule {
     CommitWithoutLock,
     /// A commit vote for an earlier block lowers the lock.
     OverwriteLock,
-    /// A validator votes any number of terms beyond its current term.
+    /// A validator votes any number of terms beyond its certified term.
     UnlimitedLookahead,
+    /// A prepare vote raises the certified term to the term of its block.
+    VoteRaisesCertifiedTerm,
+    /// The two live epochs share one certified term, and the other epoch has certified term 2.
+    SharedCertifiedTerm,
+    /// A validator signs a timeout for the term after its certified term, to end a split vote sooner.
+    EarlyTimeout,
+    /// A takeover may extend an ancestor of the last vote, if that is at least as high as the lock.
+    TakeoverBelowLastVote,
+    /// A vote for a takeover leaves the record unchanged, so its signer can return to the leader.
+    UnrecordedTakeoverVote,
+    /// The operators' plan abandons only the terms that the intact records name.
+    PlanWithoutMargin,
+    /// The operators' plan has no lock.
+    PlanWithoutLock,
     /// A nonce from before the restart recovers a validator.
     StaleNonce,
     /// Recovery adopts the certificate, but abandons no term.
@@ -88,6 +106,7 @@ pub enum Action {
     Restart { validator: usize },
     CommitNonce { validator: usize, block: Block },
     Resume { validator: usize, term: Term, block: Block },
+    ApplyPlan { lost_validator: usize },
     LegacyVote { validator: usize, block: Block },
     LegacyTimeout { validator: usize, round: Round },
     Migrate,
@@ -122,6 +141,24 @@ impl ConsensusModel {
                     parent.is_last() && state.get_lowest_parent_round(parent.get_term()).is_some()
                 })
             }));
+            let name = "a takeover from the root commits despite a vote for the leader's block";
+            properties.push(Property::<Self>::sometimes(name, |_, state| {
+                iter_split_votes(state).any(|(winner, loser)| {
+                    winner.is_last() && !loser.is_last() && winner.get_parent() == Block::ROOT
+                })
+            }));
+            let name = "the leader's block commits despite a vote for a takeover";
+            properties.push(Property::<Self>::sometimes(name, |_, state| {
+                iter_split_votes(state).any(|(winner, loser)| !winner.is_last() && loser.is_last())
+            }));
+        }
+        if self.fault == Fault::LostQuorum {
+            let name = "blocks commit before and after a plan";
+            properties.push(Property::<Self>::sometimes(name, |model, state| {
+                let has_commit =
+                    |term| model.iter_commits(state).any(|block| block.get_term() == term);
+                state.restart_count > 0 && has_commit(1) && has_commit(model.term_count)
+            }));
         }
         if self.restart_count > 0 {
             properties.push(Property::<Self>::sometimes(
@@ -140,6 +177,15 @@ impl ConsensusModel {
         }
         properties
     }
+}
+
+/// Yields each committed block with each block of the same term and parent, including itself.
+fn iter_split_votes(state: &State) -> impl Iterator<Item = (Block, Block)> {
+    let get_origin = |block: Block| (block.get_parent(), block.get_term());
+    let commits = state.iter_blocks(state.get_committed());
+    commits
+        .flat_map(|winner| state.get_blocks().iter().map(move |loser| (winner, *loser)))
+        .filter(move |(winner, loser)| get_origin(*winner) == get_origin(*loser))
 }
 
 impl Model for ConsensusModel {
@@ -178,6 +224,7 @@ impl Model for ConsensusModel {
             Action::Resume { validator, term, block } => {
                 self.finish_recovery(state, validator, term, block);
             }
+            Action::ApplyPlan { lost_validator } => self.apply_plan(state, lost_validator),
             Action::LegacyVote { validator, block } => {
                 self.sign_legacy_vote(state, validator, block)
             }
@@ -201,6 +248,7 @@ impl Model for ConsensusModel {
         properties.push(Property::<Self>::always(COMMIT_EXTENDED, |model, state| {
             model.are_commits_extended(state, state.iter_prepared())
         }));
+        properties.push(Property::<Self>::always(PLAN_COVERS, Self::do_plans_cover_signatures));
         if self.checks_progress {
             // A validator that is recovering counts as stopped, so progress needs the fourth one.
             properties.push(Property::<Self>::always(PROGRESS, |model, state| {

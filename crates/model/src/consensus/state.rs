@@ -31,15 +31,19 @@ impl Default for Record {
     }
 }
 
+impl Record {
+    pub fn get_highest_term(&self) -> Term {
+        self.abandoned_term.max(self.last_voted_round.max(self.lock).get_term())
+    }
+}
+
 /// A validator that has restarted, and signs nothing until it has recovered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub struct Restart {
-    /// These blocks existed before the restart, so they cannot contain its nonce.
-    pub old_blocks: BlockSet,
-    /// The highest term of any signature before the restart. The validator cannot read it.
-    pub signed_term: Term,
-    /// The lock before the restart. The validator cannot read it.
-    pub lock: Round,
+pub enum Restart {
+    /// `old_blocks` existed before the restart, so they cannot contain the nonce.
+    AwaitingNonce { old_blocks: BlockSet },
+    /// The highest term of a lost signature, and the lost lock. The validator cannot read them.
+    Resuming { signed_term: Term, lock: Round },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -92,7 +96,9 @@ impl State {
         for validator in &mut self.validators {
             renumber(&mut validator.prepare_votes);
             renumber(&mut validator.commit_votes);
-            validator.restart.iter_mut().for_each(|restart| renumber(&mut restart.old_blocks));
+            if let Some(Restart::AwaitingNonce { old_blocks }) = &mut validator.restart {
+                renumber(old_blocks);
+            }
         }
     }
 

@@ -5,8 +5,7 @@ use super::state::{HONEST_COUNT, Record, State};
 use super::{Action, ConsensusModel, Rule};
 
 impl ConsensusModel {
-    /// Unlike in the product, the first block of a term may be its last, so that a handover fits in
-    /// fewer blocks. That only adds executions.
+    /// The first block of any term may be its last, as it is in a takeover from the root.
     fn is_regular(&self, block: Block) -> bool {
         let parent = block.get_parent();
         if block.get_term() == parent.get_term() {
@@ -37,15 +36,30 @@ impl ConsensusModel {
     }
 
     pub(super) fn can_prepare(&self, state: &State, record: &Record, block: Block) -> bool {
+        let has_anchor = || {
+            block.iter_path().find_map(|ancestor| {
+                let is_anchor = self.is_anchor(state, record, ancestor);
+                (is_anchor || !self.is_regular(ancestor)).then_some(is_anchor)
+            })
+        };
+        let is_exempt = self.rule == Rule::TakeoverBelowLastVote
+            && block.is_last()
+            && self.is_regular(block)
+            && block.get_parent().get_round() >= record.lock
+            && record.tip.is_some_and(|tip| tip.descends_from(block.get_parent()));
         block.get_round() > record.last_voted_round
             && block.get_term() > record.abandoned_term
-            && block
-                .iter_path()
-                .find_map(|ancestor| {
-                    let is_anchor = self.is_anchor(state, record, ancestor);
-                    (is_anchor || !self.is_regular(ancestor)).then_some(is_anchor)
-                })
-                .unwrap_or(false)
+            && (is_exempt || has_anchor() == Some(true))
+    }
+
+    /// Returns the highest certified term that a signer can have. Its node may show it any
+    /// certificate with any request, so a lower persisted value only removes executions.
+    fn get_certified_term(&self, highest_term: Term, record: &Record) -> Term {
+        highest_term.max(match self.rule {
+            Rule::VoteRaisesCertifiedTerm => record.last_voted_round.get_term(),
+            Rule::SharedCertifiedTerm => 2,
+            _ => 0,
+        })
     }
 
     pub(super) fn can_commit(&self, record: &Record, block: Block) -> bool {
@@ -93,23 +107,25 @@ impl ConsensusModel {
     pub(super) fn push_voting_actions(&self, state: &State, actions: &mut Vec<Action>) {
         let highest_term = state.get_highest_term();
         let mut proposals = self.list_proposals(state);
-        proposals.retain(|block| {
-            (block.get_term() <= highest_term + 1 || self.rule == Rule::UnlimitedLookahead)
-                && (self.checks_progress || !state.is_prepared(*block))
-        });
+        proposals.retain(|block| self.checks_progress || !state.is_prepared(*block));
         let omitted = if self.checks_progress { 0 } else { state.get_committed() };
-        let final_term = highest_term.min(self.term_count - Term::from(!self.checks_progress));
+        let final_term = self.term_count - Term::from(!self.checks_progress);
         for validator in
             (0..HONEST_COUNT).filter(|index| state.validators[*index].restart.is_none())
         {
             let record = &state.validators[validator].record;
-            let votable = proposals.iter().filter(|block| self.can_prepare(state, record, **block));
+            let certified_term = self.get_certified_term(highest_term, record);
+            let votable = proposals.iter().filter(|block| {
+                (block.get_term() <= certified_term + 1 || self.rule == Rule::UnlimitedLookahead)
+                    && self.can_prepare(state, record, **block)
+            });
             actions.extend(votable.map(|&block| Action::Prepare { validator, block }));
             let prepared = state.iter_blocks(state.get_prepared() & !omitted);
             let committable = prepared.filter(|block| self.can_commit(record, *block));
             actions.extend(committable.map(|block| Action::Commit { validator, block }));
             // A restart may lower the current term, but not below the term of the lock.
-            let terms = record.lock.get_term().max(1)..=final_term;
+            let last_term = certified_term + Term::from(self.rule == Rule::EarlyTimeout);
+            let terms = record.lock.get_term().max(1)..=last_term.min(final_term);
             actions.extend(terms.map(|term| Action::Timeout { validator, term }));
         }
     }
@@ -119,6 +135,9 @@ impl ConsensusModel {
         let vote = state.get_singleton(block);
         let signer = &mut state.validators[validator];
         signer.prepare_votes |= vote;
+        if self.rule == Rule::UnrecordedTakeoverVote && block.is_last() {
+            return;
+        }
         signer.record.last_voted_round = block.get_round();
         signer.record.tip = Some(block);
     }
