@@ -4,8 +4,9 @@
 //! any time, which covers equivocation, skipped votes and every network schedule. Complaints are
 //! absent, because a validator may time out at any time.
 //!
-//! Blocks have no proposer, so a block in a term's last round is both the leader's handover and any
-//! standby's takeover. It may extend any block of its term or the root, while the other branches grow.
+//! Blocks have no proposer, so the model covers both forms of takeover. A standby that continues the
+//! term proposes a second block for a round. One that ends the term proposes its last round, on any
+//! block of the term or on the root. In both, the leader's branch continues to grow.
 
 mod block;
 mod recovery;
@@ -134,6 +135,11 @@ impl ConsensusModel {
                 commits.any(|block| model.is_justified(state, block))
             },
         )];
+        let name = "a block commits despite a vote for another proposer's block of its round";
+        properties.push(Property::<Self>::sometimes(name, |_, state| {
+            iter_split_votes(state)
+                .any(|(winner, loser)| winner != loser && winner.get_round() == loser.get_round())
+        }));
         if self.has_handovers {
             let name = "a handover commits despite a timeout certificate of its term";
             properties.push(Property::<Self>::sometimes(name, |_, state| {
