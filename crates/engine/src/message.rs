@@ -49,8 +49,10 @@ pub enum Message {
         certificates: Box<Certificates>,
         /// Those of the next epoch, while both are live.
         next_certificates: Option<Box<Certificates>>,
-        /// The probe's challenge, if the sender has a safety record and sees no commits either.
+        /// The probe's challenge, if the sender sees no commits either.
         stalled_challenge: Option<Barrier>,
+        /// Whether the sender can vote without a committed nonce.
+        has_record: bool,
     },
     /// An observer asks for [`Message::Committed`] for the next few seconds.
     Subscribe,

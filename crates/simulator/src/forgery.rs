@@ -177,11 +177,18 @@ impl Rewriter<'_> {
             }
             (
                 Misbehavior::InvalidResponder,
-                Message::Progress { height, certificates, next_certificates, stalled_challenge },
+                Message::Progress {
+                    height,
+                    certificates,
+                    next_certificates,
+                    stalled_challenge,
+                    has_record,
+                },
             ) => {
                 let excess = self.randomness.sample_choice([0, 1, 1000, u64::MAX]);
                 height.0 = height.0.saturating_add(excess);
                 (*stalled_challenge, *next_certificates) = (self.adversary.last_challenge, None);
+                *has_record = true;
                 **certificates = self.create_start_certificates(certificates.get_epoch())?;
             }
             (Misbehavior::InvalidResponder, Message::Blocks(blocks)) => {

@@ -138,7 +138,13 @@ impl Replica {
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
             Message::Blocks(blocks) => self.receive_fetched_blocks(blocks, now)?,
             Message::Probe { challenge } => self.answer_probe(sender, challenge, host),
-            Message::Progress { certificates, next_certificates, stalled_challenge, .. } => {
+            Message::Progress {
+                certificates,
+                next_certificates,
+                stalled_challenge,
+                has_record,
+                ..
+            } => {
                 for certificates in std::iter::once(&certificates).chain(&next_certificates) {
                     if let Some(live) = self.epochs.find_epoch(certificates.get_epoch()) {
                         live.consensus.handle_certificates(certificates, now)?;
@@ -149,6 +155,7 @@ impl Replica {
                 self.recovery.record_answer(
                     index.filter(|_| certificates.get_epoch() == state.get_epoch()),
                     stalled_challenge,
+                    has_record,
                 );
             }
             Message::Proposers(proposers) if self.observers.is_upstream(&sender.peer) => {

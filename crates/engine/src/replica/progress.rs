@@ -132,8 +132,7 @@ impl Replica {
         host: &mut dyn Host,
     ) {
         let (current, now) = (&self.epochs.current, host.get_time().monotonic);
-        let is_stalled =
-            self.recovery.measure_stall(current, &self.safety, &self.progress, now).is_some();
+        let is_stalled = self.recovery.measure_stall(current, &self.progress, now).is_some();
         let progress = Message::Progress {
             height: self.chain.get_head().height,
             certificates: Box::new(current.consensus.get_certificates().clone()),
@@ -143,6 +142,8 @@ impl Replica {
                 .as_ref()
                 .map(|it| Box::new(it.consensus.get_certificates().clone())),
             stalled_challenge: is_stalled.then_some(challenge),
+            has_record: super::recovery::get_recovery_state(current, &self.safety)
+                != crate::RecoveryState::AwaitingNonce,
         };
         self.limits.record_answer(sender.source, 0);
         progress.send(&[sender.identity], host);

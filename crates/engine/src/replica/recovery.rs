@@ -8,11 +8,12 @@
 //! - The record covers its key, and nothing has shown the record to be old.
 //! - It has seen no commit for [`STALL_TIMEOUT`].
 //! - Validators have answered its challenge in the same epoch, have a record, and see no commits
-//!   either. With this node they hold 90% of stake, or more than 2/3 after [`QUORUM_RESUME_DELAY`].
+//!   either. With this node they hold 90% of stake. More than 2/3 suffices once all others have
+//!   answered that they have no record, or after stalls of [`QUORUM_RESUME_DELAY`] in total.
 //! - It has adopted the certificates in those answers, none of which has a signature that its
 //!   record lacks.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use handoff_consensus::Consensus;
@@ -24,8 +25,8 @@ use super::epochs::{LiveEpoch, LiveEpochs};
 use super::progress::Progress;
 use crate::RecoveryState;
 
-/// Or two commit timeouts, if that is longer.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// An absent validator gets this long to deliver a certificate that shows this node's record to be old.
 const QUORUM_RESUME_DELAY: Duration = Duration::from_secs(30);
 const PROMPT_RESUME_PERCENT: u128 = 90;
 const CHALLENGE_INTERVAL: Duration = Duration::from_millis(400);
@@ -35,7 +36,11 @@ pub(super) struct Recovery {
     pub started_at: Duration,
     /// The first barrier that is younger than every key in the key file.
     pub first_nonce_index: BarrierIndex,
-    stalled_members: BTreeSet<ValidatorIndex>,
+    /// Whether each member that sees no commits has a record.
+    answers: BTreeMap<ValidatorIndex, bool>,
+    /// The sum of the stalls that a commit has ended.
+    past_stall_duration: Duration,
+    stall_duration: Duration,
     next_challenge_at: Duration,
 }
 
@@ -61,13 +66,19 @@ pub(super) fn get_recovery_state(live: &LiveEpoch, safety: &SafetyRules) -> Reco
     }
 }
 
+fn get_stall_timeout(live: &LiveEpoch) -> Duration {
+    STALL_TIMEOUT.max(2 * live.consensus.get_base_timeout())
+}
+
 impl Recovery {
     pub fn new(randomness: &mut Randomness) -> Self {
         Self {
             challenge: Barrier(randomness.sample_bytes()),
             started_at: Duration::ZERO,
             first_nonce_index: BarrierIndex::default(),
-            stalled_members: BTreeSet::new(),
+            answers: BTreeMap::new(),
+            past_stall_duration: Duration::ZERO,
+            stall_duration: Duration::ZERO,
             next_challenge_at: Duration::ZERO,
         }
     }
@@ -88,26 +99,31 @@ impl Recovery {
     }
 
     /// The answer is from the current epoch, and its certificates have been adopted.
-    pub fn record_answer(&mut self, sender: Option<ValidatorIndex>, challenge: Option<Barrier>) {
-        self.stalled_members.extend(sender.filter(|_| challenge == Some(self.challenge)));
+    pub fn record_answer(
+        &mut self,
+        sender: Option<ValidatorIndex>,
+        challenge: Option<Barrier>,
+        has_record: bool,
+    ) {
+        let sender = sender.filter(|_| challenge == Some(self.challenge));
+        self.answers.extend(sender.map(|index| (index, has_record)));
     }
 
+    /// Ends the stall, because this node has seen a commit.
     pub fn clear_answers(&mut self) {
-        self.stalled_members.clear();
+        self.answers.clear();
+        self.past_stall_duration += std::mem::take(&mut self.stall_duration);
     }
 
-    /// Returns how long this node has seen no commit, if that is a stall and it has a record.
+    /// Returns how long this node has seen no commit, if that is a stall.
     pub fn measure_stall(
         &self,
         live: &LiveEpoch,
-        safety: &SafetyRules,
         progress: &Progress,
         now: Duration,
     ) -> Option<Duration> {
         let duration = now.saturating_sub(progress.last_commit_at.unwrap_or(self.started_at));
-        let is_stalled = duration >= STALL_TIMEOUT.max(2 * live.consensus.get_base_timeout());
-        (is_stalled && get_recovery_state(live, safety) != RecoveryState::AwaitingNonce)
-            .then_some(duration)
+        (duration >= get_stall_timeout(live)).then_some(duration)
     }
 
     /// Lists the members to challenge now.
@@ -118,16 +134,16 @@ impl Recovery {
         progress: &Progress,
         now: Duration,
     ) -> Vec<PublicKey> {
-        if has_recovered(live, safety)
+        if get_recovery_state(live, safety) != RecoveryState::AwaitingNonceOrQuorum
             || now < self.next_challenge_at
-            || self.measure_stall(live, safety, progress, now).is_none()
+            || self.measure_stall(live, progress, now).is_none()
         {
             return Vec::new();
         }
         self.next_challenge_at = now + CHALLENGE_INTERVAL;
         let members = live.state.get_validators().iter_identities().zip(0..);
         members
-            .filter(|(_, index)| !self.stalled_members.contains(index))
+            .filter(|(_, index)| !self.answers.contains_key(index))
             .map(|(identity, _)| identity)
             .collect()
     }
@@ -144,15 +160,22 @@ impl Recovery {
         }
         epochs.iter().for_each(|live| live.consensus.detect_rollback(safety));
         let live = &epochs.current;
-        let stall = self
-            .measure_stall(live, safety, progress, now)
-            .filter(|_| !has_recovered(live, safety));
-        let Some(stall) = stall else { return };
-        self.stalled_members.extend(live.consensus.get_own_index());
+        let Some(stall) = self.measure_stall(live, progress, now) else { return };
+        // A joiner cannot resume before its epoch, but its wait counts.
+        self.stall_duration = stall;
+        if get_recovery_state(live, safety) != RecoveryState::AwaitingNonceOrQuorum {
+            return;
+        }
+        self.answers.extend(live.consensus.get_own_index().map(|index| (index, true)));
         let validators = live.state.get_validators();
-        let stake = validators.sum_stake(self.stalled_members.iter().copied());
+        let members = self.answers.iter().filter(|(_, has_record)| **has_record);
+        let stake = validators.sum_stake(members.map(|(index, _)| *index));
+        // Even in a later stall, the running validators get one stall timeout to answer.
+        let has_waited = self.past_stall_duration + stall >= QUORUM_RESUME_DELAY
+            && stall >= QUORUM_RESUME_DELAY.min(2 * get_stall_timeout(live));
+        let have_all_answered = self.answers.len() == validators.get_members().len();
         if stake * 100 >= validators.get_total_stake() * PROMPT_RESUME_PERCENT
-            || (stall >= QUORUM_RESUME_DELAY
+            || ((has_waited || have_all_answered)
                 && stake >= validators.get_required_stake(Threshold::TwoThirds))
         {
             tracing::info!(

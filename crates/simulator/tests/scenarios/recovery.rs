@@ -142,3 +142,42 @@ fn a_snapshot_of_a_later_epoch_discards_the_answers_to_a_recovery_challenge() ->
     assert_eq!(recovery, RecoveryState::AwaitingNonceOrQuorum);
     simulation.finish().map(drop)
 }
+
+/// Kills ten validators and a joiner at the commit of the switch, and rolls back 23% of the stake.
+/// Returns the time until the next epoch has committed ten blocks.
+fn measure_restart_in_handoff(absent_nodes: &[usize]) -> Result<Duration, Violation> {
+    let mut config =
+        Config::with_default_parameters(8, vec![12, 11, 2, 10, 10, 11, 11, 11, 11, 11]);
+    config.chain.epoch_duration_ms = 8000;
+    let mut simulation = start_configured_network(config)?;
+    [0, 1].into_iter().for_each(|node| simulation.take_backup(node));
+    simulation.change_stake(StakeChange::Join { stake: 20 })?;
+    let joiner = 10;
+    wait_for_phase(&mut simulation, 0, Stage::Switching)?;
+
+    let downtime = Duration::from_millis(10);
+    let restarted_nodes: Vec<_> = (2..10).filter(|node| !absent_nodes.contains(node)).collect();
+    simulation.inject_fault(&[0, 1], Fault::RollbackDataDirectory, downtime)?;
+    simulation.inject_fault(&restarted_nodes, Fault::Kill, downtime)?;
+    simulation.inject_fault(&[joiner], Fault::Kill, SECOND)?;
+    simulation.inject_fault(absent_nodes, Fault::Kill, INDEFINITELY)?;
+    let killed_at = simulation.get_time();
+    simulation.run_until(100 * SECOND, |simulation| get_phase(simulation).0 == 1)?;
+    wait_for_blocks(&mut simulation, 10)?;
+    let duration = simulation.get_time() - killed_at;
+    simulation.finish().map(|_| duration)
+}
+
+#[test]
+fn a_quorum_resumes_at_once_if_every_other_validator_answers_that_it_has_no_record() -> Outcome {
+    let duration = measure_restart_in_handoff(&[])?;
+    assert!(duration < 8 * SECOND, "{duration:?}");
+    Ok(())
+}
+
+#[test]
+fn the_wait_for_an_absent_validator_is_not_repeated_in_the_next_epoch() -> Outcome {
+    let duration = measure_restart_in_handoff(&[2])?;
+    assert!((30 * SECOND..38 * SECOND).contains(&duration), "{duration:?}");
+    Ok(())
+}
