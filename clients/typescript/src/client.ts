@@ -138,6 +138,11 @@ export class NodeClient {
     return this.requestJson(`/v1/accounts/${account}/proof${query}`);
   }
 
+  async getConsistencyProof(oldSize: number, newSize: number): Promise<Hex[]> {
+    const path = `/v1/consistency-proof?old_size=${oldSize}&new_size=${newSize}`;
+    return (await this.requestJson<{ proof: Hex[] }>(path)).proof;
+  }
+
   getReceipt(position: number): Promise<Receipt> {
     return this.requestJson(`/v1/receipts/${position}`);
   }

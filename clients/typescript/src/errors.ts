@@ -14,6 +14,8 @@ export type VerificationErrorCode =
   | "retired_key"
   | "unknown_key"
   | "invalid_inclusion_proof"
+  | "invalid_consistency_proof"
+  | "conflicting_log"
   | "invalid_balance_proof"
   | "unknown_trusted_hash";
 

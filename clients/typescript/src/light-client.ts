@@ -13,7 +13,9 @@ import {
   type Receipt,
   type TrustedState,
   getLatestEpoch,
+  getTrustedCheckpoint,
   verifyCheckpoint,
+  verifyConsistency,
   verifyHandoffs,
   verifyReceipt,
 } from "./verifier.js";
@@ -37,7 +39,7 @@ function isFinalError(error: unknown): boolean {
   if (error instanceof ApiError) return error.code === "not_found";
   return (
     error instanceof VerificationError &&
-    ["trust_expired", "conflicting_checkpoint"].includes(error.code)
+    ["trust_expired", "conflicting_checkpoint", "conflicting_log"].includes(error.code)
   );
 }
 
@@ -75,6 +77,31 @@ async function fetchHandoffs(
   return { state, handoffs };
 }
 
+/** Verifies that the logs of the trusted checkpoint and of the verified `signed` do not diverge. */
+async function checkLog(node: NodeClient, trusted: TrustedState, signed: SignedMessage) {
+  const known = getTrustedCheckpoint(trusted);
+  if (known === undefined) return;
+  const received = decodeCheckpoint(signed.message);
+  const [shorter, longer] =
+    known.log_size <= received.log_size ? [known, received] : [received, known];
+  if (shorter.log_size === 0 || shorter.log_size === longer.log_size) return;
+  try {
+    verifyConsistency(
+      shorter,
+      longer,
+      await node.getConsistencyProof(shorter.log_size, longer.log_size),
+    );
+  } catch (error) {
+    if (!(error instanceof ApiError) || error.retryable) throw error;
+    // A node's `not_found` must not end the failover, or be read as the absence of an entry.
+    throw new ApiError(
+      error.code === "pruned" ? "pruned" : "history_unavailable",
+      `${error.message}; add a node that can prove its log from position ${shorter.log_size} on, or start from a new state`,
+      false,
+    );
+  }
+}
+
 export class LightClient {
   #state: TrustedState;
   #queue: Promise<unknown> = Promise.resolve();
@@ -102,7 +129,10 @@ export class LightClient {
         checkpoint,
         this.getTimeMs(),
       );
-      return { state: verifyCheckpoint(state, checkpoint, this.getTimeMs()), handoffs };
+      const verified = verifyCheckpoint(state, checkpoint, this.getTimeMs());
+      // A node that lags changes nothing, and cannot prove anything about a longer log.
+      if (verified.checkpoint !== state.checkpoint) await checkLog(node, state, checkpoint);
+      return { state: verified, handoffs };
     });
   }
 
@@ -118,6 +148,7 @@ export class LightClient {
           `${node.url} sent the receipt of position ${entry.position}, expected ${position}`,
         );
       }
+      await checkLog(node, update.state, receipt.checkpoint);
       return { state, handoffs: update.handoffs, entry, receipt };
     });
   }
@@ -139,6 +170,7 @@ export class LightClient {
           `${node.url} sent account ${proven.account} at log size ${proven.log_size}, expected ${expected} at ${minLogSize} or later`,
         );
       }
+      await checkLog(node, update.state, proof.checkpoint);
       return { state, handoffs: update.handoffs, ...proven };
     });
   }

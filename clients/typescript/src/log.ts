@@ -88,20 +88,41 @@ export function computeProofRoot(
   proof: readonly Hex[],
 ): Hex | undefined {
   if (position >= logSize) return undefined;
+  return foldProof(leafHash, BigInt(position), BigInt(logSize - 1), proof)?.root;
+}
+
+/**
+ * Computes the roots of the first `oldSize` leaves and of all `newSize` leaves from a consistency
+ * proof. Returns `undefined` unless `0 < oldSize <= newSize` and `proof` has the right length.
+ */
+export function computeConsistencyRoots(
+  oldSize: number,
+  newSize: number,
+  [subtreeRoot, ...siblings]: readonly Hex[],
+): { prefixRoot: Hex; root: Hex } | undefined {
+  if (subtreeRoot === undefined || oldSize < 1 || oldSize > newSize) return undefined;
+  const subtreeSize = BigInt(oldSize) & -BigInt(oldSize);
+  const index = BigInt(oldSize - 1) / subtreeSize;
+  return foldProof(subtreeRoot, index, BigInt(newSize - 1) / subtreeSize, siblings);
+}
+
+/** `prefixRoot` covers the leaves up to and including `leafIndex`. */
+function foldProof(leafHash: Hex, leafIndex: bigint, lastIndex: bigint, proof: readonly Hex[]) {
   const siblings = proof.map((sibling) => decodeHex("a proof hash", sibling, 32));
-  let node = decodeHex("the leaf hash", leafHash, 32);
-  for (
-    let index = BigInt(position), last = BigInt(logSize - 1);
-    last > 0n;
-    index /= 2n, last /= 2n
-  ) {
+  let root = decodeHex("the leaf hash", leafHash, 32);
+  let prefixRoot = root;
+  for (let index = leafIndex, last = lastIndex; last > 0n; index /= 2n, last /= 2n) {
     const isRightChild = index % 2n === 1n;
     if (!isRightChild && index === last) continue;
     const sibling = siblings.shift();
     if (sibling === undefined) return undefined;
-    node = sha256(
-      concatBytes(Uint8Array.of(1), ...(isRightChild ? [sibling, node] : [node, sibling])),
-    );
+    if (isRightChild) prefixRoot = hashNode(sibling, prefixRoot);
+    root = isRightChild ? hashNode(sibling, root) : hashNode(root, sibling);
   }
-  return siblings.length === 0 ? bytesToHex(node) : undefined;
+  if (siblings.length > 0) return undefined;
+  return { prefixRoot: bytesToHex(prefixRoot), root: bytesToHex(root) };
+}
+
+function hashNode(left: Uint8Array, right: Uint8Array): Uint8Array {
+  return sha256(concatBytes(Uint8Array.of(1), left, right));
 }

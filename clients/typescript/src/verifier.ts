@@ -14,7 +14,13 @@ import {
   parseJsonFile,
 } from "./encoding.js";
 import { VerificationError } from "./errors.js";
-import { type LogEntry, computeProofRoot, decodeLogEntry, hashLeaf } from "./log.js";
+import {
+  type LogEntry,
+  computeConsistencyRoots,
+  computeProofRoot,
+  decodeLogEntry,
+  hashLeaf,
+} from "./log.js";
 import {
   CHECKPOINT_TAG,
   type Checkpoint,
@@ -174,6 +180,30 @@ export function areCheckpointsInConflict(first: Checkpoint, second: Checkpoint):
     low.log_size > high.log_size ||
     low.epoch > high.epoch
   );
+}
+
+/**
+ * Verifies that the log of `longer` extends the non-empty log of `shorter`. It verifies no
+ * signature. The code `conflicting_log` means that `proof` is valid and shows the opposite.
+ */
+export function verifyConsistency(
+  shorter: Pick<Checkpoint, "log_size" | "log_root">,
+  longer: Pick<Checkpoint, "log_size" | "log_root">,
+  proof: readonly Hex[],
+): void {
+  const roots = computeConsistencyRoots(shorter.log_size, longer.log_size, proof);
+  if (roots?.root !== longer.log_root) {
+    throw new VerificationError(
+      "invalid_consistency_proof",
+      `the proof does not lead from ${shorter.log_size} entries to the root of the log of ${longer.log_size} entries`,
+    );
+  }
+  if (roots.prefixRoot !== shorter.log_root) {
+    throw new VerificationError(
+      "conflicting_log",
+      `the log of ${longer.log_size} entries does not extend the log of ${shorter.log_size} entries: the chain was restored from a backup, or a key is compromised`,
+    );
+  }
 }
 
 /** Verifies a checkpoint. The first one under the next key retires the current key. */

@@ -125,3 +125,10 @@ impl ReceiptInfo {
         require_consistency(self, Receipt { entry, proof: self.proof.clone(), checkpoint })
     }
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ConsistencyProof {
+    /// The root of the old log's last complete subtree, and then its siblings in the new log,
+    /// lowest first.
+    pub proof: Vec<Hash>,
+}

@@ -50,6 +50,8 @@ pub fn classify_error(error: &anyhow::Error) -> Exit {
         classify_request_error(error)
     } else if let Some(LightClientError::Request(error)) = error.downcast_ref() {
         classify_request_error(error)
+    } else if let Some(LightClientError::PrunedLog { .. }) = error.downcast_ref() {
+        Exit::NotFound
     } else if let Some(AuditError::Request(error)) = error.downcast_ref() {
         classify_request_error(error)
     } else if let Some(SubmitError::Refused(_)) = error.downcast_ref() {

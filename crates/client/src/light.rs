@@ -2,17 +2,20 @@
 //!
 //! One provider that answers correctly is enough for progress. A provider that fails or sends an
 //! invalid proof is skipped. Two valid proofs that conflict stop the client, with evidence.
+//! The client relies on a checkpoint only after a proof that it shares one log with the trusted one.
 
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use handoff_api::MAX_PAGE_SIZE;
+use handoff_api::{ErrorCode, MAX_PAGE_SIZE};
 use handoff_types::{
     AccountId, BalanceProof, DecodeError, Epoch, Hash, Position, Receipt, SignedCheckpoint,
     SignedHandoff,
 };
-use handoff_verifier::{Evidence, TrustedState, VerifyError};
+use handoff_verifier::{
+    Evidence, TrustedState, VerifyError, get_consistency_sizes, verify_consistency,
+};
 
 use crate::{ClientError, NodeClient, get_unix_time_ms};
 
@@ -32,7 +35,12 @@ pub enum LightClientError {
     WrongAccount { expected: AccountId, actual: AccountId },
     #[error("the provider's checkpoint has {log_size} entries, expected position {min_position}")]
     OldCheckpoint { min_position: Position, log_size: u64 },
-    #[error("the key of epoch {} signed two conflicting messages", .0.get_signer_epoch())]
+    #[error(
+        "the provider has pruned the log at position {log_size}, so it cannot prove that its log \
+         extends the trusted one: add a provider that keeps that position, or start from a new state"
+    )]
+    PrunedLog { log_size: u64 },
+    #[error("{0}")]
     Conflict(Evidence),
 }
 
@@ -98,6 +106,26 @@ async fn fetch_update(
     }
 }
 
+/// Verifies that the logs of the trusted checkpoint and of the verified `signed` do not diverge.
+async fn check_log(
+    provider: &NodeClient,
+    trusted: &TrustedState,
+    signed: &SignedCheckpoint,
+) -> Result<()> {
+    let Some(known) = &trusted.checkpoint else { return Ok(()) };
+    let sizes = get_consistency_sizes(&known.checkpoint, &signed.checkpoint);
+    let Some((old_size, new_size)) = sizes else { return Ok(()) };
+    let proof = match provider.get_consistency_proof(old_size, new_size).await {
+        Err(error) if error.get_code() == Some(ErrorCode::Pruned) => {
+            return Err(LightClientError::PrunedLog { log_size: old_size });
+        }
+        result => result?.proof,
+    };
+    verify_consistency(&known.checkpoint, &signed.checkpoint, &proof).map_err(|error| {
+        Evidence::from_logs(known, signed, proof).map_or(error.into(), LightClientError::Conflict)
+    })
+}
+
 /// Both updates start at one state, so the first handoffs that differ have the same signer.
 fn find_conflict(first: &Update, second: &Update) -> Option<Evidence> {
     let mut pairs = first.handoffs.iter().zip(&second.handoffs);
@@ -120,7 +148,13 @@ impl LightClient {
     /// Returns the handoffs verified on the way. Call it periodically to follow the chain.
     pub async fn update_state(&mut self) -> Result<Vec<SignedHandoff>> {
         let results = join_all(self.providers.iter().map(|provider| async {
-            fetch_update(provider, &self.state, provider.get_checkpoint().await?.decode()?).await
+            let checkpoint = provider.get_checkpoint().await?.decode()?;
+            let update = fetch_update(provider, &self.state, checkpoint).await?;
+            // A provider that lags changes nothing, and cannot prove anything about a longer log.
+            if update.state != self.state {
+                check_log(provider, &self.state, &update.checkpoint).await?;
+            }
+            Ok(update)
         }));
         let update = select_update(results.await)?;
         self.state = update.state;
@@ -137,6 +171,7 @@ impl LightClient {
             }
             let update = fetch_update(provider, &self.state, receipt.checkpoint.clone()).await?;
             update.state.verify_receipt(&receipt, get_unix_time_ms())?;
+            check_log(provider, &self.state, &update.checkpoint).await?;
             Ok((update, receipt))
         }));
         let results = results.await;
@@ -164,6 +199,7 @@ impl LightClient {
             }
             let update = fetch_update(provider, &self.state, proof.checkpoint.clone()).await?;
             update.state.verify_balance(&proof, get_unix_time_ms())?;
+            check_log(provider, &self.state, &update.checkpoint).await?;
             Ok((update, proof))
         }));
         let results = results.await;

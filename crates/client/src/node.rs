@@ -239,6 +239,16 @@ impl NodeClient {
         self.get_json(&format!("/v1/receipts/{position}")).await
     }
 
+    /// Returns the unverified proof that the log of `new_size` entries extends that of `old_size`.
+    pub async fn get_consistency_proof(
+        &self,
+        old_size: u64,
+        new_size: u64,
+    ) -> Result<handoff_api::ConsistencyProof> {
+        self.get_json(&format!("/v1/consistency-proof?old_size={old_size}&new_size={new_size}"))
+            .await
+    }
+
     /// Returns the present balance, which includes every acknowledged transaction.
     pub async fn get_account(&self, account: &AccountId) -> Result<AccountInfo> {
         self.get_json(&format!("/v1/accounts/{account}")).await

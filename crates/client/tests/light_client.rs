@@ -2,7 +2,7 @@
 
 use axum::routing::get;
 use axum::{Json, Router};
-use handoff_api::{BalanceProofInfo, CheckpointInfo, Handoff, HandoffPage};
+use handoff_api::{BalanceProofInfo, CheckpointInfo, ConsistencyProof, Handoff, HandoffPage};
 use handoff_client::{LightClient, LightClientError, NodeClient, get_unix_time_ms};
 use handoff_ledger::prove_balance;
 use handoff_ledger::testing::{TestChain, build_parameters, derive_account};
@@ -16,6 +16,8 @@ struct Proofs {
     checkpoint: SignedCheckpoint,
     /// It is served for every account.
     balance: BalanceProofInfo,
+    /// It is served for every pair of sizes.
+    consistency_proof: Vec<Hash>,
 }
 
 /// Returns a chain in epoch 2, its genesis state and its proofs.
@@ -33,16 +35,18 @@ fn build_chain() -> (TestChain, TrustedState, Proofs) {
     let account = derive_account(0);
     let (balance, path) = prove_balance(&chain.ledger, &account).expect("the account exists");
     let balance = BalanceProof { account, balance, path, checkpoint: checkpoint.clone() }.into();
-    (chain, state, Proofs { handoffs, checkpoint, balance })
+    (chain, state, Proofs { handoffs, checkpoint, balance, consistency_proof: Vec::new() })
 }
 
 async fn start_client(state: &TrustedState, providers: &[&Proofs]) -> LightClient {
     let mut clients = Vec::new();
-    for Proofs { handoffs, checkpoint, balance } in providers {
+    for Proofs { handoffs, checkpoint, balance, consistency_proof } in providers {
+        let consistency = ConsistencyProof { proof: consistency_proof.clone() };
         let page = HandoffPage { handoffs: handoffs.iter().map(Handoff::from).collect() };
         let router = Router::new()
             .route("/v1/handoffs", get(Json(page)))
             .route("/v1/accounts/{id}/proof", get(Json(balance.clone())))
+            .route("/v1/consistency-proof", get(Json(consistency)))
             .route("/v1/checkpoint", get(Json(CheckpointInfo::from(checkpoint))));
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
         let url = format!("http://{}", listener.local_addr().expect("the socket is bound"));
@@ -129,4 +133,45 @@ fn json_fields_that_differ_from_the_signed_bytes_are_refused() {
     let (_, _, Proofs { handoffs, checkpoint, .. }) = build_chain();
     assert!(Handoff { group_key: GroupKey::default(), ..(&handoffs[0]).into() }.decode().is_err());
     assert!(CheckpointInfo { log_size: 7, ..(&checkpoint).into() }.decode().is_err());
+}
+
+#[tokio::test]
+async fn a_longer_log_is_accepted_only_with_a_proof_that_it_extends_the_trusted_log() {
+    let (chain, genesis_state, base) = build_chain();
+    let [first, other_first, second] = [1, 2, 3].map(|byte| merkle::hash_leaf(&[byte]));
+    let sign_log = |epoch, log_size, log_root| {
+        let (epoch, height) = (Epoch(epoch), Height(log_size));
+        chain.sign_checkpoint(Checkpoint {
+            epoch,
+            height,
+            log_size,
+            log_root,
+            ..base.checkpoint.checkpoint
+        })
+    };
+    let build_provider = |leaves: [Hash; 2], proof: [Hash; 2]| Proofs {
+        checkpoint: sign_log(2, 2, merkle::hash_node(&leaves[0], &leaves[1])),
+        consistency_proof: proof.into(),
+        ..base.clone()
+    };
+    let state = genesis_state.verify_checkpoint(&sign_log(0, 1, first), get_unix_time_ms());
+    let state = state.expect("the checkpoint is valid");
+    let honest = build_provider([first, second], [first, second]);
+    let fork = build_provider([other_first, second], [other_first, second]);
+    let fork_with_false_proof = build_provider([other_first, second], [first, second]);
+
+    let mut client = start_client(&state, &[&fork_with_false_proof]).await;
+    let error = client.update_state().await.expect_err("the proof is for another root");
+    assert!(matches!(error, LightClientError::Verify(VerifyError::InvalidConsistencyProof { .. })));
+    let mut client = start_client(&state, &[&fork]).await;
+    let Err(LightClientError::Conflict(evidence)) = client.update_state().await else {
+        panic!("the conflict between the logs was not found");
+    };
+    assert_eq!(
+        (evidence.verify(&genesis_state, &base.handoffs), client.get_state()),
+        (Ok(()), &state)
+    );
+    let mut client = start_client(&state, &[&fork_with_false_proof, &honest]).await;
+    client.update_state().await.expect("one provider is honest");
+    assert_eq!(client.get_state().checkpoint, Some(honest.checkpoint));
 }

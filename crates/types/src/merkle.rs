@@ -66,16 +66,40 @@ impl BorshDeserialize for Frontier {
 ///
 /// Returns `None` if `index` is out of range or `proof` has the wrong length.
 pub fn compute_proof_root(leaf_hash: Hash, index: u64, size: u64, proof: &[Hash]) -> Option<Hash> {
+    fold_proof(leaf_hash, index, size, proof).map(|[_, root]| root)
+}
+
+/// Returns the root of the leaves up to and including `index`, and the root of all `size` leaves.
+fn fold_proof(leaf_hash: Hash, index: u64, size: u64, proof: &[Hash]) -> Option<[Hash; 2]> {
     let (mut index, mut last_index) = (index, size.checked_sub(1).filter(|last| index <= *last)?);
     let mut siblings = proof.iter();
-    let mut node = leaf_hash;
+    let [mut prefix_root, mut root] = [leaf_hash; 2];
     while last_index > 0 {
         if index % 2 == 1 {
-            node = hash_node(siblings.next()?, &node);
+            let sibling = siblings.next()?;
+            [prefix_root, root] = [prefix_root, root].map(|node| hash_node(sibling, &node));
         } else if index < last_index {
-            node = hash_node(&node, siblings.next()?);
+            root = hash_node(&root, siblings.next()?);
         }
         (index, last_index) = (index / 2, last_index / 2);
     }
-    siblings.next().is_none().then_some(node)
+    siblings.next().is_none().then_some([prefix_root, root])
+}
+
+/// Computes the roots of the first `old_size` leaves and of all `new_size` leaves of one tree.
+///
+/// `proof` is the root of the old tree's last complete subtree, and then its siblings in the new
+/// tree, lowest first. Unlike in RFC 6962, the first hash is never omitted, so a proof can also show
+/// that a tree does not extend another. Returns `None` unless `0 < old_size <= new_size` and `proof`
+/// has the right length.
+pub fn compute_consistency_roots(
+    old_size: u64,
+    new_size: u64,
+    proof: &[Hash],
+) -> Option<[Hash; 2]> {
+    let (subtree_root, siblings) =
+        proof.split_first().filter(|_| (1..=new_size).contains(&old_size))?;
+    let level = old_size.trailing_zeros();
+    let (index, size) = ((old_size - 1) >> level, ((new_size - 1) >> level) + 1);
+    fold_proof(*subtree_root, index, size, siblings)
 }

@@ -22,6 +22,12 @@ pub enum VerifyError {
     ConflictingHandoff { epoch: Epoch, expected: Hash, actual: Hash },
     #[error("the checkpoint at height {height} contradicts the trusted checkpoint")]
     ConflictingCheckpoint { height: Height },
+    #[error(
+        "the proof does not lead from {old_size} entries to the root of the log of {new_size} entries"
+    )]
+    InvalidConsistencyProof { old_size: u64, new_size: u64 },
+    #[error("the log of {new_size} entries does not extend the log of {old_size} entries")]
+    ConflictingLog { old_size: u64, new_size: u64 },
     #[error("the signature by the key of epoch {epoch} is invalid: {cause}")]
     InvalidSignature { epoch: Epoch, cause: CryptoError },
     #[error(

@@ -1,15 +1,16 @@
-//! Proof that one group key signed two messages that cannot both be true.
+//! Proof that a chain's group keys signed two messages that cannot both be true.
 //!
-//! Evidence shows that the key is compromised. It does not show which message is the chain's, and
-//! a threshold signature does not name its signers.
+//! Evidence shows that a key is compromised, or that the operators discarded a part of the log. It
+//! does not show which message is the chain's, and a threshold signature does not name its signers.
 
+use std::fmt::{self, Display, Formatter};
 use std::num::NonZeroUsize;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_types::{Checkpoint, Epoch, SignedCheckpoint, SignedHandoff, hex_encoded};
+use handoff_types::{Checkpoint, Epoch, Hash, SignedCheckpoint, SignedHandoff, hex_encoded};
 use serde::{Deserialize, Serialize};
 
-use crate::{FormatVersion, TrustedState, VerifyError};
+use crate::{FormatVersion, TrustedState, VerifyError, verify_consistency};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Conflict {
@@ -17,6 +18,8 @@ pub enum Conflict {
     Handoffs(Box<[SignedHandoff; 2]>),
     /// Two checkpoints of one epoch that are not on one chain.
     Checkpoints(Box<[SignedCheckpoint; 2]>),
+    /// Two checkpoints of any epochs, and the proof that the longer log has another prefix.
+    Logs(Box<[SignedCheckpoint; 2]>, Vec<Hash>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,16 +50,26 @@ impl Evidence {
         Self::from_conflict(Conflict::Checkpoints(Box::new([first.clone(), second.clone()])))
     }
 
+    /// Returns evidence if `proof` shows that neither log extends the other. It verifies no signature.
+    pub fn from_logs(
+        first: &SignedCheckpoint,
+        second: &SignedCheckpoint,
+        proof: Vec<Hash>,
+    ) -> Option<Self> {
+        Self::from_conflict(Conflict::Logs(Box::new([first.clone(), second.clone()]), proof))
+    }
+
     fn from_conflict(conflict: Conflict) -> Option<Self> {
         let evidence = Self { format_version: FormatVersion, conflict };
         evidence.has_conflict().then_some(evidence)
     }
 
-    /// Returns the epoch whose key signed both messages.
+    /// Returns the earliest epoch whose key signed one of the messages.
     pub fn get_signer_epoch(&self) -> Epoch {
         match &self.conflict {
             Conflict::Handoffs(pair) => Epoch(pair[0].statement.epoch.0.saturating_sub(1)),
             Conflict::Checkpoints(pair) => pair[0].checkpoint.epoch,
+            Conflict::Logs(pair, _) => pair[0].checkpoint.epoch.min(pair[1].checkpoint.epoch),
         }
     }
 
@@ -70,12 +83,16 @@ impl Evidence {
                 let [first, second] = pair.each_ref().map(|signed| &signed.checkpoint);
                 first.epoch == second.epoch && are_checkpoints_in_conflict(first, second)
             }
+            Conflict::Logs(pair, proof) => {
+                let result = verify_consistency(&pair[0].checkpoint, &pair[1].checkpoint, proof);
+                matches!(result, Err(VerifyError::ConflictingLog { .. }))
+            }
         }
     }
 
     /// Verifies the conflict and both signatures, at any age.
     ///
-    /// `handoffs` lead from `state` to the signing key. Later ones are ignored.
+    /// `handoffs` lead from `state` to the signing keys. Later ones are ignored.
     pub fn verify(
         &self,
         state: &TrustedState,
@@ -84,20 +101,40 @@ impl Evidence {
         if !self.has_conflict() {
             return Err(VerifyError::NoConflict);
         }
-        let epoch = self.get_signer_epoch();
-        let count = handoffs.iter().take_while(|handoff| handoff.statement.epoch <= epoch).count();
-        let state = state.verify_handoff_signatures(&handoffs[..count], NonZeroUsize::MIN)?;
-        let key = state.get_key(epoch)?;
         let messages = match &self.conflict {
-            Conflict::Handoffs(pair) => {
-                pair.each_ref().map(|signed| (signed.statement.encode_message(), signed.signature))
-            }
-            Conflict::Checkpoints(pair) => {
-                pair.each_ref().map(|signed| (signed.checkpoint.encode_message(), signed.signature))
+            Conflict::Handoffs(pair) => pair.each_ref().map(|signed| {
+                (self.get_signer_epoch(), signed.statement.encode_message(), signed.signature)
+            }),
+            Conflict::Checkpoints(pair) | Conflict::Logs(pair, _) => {
+                pair.each_ref().map(|signed| {
+                    (signed.checkpoint.epoch, signed.checkpoint.encode_message(), signed.signature)
+                })
             }
         };
-        let result =
-            messages.iter().try_for_each(|(message, signature)| key.verify(message, signature));
-        result.map_err(|cause| VerifyError::InvalidSignature { epoch, cause })
+        messages.into_iter().try_for_each(|(epoch, message, signature)| {
+            let count =
+                handoffs.iter().take_while(|handoff| handoff.statement.epoch <= epoch).count();
+            let state = state.verify_handoff_signatures(&handoffs[..count], NonZeroUsize::MIN)?;
+            let result = state.get_key(epoch)?.verify(&message, &signature);
+            result.map_err(|cause| VerifyError::InvalidSignature { epoch, cause })
+        })
+    }
+}
+
+impl Display for Evidence {
+    fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
+        if let Conflict::Logs(pair, proof) = &self.conflict
+            && let Err(error) = verify_consistency(&pair[0].checkpoint, &pair[1].checkpoint, proof)
+        {
+            return write!(
+                formatter,
+                "{error}: the chain was restored from a backup, or a key is compromised"
+            );
+        }
+        write!(
+            formatter,
+            "the key of epoch {} signed two conflicting messages",
+            self.get_signer_epoch()
+        )
     }
 }

@@ -5,10 +5,12 @@
 //! `docs/light-client.md` explains the trust model.
 
 mod balance;
+mod consistency;
 mod error;
 mod evidence;
 mod state;
 
+pub use consistency::{get_consistency_sizes, verify_consistency};
 pub use error::VerifyError;
 pub use evidence::{Conflict, Evidence};
 pub use state::{MAX_CLOCK_DRIFT_MS, TrustedEpoch, TrustedState};

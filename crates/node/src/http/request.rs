@@ -40,6 +40,8 @@ pub(super) struct Query {
     pub changed_from: Option<u32>,
     pub log_size: Option<u64>,
     pub min_position: Option<u64>,
+    pub old_size: Option<std::num::NonZeroU64>,
+    pub new_size: Option<u64>,
 }
 
 impl Query {

@@ -14,6 +14,7 @@ mod scrubber;
 mod segment;
 mod writer;
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -202,6 +203,15 @@ impl History {
     /// Returns the siblings of `position` in the log of `size` entries, lowest first.
     pub fn prove_inclusion(&self, position: Position, size: u64) -> Result<Vec<Hash>, ReadError> {
         self.run_query(|reader| reader.prove_inclusion(position.0, size))
+    }
+
+    /// Returns the proof that [`handoff_types::merkle::compute_consistency_roots`] takes.
+    pub fn prove_consistency(
+        &self,
+        old_size: NonZeroU64,
+        new_size: u64,
+    ) -> Result<Vec<Hash>, ReadError> {
+        self.run_query(|reader| reader.prove_consistency(old_size.get(), new_size))
     }
 
     /// Lists what backfill has to fetch, lowest position first.

@@ -263,6 +263,21 @@ impl<'a> Reader<'a> {
         self.read_roots(list_siblings(position, size))
     }
 
+    /// It requires no entry below `old_size`, because a segment begins with its frontier.
+    pub fn prove_consistency(
+        &mut self,
+        old_size: u64,
+        new_size: u64,
+    ) -> Result<Vec<Hash>, ReadError> {
+        if new_size > self.state.get_size() {
+            return Err(self.explain_absence(new_size - 1));
+        }
+        self.check_floor(old_size)?;
+        let level = old_size.trailing_zeros();
+        let siblings = list_siblings(old_size - 1, new_size).skip(level as usize);
+        self.read_roots(std::iter::once(old_size - (1 << level)..old_size).chain(siblings))
+    }
+
     pub fn read_page(
         &mut self,
         from: u64,

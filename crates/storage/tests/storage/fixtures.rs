@@ -95,6 +95,12 @@ impl Log {
             assert_eq!(found.unwrap().as_ref(), Some(entry));
             let proof = history.prove_inclusion(entry.position, size as u64).unwrap();
             assert!(self.is_valid_proof(index, size, &proof), "position {index}, size {size}");
+            if let Some(old_size) = std::num::NonZeroU64::new(index as u64) {
+                let proof = history.prove_consistency(old_size, size as u64).unwrap();
+                let roots = merkle::compute_consistency_roots(old_size.get(), size as u64, &proof);
+                let expected = [index, size].map(|size| self.frontiers[size].compute_root());
+                assert_eq!(roots, Some(expected), "old_size {index}, new_size {size}");
+            }
         }
     }
 }

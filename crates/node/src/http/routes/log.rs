@@ -5,12 +5,15 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
-use handoff_api::{AccountInfo, CheckpointInfo, Entry, ErrorCode, LogPage, ReceiptInfo, Unbonding};
+use handoff_api::{
+    AccountInfo, CheckpointInfo, ConsistencyProof, Entry, ErrorCode, LogPage, ReceiptInfo,
+    Unbonding,
+};
 use handoff_ledger::LedgerQueries;
 use handoff_types::{AccountId, Position, Receipt, SignedCheckpoint};
 
 use crate::http::reads::wait_until;
-use crate::http::request::{PathParameter, Query};
+use crate::http::request::{PathParameter, Query, describe_invalid_input};
 use crate::http::{Api, ApiState, Error, Result};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -113,6 +116,34 @@ pub async fn get_receipt(
 )]
 pub async fn get_checkpoint(State(api): ApiState) -> Result<Json<CheckpointInfo>> {
     Ok(Json((&api.wait_for_checkpoint(0).await?).into()))
+}
+
+/// Returns the proof that the log of `new_size` entries extends the log of `old_size` entries.
+#[utoipa::path(
+    get,
+    path = "/v1/consistency-proof",
+    params(
+        ("old_size" = u64, Query, minimum = 1, description = "The `log_size` of a checkpoint."),
+        ("new_size" = u64, Query, description = "The `log_size` of a later checkpoint."),
+    ),
+    responses((status = 200, body = ConsistencyProof, description = "The proof."))
+)]
+pub async fn get_consistency_proof(
+    State(api): ApiState,
+    query: Query,
+) -> Result<Json<ConsistencyProof>> {
+    let (old_size, new_size) = (query.old_size.zip(query.new_size))
+        .ok_or_else(|| describe_invalid_input("query", "old_size and new_size are required"))?;
+    if new_size < old_size.get() {
+        let cause = format!("{new_size} is less than old_size {old_size}");
+        return Err(describe_invalid_input("new_size", cause));
+    }
+    api.wait_for_history(new_size).await?;
+    api.run_blocking(move |api| {
+        let proof = api.node.storage.history.prove_consistency(old_size, new_size)?;
+        Ok(Json(ConsistencyProof { proof }))
+    })
+    .await
 }
 
 /// Returns an account's present balance and stake, and the log size at which they hold.

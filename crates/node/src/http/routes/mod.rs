@@ -78,6 +78,7 @@ pub(super) fn build_router(state: &Snapshot) -> Router<Arc<Api>> {
         .routes(routes!(log::get_entry))
         .routes(routes!(log::get_receipt))
         .routes(routes!(log::get_checkpoint))
+        .routes(routes!(log::get_consistency_proof))
         .routes(routes!(accounts::get_account_entries))
         .routes(routes!(epochs::get_current_epoch))
         .routes(routes!(epochs::get_epoch))
