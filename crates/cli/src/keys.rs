@@ -175,7 +175,10 @@ impl Command {
                 let file = KeyFile { seeds: vec![Seed::generate()] };
                 // The key file comes first: existing keys must never get a fresh safety record.
                 file.create(&key_file, passphrase.as_ref())?;
-                if let Err(error) = files::initialize_data_directory(&data_directory) {
+                if let Err(error) = files::initialize_data_directory_for_keys(
+                    &data_directory,
+                    list_identities(&file),
+                ) {
                     std::fs::remove_file(&key_file)?;
                     return Err(FileError::new(&data_directory, error).into());
                 }

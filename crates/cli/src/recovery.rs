@@ -4,13 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use handoff_node::files::{WriteMode, read_genesis, read_json, write_json};
-use handoff_recovery::{Plan, StoppedNode, export_state};
-use handoff_types::Hash;
+use handoff_recovery::{NamedReport, Plan, RecoveryError, StoppedNode, export_state};
+use handoff_types::{Epoch, Hash};
 use serde_json::json;
 
 use crate::config::ConfigPath;
 use crate::exit::Exit;
-use crate::output::Output;
+use crate::output::{Output, print_progress};
 
 #[derive(clap::Args)]
 pub struct Reports {
@@ -24,9 +24,28 @@ pub struct Reports {
 impl Reports {
     fn compute_plan(&self) -> Result<Plan> {
         let genesis = read_genesis(&self.config.read_config()?.genesis_file)?;
-        let read_report = |path: &PathBuf| Ok((path.display().to_string(), read_json(path)?));
-        Ok(Plan::new(&genesis, self.files.iter().map(read_report).collect::<Result<_>>()?)?)
+        Ok(Plan::new(&genesis, read_reports(&self.files)?)?)
     }
+}
+
+fn read_reports(files: &[PathBuf]) -> Result<Vec<NamedReport>> {
+    files.iter().map(|path| Ok((path.display().to_string(), read_json(path)?))).collect()
+}
+
+fn describe_next_step(has_remote_signer: bool, first_trusted_epoch: Option<Epoch>) -> String {
+    let mut text = String::new();
+    if has_remote_signer {
+        text += "Stop the signer, move its record_file (signer.record) away, run `handoff signer \
+                 init` and start the signer. ";
+    }
+    text += "Start the node without --restored.";
+    if let Some(epoch) = first_trusted_epoch {
+        text += &format!(
+            " The chain hands off at once, because the keys before epoch {epoch} may have signed \
+             lost receipts. Run `handoff wait --epoch {epoch}`, and publish `handoff trusted-hash`."
+        );
+    }
+    text
 }
 
 #[derive(clap::Subcommand)]
@@ -63,7 +82,17 @@ impl Command {
             Self::Report { config, intact, output: path } => {
                 let report = StoppedNode::open(config.read_config()?)?.create_report(intact)?;
                 write_json(&path, &report, WriteMode::CreateNew)?;
-                output.print_result(&json!({ "file": path, "is_intact": intact }))
+                let (is_intact, height) =
+                    (report.iter_intact_keys().next().is_some(), report.get_height());
+                if intact && !is_intact {
+                    print_progress(format_args!(
+                        "the report does not count as intact, because the safety record in this \
+                         data directory covers none of the node's keys"
+                    ));
+                }
+                output.print_result(
+                    &json!({ "file": path, "is_intact": is_intact, "height": height }),
+                )
             }
             Self::Plan(reports) => {
                 let result = json!(reports.compute_plan()?.summary);
@@ -83,14 +112,17 @@ impl Command {
                     )));
                 }
                 if !summary.is_lossless && !accept_loss {
-                    return Err(Exit::InvalidInput.create_error(format!(
-                        "{}\nSupply newer disks, or pass --accept-loss.",
-                        summary.possible_loss.join("\n")
-                    )));
+                    return Err(RecoveryError::PossibleLoss(summary.possible_loss.clone()).into());
                 }
-                StoppedNode::open(reports.config.read_config()?)?.apply_plan(&plan)?;
-                let next_step = "Start the node without --restored.";
-                output.print_result(&json!({ "plan_hash": plan_hash, "next_step": next_step }))
+                let config = reports.config.read_config()?;
+                let next_step =
+                    describe_next_step(config.remote_signer.is_some(), summary.first_trusted_epoch);
+                StoppedNode::open(config)?.apply_plan(&plan)?;
+                output.print_result(&json!({
+                    "plan_hash": plan_hash,
+                    "first_trusted_epoch": summary.first_trusted_epoch,
+                    "next_step": next_step,
+                }))
             }
         }
     }
@@ -100,13 +132,25 @@ impl Command {
 pub struct Export {
     #[command(flatten)]
     config: ConfigPath,
-    /// Where to create validators.json and balances.csv
+    /// Where to create validators.json, parameters.toml and balances.csv
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: PathBuf,
+    /// Reports of `handoff recover report`, which add the last blocks and prove that none is missing
+    #[arg(value_name = "REPORT")]
+    files: Vec<PathBuf>,
+    /// Export a state that may lack acknowledged transactions
+    #[arg(long)]
+    accept_loss: bool,
 }
 
 impl Export {
     pub fn run_command(self, output: &Output) -> Result<()> {
-        output.print_result(&export_state(self.config.read_config()?, &self.output_directory)?)
+        let (config, reports) = (self.config.read_config()?, read_reports(&self.files)?);
+        output.print_result(&export_state(
+            config,
+            reports,
+            self.accept_loss,
+            &self.output_directory,
+        )?)
     }
 }

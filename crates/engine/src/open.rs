@@ -26,6 +26,7 @@ type LoadBalances<'a> = &'a dyn Fn() -> Result<Vec<(AccountId, Amount)>, String>
 pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineError> {
     let (storage, recovered) = Storage::open(setup.disk.clone())?;
     storage.bind_genesis(setup.genesis.compute_hash())?;
+    let mut metadata = storage.read_recovery_metadata()?;
 
     setup.options.is_restored |= detect_rollback(recovered.safety.as_ref(), &setup.options);
     let requires_nonce = setup.options.is_restored || recovered.safety.is_none();
@@ -36,7 +37,11 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
              validators commit its nonce; if 1/3 or more of the stake waits like this, the chain \
              stops, and only `handoff recover` restarts it"
         );
-        record = SafetyRecord { covered_keys: Some(Vec::new()), ..record };
+        if let Some(keys) = record.covered_keys.replace(Vec::new()).filter(|keys| !keys.is_empty())
+        {
+            (metadata.suspended_keys, metadata.suspended_progress) = (keys, record.get_progress());
+            storage.write_recovery_metadata(&metadata)?;
+        }
         storage.journal.append(&JournalRecord::Safety(record.clone()))?;
         storage.journal.sync()?;
     }
@@ -76,8 +81,9 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     }
     let verifier = Verifier::new(genesis.spec.get_chain_id(), randomness.fork());
     let spec = Arc::new(genesis.spec.clone());
-    let replica =
+    let mut replica =
         Replica::new(spec, ledger, record, recovered.blocks, keyring, options, randomness);
+    replica.set_first_trusted_epoch(metadata.first_trusted_epoch);
     let actors = Actors {
         replica: Box::new(replica),
         journal: Box::new(JournalWriter::new(storage.journal.clone())),

@@ -74,6 +74,8 @@ pub fn verify_command(
             let endorsement = state.get_key().verify(&statement.encode_message(), signature);
             endorsement.map_err(CertificateError::from)?;
         }
+        // No phase matches it, because it has no proof: each voter consults its own recovery plan.
+        ReconfigurationCommand::Freeze => return Err(CommandError::Phase(state.phase.get_name())),
     }
     Ok(())
 }

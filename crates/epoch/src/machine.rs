@@ -89,7 +89,8 @@ impl EpochMachine {
         let Header { height, round, .. } = *header;
         self.head = ChainHead { height, block_hash: header.compute_hash(), round, timestamp_ms };
 
-        let freeze = self.freeze_if_due(parameters, executor);
+        let is_requested = matches!(payload.command, Some(ReconfigurationCommand::Freeze));
+        let freeze = self.freeze_if_due(is_requested, parameters, executor);
         executor.execute_transactions(&self.state, timestamp_ms, &payload.transactions);
         let restart = self.restart_session(&executor.take_dropped_validators());
         let command = payload.command.as_ref();
@@ -104,12 +105,14 @@ impl EpochMachine {
 
     fn freeze_if_due(
         &mut self,
+        is_requested: bool,
         parameters: &Parameters,
         executor: &impl BlockExecutor,
     ) -> Option<EpochTransition> {
         let timestamp_ms = self.head.timestamp_ms;
         let age_ms = timestamp_ms.saturating_sub(self.state.summary.start_timestamp_ms);
-        if !matches!(self.state.phase, Phase::Active) || age_ms < parameters.epoch_duration_ms {
+        let is_due = is_requested || age_ms >= parameters.epoch_duration_ms;
+        if !matches!(self.state.phase, Phase::Active) || !is_due {
             return None;
         }
         self.start_session(executor.select_next_validators());

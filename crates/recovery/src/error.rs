@@ -46,4 +46,10 @@ pub enum RecoveryError {
          or applied a plan since it was written"
     )]
     NoMatchingReport,
+    #[error(
+        "this node is at height {actual}, but a report has height {expected}; export that node"
+    )]
+    BehindReport { expected: Height, actual: Height },
+    #[error("{}\nSupply newer disks, or pass --accept-loss.", .0.join("\n"))]
+    PossibleLoss(Vec<String>),
 }

@@ -1,19 +1,30 @@
-//! The validator sets and the balances of a stopped node, as text files.
+//! The validator sets, the parameters and the balances of a stopped node, as text files.
+//!
+//! A node acknowledges a transaction before its commit record is durable, so the export also executes
+//! the certified blocks that a recovery [`Plan`] would keep.
 
 use std::path::Path;
 
 use handoff_ledger::LedgerQueries;
-use handoff_node::files::{Config, FileError, WriteMode, write_balances, write_json};
+use handoff_node::files::{
+    Config, FileError, WriteMode, read_genesis, write_balances, write_json, write_toml,
+};
+use handoff_storage::has_journal_file;
 use handoff_types::{AccountId, Amount, Epoch, Hash, Height, Validator};
 use serde::Serialize;
 
-use crate::{RecoveryError, StoppedNode};
+use crate::{NamedReport, Plan, RecoveryError, StoppedNode};
 
+const UNPROVEN_EXPORT_WARNING: &str = "Another disk may hold later transactions. To exclude that, \
+    pass the reports of `handoff recover report --intact` from a third or more of the stake.";
 const EXPORT_FORMAT_VERSION: u32 = 1;
 
-/// Identifies the exported state. Two nodes at one height have the same summary.
+/// Identifies the exported state.
 #[derive(Serialize)]
 pub struct ExportSummary {
+    /// Whether the reports prove that the state includes every acknowledged transaction.
+    is_lossless: bool,
+    possible_loss: Vec<String>,
     genesis_hash: Hash,
     epoch: Epoch,
     height: Height,
@@ -42,17 +53,57 @@ struct ValidatorsFile<'a> {
     unbonding: Vec<UnbondingStake>,
 }
 
-/// Writes `validators.json` and `balances.csv` of the last committed state. It overwrites no file.
+/// Writes `validators.json`, `parameters.toml` and `balances.csv`. It overwrites no file.
+///
+/// Unless `accepts_loss` is set, it fails if `reports` do not prove the state lossless or, without
+/// reports, if the node's own files show that something is missing.
 pub fn export_state(
     config: Config,
+    mut reports: Vec<NamedReport>,
+    accepts_loss: bool,
     output_directory: &Path,
 ) -> Result<ExportSummary, RecoveryError> {
-    if !config.data_directory.is_dir() {
-        return Err(FileError::new(&config.data_directory, "is not a data directory").into());
+    let path = config.data_directory.clone();
+    let describe_empty = || FileError::new(&path, "has no committed block; export another node");
+    if !has_journal_file(&path) {
+        return Err(describe_empty().into());
     }
-    let chain = StoppedNode::open(config)?.chain;
+    let (genesis, has_reports) = (read_genesis(&config.genesis_file)?, !reports.is_empty());
+    let (node, mut possible_loss) = (StoppedNode::open(config)?, Vec::new());
+    if !has_reports {
+        let (name, report) = (path.display().to_string(), node.build_anonymous_report()?);
+        let reason = report.state.find_rollback_reason();
+        possible_loss
+            .extend(reason.map(|reason| format!("{name} is not intact, because {reason}.")));
+        reports.push((name, report));
+    }
+    let (mut plan, mut chain) = (Plan::merge_reports(&genesis, reports)?, node.chain);
+    if has_reports {
+        plan.assess_stake();
+    }
+    let (expected, actual) = (plan.summary.height, chain.get_head().height);
+    if actual < expected {
+        return Err(RecoveryError::BehindReport { expected, actual });
+    }
+    for block in &plan.blocks {
+        // This skips the blocks past an epoch's boundary, and those after an incomplete tail.
+        if chain.get_view().is_next_block(&chain.get_head(), &block.header) {
+            chain.execute_block(block);
+        }
+    }
+    if chain.get_head().height == Height(0) {
+        return Err(describe_empty().into());
+    }
+    possible_loss.extend(plan.summary.possible_loss);
+    if !possible_loss.is_empty() && !accepts_loss {
+        return Err(RecoveryError::PossibleLoss(possible_loss));
+    }
+    possible_loss.extend((!has_reports).then(|| UNPROVEN_EXPORT_WARNING.to_owned()));
+
     let (state, checkpoint) = (chain.get_view(), chain.compute_checkpoint());
     let summary = ExportSummary {
+        is_lossless: possible_loss.is_empty(),
+        possible_loss,
         genesis_hash: chain.get_genesis_hash(),
         epoch: checkpoint.epoch,
         height: checkpoint.height,
@@ -72,6 +123,8 @@ pub fn export_state(
         unbonding: unbonding.map(|(account, amount)| UnbondingStake { account, amount }).collect(),
     };
     write_json(&output_directory.join("validators.json"), &file, WriteMode::CreateNew)?;
+    let parameters_path = output_directory.join("parameters.toml");
+    write_toml(&parameters_path, chain.get_next_parameters(), WriteMode::CreateNew)?;
     let balances: Vec<_> = chain.iter_balances().collect();
     write_balances(&output_directory.join("balances.csv"), &balances)?;
     Ok(summary)

@@ -14,6 +14,6 @@ mod tests;
 
 pub use error::RecoveryError;
 pub use export::{ExportSummary, export_state};
-pub use plan::{Plan, PlanSummary};
+pub use plan::{NamedReport, Plan, PlanSummary};
 pub use report::Report;
 pub use stopped_node::StoppedNode;

@@ -1,14 +1,17 @@
 //! The safety record from which every node restarts. It depends only on the set of reports.
 //!
 //! In each live epoch, the record abandons every term in which a lost signature may exist, and locks
-//! the highest certificate whose blocks the reports hold.
+//! the highest certificate whose blocks the reports hold. If a part of the log may be lost, the plan
+//! also retires every group key that may have signed it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use handoff_crypto::hash_parts;
 use handoff_types::{
-    AccountId, Amount, Block, Certificate, ChainId, Epoch, Genesis, Hash, Height, Round, Term,
-    Threshold, TransactionId, ValidatorSet, VotingRecord,
+    AccountId, Amount, Block, Certificate, ChainId, Epoch, Genesis, Hash, Height,
+    ReconfigurationCommand, Round, Term, Threshold, TransactionId, Validator, ValidatorIndex,
+    ValidatorSet, VotingRecord,
 };
 use serde::Serialize;
 
@@ -21,7 +24,7 @@ const TERM_MARGIN: u64 = 2;
 const MAX_TERM_DISTANCE: u64 = 100_000;
 
 /// A report and the path of its file.
-type NamedReport = (String, Report);
+pub type NamedReport = (String, Report);
 
 pub struct Plan {
     pub summary: PlanSummary,
@@ -30,6 +33,10 @@ pub struct Plan {
     pub(crate) records: [VotingRecord; 2],
     /// The blocks between the committed head and the locks, oldest first.
     pub(crate) blocks: Vec<Block>,
+    /// The sets of the live epochs.
+    sets: Vec<(Epoch, Arc<ValidatorSet>)>,
+    /// The first epoch whose DKG has begun neither in the newest state nor in `blocks`.
+    first_new_key_epoch: Epoch,
 }
 
 /// What the operators read before they apply a plan.
@@ -39,6 +46,8 @@ pub struct PlanSummary {
     /// Whether the reports prove that every acknowledged transaction is kept.
     pub is_lossless: bool,
     pub possible_loss: Vec<String>,
+    /// Earlier keys may have signed receipts of a lost history, so the nodes hand off until this epoch.
+    pub first_trusted_epoch: Option<Epoch>,
     pub epoch: Epoch,
     /// The newest committed state on any disk.
     pub height: Height,
@@ -79,7 +88,23 @@ struct Evidence<'a> {
 
 impl Plan {
     /// `reports` must not be empty. Each comes with the path of its file.
-    pub fn new(genesis: &Genesis, mut reports: Vec<NamedReport>) -> Result<Self, RecoveryError> {
+    pub fn new(genesis: &Genesis, reports: Vec<NamedReport>) -> Result<Self, RecoveryError> {
+        let mut plan = Self::merge_reports(genesis, reports)?;
+        plan.check_quorums()?;
+        plan.assess_stake();
+        let is_handoff_pending =
+            |report: &Report| report.state.first_trusted_epoch > plan.summary.epoch;
+        if !plan.summary.is_lossless || plan.reports.iter().any(is_handoff_pending) {
+            plan.summary.first_trusted_epoch = Some(plan.first_new_key_epoch);
+        }
+        Ok(plan)
+    }
+
+    /// Finds the blocks to keep, and the losses that the reports show whatever their stake.
+    pub(crate) fn merge_reports(
+        genesis: &Genesis,
+        mut reports: Vec<NamedReport>,
+    ) -> Result<Self, RecoveryError> {
         reports.sort_by_cached_key(|(_, report)| report.compute_hash());
         check_consistency(genesis.compute_hash(), &reports)?;
         let (file, Report { state: newest, .. }) = (reports.iter())
@@ -112,6 +137,7 @@ impl Plan {
             plan_hash: hash_parts(&hashes.iter().map(|hash| &hash.0[..]).collect::<Vec<_>>()),
             is_lossless: false,
             possible_loss: Vec::new(),
+            first_trusted_epoch: None,
             epoch,
             height: newest.head.height,
             log_size: newest.log_size,
@@ -125,16 +151,16 @@ impl Plan {
             missing_validators: BTreeSet::new(),
             reports: Vec::new(),
         };
-        summary.add_stake(epoch, &newest.validators, &reports)?;
-        match next_validators {
-            Some(validators) => summary.add_stake(epoch.next(), validators, &reports)?,
+        let mut sets = vec![(epoch, newest.validators.clone())];
+        match newest.next_validators.clone().filter(|_| is_switching) {
+            Some(validators) => sets.push((epoch.next(), validators)),
             None if is_switching => summary.possible_loss.push(format!(
                 "Epoch {} may have begun, and no report has its validators.",
                 epoch.next()
             )),
             None => {}
         }
-        for (file, Report { is_intact, state, .. }) in &reports {
+        for (file, report @ Report { state, .. }) in &reports {
             let is_unreachable = |certificate: &Certificate| {
                 is_dropped(certificate.get_target().epoch, certificate.get_round())
             };
@@ -154,56 +180,99 @@ impl Plan {
                 summary.possible_loss.push(text);
             }
             let (file, height, log_size) = (file.clone(), state.head.height, state.log_size);
-            let (is_intact, epoch) = (*is_intact, state.epoch);
+            let (is_intact, epoch) = (report.iter_intact_keys().next().is_some(), state.epoch);
             summary.reports.push(ReportSummary { file, is_intact, epoch, height, log_size });
         }
         summary.reports.sort_by(|left, right| left.file.cmp(&right.file));
-        summary.is_lossless = summary.possible_loss.is_empty();
+        let dkg_blocks = blocks.iter().filter(|block| has_dkg_result(block));
+        let frozen_epochs = dkg_blocks.map(|block| block.header.epoch);
+        let frozen_epoch =
+            frozen_epochs.chain(newest.next_validators.as_ref().map(|_| epoch)).max();
+        let first_new_key_epoch = frozen_epoch.map_or(epoch, Epoch::next).next();
         let reports = reports.into_iter().map(|(_, report)| report).collect();
-        Ok(Self { summary, reports, records, blocks })
+        Ok(Self { summary, reports, records, blocks, sets, first_new_key_epoch })
+    }
+
+    /// Returns the members of `validators` that have a report, and the others.
+    fn match_reports<'a>(
+        &'a self,
+        validators: &'a ValidatorSet,
+    ) -> (BTreeMap<ValidatorIndex, &'a Report>, Vec<&'a Validator>) {
+        let (mut reports, mut missing) = (BTreeMap::new(), Vec::new());
+        for (member, index) in validators.get_members().iter().zip(0..) {
+            let key = &member.keys.identity_key;
+            match self.reports.iter().find(|report| report.identity_keys.contains(key)) {
+                Some(report) => _ = reports.insert(index, report),
+                None => missing.push(member),
+            }
+        }
+        (reports, missing)
+    }
+
+    /// Fails unless the reports can form a quorum in each live epoch.
+    fn check_quorums(&self) -> Result<(), RecoveryError> {
+        for &(epoch, ref validators) in &self.sets {
+            let (reports, missing) = self.match_reports(validators);
+            let actual = validators.sum_stake(reports.into_keys());
+            let required = validators.get_required_stake(Threshold::TwoThirds);
+            if actual < required {
+                let names = missing
+                    .iter()
+                    .map(|member| format!("{} at {}", member.account, member.address));
+                let missing = names.collect::<Vec<_>>().join(", ");
+                return Err(RecoveryError::InsufficientStake { epoch, required, actual, missing });
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets `is_lossless` if no loss is known, and every quorum contains an intact record.
+    pub(crate) fn assess_stake(&mut self) {
+        for &(epoch, ref validators) in &self.sets {
+            let (mut reports, missing) = self.match_reports(validators);
+            let missing: Vec<_> = missing.iter().map(|member| member.account).collect();
+            let reported = validators.sum_stake(reports.keys().copied());
+            reports.retain(|index, report| {
+                report.iter_intact_keys().any(|key| *key == validators[*index].keys.identity_key)
+                    && !self.has_unrecorded_signature(report, epoch, *index)
+            });
+            let (total, intact) =
+                (validators.get_total_stake(), validators.sum_stake(reports.into_keys()));
+            let summary = &mut self.summary;
+            if total - intact >= validators.get_required_stake(Threshold::TwoThirds) {
+                summary.possible_loss.push(format!(
+                    "Intact disks hold {intact} of {total} stake in epoch {epoch}, so the others \
+                     can have committed without them. Transactions from log position {} on, after \
+                     chain time {} ms, may be lost.",
+                    summary.log_size, summary.timestamp_ms
+                ));
+            }
+            let [total, reported, intact] = [total, reported, intact].map(Amount);
+            summary.stake.push(StakeSummary { epoch, total, reported, intact });
+            summary.missing_validators.extend(missing);
+        }
+        self.summary.is_lossless = self.summary.possible_loss.is_empty();
+    }
+
+    /// Whether the member at `index` signed a certificate above the record in its `report`, as a key
+    /// does that has moved to another machine.
+    fn has_unrecorded_signature(
+        &self,
+        report: &Report,
+        epoch: Epoch,
+        index: ValidatorIndex,
+    ) -> bool {
+        self.reports.iter().flat_map(|other| other.state.iter_certificates()).any(|certificate| {
+            certificate.get_target().epoch == epoch
+                && certificate.quorum.votes.signers.contains(index)
+                && (epoch, certificate.get_round()) > report.state.record.get_progress()
+        })
     }
 }
 
-impl PlanSummary {
-    /// Fails unless the reports can form a quorum of `validators`.
-    fn add_stake(
-        &mut self,
-        epoch: Epoch,
-        validators: &ValidatorSet,
-        reports: &[NamedReport],
-    ) -> Result<(), RecoveryError> {
-        let (mut reported, mut intact, mut missing) = (0, 0, Vec::new());
-        for member in validators.get_members() {
-            let (stake, key) = (u128::from(member.stake.0), &member.keys.identity_key);
-            match reports.iter().find(|(_, report)| report.identity_keys.contains(key)) {
-                Some((_, report)) => {
-                    reported += stake;
-                    intact += if report.is_intact { stake } else { 0 };
-                }
-                None => {
-                    self.missing_validators.insert(member.account);
-                    missing.push(format!("{} at {}", member.account, member.address));
-                }
-            }
-        }
-        let required = validators.get_required_stake(Threshold::TwoThirds);
-        if reported < required {
-            let (actual, missing) = (reported, missing.join(", "));
-            return Err(RecoveryError::InsufficientStake { epoch, required, actual, missing });
-        }
-        let total = validators.get_total_stake();
-        if total - intact >= required {
-            self.possible_loss.push(format!(
-                "Intact disks hold {intact} of {total} stake in epoch {epoch}, so the others can \
-                 have committed without them. Transactions from log position {} on, after chain \
-                 time {} ms, may be lost.",
-                self.log_size, self.timestamp_ms
-            ));
-        }
-        let [total, reported, intact] = [total, reported, intact].map(Amount);
-        self.stake.push(StakeSummary { epoch, total, reported, intact });
-        Ok(())
-    }
+fn has_dkg_result(block: &Block) -> bool {
+    use ReconfigurationCommand::{Freeze, Placement};
+    !matches!(block.payload.command, None | Some(Freeze | Placement(_)))
 }
 
 fn describe_invalid(file: &str, cause: impl ToString) -> RecoveryError {

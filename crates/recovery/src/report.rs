@@ -5,12 +5,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::hash_parts;
 use handoff_types::{
-    Block, Certificate, ChainHead, Epoch, EpochKey, Genesis, Hash, PublicKey, Round, SafetyRecord,
-    SignedHandoff, Term, ValidatorSet, encode, hex_encoded,
+    Block, Certificate, ChainHead, Epoch, EpochKey, Genesis, Hash, Height, PublicKey, Round,
+    SafetyRecord, SignedHandoff, Term, ValidatorSet, encode, hex_encoded,
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) const REPORT_FORMAT_VERSION: u32 = 1;
+pub(crate) const REPORT_FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Serialize, Deserialize, BorshSerialize)]
 #[serde(deny_unknown_fields)]
@@ -37,7 +37,10 @@ pub(crate) struct DiskState {
     pub next_validators: Option<Arc<ValidatorSet>>,
     /// Every handoff since genesis, including that of a committed switch.
     pub handoffs: Vec<SignedHandoff>,
+    /// Its `covered_keys` include those that only `--restored` has removed.
     pub record: SafetyRecord,
+    /// It is above `epoch` while the handoffs of an earlier plan are incomplete.
+    pub first_trusted_epoch: Epoch,
     pub vote_counter: (Epoch, Round),
     pub last_commit: Option<Certificate>,
     /// The journal's uncommitted blocks.
@@ -47,6 +50,15 @@ pub(crate) struct DiskState {
 impl DiskState {
     pub fn has_committed_switch(&self) -> bool {
         self.handoffs.len() as u64 > self.epoch.0
+    }
+
+    /// Returns what shows that the data directory lacks some of the node's writes.
+    pub fn find_rollback_reason(&self) -> Option<&'static str> {
+        let progress = self.record.get_progress();
+        if progress == Default::default() && self.record.covered_keys == Some(Vec::new()) {
+            return Some("it has no safety record from before the node's last start");
+        }
+        (progress < self.vote_counter).then_some("it is older than the vote counter")
     }
 
     pub fn iter_certificates(&self) -> impl Iterator<Item = &Certificate> {
@@ -87,6 +99,16 @@ impl DiskState {
 }
 
 impl Report {
+    pub fn get_height(&self) -> Height {
+        self.state.head.height
+    }
+
+    /// Yields the keys whose every signature the record holds, if the operator's statement is true.
+    pub fn iter_intact_keys(&self) -> impl Iterator<Item = &PublicKey> {
+        let covered_keys = self.state.record.covered_keys.iter().flatten();
+        covered_keys.filter(|key| self.is_intact && self.identity_keys.contains(key))
+    }
+
     pub fn compute_hash(&self) -> Hash {
         hash_parts(&[b"handoff recovery report", &encode(self)])
     }

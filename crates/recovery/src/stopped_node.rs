@@ -1,7 +1,7 @@
 //! The files of a node that is not running.
 //!
-//! A plan is applied in this order: the journal, the vote counter, then the removal of the nonce.
-//! After a crash in between, applying the same plan again completes it.
+//! A plan is applied in this order: the first trusted epoch, the journal, the vote counter, then the
+//! removal of the nonce. After a crash in between, applying the same plan again completes it.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use handoff_node::files::{
     read_balances, read_json, write_json,
 };
 use handoff_node::list_identities;
-use handoff_storage::{JournalRecord, OsDisk, Recovered, Storage};
+use handoff_storage::{JournalRecord, OsDisk, Recovered, RecoveryMetadata, Storage};
 use handoff_types::{ChainHead, Hash, Randomness, SafetyRecord};
 
 use crate::report::{DiskState, REPORT_FORMAT_VERSION};
@@ -68,33 +68,36 @@ impl StoppedNode {
             }
         };
         let report = self.build_report(nonce, is_intact)?;
-        let (record, empty) = (&report.state.record, SafetyRecord::default());
-        let is_uncovered = record.covered_keys.as_ref().is_some_and(Vec::is_empty);
-        let reason =
-            if self.recovered.safety.is_none() || (is_uncovered && record.epochs == empty.epochs) {
-                Some("it has no safety record from before the node's last start")
-            } else {
-                (record.get_progress() < report.state.vote_counter)
-                    .then_some("it is older than the vote counter")
-            };
-        match reason.filter(|_| is_intact) {
+        match report.state.find_rollback_reason().filter(|_| is_intact) {
             Some(reason) => Err(RecoveryError::NotIntact { reason }),
             None => Ok(report),
         }
     }
 
     fn build_report(&self, nonce: Hash, is_intact: bool) -> Result<Report, RecoveryError> {
+        let identity_keys = list_identities(&self.config, self.chain.get_genesis_hash())?;
+        Ok(Report { nonce, identity_keys, is_intact, ..self.build_anonymous_report()? })
+    }
+
+    /// Returns a report that counts for no validator. It needs neither a key file nor a signer.
+    pub(crate) fn build_anonymous_report(&self) -> Result<Report, RecoveryError> {
         let (state, head) = (self.chain.get_view(), self.chain.get_head());
         let summaries = self.chain.iter_epoch_summaries(Default::default());
         let summaries = summaries.chain(state.get_next_epoch().map(|(next, _)| &next.summary));
-        let identity_keys = list_identities(&self.config, self.chain.get_genesis_hash())?;
         let Recovered { safety, blocks, last_commit } = self.recovered.clone();
+        let uncovered = SafetyRecord { covered_keys: Some(Vec::new()), ..SafetyRecord::default() };
+        let mut record = safety.unwrap_or(uncovered);
+        let metadata = self.storage.read_recovery_metadata()?;
+        if record.get_progress() == metadata.suspended_progress {
+            record.covered_keys =
+                record.covered_keys.map(|keys| [keys, metadata.suspended_keys].concat());
+        }
         Ok(Report {
             format_version: REPORT_FORMAT_VERSION,
             genesis_hash: self.chain.get_genesis_hash(),
-            nonce,
-            identity_keys,
-            is_intact,
+            nonce: Hash::default(),
+            identity_keys: Vec::new(),
+            is_intact: false,
             state: DiskState {
                 epoch: state.get_epoch(),
                 head: ChainHead { block_hash: state.get_expected_parent_hash(&head), ..head },
@@ -102,7 +105,8 @@ impl StoppedNode {
                 validators: state.get_validators().clone(),
                 next_validators: state.get_next_validators().cloned(),
                 handoffs: summaries.filter_map(|summary| summary.handoff.clone()).collect(),
-                record: safety.unwrap_or_default(),
+                record,
+                first_trusted_epoch: metadata.first_trusted_epoch,
                 vote_counter: self.read_counter_file()?.get_counter(),
                 last_commit: last_commit.map(|(_, proof)| proof.get_commit().0),
                 blocks,
@@ -121,9 +125,18 @@ impl StoppedNode {
             covered_keys: Some(report.identity_keys.clone()),
         };
         if self.recovered.safety.as_ref() != Some(&record) {
-            let present = self.build_report(report.nonce, report.is_intact)?;
+            let mut present = self.build_report(report.nonce, report.is_intact)?;
+            // An interrupted run may have written this value already.
+            present.state.first_trusted_epoch = report.state.first_trusted_epoch;
             if present.compute_hash() != report.compute_hash() {
                 return Err(RecoveryError::NoMatchingReport);
+            }
+            if let Some(first_trusted_epoch) = plan.summary.first_trusted_epoch {
+                let metadata = self.storage.read_recovery_metadata()?;
+                self.storage.write_recovery_metadata(&RecoveryMetadata {
+                    first_trusted_epoch,
+                    ..metadata
+                })?;
             }
             let blocks = plan.blocks.iter().cloned().map(JournalRecord::Block);
             for entry in blocks.chain([JournalRecord::Safety(record.clone())]) {

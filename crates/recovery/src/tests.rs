@@ -11,7 +11,7 @@ use handoff_types::{
 use crate::report::{DiskState, REPORT_FORMAT_VERSION};
 use crate::{Plan, RecoveryError, Report};
 
-/// Four intact disks at genesis, and two uncommitted blocks with one transfer each.
+/// Four intact disks at genesis, which have voted for two uncommitted blocks with one transfer each.
 struct Fixture {
     chain: TestChain,
     reports: Vec<Report>,
@@ -22,11 +22,12 @@ impl Fixture {
     fn new() -> Self {
         let mut chain = TestChain::new(4, build_parameters());
         chain.term = Term(3);
+        let list_keys = |seed| vec![derive_keys(seed).get_public_keys().identity_key];
         let build_report = |seed| Report {
             format_version: REPORT_FORMAT_VERSION,
             genesis_hash: chain.genesis.compute_hash(),
             nonce: Hash::default(),
-            identity_keys: vec![derive_keys(seed).get_public_keys().identity_key],
+            identity_keys: list_keys(seed),
             is_intact: true,
             state: DiskState {
                 epoch: Epoch(0),
@@ -35,17 +36,24 @@ impl Fixture {
                 validators: chain.ledger.get_view().get_validators().clone(),
                 next_validators: None,
                 handoffs: Vec::new(),
-                record: SafetyRecord::default(),
+                record: SafetyRecord {
+                    covered_keys: Some(list_keys(seed)),
+                    ..SafetyRecord::default()
+                },
+                first_trusted_epoch: Epoch(0),
                 vote_counter: Default::default(),
                 last_commit: None,
                 blocks: Vec::new(),
             },
         };
-        let reports = (0..4).map(build_report).collect();
+        let mut reports: Vec<_> = (0..4).map(build_report).collect();
         let blocks = [0, 1].map(|index| {
             chain.commit_action(0, build_transfer(1, 5));
             chain.history[index].0.clone()
         });
+        for report in &mut reports {
+            report.state.record.epochs[0].last_voted_round = blocks[1].header.round;
+        }
         Self { chain, reports, blocks }
     }
 
@@ -161,4 +169,40 @@ fn a_false_certificate_payload_set_or_head_is_refused() {
     fixture.assert_refusal("its handoffs do not name its validators of epoch 1");
     fixture.reports[0].state.head.block_hash = Hash([1; 32]);
     fixture.assert_refusal("have different blocks at height 0");
+}
+
+#[test]
+fn a_record_is_intact_only_if_it_covers_its_key_and_every_known_signature()
+-> Result<(), RecoveryError> {
+    let changes: [fn(&mut SafetyRecord); 4] = [
+        |record| record.covered_keys = None,
+        |record| record.covered_keys = Some(Vec::new()),
+        |record| record.covered_keys = Some(vec![derive_keys(3).get_public_keys().identity_key]),
+        |record| record.epochs[0].last_voted_round = Term(2).get_last_round(),
+    ];
+    for (index, change_record) in changes.into_iter().enumerate() {
+        let mut fixture = Fixture::new();
+        fixture.lock_block(0, 0);
+        fixture.reports[0].state.blocks = fixture.blocks.to_vec();
+        fixture.reports[2..].iter_mut().for_each(|report| report.is_intact = false);
+        assert!(fixture.compute_plan()?.summary.is_lossless);
+        change_record(&mut fixture.reports[1].state.record);
+        assert!(!fixture.compute_plan()?.summary.is_lossless, "change {index}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_first_trusted_epoch_is_the_first_whose_dkg_has_not_begun() -> Result<(), RecoveryError> {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.compute_plan()?.summary.first_trusted_epoch, None);
+    // A lossless plan continues the handoff that an earlier plan asked for.
+    fixture.reports[0].state.first_trusted_epoch = Epoch(9);
+    assert_eq!(fixture.compute_plan()?.summary.first_trusted_epoch, Some(Epoch(1)));
+    for Report { is_intact, state, .. } in &mut fixture.reports {
+        (*is_intact, state.first_trusted_epoch) = (false, Epoch(0));
+        state.next_validators = Some(state.validators.clone());
+    }
+    assert_eq!(fixture.compute_plan()?.summary.first_trusted_epoch, Some(Epoch(2)));
+    Ok(())
 }

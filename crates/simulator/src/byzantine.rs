@@ -442,7 +442,9 @@ impl Rewriter<'_> {
         }
         let Some(session) = self.view.phase.get_session() else { return Some(step) };
         match &mut step {
-            ReconfigurationCommand::Placement(_) | ReconfigurationCommand::Transcript(_) => {}
+            ReconfigurationCommand::Placement(_)
+            | ReconfigurationCommand::Transcript(_)
+            | ReconfigurationCommand::Freeze => {}
             ReconfigurationCommand::ReadyTranscript(ready) => {
                 let ReadyTranscript { certified, readiness } = Arc::make_mut(ready);
                 certified.session_id = session.session_id;

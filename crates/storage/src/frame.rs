@@ -25,6 +25,7 @@ pub enum Format {
     Genesis,
     Index,
     Journal,
+    Recovery,
     Snapshot,
     Validator,
 }
@@ -39,6 +40,7 @@ impl Format {
             Self::Genesis => b"HOFFgene",
             Self::Index => b"HOFFindx",
             Self::Journal => b"HOFFjrnl",
+            Self::Recovery => b"HOFFrcvr",
             Self::Snapshot => b"HOFFsnap",
             Self::Validator => b"HOFFvali",
         }

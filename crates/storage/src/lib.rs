@@ -15,12 +15,13 @@ mod frame;
 mod history;
 mod inspection;
 mod journal;
+mod recovery;
 mod snapshots;
 mod volume;
 
 use std::sync::Arc;
 
-use handoff_types::{AccountId, Hash, SafetyRecord};
+use handoff_types::{AccountId, Hash, PublicKey, SafetyRecord};
 
 pub use account_index::{AccountIndex, AccountPage, DEFAULT_RUN_LENGTH};
 pub use blobs::Blobs;
@@ -29,6 +30,7 @@ pub use error::{ReadError, StorageError};
 pub use history::{Gap, History, LogPage, PageError, Scrubber};
 pub use inspection::{check_stored_genesis, has_journal_file, has_snapshot_file};
 pub use journal::{Journal, JournalRecord, Recovered, SPLIT_PAGE_BYTES};
+pub use recovery::RecoveryMetadata;
 pub use snapshots::{SnapshotReader, Snapshots};
 
 use frame::Format;
@@ -50,6 +52,15 @@ pub struct Storage {
 impl Storage {
     /// Writes the first safety record. Only key generation may call this: it asserts that the
     /// keys have never signed. Refuses a disk that has a journal.
+    pub fn initialize_for_keys(
+        disk: Arc<dyn Disk>,
+        identities: Vec<PublicKey>,
+    ) -> Result<(), StorageError> {
+        let record = SafetyRecord { covered_keys: Some(identities), ..SafetyRecord::default() };
+        Journal::initialize(Volume::open(disk)?, record)
+    }
+
+    /// Initializes a test network's disk for whichever keys its first start has.
     pub fn initialize(disk: Arc<dyn Disk>) -> Result<(), StorageError> {
         Journal::initialize(Volume::open(disk)?, SafetyRecord::default())
     }

@@ -86,6 +86,9 @@ pub enum ReconfigurationCommand {
     ReadyTranscript(
         #[borsh(deserialize_with = "read_command::<_, MAX_PAYLOAD_BYTES>")] Arc<ReadyTranscript>,
     ),
+    /// Makes the freeze due at the start of its block. Only a validator whose operator has applied a
+    /// recovery plan that distrusts the epoch's key proposes it or votes for it.
+    Freeze,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use handoff_client::api::{Commit, Recovery};
-use handoff_devnet::{GENESIS_FILE, LocalNode, Process, Signal};
+use handoff_devnet::{GENESIS_FILE, LocalNode, NodePool, Process, Signal};
 use handoff_node::files::{Config, WriteMode, read_balances, read_json, write_json};
 use handoff_types::{Amount, Epoch, Position};
 use serde_json::{Value, json};
@@ -19,6 +19,7 @@ use crate::cluster::{
 use crate::command::{assert_failure, run_command};
 
 const REPORTS: &str = "../../0.json ../../1.json ../../2.json ../../3.json";
+const EXPORT_COMMAND: &str = "export --output-directory export";
 const CLIENT_COUNT: u64 = 8;
 const BATCH_LENGTH: u64 = 10;
 
@@ -110,6 +111,23 @@ async fn wait_for_log_line(local: &LocalNode, text: &str) -> Result<()> {
 fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     let status = std::process::Command::new("cp").arg("-r").args([source, destination]).status()?;
     ensure!(status.success(), "cp exited with {status}");
+    Ok(())
+}
+
+/// Stops every node, copies its data directory and starts it again.
+async fn back_up_nodes(cluster: &Cluster) -> Result<()> {
+    cluster.local.stop_nodes().await?;
+    for local in &cluster.nodes {
+        copy_directory(&local.data_directory, &local.directory.join("backup"))?;
+    }
+    cluster.local.start_nodes(TIMEOUT).await
+}
+
+fn restore_backups(nodes: &[Arc<LocalNode>]) -> Result<()> {
+    for local in nodes {
+        std::fs::remove_dir_all(&local.data_directory)?;
+        std::fs::rename(local.directory.join("backup"), &local.data_directory)?;
+    }
     Ok(())
 }
 
@@ -255,10 +273,7 @@ async fn a_chain_restored_from_backups_keeps_all_that_the_newest_backup_holds() 
     load.wait_for_commits(Epoch(saved_epoch.0 + 3)).await?;
     kill_nodes(nodes).await?;
     drop(load);
-    for local in nodes {
-        std::fs::remove_dir_all(&local.data_directory)?;
-        std::fs::rename(local.directory.join("backup"), &local.data_directory)?;
-    }
+    restore_backups(nodes)?;
     run_as_restored(nodes).await?;
     let arguments = "recover report --intact --output false.json";
     assert_failure(&nodes[0].directory, arguments, 3, "older than the vote counter").await?;
@@ -339,7 +354,7 @@ async fn wrong_missing_and_outdated_reports_are_refused() -> Result<()> {
     for (old_text, new_text, expected_code, expected_text) in [
         (genesis_hash.to_string(), &zero_hash[..], 3, "has genesis hash 0000"),
         (transcript_hash.to_string(), &zero_hash, 7, "the handoff to epoch 1"),
-        (r#""format_version":1"#.into(), r#""format_version":2"#, 3, "format_version 2"),
+        (r#""format_version":2"#.into(), r#""format_version":3"#, 3, "format_version 3"),
     ] {
         for index in 0..4 {
             let text = read_json::<Value>(&root.join(format!("{index}.json")))?.to_string();
@@ -365,7 +380,7 @@ async fn a_stopped_node_exports_its_sets_and_balances() -> Result<()> {
     let account = retry_request(async || cluster.get_node(0).get_account(&recipient).await).await?;
     cluster.local.stop_nodes().await?;
 
-    let (directory, arguments) = (&cluster.nodes[0].directory, "export --output-directory export");
+    let (directory, arguments) = (&cluster.nodes[0].directory, EXPORT_COMMAND);
     let summary = run_command(directory, arguments, 0).await?;
     let balances = read_balances(&directory.join("export/balances.csv"))?;
     assert!(balances.contains(&(recipient, account.balance)));
@@ -379,4 +394,126 @@ async fn a_stopped_node_exports_its_sets_and_balances() -> Result<()> {
     let supply = Amount(balances.iter().map(|(_, balance)| balance.0).sum::<u128>() + 4000);
     assert_eq!((&summary["supply"], &summary["log_size"]), (&json!(supply), &json!(8)));
     assert_failure(directory, arguments, 3, "already exists").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_highest_export_after_a_kill_under_load_has_every_acknowledged_transfer() -> Result<()>
+{
+    for attempt in 0..10 {
+        let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+        let load = Load::start(&cluster);
+        load.wait_for_commits(Epoch(0)).await?;
+        tokio::time::sleep(Duration::from_millis(7 * attempt)).await;
+        kill_nodes(&cluster.nodes).await?;
+        let mut log_size = None;
+        for local in &cluster.nodes {
+            let summary = run_command(&local.directory, EXPORT_COMMAND, 0).await?;
+            log_size = log_size.max(summary["log_size"].as_u64());
+        }
+        let last_position = load.list_commits().iter().map(|commit| commit.position.0).max();
+        assert!(log_size > last_position, "log_size {log_size:?} omits position {last_position:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_of_half_the_stake_prove_that_an_export_is_lossless() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (load, nodes) = (Load::start(&cluster), &cluster.nodes);
+    load.wait_for_commits(Epoch(0)).await?;
+    // The clients have used nodes 0 and 1, whose keys and disks are lost.
+    kill_nodes(nodes).await?;
+    let mut heights = Vec::new();
+    for index in [2, 3] {
+        let arguments = format!("recover report --intact --output ../../{index}.json");
+        let report = run_command(&nodes[index].directory, &arguments, 0).await?;
+        heights.push(report["height"].as_u64());
+    }
+    let directory = &nodes[if heights[0] >= heights[1] { 2 } else { 3 }].directory;
+    let arguments = format!("{EXPORT_COMMAND} ../../2.json");
+    assert_failure(&nodes[2].directory, &arguments, 3, "hold 1000 of 4000 stake").await?;
+    let summary = run_command(directory, &format!("{arguments} ../../3.json"), 0).await?;
+    let last_position = load.list_commits().iter().map(|commit| commit.position.0).max();
+    assert_eq!(summary["is_lossless"], true, "{summary}");
+    assert!(summary["log_size"].as_u64() > last_position, "{summary} omits {last_position:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_export_of_an_old_or_empty_data_directory_is_refused() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let local = &cluster.nodes[0];
+    back_up_nodes(&cluster).await?;
+    cluster.commit_transfers(0..7).await?;
+    cluster.local.stop_nodes().await?;
+
+    std::fs::remove_dir_all(&local.data_directory)?;
+    std::fs::create_dir(&local.data_directory)?;
+    assert_failure(&local.directory, EXPORT_COMMAND, 3, "has no committed block").await?;
+    restore_backups(&cluster.nodes[..1])?;
+    assert_failure(&local.directory, EXPORT_COMMAND, 3, "older than the vote counter").await?;
+    let summary =
+        run_command(&local.directory, &format!("{EXPORT_COMMAND} --accept-loss"), 0).await?;
+    assert_eq!((&summary["is_lossless"], &summary["log_size"]), (&json!(false), &json!(0)));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_is_copied_to_another_data_directory_does_not_count_as_intact() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let client = cluster.local.acquire_node().await?.context("no observer")?.client.clone();
+    wait_until(async || client.check_readiness().await.is_ok()).await?;
+    let nodes = cluster.local.list_nodes();
+    kill_nodes(&nodes[3..]).await?;
+    cluster.commit_transfers(0..10).await?;
+    cluster.local.stop_nodes().await?;
+    nodes[..3].iter().try_for_each(|local| std::fs::remove_dir_all(&local.data_directory))?;
+
+    let observer = &nodes[4];
+    std::fs::copy(nodes[0].directory.join("node.key"), observer.directory.join("node.key"))?;
+    for (index, local) in [observer, &nodes[1], &nodes[2], &nodes[3]].into_iter().enumerate() {
+        let flag = if matches!(index, 0 | 3) { " --intact" } else { "" };
+        let arguments = format!("recover report --output ../../{index}.json{flag}");
+        run_command(&local.directory, &arguments, 0).await?;
+    }
+    let plan = run_command(&observer.directory, &format!("recover plan {REPORTS}"), 0).await?;
+    assert_eq!((&plan["is_lossless"], &plan["log_size"]), (&json!(false), &json!(0)), "{plan}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lossy_recovery_retires_the_key_and_light_clients_refuse_the_other_log() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (root, url) = (cluster.directory.path(), cluster.get_node(0).get_url());
+    let format_update = |state_file: &str| {
+        format!("light-client --once --genesis {GENESIS_FILE} --state {state_file} --node {url}")
+    };
+    cluster.commit_transfers(10..13).await?;
+    back_up_nodes(&cluster).await?;
+    let position = cluster.commit_transfers(20..21).await?[0].position;
+    run_command(root, &format!("receipt {position} --output lost.json --node {url}"), 0).await?;
+    run_command(root, &format_update("old.json"), 0).await?;
+    cluster.local.stop_nodes().await?;
+    restore_backups(&cluster.nodes)?;
+
+    let plan = plan_recovery(&cluster, &[]).await?;
+    resume_chain(&cluster, &format!("{} --accept-loss", format_apply_command(&plan))).await?;
+    let position = cluster.commit_transfers(30..35).await?[4].position;
+    run_command(root, &format!("receipt {position} --output kept.json --node {url}"), 0).await?;
+    assert_failure(root, &format_update("old.json"), 7, "does not extend").await?;
+
+    assert_eq!(plan["first_trusted_epoch"], 1, "{plan}");
+    cluster.wait_for_epoch(Epoch(1)).await?;
+    std::fs::remove_file(root.join("old.json.evidence.json"))?;
+    assert_failure(root, &format_update("old.json"), 7, "does not extend").await?;
+    run_command(root, &format_update("new.json"), 0).await?;
+    assert_failure(root, "verify lost.json --state new.json", 7, "is retired").await?;
+
+    // The plan causes no further handoff, also after a restart.
+    cluster.local.stop_nodes().await?;
+    cluster.local.start_nodes(TIMEOUT).await?;
+    assert_commits_kept(&cluster, &[]).await?;
+    let status = cluster.get_node(0).get_status().await?;
+    assert_eq!((status.local_epoch, status.freeze_timestamp_ms), (Epoch(1), None));
+    Ok(())
 }

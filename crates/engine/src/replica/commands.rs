@@ -23,6 +23,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 const REPORT_GRACE_PERIOD: Duration = Duration::from_millis(400);
 /// In one locality, reports start once some validator has been unreachable for this long.
 const MIN_REPORTED_ABSENCE: Duration = Duration::from_secs(30);
+/// A freeze costs its proposer the term if a third of the stake lacks the plan, so repetitions are rare.
+const FREEZE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A verified handoff step that has not committed. It is too large and too urgent for a gateway to
 /// verify, so it goes directly to every proposer.
@@ -37,6 +39,10 @@ struct PendingCommand {
 #[derive(Default)]
 pub(super) struct CommandPool {
     pending: Option<PendingCommand>,
+    /// A recovery plan has asked for an immediate freeze of every earlier epoch.
+    pub first_trusted_epoch: Epoch,
+    /// The epoch of this node's last proposed freeze, and when it may propose that one again.
+    next_freeze: (Epoch, Duration),
     /// The epoch and the sequence number of the placement that the reports are for.
     placement_id: (Epoch, u64),
     reports: BTreeMap<ValidatorIndex, RoundTripReport>,
@@ -173,14 +179,29 @@ impl CommandPool {
         Ok(())
     }
 
+    fn is_freeze_due(&self, state: &EpochState, now: Duration) -> bool {
+        matches!(state.phase, Phase::Active)
+            && state.get_epoch() < self.first_trusted_epoch
+            && (state.get_epoch(), now) >= self.next_freeze
+    }
+
     pub fn has_command(&self, state: &EpochState, now: Duration) -> bool {
         self.pending.is_some()
+            || self.is_freeze_due(state, now)
             || (matches!(state.phase, Phase::Active)
                 && self.placement_due_at.is_some_and(|at| now >= at))
     }
 
     /// Returns the command for a block whose uncommitted ancestors have none.
-    pub fn get_command(&self, state: &EpochState, now: Duration) -> Option<ReconfigurationCommand> {
+    pub fn get_command(
+        &mut self,
+        state: &EpochState,
+        now: Duration,
+    ) -> Option<ReconfigurationCommand> {
+        if self.is_freeze_due(state, now) {
+            self.next_freeze = (state.get_epoch(), now + FREEZE_RETRY_INTERVAL);
+            return Some(ReconfigurationCommand::Freeze);
+        }
         let build_placement = || {
             let placement = Placement::new(state, self.reports.values().cloned());
             ReconfigurationCommand::Placement(Arc::new(placement))

@@ -126,6 +126,11 @@ impl Replica {
         }
     }
 
+    /// Makes this node propose, and vote for, an immediate freeze of every epoch before `epoch`.
+    pub fn set_first_trusted_epoch(&mut self, epoch: handoff_types::Epoch) {
+        self.commands.first_trusted_epoch = epoch;
+    }
+
     fn get_state(&self) -> &Arc<EpochState> {
         &self.epochs.current.state
     }
@@ -149,7 +154,7 @@ impl Replica {
                 self.unposted_records.push(JournalRecord::Safety(record));
                 self.post_records(Some(sync_id), host);
             }
-            self.verification.request_payloads(&mut self.epochs, host);
+            self.verification.request_payloads(&mut self.epochs, &self.commands, host);
             let has_retried = self.retry_early_messages(host);
             let forward_deadline = self.forward_to_proposers(host);
             if let Err(proposal_deadline) = self.propose_if_due(host)

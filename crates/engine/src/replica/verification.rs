@@ -39,7 +39,12 @@ impl VerificationQueue {
 
     /// A block's command waits until this node has executed the phase that the leader had. A block
     /// that is certified in the meantime needs no verification.
-    pub fn request_payloads(&mut self, epochs: &mut LiveEpochs, host: &mut dyn Host) {
+    pub fn request_payloads(
+        &mut self,
+        epochs: &mut LiveEpochs,
+        commands: &CommandPool,
+        host: &mut dyn Host,
+    ) {
         match epochs.current.state.phase.get_session().map(|session| session.session_id) {
             None => self.session_ids.clear(),
             Some(id) if self.session_ids.last() != Some(&id) => self.session_ids.push(id),
@@ -52,6 +57,11 @@ impl VerificationQueue {
                 return false;
             };
             let state = match &block.payload.command {
+                Some(ReconfigurationCommand::Freeze)
+                    if block.header.epoch < commands.first_trusted_epoch =>
+                {
+                    None
+                }
                 // The freeze overtook the placement, so execution will ignore it.
                 Some(ReconfigurationCommand::Placement(_))
                     if !matches!(live.state.phase, Phase::Active) =>

@@ -1,6 +1,5 @@
 //! The local configuration: addresses, paths and resource limits. Protocol rules are in genesis.
 
-use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -8,8 +7,7 @@ use handoff_types::check_dialable_address;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    FileError, PassphraseSource, Visibility, WriteMode, check_expansion, get_directory, read_toml,
-    write_file,
+    FileError, PassphraseSource, WriteMode, check_expansion, get_directory, read_toml, write_toml,
 };
 
 const CONFIG_FORMAT_VERSION: u32 = 1;
@@ -207,9 +205,7 @@ impl Config {
 
     pub fn write(&self, path: &Path, mode: WriteMode) -> Result<(), FileError> {
         self.clone().resolve_paths(path)?;
-        write_file(path, Visibility::Public, mode, |file| {
-            file.write_all(toml::to_string(self).map_err(io::Error::other)?.as_bytes())
-        })
+        write_toml(path, self, mode)
     }
 
     fn validate(&self) -> Result<(), String> {

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use handoff_storage::{OsDisk, Storage, StorageError};
-use handoff_types::Genesis;
+use handoff_types::{Genesis, PublicKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -153,6 +153,13 @@ pub fn write_json(path: &Path, value: &impl Serialize, mode: WriteMode) -> Resul
     })
 }
 
+/// Writes a file that holds no secret.
+pub fn write_toml(path: &Path, value: &impl Serialize, mode: WriteMode) -> Result<(), FileError> {
+    write_file(path, Visibility::Public, mode, |file| {
+        file.write_all(toml::to_string(value).map_err(io::Error::other)?.as_bytes())
+    })
+}
+
 /// Checks the version, the parameters and the set. [`Genesis::verify`] checks the cryptography.
 pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
     let genesis: Genesis = read_json(path)?;
@@ -179,12 +186,27 @@ pub(crate) fn create_signer_record(path: &Path, content: &[u8]) -> Result<(), Fi
     write_file(path, Visibility::NodeSecret, WriteMode::CreateNew, |file| file.write_all(content))
 }
 
-/// Writes the first safety record, which asserts that the node's keys have never signed.
+/// Writes the first safety record, which asserts that the keys of `identities` have never signed.
 ///
 /// Only key generation may call this. It refuses a directory that a node has used.
+pub fn initialize_data_directory_for_keys(
+    data_directory: &Path,
+    identities: Vec<PublicKey>,
+) -> Result<(), StorageError> {
+    create_data_directory(data_directory, |disk| Storage::initialize_for_keys(disk, identities))
+}
+
+/// Initializes a test network's data directory for whichever keys its first start has.
 pub fn initialize_data_directory(data_directory: &Path) -> Result<(), StorageError> {
+    create_data_directory(data_directory, |disk| Storage::initialize(disk))
+}
+
+fn create_data_directory(
+    data_directory: &Path,
+    initialize_disk: impl FnOnce(Arc<OsDisk>) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
     let describe = |error| StorageError::Io { path: data_directory.display().to_string(), error };
     ownership::create_directories(data_directory).map_err(describe)?;
-    Storage::initialize(Arc::new(OsDisk::open(data_directory)?))?;
+    initialize_disk(Arc::new(OsDisk::open(data_directory)?))?;
     ownership::propagate_owner(data_directory).map_err(describe)
 }
