@@ -39,7 +39,10 @@ impl Actor for SnapshotWriter {
         let (started_at, height) = (host.get_time().monotonic, snapshot.get_head().height);
         self.storage.history.sync()?;
         let chunks = std::iter::once(encode(&checkpoint)).chain(snapshot.encode_chunks());
-        self.storage.snapshots.write(height, chunks)?;
+        if let Err(error) = self.storage.snapshots.write(height, chunks) {
+            tracing::error!(%error, "cannot write a snapshot, so the journal grows until the next one");
+            return Ok(None);
+        }
         // The blocks since the previous snapshot stay, for peers that are a little behind.
         self.storage.journal.prune_below(std::mem::replace(&mut self.written_height, height))?;
         if let Some(count) = self.retained_log_entries {

@@ -3,6 +3,7 @@
 //! The replica knows only whether it commits. Readiness also requires usable keys and a disk that
 //! makes progress, and the replica's own report counts only while it is recent.
 
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -145,8 +146,8 @@ impl HealthMonitor {
         })
     }
 
-    /// Returns only after a failed write.
-    pub(crate) fn run_checks(mut self) -> Result<(), StorageError> {
+    /// Never returns.
+    pub(crate) fn run_checks(mut self) -> Result<(), Infallible> {
         loop {
             let latest = &self.node.latest;
             let has_snapshot = latest.snapshot.borrow().is_some();
@@ -156,7 +157,7 @@ impl HealthMonitor {
                 self.detect_stalls(&replica);
                 self.log_faults(&replica);
                 self.diagnosis.update_diagnosis(&self.node, &replica);
-                self.track_account(&replica)?;
+                self.track_account(&replica);
             }
             std::thread::sleep(CHECK_INTERVAL);
         }
@@ -203,7 +204,7 @@ impl HealthMonitor {
     }
 
     /// Stores the account, so that a node that restarts without its keys knows what it lacks.
-    fn track_account(&self, replica: &ReplicaStatus) -> Result<(), StorageError> {
+    fn track_account(&self, replica: &ReplicaStatus) {
         let node = &self.node;
         let previous = node.latest.findings.borrow().account;
         let account = match replica.own_index {
@@ -216,9 +217,10 @@ impl HealthMonitor {
         };
         if account != previous {
             node.latest.findings.send_modify(|findings| findings.account = account);
-            node.storage.write_validator_account(account)?;
+            if let Err(error) = node.storage.write_validator_account(account) {
+                tracing::warn!(%error, "cannot record which validator this node runs");
+            }
         }
-        Ok(())
     }
 }
 

@@ -1,7 +1,8 @@
 //! A node's durable state: the consensus journal, the log history, snapshots and blobs.
 //!
 //! Every call blocks. Every byte on disk is covered by a checksum, and every file names its format
-//! version. After one failed write or sync, all writes fail until the storage is opened again.
+//! version. After one failed write or sync, all writes fail until the storage is opened again,
+//! unless the failure concerned a snapshot or an index, which can be recomputed.
 //! Readers never wait for a sync, except to rebuild a corrupt history index.
 //!
 //! A restart loads the newest snapshot and replays the journal after it. So the caller persists in
@@ -84,7 +85,7 @@ impl Storage {
 
     /// Records which validator this node runs. Only diagnostics depend on it.
     pub fn write_validator_account(&self, account: Option<AccountId>) -> Result<(), StorageError> {
-        self.volume.write_value(VALIDATOR_PATH, Format::Validator, &account)
+        self.volume.isolate_failures().write_value(VALIDATOR_PATH, Format::Validator, &account)
     }
 
     /// Records `genesis_hash` on the first call, and refuses any other hash from then on.

@@ -22,10 +22,11 @@ pub struct Snapshots {
 
 impl Snapshots {
     pub(crate) fn new(volume: Volume) -> Self {
-        Self { volume }
+        Self { volume: volume.isolate_failures() }
     }
 
-    /// Stores a snapshot atomically and durably, then removes every other one.
+    /// Stores a snapshot atomically and durably, then removes every other one. After a failure,
+    /// the storage remains writable and has the previous snapshot or this one.
     pub fn write(
         &self,
         height: Height,

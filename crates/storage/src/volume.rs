@@ -2,6 +2,7 @@
 //!
 //! A failed sync may have discarded the data that it did not write, and a retry would report
 //! success. So every mutation goes through [`Volume::mutate`], which never runs after a failure.
+//! Files that can be recomputed are the exception: see [`Volume::isolate_failures`].
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -17,11 +18,16 @@ const TEMPORARY_SUFFIX: &str = ".tmp";
 /// Long writes start writeback at this interval, so that no burst delays the journal's syncs.
 pub const WRITEBACK_BYTES: u64 = 256 << 10;
 const PAGE_BYTES: u64 = 4096;
+/// A file that can be recomputed leaves this much space, or its own size if that is less, for the
+/// journal and the history.
+const RESERVED_SPACE_BYTES: u64 = 1 << 30;
 
 #[derive(Clone)]
 pub struct Volume {
     disk: Arc<dyn Disk>,
     failure: Arc<OnceLock<String>>,
+    /// See [`Volume::isolate_failures`].
+    is_isolated: bool,
     /// Shifts the offsets at which writeback starts. Validators write the same bytes at the same
     /// time, so without it those that share a device would all start writeback in one round.
     writeback_phase: u64,
@@ -31,7 +37,7 @@ impl Volume {
     /// Removes temporary files, and makes durable the names that a killed process left unsynced.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
         let writeback_phase = u64::from(disk.sample_salt()) * PAGE_BYTES % WRITEBACK_BYTES;
-        let volume = Self { disk, failure: Arc::default(), writeback_phase };
+        let volume = Self { disk, failure: Arc::default(), is_isolated: false, writeback_phase };
         for directory in DIRECTORIES {
             for name in volume.disk.list_files(directory).with_path(directory)? {
                 if name.ends_with(TEMPORARY_SUFFIX) {
@@ -41,6 +47,18 @@ impl Volume {
             volume.sync_directory(directory)?;
         }
         Ok(volume)
+    }
+
+    /// Returns a handle for files that can be recomputed and that are only ever created whole. Its
+    /// failures do not make the storage read-only, and its files never fill the disk.
+    pub fn isolate_failures(&self) -> Self {
+        Self { is_isolated: true, ..self.clone() }
+    }
+
+    /// Whether the last `remaining_bytes` of a file of `total_bytes` leave the reserved space.
+    pub fn has_space(&self, remaining_bytes: u64, total_bytes: u64) -> bool {
+        let required_bytes = remaining_bytes + total_bytes.min(RESERVED_SPACE_BYTES);
+        self.disk.get_available_bytes().is_none_or(|available| available >= required_bytes)
     }
 
     pub fn check_failure(&self) -> Result<(), StorageError> {
@@ -54,7 +72,9 @@ impl Volume {
     ) -> Result<T, StorageError> {
         self.check_failure()?;
         operation().with_path(path).inspect_err(|error| {
-            self.failure.get_or_init(|| error.to_string());
+            if !self.is_isolated {
+                self.failure.get_or_init(|| error.to_string());
+            }
         })
     }
 
@@ -100,15 +120,32 @@ impl Volume {
         let temporary_path = format!("{path}.{}{TEMPORARY_SUFFIX}", self.sample_salt());
         let file = self.mutate(path, || self.disk.create_file(&temporary_path))?;
         let file = File { file, path: path.to_owned(), volume: self.clone() };
-        let mut length = 0;
-        for part in parts {
-            file.write_paced(length, part.as_ref())?;
-            length += part.as_ref().len() as u64;
+        let rename = || self.mutate(path, || self.disk.rename_file(&temporary_path, path));
+        if let Err(error) = self.write_parts(&file, parts).and_then(|()| rename()) {
+            // If this fails too, the next start removes the file.
+            self.remove_file(&temporary_path).ok();
+            return Err(error);
         }
-        file.sync()?;
-        self.mutate(path, || self.disk.rename_file(&temporary_path, path))?;
         self.sync_directory(get_directory(path))?;
         Ok(file)
+    }
+
+    fn write_parts(
+        &self,
+        file: &File,
+        parts: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<(), StorageError> {
+        let mut offset = 0;
+        for part in parts {
+            let end = offset + part.as_ref().len() as u64;
+            let is_check_due = self.is_isolated && offset / WRITEBACK_BYTES < end / WRITEBACK_BYTES;
+            if is_check_due && !self.has_space(end - offset, end) {
+                return Err(std::io::ErrorKind::StorageFull.into()).with_path(&file.path);
+            }
+            file.write_paced(offset, part.as_ref())?;
+            offset = end;
+        }
+        file.sync()
     }
 
     pub fn sync_directory(&self, directory: &str) -> Result<(), StorageError> {

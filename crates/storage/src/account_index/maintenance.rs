@@ -170,6 +170,10 @@ impl AccountIndex {
         let end = inputs.last().expect("a merge has several inputs").header.positions.end;
         let record_count = inputs.iter().map(|run| run.header.record_count).sum();
         let header = Header { positions: starts[0]..end, record_count };
+        // Without the merge, a query only visits more runs.
+        if !self.volume.has_space(header.estimate_file_bytes(), header.estimate_file_bytes()) {
+            return Ok(false);
+        }
         let failure = &RefCell::new(None);
         let streams = inputs.iter().zip(&starts).map(|(run, &start)| {
             run.iter_records(move |error| *failure.borrow_mut() = Some((start, error)))

@@ -62,7 +62,7 @@ impl AccountIndex {
     /// `run_length` is from 1 to [`DEFAULT_RUN_LENGTH`].
     pub fn open(storage: &Storage, run_length: u64) -> Result<Self, StorageError> {
         assert!((1..=DEFAULT_RUN_LENGTH).contains(&run_length), "run_length is {run_length}");
-        let (volume, history) = (storage.volume.clone(), storage.history.clone());
+        let (volume, history) = (storage.volume.isolate_failures(), storage.history.clone());
         let (mut runs, mut end) = (BTreeMap::new(), 0);
         for start in volume.list_numbers(run::DIRECTORY, run::EXTENSION)? {
             match Run::open(&volume, start) {
@@ -70,7 +70,8 @@ impl AccountIndex {
                     end = run.header.positions.end;
                     runs.insert(start, end);
                 }
-                _ => volume.remove_file(&get_run_path(start))?,
+                // A file that cannot be removed is ignored, and is replaced when its run is rebuilt.
+                _ => _ = volume.remove_file(&get_run_path(start)),
             }
         }
         Ok(Self { volume, history, run_length, runs: Arc::new(runs.into()), tail: Arc::default() })

@@ -37,6 +37,10 @@ impl Header {
         (self.positions.end ^ block_index) as u32
     }
 
+    pub fn estimate_file_bytes(&self) -> u64 {
+        self.get_block_count() * FRAME_BYTES
+    }
+
     fn get_block_count(&self) -> u64 {
         self.record_count.div_ceil(BLOCK_LENGTH)
     }

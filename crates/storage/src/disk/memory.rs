@@ -37,6 +37,7 @@ struct State {
     failing_operations: Range<u64>,
     segment_bytes: u64,
     salt_count: u64,
+    available_bytes: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -176,6 +177,11 @@ impl MemoryDisk {
         state.failing_operations = state.operation_count + operation_count..u64::MAX;
     }
 
+    /// Sets the free space that the disk reports. It does not limit writes.
+    pub fn set_available_bytes(&self, available_bytes: u64) {
+        self.0.lock().available_bytes = Some(available_bytes);
+    }
+
     /// Cancels a scheduled failure and keeps unsynced data, as when only the process is killed.
     pub fn clear_failure(&self) {
         self.0.lock().failing_operations = 0..0;
@@ -261,6 +267,10 @@ impl Disk for MemoryDisk {
             apply_name_change(&mut state.durable_names, &change);
         }
         Ok(())
+    }
+
+    fn get_available_bytes(&self) -> Option<u64> {
+        self.0.lock().available_bytes
     }
 
     fn get_segment_bytes(&self) -> u64 {

@@ -32,6 +32,11 @@ pub trait Disk: Send + Sync {
 
     fn sync_directory(&self, directory: &str) -> io::Result<()>;
 
+    /// Returns the free space, or `None` if it is unknown or unlimited.
+    fn get_available_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// The size after which the journal and the history start a new file, at the latest.
     fn get_segment_bytes(&self) -> u64;
 

@@ -94,6 +94,11 @@ impl Disk for OsDisk {
         File::open(self.root.join(directory))?.sync_all()
     }
 
+    fn get_available_bytes(&self) -> Option<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.lock).ok()?;
+        (statistics.f_blocks > 0).then(|| statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
     fn get_segment_bytes(&self) -> u64 {
         SEGMENT_BYTES
     }

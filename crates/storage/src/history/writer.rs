@@ -137,7 +137,11 @@ impl Writer<'_> {
             return self.remove_segment(start);
         }
         file.sync()?;
-        self.volume.create_file(&get_index_path(start), [index])?;
+        if let Err(error) = self.volume.isolate_failures().create_file(&get_index_path(start), [index]) {
+            // The segment stays open, and the creation of a later segment seals it again.
+            tracing::warn!(%error, "cannot write a history index, so it stays in memory");
+            return Ok(());
+        }
         self.state.write().segments.entry(start).and_modify(|segment| segment.open = None);
         Ok(())
     }

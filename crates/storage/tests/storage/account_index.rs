@@ -216,3 +216,36 @@ fn a_sparse_page_is_complete_or_ends_at_its_first_corrupt_entry() {
         );
     }
 }
+
+#[test]
+fn a_failed_index_write_leaves_the_storage_writable_and_is_retried() {
+    let (log, original) = (build_log(200), MemoryDisk::new());
+    log.append_to(&open_storage(&original).history, 0..170).unwrap();
+    for operation_count in 0.. {
+        let disk = original.deep_copy();
+        let (storage, index) = open_index(&disk);
+        disk.fail_once_after(operation_count);
+        let mut results = std::iter::repeat_with(|| index.update_index());
+        if results.find(|result| !matches!(result, Ok(true))).unwrap().is_ok() {
+            return assert!(operation_count > 50);
+        }
+        log.append_to(&storage.history, 170..200).unwrap();
+        storage.journal.sync().unwrap();
+        finish_updates(&index);
+        assert_complete(&index, &log, 0..200);
+        assert!(list_paths(&disk, ".tmp").is_empty(), "operation {operation_count}");
+    }
+}
+
+#[test]
+fn a_merge_waits_until_the_disk_has_space_for_it() {
+    let (log, disk) = (build_log(130), MemoryDisk::new());
+    log.build_history(&disk);
+    let (_, index) = open_index(&disk);
+    for (available_bytes, expected_run_count) in [(4000, 8), (1 << 20, 1)] {
+        disk.set_available_bytes(available_bytes);
+        finish_updates(&index);
+        assert_complete(&index, &log, 0..130);
+        assert_eq!(list_paths(&disk, ".accounts").len(), expected_run_count);
+    }
+}

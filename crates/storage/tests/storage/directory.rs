@@ -46,6 +46,18 @@ fn a_crash_leaves_the_old_snapshot_or_the_new_one() {
 }
 
 #[test]
+fn a_snapshot_that_would_fill_the_disk_is_abandoned_and_the_storage_stays_writable() {
+    let disk = MemoryDisk::new();
+    let storage = open_storage(&disk);
+    disk.set_available_bytes(1 << 20);
+    storage.snapshots.write(Height(1), [[7; 20]]).unwrap();
+    storage.snapshots.write(Height(2), vec![vec![8; 1 << 16]; 32]).unwrap_err();
+    assert!(list_paths(&disk, ".tmp").is_empty());
+    assert_eq!(read_snapshot(&storage).unwrap(), (Height(1), vec![vec![7; 20]]));
+    Log::new(10).append_to(&storage.history, 0..10).unwrap();
+}
+
+#[test]
 fn a_changed_or_truncated_snapshot_is_reported() {
     let disk = MemoryDisk::new();
     open_storage(&disk).snapshots.write(Height(1), [[7; 20], [8; 20]]).unwrap();
