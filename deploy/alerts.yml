@@ -50,6 +50,20 @@ groups:
         annotations:
           summary: Only {{ $value | humanizePercentage }} of the data directory's disk is free
           runbook: docs/runbook.md#a-filling-disk
+      - alert: HandoffPruningSuspended
+        expr: handoff_is_pruning_suspended == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: An archive does not confirm old entries, so the node keeps them and its disk fills
+          runbook: docs/operations.md#retention
+      - alert: HandoffLogEntriesLost
+        expr: handoff_lost_entries > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Neither the node nor its peers hold {{ $value }} log entries
+          runbook: docs/operations.md#retention
       - alert: HandoffNodeNotCurrent
         expr: handoff_is_ready == 0
         for: 2m
@@ -65,7 +79,7 @@ groups:
           summary: The remote signer does not answer, so the validator does not vote
           runbook: docs/runbook.md#a-remote-signer-fails
       - alert: HandoffSignerRefuses
-        expr: rate(handoff_signer_refusals_total[1m]) > 0.5
+        expr: rate(handoff_signer_refusals_total[5m]) > 0.5
         for: 2m
         labels: { severity: critical }
         annotations:

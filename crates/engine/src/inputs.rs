@@ -99,6 +99,10 @@ pub enum SyncInput {
     /// The state at a checkpoint height.
     Snapshot(Box<Snapshot>),
     Checkpoint(Box<SignedCheckpoint>),
+    /// A snapshot of `log_size` entries is durable.
+    SnapshotWritten {
+        log_size: u64,
+    },
     Keyring(Keyring),
 }
 

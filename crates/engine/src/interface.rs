@@ -12,7 +12,7 @@ use handoff_dkg::DkgStatus;
 use handoff_mempool::Resolution;
 use handoff_signer::Keyring;
 use handoff_storage::StorageError;
-use handoff_sync::SyncStatus;
+use handoff_sync::{Archives, SyncStatus};
 use handoff_types::{
     AccountId, Amount, ChainHead, Epoch, EpochState, Genesis, Hash, Height, PublicKey, Randomness,
     Round, SignedCheckpoint, Time, TransactionId, Transport, ValidatorIndex,
@@ -179,6 +179,8 @@ pub struct Options {
     pub max_pending_transactions: usize,
     /// Keep at least this many log entries and delete older ones. `None` keeps everything.
     pub retained_log_entries: Option<u64>,
+    /// Who must hold an entry before `retained_log_entries` deletes it.
+    pub archives: Archives,
     /// A snapshot is written to disk before this many transactions follow the last. A block
     /// counts as 20.
     pub snapshot_interval: u64,
@@ -197,6 +199,7 @@ impl Default for Options {
             vote_counter: Default::default(),
             max_pending_transactions: 20_000,
             retained_log_entries: None,
+            archives: Archives::SeedsOrValidators(Vec::new()),
             snapshot_interval: 500_000,
             trusted_hash: None,
             has_shared_cores: false,

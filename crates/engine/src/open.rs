@@ -70,7 +70,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     archive.skip_to_state(ledger.take_snapshot())?;
 
     let Setup { genesis, keyring, options, mut randomness, .. } = setup;
-    let snapshots = SnapshotWriter::new(storage.clone(), options.retained_log_entries);
+    let snapshots = SnapshotWriter::new(storage.clone());
     let participant =
         Participant::new(keyring.clone(), randomness.fork(), options.has_shared_cores);
     let keys = KeyManager::new(participant);

@@ -1,25 +1,24 @@
-//! The actor that writes snapshots and prunes what they make unnecessary.
+//! The actor that writes snapshots and prunes the journal behind them.
 //!
 //! A snapshot's first chunk is its signed checkpoint.
 
 use std::time::Duration;
 
 use handoff_storage::Storage;
-use handoff_types::{Height, Position, encode};
+use handoff_types::{Height, encode};
 
-use crate::{Actor, EngineError, Host, SignedSnapshot, SnapshotsInput};
+use crate::{Actor, EngineError, Host, SignedSnapshot, SnapshotsInput, SyncInput};
 
 pub(crate) struct SnapshotWriter {
     storage: Storage,
-    retained_log_entries: Option<u64>,
     /// Only the newest is written. The history and the blobs already cover it.
     unwritten: Option<SignedSnapshot>,
     written_height: Height,
 }
 
 impl SnapshotWriter {
-    pub fn new(storage: Storage, retained_log_entries: Option<u64>) -> Self {
-        Self { storage, retained_log_entries, unwritten: None, written_height: Height(0) }
+    pub fn new(storage: Storage) -> Self {
+        Self { storage, unwritten: None, written_height: Height(0) }
     }
 }
 
@@ -45,10 +44,7 @@ impl Actor for SnapshotWriter {
         }
         // The blocks since the previous snapshot stay, for peers that are a little behind.
         self.storage.journal.prune_below(std::mem::replace(&mut self.written_height, height))?;
-        if let Some(count) = self.retained_log_entries {
-            let first_retained = Position(snapshot.get_log_size().saturating_sub(count));
-            self.storage.history.prune_below(first_retained)?;
-        }
+        host.post(SyncInput::SnapshotWritten { log_size: snapshot.get_log_size() });
         let duration_ms = (host.get_time().monotonic - started_at).as_millis();
         tracing::info!(%height, duration_ms, "wrote a snapshot");
         Ok(None)

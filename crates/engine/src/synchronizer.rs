@@ -5,7 +5,7 @@ use std::time::Duration;
 use handoff_chain::{Chain, Snapshot};
 use handoff_signer::Keyring;
 use handoff_storage::Storage;
-use handoff_sync::{SyncEvent, SyncStatus, Synchronizer};
+use handoff_sync::{PruningPolicy, SyncEvent, SyncStatus, Synchronizer};
 use handoff_types::{Genesis, Randomness, SignedCheckpoint};
 
 use crate::{
@@ -35,13 +35,15 @@ impl SyncActor {
             options.trusted_hash,
             randomness,
         );
-        if options.retained_log_entries.is_some() {
-            synchronizer.enable_pruning();
+        if let Some(retained_log_entries) = options.retained_log_entries {
+            let archives = options.archives.clone();
+            synchronizer.enable_pruning(PruningPolicy { retained_log_entries, archives });
         }
         Self { synchronizer, reported_status: None }
     }
 
     pub fn restore_offer(&mut self, snapshot: Snapshot, checkpoint: SignedCheckpoint) {
+        self.synchronizer.record_durable_snapshot(snapshot.get_log_size());
         self.synchronizer.restore_offer(snapshot, checkpoint);
     }
 }
@@ -60,6 +62,9 @@ impl Actor for SyncActor {
             }
             SyncInput::Snapshot(snapshot) => synchronizer.update_snapshot(*snapshot),
             SyncInput::Checkpoint(checkpoint) => synchronizer.update_checkpoint(*checkpoint),
+            SyncInput::SnapshotWritten { log_size } => {
+                synchronizer.record_durable_snapshot(log_size)
+            }
             SyncInput::Keyring(keyring) => synchronizer.set_keyring(keyring),
         }
         Ok(())

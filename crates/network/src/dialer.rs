@@ -101,7 +101,7 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
                 Ok(Some(session)) => {
                     if expected_identity.is_none() {
                         identity = session.peer.get_identities().last().copied();
-                        mesh.set_seed_identity(&address, identity);
+                        identity.inspect(|identity| mesh.set_seed_identity(&address, *identity));
                     }
                     mesh.add_session(session);
                 }

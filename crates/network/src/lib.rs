@@ -226,6 +226,10 @@ impl Transport for Network {
         self.mesh.find_connection(peer)?.source
     }
 
+    fn find_seed(&self, address: &str) -> Option<PublicKey> {
+        self.mesh.seed_identities.load().get(address).copied()
+    }
+
     fn list_peers(&self) -> Vec<PublicKey> {
         let (routes, round_trips) = (self.mesh.routes.load(), self.mesh.relay.round_trips.load());
         let relayed = round_trips.keys().filter(|peer| !routes.by_identity.contains_key(peer));

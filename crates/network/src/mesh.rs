@@ -68,7 +68,7 @@ pub(crate) struct Table {
     slots: Vec<Slot>,
     added_count: usize,
     listed_addresses: HashMap<PublicKey, String>,
-    seed_identities: HashMap<String, Option<PublicKey>>,
+    seed_identities: HashMap<String, PublicKey>,
     /// Of listed identities and seeds. A quota outlives its connections.
     quotas: HashMap<PublicKey, Arc<Quota>>,
 }
@@ -76,7 +76,7 @@ pub(crate) struct Table {
 impl Table {
     fn is_listed(&self, identity: &PublicKey) -> bool {
         self.listed_addresses.contains_key(identity)
-            || self.seed_identities.values().any(|seed| seed.as_ref() == Some(identity))
+            || self.seed_identities.values().any(|seed| seed == identity)
     }
 
     fn iter_observers(&self) -> impl Iterator<Item = &Arc<Connection>> {
@@ -111,6 +111,8 @@ pub(crate) struct Mesh {
     pub(crate) connector: TlsConnector,
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) routes: ArcSwap<Routes>,
+    /// A copy of the table's, for threads of low priority, which must not take its lock.
+    pub(crate) seed_identities: ArcSwap<HashMap<String, PublicKey>>,
     pub(crate) traffic: [Traffic; 3],
     pub(crate) budgets: SharedBudgets,
     pub(crate) relay: RelayHandle,
@@ -137,6 +139,7 @@ impl Mesh {
             connector,
             acceptor,
             routes: ArcSwap::default(),
+            seed_identities: ArcSwap::default(),
             traffic: Default::default(),
             budgets: SharedBudgets::new(),
             relay,
@@ -229,8 +232,10 @@ impl Mesh {
         listed.any(|(key, _)| keyring.has_identity(key) || self.find_connection(key).is_some())
     }
 
-    pub(crate) fn set_seed_identity(&self, address: &str, identity: Option<PublicKey>) {
-        self.table.lock().seed_identities.insert(address.to_owned(), identity);
+    pub(crate) fn set_seed_identity(&self, address: &str, identity: PublicKey) {
+        let identities = &mut self.table.lock().seed_identities;
+        identities.insert(address.to_owned(), identity);
+        self.seed_identities.store(Arc::new(identities.clone()));
     }
 
     pub(crate) fn add_session(self: &Arc<Self>, session: Session) {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use handoff_api::{AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingValidator};
 use handoff_engine::{RecoveryState, ReplicaStatus};
 use handoff_network::{Activity, Presence};
+use handoff_sync::SyncStatus;
 use handoff_types::{AccountId, Amount, PublicKey, Threshold, Time, Validator, ValidatorSet};
 
 use crate::disk_usage::{DiskMonitor, is_disk_filling};
@@ -45,6 +46,8 @@ enum WarningKind {
     RefusedHandshake,
     LateHandoff,
     FillingDisk,
+    SuspendedPruning,
+    PermanentGap,
 }
 
 /// Whether a peer advertises blocks that do not arrive by themselves.
@@ -161,6 +164,21 @@ fn list_warnings(diagnosis: &Diagnosis) -> Vec<(WarningKind, String)> {
     let filling_disk = diagnosis.disk.as_ref().filter(|usage| is_disk_filling(usage));
     warnings.extend(filling_disk.map(|usage| (WarningKind::FillingDisk, describe_disk(usage))));
     warnings
+}
+
+fn list_history_warnings(sync: &SyncStatus) -> Vec<(WarningKind, String)> {
+    let gap_warning = sync.permanent_gaps.first().map(|first| {
+        let message = format!(
+            "the log has a permanent gap: no reachable peer holds {} of its entries, beginning at \
+             position {}; add a node that holds them to `seeds`",
+            sync.count_lost_entries(),
+            first.start
+        );
+        (WarningKind::PermanentGap, message)
+    });
+    let pruning_warning =
+        sync.pruning_error.clone().map(|error| (WarningKind::SuspendedPruning, error));
+    gap_warning.into_iter().chain(pruning_warning).collect()
 }
 
 /// The inputs of one diagnosis.
@@ -320,6 +338,7 @@ impl DiagnosisMonitor {
             own_activity != Activity::CatchingUp && now.monotonic >= MIN_STOP_DURATION;
         let mut warnings = list_warnings(&diagnosis);
         warnings.retain(|(kind, _)| is_informed || *kind == WarningKind::FillingDisk);
+        warnings.extend(list_history_warnings(&node.latest.sync_status.borrow()));
         self.log_warnings(&warnings, &diagnosis, now.monotonic);
         diagnosis.warnings = warnings.into_iter().map(|(_, message)| message).collect();
         node.latest.diagnosis.send_replace(diagnosis);
@@ -341,9 +360,11 @@ impl DiagnosisMonitor {
         }
         for (kind, message) in warnings {
             let validators = match (kind, &diagnosis.late_handoff) {
-                (WarningKind::FillingDisk | WarningKind::RefusedHandshake, _) => &[][..],
                 (WarningKind::LateHandoff, Some(late)) => &late.missing_validators,
-                _ => &diagnosis.missing_validators,
+                (WarningKind::StoppedChain | WarningKind::MissingStake, _) => {
+                    &diagnosis.missing_validators
+                }
+                _ => &[][..],
             };
             tracing::warn!("{message}");
             for it in validators.iter().take(MAX_LOGGED_VALIDATORS) {

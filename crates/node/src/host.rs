@@ -128,6 +128,10 @@ impl Transport for NodeHost {
         self.network.get_source(peer)
     }
 
+    fn find_seed(&self, address: &str) -> Option<PublicKey> {
+        self.network.find_seed(address)
+    }
+
     fn list_peers(&self) -> Vec<PublicKey> {
         self.network.list_peers()
     }

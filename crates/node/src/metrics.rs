@@ -203,6 +203,8 @@ impl Metrics {
             ("dkg_has_invalid_shares", "1 if this node cannot use its current or next shares", has_invalid_shares.into()),
             ("catch_up_lag_blocks", "From this node's height to the highest that a peer claims", status.peer_height.0.saturating_sub(status.head.height.0) as f64),
             ("backfill_missing_entries", "Log entries that this node has yet to fetch", sync.missing_entry_count as f64),
+            ("lost_entries", "Log entries that neither this node nor a reachable peer holds", sync.count_lost_entries() as f64),
+            ("is_pruning_suspended", "1 if pruning waits for the confirmation of an archive", sync.pruning_error.is_some().into()),
             ("is_trust_expired", "1 if catch-up needs --trusted-hash", (sync.stage == SyncStage::TrustExpired).into()),
         ]
     }

@@ -22,6 +22,7 @@ use handoff_ledger::Ledger;
 use handoff_network::{Network, Settings, bind_listener};
 use handoff_signer::Keyring;
 use handoff_storage::{AccountIndex, DEFAULT_RUN_LENGTH, OsDisk, StorageError};
+use handoff_sync::Archives;
 use handoff_types::{Epoch, Genesis, Hash, Randomness, Round};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -283,6 +284,10 @@ fn load_engine<A: Application>(
             has_shared_cores: config.shared_cores,
             max_pending_transactions: config.limits.max_pending_transactions,
             retained_log_entries: config.retained_log_entries,
+            archives: match &config.archives {
+                Some(addresses) => Archives::Listed(addresses.clone()),
+                None => Archives::SeedsOrValidators(config.seeds.clone()),
+            },
             snapshot_interval: config.limits.snapshot_interval,
         },
         randomness: Randomness::from_os(),
@@ -302,9 +307,11 @@ fn start_network(
     keyring: &Keyring,
     mailboxes: Mailboxes,
 ) -> Result<Network, NodeError> {
+    let archives =
+        config.archives.iter().flatten().filter(|address| !config.seeds.contains(address));
     let mut settings = Settings {
         genesis_hash: Some(genesis.compute_hash()),
-        seeds: config.seeds.clone(),
+        seeds: config.seeds.iter().chain(archives).cloned().collect(),
         max_observers: config.limits.max_observers,
         congestion_control: Some(config.congestion_control.clone()).filter(|name| !name.is_empty()),
         max_descriptors: process::get_socket_limit(),

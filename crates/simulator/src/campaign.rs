@@ -14,7 +14,6 @@ use handoff_types::*;
 use crate::bounds::MAX_BYZANTINE_LATENCY;
 use crate::decisions::Decision;
 use crate::filters::{filter_by_kind, hide_certificates};
-use crate::process::{Node, PRUNING_NODE, Process};
 use crate::sampler::Sampler;
 use crate::staking::{Stakes, collect_stakes};
 use crate::*;
@@ -165,23 +164,6 @@ impl Campaign {
             .chain(self.change.iter().map(|(_, stakes)| stakes.clone()))
             .chain(self.decision.sets.iter().cloned())
             .all(|stakes| self.simulation.is_within_budget(&stakes, nodes))
-    }
-
-    /// Whether the whole log would survive the loss of the disks of `nodes`. A node that prunes
-    /// cannot restore it, so beside one, another node must have it without a gap.
-    fn has_log_copy_besides(&self, nodes: &[NodeIndex]) -> bool {
-        let has_whole_log = |(index, node): (NodeIndex, &Node)| {
-            let has_no_gap = |process: &Process| {
-                process.storage.history.list_gaps().is_ok_and(|gaps| gaps.is_empty())
-            };
-            !(index == PRUNING_NODE
-                || nodes.contains(&index)
-                || node.is_removed
-                || node.is_faulty())
-                && node.process.as_ref().is_none_or(has_no_gap)
-        };
-        self.simulation.config.retained_log_entries.is_none()
-            || self.simulation.nodes.iter().enumerate().any(has_whole_log)
     }
 
     fn select_generative_nodes(&mut self) -> Vec<NodeIndex> {
@@ -362,7 +344,7 @@ impl Campaign {
                 | Fault::RollbackDataDirectory
                 | Fault::CorruptDisk
         );
-        if loses_data && !(self.can_be_faulty(&nodes) && self.has_log_copy_besides(&nodes)) {
+        if loses_data && !self.can_be_faulty(&nodes) {
             return Ok(());
         }
         self.simulation.inject_fault(&nodes, fault, duration)

@@ -106,10 +106,24 @@ impl Simulation {
                 Err(ReadError::Storage(error)) => {
                     return Err(describe!(NoFatalError, "node {node}: {error}"));
                 }
+                Err(ReadError::Gap { position }) if self.is_reported_as_lost(node, position.0) => {}
                 Err(_) => return Ok(false),
             }
         }
         Ok(process.sync_status.missing_blob_count == 0)
+    }
+
+    /// Whether `node` reports a permanent gap at `position`, and is right: the run has a node
+    /// that prunes, and no honest node can prove that position to `node`.
+    fn is_reported_as_lost(&self, node: NodeIndex, position: u64) -> bool {
+        let mut gaps = self.get_sync_status(node).into_iter().flat_map(|sync| &sync.permanent_gaps);
+        let Some(gap) = gaps.find(|gap| gap.contains(&position)) else { return false };
+        let honest_nodes = self.nodes.iter().filter(|other| other.signing.is_some());
+        let mut histories =
+            honest_nodes.filter_map(|other| Some(&other.process.as_ref()?.storage.history));
+        self.config.retained_log_entries.is_some()
+            && histories
+                .all(|history| history.prove_inclusion(Position(position), gap.end).is_err())
     }
 
     fn is_served_correctly(

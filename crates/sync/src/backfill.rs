@@ -4,17 +4,19 @@
 //! epoch summaries. At most one page is requested in each [`PAGE_INTERVAL`]. Blobs are small, so
 //! [`MAX_BLOB_REQUESTS`] of them are requested at a time, and each one that arrives makes room.
 
-use std::collections::BTreeSet;
-use std::ops::Bound;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use handoff_crypto::Transcript;
 use handoff_storage::{Gap, PageError, Scrubber, Storage, StorageError};
 use handoff_types::*;
 
+use crate::gap_search::GapSearch;
+use crate::message::LOG_PAGE_BYTES;
 use crate::requests::{Context, Requests, SentRequest};
 use crate::synchronizer::LocalState;
-use crate::{Message, Request, Response};
+use crate::{HistoryReport, Request, Response};
 
 /// With pages of 512 KiB, this is about 10 MB or 55,000 entries a second.
 const PAGE_INTERVAL: Duration = Duration::from_millis(50);
@@ -24,19 +26,17 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SCANNED_EPOCHS: usize = 1024;
 const MAX_READ_BLOBS: usize = 16;
 const MAX_BLOB_REQUESTS: usize = 32;
-/// After this many requests in a row without a page, peers have probably pruned the gap's start.
-/// Any page is accepted then. Before that, a peer could fragment the history with tiny pages.
-const MAX_EXACT_ATTEMPTS: usize = 16;
 
 pub struct Backfill {
     storage: Storage,
     gaps: Vec<Gap>,
     /// The gap of the last request, which names the root that verifies its page.
     requested_gap: Option<Gap>,
-    /// Requests since the last page that filled the start of a gap.
-    attempt_count: usize,
-    /// How many of those requests a peer answered with no entry of the gap.
-    refusal_count: usize,
+    /// The search for each gap, by its first position.
+    searches: BTreeMap<u64, GapSearch>,
+    /// The peer that delivered the last full page.
+    preferred_peer: Option<PublicKey>,
+    page_request_count: usize,
     /// Blob requests since the last blob arrived.
     blob_attempt_count: usize,
     scrubber: Scrubber,
@@ -62,12 +62,13 @@ impl Backfill {
         Self {
             scrubber: Scrubber::new(storage.history.clone()),
             next_scrub_at: Duration::ZERO,
-            refusal_count: 0,
+            searches: BTreeMap::new(),
+            preferred_peer: None,
             blob_attempt_count: 0,
             storage,
             gaps: Vec::new(),
             requested_gap: None,
-            attempt_count: 0,
+            page_request_count: 0,
             has_unsynced_pages: false,
             scanned_epoch: Epoch(0),
             missing_blobs: BTreeSet::new(),
@@ -84,23 +85,34 @@ impl Backfill {
         self.missing_blobs.len()
     }
 
+    fn iter_searches(&self) -> impl Iterator<Item = (&Gap, &GapSearch)> {
+        self.gaps.iter().map(|gap| (gap, &self.searches[&gap.positions.start]))
+    }
+
+    pub fn list_permanent_gaps(&self) -> Vec<Range<u64>> {
+        let permanent = self.iter_searches().filter(|(_, search)| search.is_permanent);
+        permanent.map(|(gap, _)| gap.positions.clone()).collect()
+    }
+
     /// Reports the epoch before which this node has every blob and every unpruned entry, or 0.
-    pub fn build_report(&self, local: &LocalState) -> Result<Message, StorageError> {
+    pub fn build_report(
+        &self,
+        local: &LocalState,
+        queried_at_ms: u64,
+    ) -> Result<HistoryReport, StorageError> {
         let history = &self.storage.history;
         let (first_retained, gaps) = (history.get_first_retained(), history.list_gaps()?);
         // The log of a node that joined after every peer had pruned begins at their horizon.
-        let has_pruned_peers = self.refusal_count > MAX_EXACT_ATTEMPTS
-            && matches!(&gaps[..], [gap] if gap.positions.start <= first_retained.0);
+        let has_pruned_peers = matches!(&gaps[..], [gap] if gap.positions.start <= first_retained.0
+            && self.list_permanent_gaps().contains(&gap.positions));
         let summary = local.snapshot.get_epoch_summary(self.scanned_epoch);
         let is_complete = summary.is_some_and(|it| history.get_size() >= it.start_position.0)
             && self.missing_blobs.is_empty()
             && !self.has_unsynced_pages
             && (gaps.is_empty() || has_pruned_peers);
         let epoch = if is_complete { self.scanned_epoch } else { Epoch(0) };
-        Ok(match first_retained > Position(0) || has_pruned_peers {
-            true => Message::PrunedHistoryReport(epoch),
-            false => Message::HistoryReport(epoch),
-        })
+        let is_pruning = first_retained > Position(0) || has_pruned_peers;
+        Ok(HistoryReport { queried_at_ms, epoch, is_pruning })
     }
 
     /// Looks for missing data and, unless `is_paused`, requests some. Returns when to call again.
@@ -120,17 +132,19 @@ impl Backfill {
             self.scrubber.run_step()?;
         }
         self.gaps = self.storage.history.list_gaps()?;
-        let has_unscanned_epochs = self.scan_blobs(local)?;
-        if self.gaps.is_empty() {
-            (self.attempt_count, self.refusal_count) = (0, 0);
+        let mut previous_searches = std::mem::take(&mut self.searches);
+        for start in self.gaps.iter().map(|gap| gap.positions.start) {
+            let search = previous_searches.remove(&start).unwrap_or_else(|| GapSearch::new(now));
+            self.searches.insert(start, search);
         }
-        let expects_pages = !self.gaps.is_empty() && self.attempt_count <= 2 * MAX_EXACT_ATTEMPTS;
+        let has_unscanned_epochs = self.scan_blobs(local)?;
+        let expects_pages = self.searches.values().any(|search| !search.is_exhausted);
         if self.has_unsynced_pages && !expects_pages {
             self.storage.history.sync()?;
             self.has_unsynced_pages = false;
         }
         if !is_paused {
-            self.request_page(requests, context);
+            self.request_page(local, requests, context);
             self.request_blobs(requests, context);
         }
         let expects_blobs =
@@ -164,19 +178,25 @@ impl Backfill {
     }
 
     /// The gaps rotate, so that one that no peer can fill does not block the others.
-    fn request_page(&mut self, requests: &mut Requests, context: &mut Context) {
-        if self.gaps.is_empty()
+    fn request_page(&mut self, local: &LocalState, requests: &mut Requests, context: &mut Context) {
+        let is_exhausted = self.searches.values().all(|search| search.is_exhausted);
+        let due = self.iter_searches().filter(|(_, search)| search.is_exhausted == is_exhausted);
+        let gaps: Vec<_> = due.map(|(gap, _)| gap).collect();
+        if gaps.is_empty()
             || requests.iter_outstanding().any(|it| matches!(it.request, Request::LogPage { .. }))
         {
             return;
         }
-        let Some(peer) = requests.sample_peer(|_| false, context) else { return };
-        let gap = &self.gaps[self.attempt_count % self.gaps.len()];
+        let gap = gaps[self.page_request_count % gaps.len()].clone();
+        self.page_request_count += 1;
         let (from, size) = (Position(gap.positions.start), gap.trusted_size);
-        let is_exact = self.attempt_count < MAX_EXACT_ATTEMPTS;
-        requests.send_request(peer, Request::LogPage { from, size, is_exact }, context);
-        self.requested_gap = Some(gap.clone());
-        self.attempt_count += 1;
+        let search = self.searches.get_mut(&from.0).expect("each gap has a search");
+        if let Some(peer) = search.select_peer(self.preferred_peer.take(), local, requests, context)
+        {
+            let is_exact = search.requires_exact_page();
+            requests.send_request(peer, Request::LogPage { from, size, is_exact }, context);
+            self.requested_gap = Some(gap);
+        }
     }
 
     /// Fills the window. The keys rotate, so that blobs that no peer has do not block the others.
@@ -198,9 +218,15 @@ impl Backfill {
         }
     }
 
+    fn record_refusal(&mut self, from: Position, peer: &Peer) {
+        if let Some(search) = self.searches.get_mut(&from.0) {
+            search.record_refusal(peer.get_identities());
+        }
+    }
+
     pub fn handle_response(
         &mut self,
-        sent: &SentRequest,
+        (peer, sent): (&Peer, &SentRequest),
         response: Response,
         chain_id: &ChainId,
         requests: &mut Requests,
@@ -209,9 +235,10 @@ impl Backfill {
         let now = context.now.monotonic;
         let is_valid = match (sent.request, response) {
             (request, response @ (Response::Unavailable | Response::Busy)) => {
-                let is_refusal =
-                    matches!((request, response), (Request::LogPage { .. }, Response::Unavailable));
-                self.refusal_count += usize::from(is_refusal);
+                if let (Request::LogPage { from, .. }, Response::Unavailable) = (request, response)
+                {
+                    self.record_refusal(from, peer);
+                }
                 requests.defer_peer(sent.peer, now);
                 return Ok(());
             }
@@ -242,10 +269,10 @@ impl Backfill {
                                 .gaps
                                 .iter()
                                 .any(|gap| start < gap.positions.end && gap.positions.start < end);
-                            if gap.positions.contains(&start) {
-                                (self.attempt_count, self.refusal_count) = (0, 0);
-                            } else {
-                                self.refusal_count += 1;
+                            if !gap.positions.contains(&start) {
+                                self.record_refusal(from, peer);
+                            } else if sent.response_bytes >= LOG_PAGE_BYTES / 2 {
+                                self.preferred_peer = Some(sent.peer);
                             }
                             true
                         }

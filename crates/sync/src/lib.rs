@@ -3,12 +3,15 @@
 //! Nothing that a peer sends is trusted. Blocks go to the replica, which verifies them. Everything
 //! else is verified here. Calls block on storage, and never on the network or a clock.
 
+mod archives;
 mod backfill;
 mod budget;
 mod catch_up;
 mod download;
+mod gap_search;
 mod local_blocks;
 mod message;
+mod pruning;
 mod requests;
 mod retention;
 mod retirement;
@@ -17,6 +20,7 @@ mod status;
 mod synchronizer;
 mod trust;
 
-pub use message::{CatchUpRequest, Message, Offer, Request, Response};
+pub use message::{CatchUpRequest, HistoryReport, Message, Offer, Request, Response};
+pub use pruning::{Archives, PruningPolicy};
 pub use status::{SyncStage, SyncStatus};
 pub use synchronizer::{SyncEvent, Synchronizer};

@@ -1,12 +1,14 @@
 //! The messages on [`Channel::Sync`]: one version byte, then the canonical encoding.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ChunkId, Manifest};
 use handoff_storage::{LogPage, SPLIT_PAGE_BYTES};
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::*;
 
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 /// The first byte of an encoded [`Message::Response`].
 const RESPONSE_TAG: u8 = 1;
 pub(crate) const LOG_PAGE_BYTES: usize = 512 << 10;
@@ -21,11 +23,25 @@ pub enum Message {
         id: u64,
         response: Response,
     },
-    HistoryQuery,
-    /// The sender holds every entry, set and transcript of the epochs before this one.
-    HistoryReport(Epoch),
-    /// Like [`Message::HistoryReport`], but the sender's log begins at a pruning horizon.
-    PrunedHistoryReport(Epoch),
+    /// `sent_at_ms` is the sender's monotonic time.
+    HistoryQuery {
+        sent_at_ms: u64,
+    },
+    HistoryReport(HistoryReport),
+    /// The sender would prune its entries from this position.
+    ArchiveQuery(Position),
+    /// The sender never prunes, and these positions are durable on its disk.
+    ArchiveReport(Range<u64>),
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HistoryReport {
+    /// The `sent_at_ms` of the query, which bounds the age of this report.
+    pub queried_at_ms: u64,
+    /// The sender holds every set, transcript and unpruned entry of the epochs before this one.
+    pub epoch: Epoch,
+    /// Whether the sender's log begins at a pruning horizon, or is configured to.
+    pub is_pruning: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -39,6 +39,11 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// The time between two queries to every validator. A large set costs no more than one of 50.
+    pub fn get_query_interval(&self) -> Duration {
+        Duration::from_millis(20) * self.validators.get_members().len().max(50) as u32
+    }
+
     fn get_budget_key(&self, peer: &PublicKey) -> BudgetKey {
         self.validators.find_identity(peer).map(|_| *peer)
     }
@@ -50,7 +55,7 @@ pub struct SentRequest {
     pub request: Request,
     pub has_timed_out: bool,
     /// The size of the response, once it has arrived.
-    response_bytes: usize,
+    pub response_bytes: usize,
     budget_key: BudgetKey,
     deadline: Duration,
 }

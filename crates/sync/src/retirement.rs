@@ -5,6 +5,9 @@
 //!
 //! A node that prunes has declared old entries disposable, so it also counts validators that prune.
 //! A node that keeps the whole log may have the last copy, so it does not.
+//!
+//! A validator may lose its disk or begin to prune. So the queries never end, and a report counts
+//! only while it is recent and its sender stays connected.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,16 +16,16 @@ use handoff_types::*;
 
 use crate::requests::Context;
 use crate::synchronizer::LocalState;
-use crate::{Message, SyncStage, SyncStatus};
+use crate::{HistoryReport, Message, SyncStage, SyncStatus};
 
-const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// A report expires this many query intervals after its query.
+const REPORT_LIFETIME_INTERVALS: u32 = 3;
 
 /// How much of the log before a leaver's epoch a validator holds.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Holding {
-    Complete,
-    /// Every entry from its pruning horizon.
-    Pruned,
+struct Holding {
+    /// Whether it holds only the entries from a pruning horizon.
+    is_pruning: bool,
+    expires_at: Duration,
 }
 
 #[derive(Default)]
@@ -30,57 +33,47 @@ pub struct Retirement {
     pub is_pruning: bool,
     /// The first epoch that this node saw while it was in neither the current nor the next set.
     required_epoch: Option<Epoch>,
-    /// The current validators that hold the history before `required_epoch`.
-    holders: BTreeMap<AccountId, Holding>,
+    /// The identity keys of the validators that hold the history before `required_epoch`.
+    holders: BTreeMap<PublicKey, Holding>,
     next_query_at: Duration,
 }
 
 impl Retirement {
-    fn is_sufficient(&self, holding: Holding) -> bool {
-        self.is_pruning || holding == Holding::Complete
-    }
-
     /// Sums the stake of the holders whose holding is sufficient, or of those whose holding is not.
     fn sum_holder_stake(&self, is_sufficient: bool, validators: &ValidatorSet) -> u128 {
-        let holders =
-            self.holders.iter().filter(|(_, it)| self.is_sufficient(**it) == is_sufficient);
-        validators.sum_stake(holders.filter_map(|(account, _)| validators.find_account(account)))
+        let holders = (self.holders.iter())
+            .filter(|(_, holding)| (self.is_pruning || !holding.is_pruning) == is_sufficient);
+        validators.sum_stake(holders.filter_map(|(identity, _)| validators.find_identity(identity)))
     }
 
-    /// Asks the validators that have not reported enough yet, while their stake is needed.
+    /// Discards the reports that are no longer current, and periodically asks for new ones.
     pub fn query_validators(&mut self, local: &LocalState, context: &mut Context) {
-        let (now, validators) = (context.now.monotonic, context.validators);
+        let now = context.now.monotonic;
         if local.is_member() {
             *self = Self { is_pruning: self.is_pruning, ..Self::default() };
             return;
         }
         self.required_epoch.get_or_insert(local.view.get_epoch());
-        if now < self.next_query_at {
-            return;
-        }
-        self.next_query_at = now + QUERY_INTERVAL;
-        self.holders.retain(|account, _| validators.find_account(account).is_some());
-        let required_stake = validators.get_required_stake(Threshold::TwoThirds);
-        if self.sum_holder_stake(true, validators) < required_stake {
-            let unreported = validators.get_members().iter().filter(|member| {
-                !self.holders.get(&member.account).is_some_and(|it| self.is_sufficient(*it))
-            });
-            let recipients: Vec<_> = unreported.map(|member| member.keys.identity_key).collect();
-            context.transport.send(&recipients, Channel::Sync, Message::HistoryQuery.to_bytes());
+        self.holders.retain(|identity, holding| {
+            now < holding.expires_at && context.transport.is_connected(identity)
+        });
+        if now >= self.next_query_at {
+            self.next_query_at = now + context.get_query_interval();
+            let recipients: Vec<_> = context.validators.iter_identities().collect();
+            let query = Message::HistoryQuery { sent_at_ms: now.as_millis() as u64 };
+            context.transport.send(&recipients, Channel::Sync, query.to_bytes());
         }
     }
 
-    pub fn record_report(
-        &mut self,
-        peer: &Peer,
-        epoch: Epoch,
-        holding: Holding,
-        validators: &ValidatorSet,
-    ) {
-        if let Some(index) = validators.find_peer(peer)
-            && self.required_epoch.is_some_and(|required_epoch| epoch >= required_epoch)
-        {
-            self.holders.insert(validators[index].account, holding);
+    pub fn record_report(&mut self, peer: &Peer, report: HistoryReport, context: &Context) {
+        let Some(index) = context.validators.find_peer(peer) else { return };
+        let identity = context.validators[index].keys.identity_key;
+        if self.required_epoch.is_some_and(|required_epoch| report.epoch >= required_epoch) {
+            let queried_at = Duration::from_millis(report.queried_at_ms).min(context.now.monotonic);
+            let expires_at = queried_at + REPORT_LIFETIME_INTERVALS * context.get_query_interval();
+            self.holders.insert(identity, Holding { is_pruning: report.is_pruning, expires_at });
+        } else {
+            self.holders.remove(&identity);
         }
     }
 
@@ -91,12 +84,14 @@ impl Retirement {
         status.history_stake_required = Amount(required_stake);
         status.is_safe_to_remove = status.stage == SyncStage::Idle
             && status.history_stake >= status.history_stake_required;
+        let expiries = self.holders.values().map(|holding| holding.expires_at);
+        status.removal_expires_at = expiries.min().filter(|_| status.is_safe_to_remove);
         let (pruned_stake, total_stake) =
             (self.sum_holder_stake(false, validators), validators.get_total_stake());
         status.removal_error = (total_stake - pruned_stake < required_stake).then(|| {
             format!(
-                "validators with {pruned_stake} of {total_stake} stake have pruned their logs, so \
-                 this node may have the last copy: keep its disk as an archive, or set \
+                "validators with {pruned_stake} of {total_stake} stake have pruned their logs or \
+                 will, so this node may have the last copy: keep its disk as an archive, or set \
                  retained_log_entries to give the old entries up"
             )
         });

@@ -33,7 +33,7 @@ const EMPTY_BLOCK_BYTES: u64 = 400;
 const ACCOUNT_BYTES: u64 = 48;
 
 pub struct Server {
-    storage: Storage,
+    pub storage: Storage,
     pub retention: Retention,
     budgets: Budgets,
 }

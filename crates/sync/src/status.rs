@@ -1,5 +1,8 @@
 //! What one node knows about its own catch-up and backfill.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use handoff_types::{Amount, Epoch, Height};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +34,12 @@ pub struct SyncStatus {
     pub missing_chunk_count: usize,
     /// Log entries that backfill has yet to fetch.
     pub missing_entry_count: u64,
+    /// The missing positions that no reachable peer holds. Backfill keeps asking for them.
+    #[serde(default)]
+    pub permanent_gaps: Vec<Range<u64>>,
+    /// Why this node keeps entries that `retained_log_entries` would let it delete.
+    #[serde(default)]
+    pub pruning_error: Option<String>,
     /// Validator sets and transcripts of past epochs that backfill has yet to fetch.
     pub missing_blob_count: usize,
     /// The current stake that reports complete history through this node's last epoch as a
@@ -39,7 +48,17 @@ pub struct SyncStatus {
     pub history_stake_required: Amount,
     /// This node is in neither the current nor the next set, and `history_stake` is sufficient.
     pub is_safe_to_remove: bool,
+    /// The monotonic time from which `is_safe_to_remove` must not be repeated to a client.
+    #[serde(skip)]
+    pub removal_expires_at: Option<Duration>,
     /// Why `is_safe_to_remove` cannot become true without the operator.
     #[serde(default)]
     pub removal_error: Option<String>,
+}
+
+impl SyncStatus {
+    /// Counts the entries in `permanent_gaps`.
+    pub fn count_lost_entries(&self) -> u64 {
+        self.permanent_gaps.iter().map(|gap| gap.end - gap.start).sum()
+    }
 }

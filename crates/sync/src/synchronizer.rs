@@ -1,4 +1,5 @@
-//! The entry points, which route each input to the server, catch-up, backfill or retirement.
+//! The entry points, which route each input to the server, catch-up, backfill, pruning or
+//! retirement.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,12 +9,14 @@ use handoff_signer::Keyring;
 use handoff_storage::{Storage, StorageError};
 use handoff_types::*;
 
+use crate::archives::DurableRanges;
 use crate::backfill::Backfill;
 use crate::budget::BudgetKey;
 use crate::catch_up::CatchUp;
 use crate::local_blocks::LocalBlocks;
+use crate::pruning::{Pruner, PruningPolicy};
 use crate::requests::{Context, Requests};
-use crate::retirement::{Holding, Retirement};
+use crate::retirement::Retirement;
 use crate::server::Server;
 use crate::trust::TrustChain;
 use crate::{Message, Request, SyncStatus};
@@ -32,7 +35,7 @@ pub(crate) struct LocalState {
     pub head: ChainHead,
     pub snapshot: Snapshot,
     spec: GenesisSpec,
-    keyring: Keyring,
+    pub keyring: Keyring,
     trusted_hash: Option<Hash>,
 }
 
@@ -64,6 +67,11 @@ impl LocalState {
     }
 }
 
+enum LogRole {
+    Archive(DurableRanges),
+    Pruning(Pruner),
+}
+
 /// Serves this node's data and fetches what it lacks.
 ///
 /// Call [`Synchronizer::handle_timeout`] at start, after each batch of other calls, and at the
@@ -76,6 +84,7 @@ pub struct Synchronizer {
     local_blocks: LocalBlocks,
     backfill: Backfill,
     retirement: Retirement,
+    log_role: LogRole,
 }
 
 impl Synchronizer {
@@ -105,15 +114,24 @@ impl Synchronizer {
             server,
             catch_up: CatchUp::new(),
             local_blocks: LocalBlocks::new(storage.journal.clone(), head.height),
+            log_role: LogRole::Archive(DurableRanges::new(storage.history.clone())),
             backfill: Backfill::new(storage),
             retirement: Retirement::default(),
         }
     }
 
-    /// States that this node prunes its log, so that validators which prune count as holders of its
-    /// history when it leaves.
-    pub fn enable_pruning(&mut self) {
+    /// Makes this node prune its log. It then confirms nothing as an archive, and validators that
+    /// prune count as holders of its history when it leaves.
+    pub fn enable_pruning(&mut self, policy: PruningPolicy) {
         self.retirement.is_pruning = true;
+        self.log_role = LogRole::Pruning(Pruner::new(policy, self.server.storage.history.clone()));
+    }
+
+    /// Reports that a snapshot of `log_size` entries is durable. Only those entries are pruned.
+    pub fn record_durable_snapshot(&mut self, log_size: u64) {
+        if let LogRole::Pruning(pruner) = &mut self.log_role {
+            pruner.record_snapshot(log_size);
+        }
     }
 
     pub fn set_keyring(&mut self, keyring: Keyring) {
@@ -174,23 +192,43 @@ impl Synchronizer {
                 return Ok(());
             }
             let chain_id = &local.view.session.chain_id;
-            return self.backfill.handle_response(&sent, response, chain_id, requests, context);
+            return self.backfill.handle_response(
+                (peer, &sent),
+                response,
+                chain_id,
+                requests,
+                context,
+            );
         }
         match Message::from_bytes(bytes) {
             Ok(Message::Request { id, request }) => {
                 self.server.answer_request(peer, (id, request), local, context)?;
             }
-            Ok(Message::HistoryQuery) if self.server.admit_request(peer, local, now.monotonic) => {
-                let report = self.backfill.build_report(local)?;
-                transport.send(&[peer.get_identity()], Channel::Sync, report.to_bytes());
+            Ok(Message::HistoryQuery { .. } | Message::ArchiveQuery(_))
+                if !self.server.admit_request(peer, local, now.monotonic) => {}
+            Ok(Message::HistoryQuery { sent_at_ms }) => {
+                let mut report = self.backfill.build_report(local, sent_at_ms)?;
+                report.is_pruning |= self.retirement.is_pruning;
+                let bytes = Message::HistoryReport(report).to_bytes();
+                transport.send(&[peer.get_identity()], Channel::Sync, bytes);
             }
-            Ok(Message::HistoryReport(epoch)) => {
-                self.retirement.record_report(peer, epoch, Holding::Complete, validators);
+            Ok(Message::HistoryReport(report)) => {
+                self.retirement.record_report(peer, report, context);
             }
-            Ok(Message::PrunedHistoryReport(epoch)) => {
-                self.retirement.record_report(peer, epoch, Holding::Pruned, validators);
+            Ok(Message::ArchiveQuery(position)) => {
+                if let LogRole::Archive(durable) = &mut self.log_role
+                    && let Some(positions) = durable.find_range(position, now.monotonic)?
+                {
+                    let bytes = Message::ArchiveReport(positions).to_bytes();
+                    transport.send(&[peer.get_identity()], Channel::Sync, bytes);
+                }
             }
-            Ok(Message::HistoryQuery | Message::Response { .. }) => {}
+            Ok(Message::ArchiveReport(positions)) => {
+                if let LogRole::Pruning(pruner) = &mut self.log_role {
+                    pruner.record_report(peer, positions);
+                }
+            }
+            Ok(Message::Response { .. }) => {}
             Err(error) => {
                 tracing::debug!(peer = %peer.get_identity(), %error, "discarding a message")
             }
@@ -215,6 +253,9 @@ impl Synchronizer {
         let is_paused = self.catch_up.is_fetching_snapshot();
         let backfill_deadline = self.backfill.run_pass(is_paused, local, requests, context)?;
         self.retirement.query_validators(local, context);
+        if let LogRole::Pruning(pruner) = &mut self.log_role {
+            pruner.run_round(context)?;
+        }
         let deadlines = catch_up_deadline.into_iter().chain(requests.get_deadline());
         Ok(deadlines.fold(backfill_deadline, Duration::min))
     }
@@ -235,6 +276,11 @@ impl Synchronizer {
             verified_epoch: self.local.view.get_epoch(),
             missing_entry_count: self.backfill.count_missing_entries(),
             missing_blob_count: self.backfill.count_missing_blobs(),
+            permanent_gaps: self.backfill.list_permanent_gaps(),
+            pruning_error: match &self.log_role {
+                LogRole::Archive(_) => None,
+                LogRole::Pruning(pruner) => pruner.error.clone(),
+            },
             ..SyncStatus::default()
         };
         self.catch_up.fill_status(&mut status);

@@ -58,6 +58,11 @@ pub trait Transport {
         None
     }
 
+    /// The identity that the seed at `address` proved in its last handshake.
+    fn find_seed(&self, _address: &str) -> Option<PublicKey> {
+        None
+    }
+
     fn is_connected(&self, peer: &PublicKey) -> bool {
         self.get_round_trip(peer).is_some()
     }

@@ -10,14 +10,7 @@ use crate::command::build_command;
 use crate::health::commit_action;
 
 async fn wait_for_status(cluster: &Cluster, is_match: impl Fn(&Status) -> bool) -> Result<Status> {
-    let mut status = None;
-    wait_until(async || {
-        status = cluster.get_node(0).get_status().await.ok();
-        status.as_ref().is_some_and(&is_match)
-    })
-    .await
-    .with_context(|| format!("{status:#?}"))?;
-    status.context("the node has answered")
+    crate::health::wait_for_status(cluster.get_node(0), is_match).await
 }
 
 /// Whether `actual` lists exactly the nodes with the indices and reasons of `expected`.

@@ -4,15 +4,33 @@ use std::fs::{Permissions, set_permissions};
 use std::os::unix::fs::PermissionsExt;
 
 use anyhow::{Context, Result};
-use handoff_client::api::ErrorCode;
-use handoff_devnet::{CONFIG_FILE, LocalNode, NodePool};
+use handoff_client::NodeClient;
+use handoff_client::api::{ErrorCode, Status};
+use handoff_devnet::{CONFIG_FILE, NodePool};
 use handoff_node::files::{Config, KeyFile, Seed, WriteMode};
-use handoff_types::{Action, Position, Randomness};
+use handoff_types::{Action, Randomness};
 
 use crate::cluster::{
     Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, get_error_code, wait_until,
 };
-use crate::command::{assert_failure, run_command};
+
+pub async fn wait_for_status(
+    node: &NodeClient,
+    is_match: impl Fn(&Status) -> bool,
+) -> Result<Status> {
+    let mut status = None;
+    wait_until(async || {
+        status = node.get_status().await.ok();
+        status.as_ref().is_some_and(&is_match)
+    })
+    .await
+    .with_context(|| format!("{status:#?}"))?;
+    status.context("the node has answered")
+}
+
+pub fn has_warning(status: &Status, text: &str) -> bool {
+    status.warnings.iter().any(|warning| warning.contains(text))
+}
 
 /// Waits until node 0 follows the chain and names `reason`, and asserts that it claims no health.
 async fn assert_unhealthy(cluster: &Cluster, reason: &str) -> Result<()> {
@@ -86,34 +104,4 @@ async fn the_old_node_of_a_validator_that_moved_retires() -> Result<()> {
         target.client.get_status().await.is_ok_and(|it| it.validator == Some(account))
     })
     .await
-}
-
-async fn restart_with_pruning(local: &LocalNode) -> Result<()> {
-    let path = local.directory.join(CONFIG_FILE);
-    let mut config = Config::read(&path)?;
-    (config.retained_log_entries, config.limits.snapshot_interval) = (Some(10), 100);
-    config.write(&path, WriteMode::Replace)?;
-    local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
-    local.start_process().await?;
-    wait_until(async || {
-        let status = local.node.client.get_status().await;
-        status.is_ok_and(|it| it.is_ready && it.oldest_position > Position(0))
-    })
-    .await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn waiting_for_a_removable_disk_ends_on_a_chain_that_prunes() -> Result<()> {
-    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
-    cluster.commit_transfers(0..300).await?;
-    for local in &cluster.nodes[1..] {
-        restart_with_pruning(local).await?;
-    }
-    commit_action(&cluster, 0, Action::Leave {}).await?;
-    let (directory, url) = (cluster.directory.path(), cluster.get_node(0).get_url());
-    let arguments = format!("wait --node {url} --disk-removable --timeout-seconds 120");
-    assert_failure(directory, &arguments, 4, "this node may have the last copy").await?;
-    restart_with_pruning(&cluster.nodes[0]).await?;
-    assert_eq!(run_command(directory, &arguments, 0).await?["is_disk_removable"], true);
-    Ok(())
 }

@@ -39,6 +39,10 @@ pub struct Config {
     pub data_directory: PathBuf,
     /// Deletes log entries older than this many. Without it the node keeps the whole log.
     pub retained_log_entries: Option<u64>,
+    /// `host:port` of the nodes that must all hold an entry before this node deletes it. An empty
+    /// list keeps no archive. Without the key, a seed or more than 1/3 of the stake must hold it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub archives: Option<Vec<String>>,
     /// Maintains the index behind `/v1/accounts/{id}/entries`. A node without clients can save its
     /// disk space and CPU time: see `journal/account-history.md`.
     #[serde(skip_serializing_if = "Clone::clone")]
@@ -120,6 +124,7 @@ impl Default for Config {
             vote_counter_file: None,
             data_directory: "data".into(),
             retained_log_entries: None,
+            archives: None,
             account_index: true,
             congestion_control: "bbr".into(),
             shared_cores: false,
@@ -211,9 +216,11 @@ impl Config {
     fn validate(&self) -> Result<(), String> {
         let Limits { max_pending_transactions, max_observers, snapshot_interval } = self.limits;
         let version = u64::from(CONFIG_FORMAT_VERSION);
+        let archives = self.archives.as_deref().unwrap_or_default();
         let ranges = [
             ("format_version", self.format_version.into(), version..=version),
             ("the length of seeds", self.seeds.len() as u64, 0..=MAX_SEEDS as u64),
+            ("the length of archives", archives.len() as u64, 0..=MAX_SEEDS as u64),
             ("retained_log_entries", self.retained_log_entries.unwrap_or(1), 1..=1 << 62),
             ("limits.max_pending_transactions", max_pending_transactions as u64, 1..=10_000_000),
             ("limits.max_observers", max_observers as u64, 0..=10_000),
@@ -225,8 +232,10 @@ impl Config {
                 return Err(format!("{name} is {actual}, but must be from {min} to {max}"));
             }
         }
-        for seed in &self.seeds {
-            check_dialable_address(seed).map_err(|error| format!("seeds: {error}"))?;
+        for (name, addresses) in [("seeds", &self.seeds[..]), ("archives", archives)] {
+            for address in addresses {
+                check_dialable_address(address).map_err(|error| format!("{name}: {error}"))?;
+            }
         }
         crate::http::build_cors_layer(&self.cors_origins).map(drop)?;
         if let Some(RemoteSignerConfig { address, .. }) = &self.remote_signer {

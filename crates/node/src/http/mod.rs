@@ -110,7 +110,7 @@ impl Api {
         let api = self.clone();
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
-            job(&api)
+            job(&api).map_err(|error| error.classify_gap(&api.node.latest.sync_status.borrow()))
         });
         task.await.map_err(Error::report_internal)?
     }

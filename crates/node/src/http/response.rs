@@ -5,18 +5,36 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use handoff_api::{ApiError, ErrorCode};
 use handoff_storage::{ReadError, StorageError};
+use handoff_sync::SyncStatus;
+use handoff_types::Position;
 use serde::Serialize;
 
 use super::Api;
 
 pub(super) type Result<T> = std::result::Result<T, Error>;
 
+/// The second field is the position whose absence from the history caused the error.
 #[derive(Clone, Debug)]
-pub(super) struct Error(pub ApiError);
+pub(super) struct Error(pub ApiError, pub Option<Position>);
 
 impl Error {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self(ApiError::new(code, message))
+        Self(ApiError::new(code, message), None)
+    }
+
+    /// Replaces a retryable error about a position that backfill cannot fetch.
+    pub fn classify_gap(self, sync: &SyncStatus) -> Self {
+        let Some(position) = self.1 else { return self };
+        let Some(gap) = sync.permanent_gaps.iter().find(|gap| gap.contains(&position.0)) else {
+            return self;
+        };
+        let message = format!(
+            "the answer requires position {position}, which is in a permanent gap: neither this \
+             node nor its peers hold positions {} to {}",
+            gap.start,
+            gap.end - 1
+        );
+        Self::new(ErrorCode::Pruned, message)
     }
 
     /// Logs `cause`, which may name local paths, and hides it from the client.
@@ -36,7 +54,11 @@ impl From<StorageError> for Error {
 impl From<ReadError> for Error {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::PastEnd { .. } | ReadError::Gap { .. } | ReadError::Unindexed { .. } => {
+            ReadError::Gap { position } => Self(
+                ApiError::new(ErrorCode::HistoryUnavailable, error.to_string()),
+                Some(position),
+            ),
+            ReadError::PastEnd { .. } | ReadError::Unindexed { .. } => {
                 Self::new(ErrorCode::HistoryUnavailable, error.to_string())
             }
             ReadError::Pruned { .. } => Self::new(ErrorCode::Pruned, error.to_string()),

@@ -166,7 +166,7 @@ impl History {
     }
 
     /// Lists the maximal ranges of positions that are neither pruned, missing nor known as corrupt.
-    pub(crate) fn list_present(&self) -> Vec<Range<u64>> {
+    pub fn list_present(&self) -> Vec<Range<u64>> {
         let state = self.0.state.read();
         let (mut absent, mut start, size) = (state.list_missing(), state.floor, state.get_size());
         absent.extend(state.list_damaged().into_iter().chain(std::iter::once(size..size)));

@@ -81,11 +81,16 @@ impl Writer<'_> {
         last.open.is_none().then_some(*start)
     }
 
+    /// An open segment may grow, so it must not have an index on disk.
+    fn remove_index(&self, start: u64) -> Result<(), StorageError> {
+        self.volume.remove_file(&get_index_path(start))?;
+        self.volume.sync_directory(DIRECTORY)
+    }
+
     /// Reopens a segment with the entries that are intact.
     fn scan_segment(&mut self, start: u64) -> Result<(), StorageError> {
         let end = self.state.read().find_next_start(start);
-        self.volume.remove_file(&get_index_path(start))?;
-        self.volume.sync_directory(DIRECTORY)?;
+        self.remove_index(start)?;
         let Some(segment) = ignore_damage(Segment::scan(self.volume, start, end))? else {
             return self.remove_segment(start);
         };
@@ -137,10 +142,12 @@ impl Writer<'_> {
             return self.remove_segment(start);
         }
         file.sync()?;
-        if let Err(error) = self.volume.isolate_failures().create_file(&get_index_path(start), [index]) {
+        if let Err(error) =
+            self.volume.isolate_failures().create_file(&get_index_path(start), [index])
+        {
             // The segment stays open, and the creation of a later segment seals it again.
             tracing::warn!(%error, "cannot write a history index, so it stays in memory");
-            return Ok(());
+            return self.remove_index(start);
         }
         self.state.write().segments.entry(start).and_modify(|segment| segment.open = None);
         Ok(())

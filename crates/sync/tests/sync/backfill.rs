@@ -1,5 +1,5 @@
 use handoff_ledger::testing::{TestChain, build_parameters};
-use handoff_sync::{Message, Request, Response};
+use handoff_sync::{Archives, Message, Request, Response};
 use handoff_types::*;
 
 use crate::cluster::*;
@@ -49,7 +49,9 @@ fn backfill_takes_what_peers_have_not_pruned() {
     cluster.run_for(5000);
     let history = &cluster.nodes[CLIENT].storage.history;
     assert_eq!(history.read_entries(Position(5000), usize::MAX).unwrap().len(), 3000);
-    assert!(cluster.get_client_status().missing_entry_count > 0);
+    let status = cluster.get_client_status();
+    assert!(status.missing_entry_count > 0);
+    assert_eq!(status.count_lost_entries(), status.missing_entry_count);
     history.prune_below(Position(5000)).unwrap();
     cluster.run_until(2000, is_backfilled);
 }
@@ -74,6 +76,32 @@ fn leaver_keeps_its_disk_until_two_thirds_of_stake_hold_the_history() {
     cluster.fault = build_mutation_fault(0, 1);
     cluster.run_until(10_000, |cluster| get_status(cluster, 0).is_safe_to_remove);
     assert!((1..5).all(|member| !get_status(&cluster, member).is_safe_to_remove));
+
+    // The statement ends when a holder loses its disk.
+    cluster.nodes[1] = cluster.create_node(1, None);
+    cluster.run_until(1100, |cluster| !get_status(cluster, 0).is_safe_to_remove);
+}
+
+#[test]
+fn a_permanent_gap_is_filled_when_an_archive_connects() {
+    let mut cluster = build_cluster_with_gap(1);
+    for node in &cluster.nodes[..3] {
+        node.storage.history.prune_below(Position(8000)).unwrap();
+    }
+    let archive = cluster.nodes[CLIENT].transport.peers.pop().unwrap();
+    cluster.run_until(5000, |cluster| cluster.get_client_status().count_lost_entries() > 0);
+    cluster.nodes[CLIENT].transport.peers.push(archive);
+    cluster.run_until(10_000, is_backfilled);
+    assert_eq!(cluster.get_client_status().permanent_gaps, []);
+}
+
+#[test]
+fn a_gap_is_not_permanent_while_the_validators_do_not_answer() {
+    let mut cluster = build_cluster_with_gap(1);
+    cluster.fault = Box::new(|server, _| (server < 2).then_some(Response::Unavailable));
+    cluster.run_for(30_000);
+    let status = cluster.get_client_status();
+    assert!(status.missing_entry_count > 0 && status.permanent_gaps.is_empty(), "{status:?}");
 }
 
 #[test]
@@ -127,7 +155,6 @@ fn validators_that_prune_release_a_leaver_that_prunes_and_not_an_archive() {
     cluster.chain.commit_action(4, Action::Join { stake: Stake(100), keys, address: "a:1".into() });
     cluster.chain.commit_action(0, Action::Leave {});
     cluster.run_epochs(3);
-    cluster.nodes[0].transport.peers.retain(|peer| *peer != cluster.identities[CLIENT]);
     cluster.nodes[CLIENT].transport.peers.retain(|peer| *peer != cluster.identities[0]);
     // Node 3 stays silent, so the report of the joiner, whose log begins at 50, is required.
     cluster.nodes[3] = cluster.create_node(3, None);
@@ -138,7 +165,7 @@ fn validators_that_prune_release_a_leaver_that_prunes_and_not_an_archive() {
     let status = cluster.nodes[0].synchronizer.get_status();
     assert!(!status.is_safe_to_remove);
     assert!(status.removal_error.unwrap().contains("300 of 400 stake have pruned"));
-    cluster.nodes[0].synchronizer.enable_pruning();
+    cluster.enable_pruning(0, Archives::Listed(Vec::new()));
     let status = cluster.nodes[0].synchronizer.get_status();
     assert_eq!((status.is_safe_to_remove, status.removal_error), (true, None));
 }

@@ -9,7 +9,9 @@ use handoff_ledger::Ledger;
 use handoff_ledger::testing::*;
 use handoff_signer::Keyring;
 use handoff_storage::{JournalRecord, MemoryDisk, Storage};
-use handoff_sync::{Message, Response, SyncEvent, SyncStatus, Synchronizer};
+use handoff_sync::{
+    Archives, Message, PruningPolicy, Response, SyncEvent, SyncStatus, Synchronizer,
+};
 use handoff_types::*;
 
 pub const CLIENT: usize = 4;
@@ -32,6 +34,11 @@ impl Transport for MockTransport {
 
     fn get_round_trip(&self, peer: &PublicKey) -> Option<Duration> {
         self.peers.contains(peer).then_some(self.round_trip)
+    }
+
+    /// A node's address is its index.
+    fn find_seed(&self, address: &str) -> Option<PublicKey> {
+        Some(derive_keys(address.parse().ok()?).public.identity_key)
     }
 
     fn list_peers(&self) -> Vec<PublicKey> {
@@ -159,6 +166,13 @@ impl Cluster {
             self.chain.finish_epoch();
         }
         self.publish_blocks();
+    }
+
+    /// Lets node `index` prune all but 10 of its present entries.
+    pub fn enable_pruning(&mut self, index: usize, archives: Archives) {
+        let Node { synchronizer, ledger, .. } = &mut self.nodes[index];
+        synchronizer.enable_pruning(PruningPolicy { retained_log_entries: 10, archives });
+        synchronizer.record_durable_snapshot(ledger.get_log_size());
     }
 
     pub fn get_time(&self) -> Time {

@@ -32,7 +32,8 @@ fn extra_identities_give_a_validator_no_extra_budget() {
 #[test]
 fn history_queries_use_the_shared_budget() {
     let get_peer = |index| Peer::new([PublicKey([index; 32])]);
-    let answer_count = count_answers(&mut Cluster::new(1, 10), Message::HistoryQuery, get_peer);
+    let answer_count =
+        count_answers(&mut Cluster::new(1, 10), Message::HistoryQuery { sent_at_ms: 0 }, get_peer);
     assert!((1..1000).contains(&answer_count), "{answer_count}");
 }
 

@@ -5,5 +5,6 @@ mod backfill;
 mod catch_up;
 mod cluster;
 mod limits;
+mod pruning;
 mod serving;
 mod trust;

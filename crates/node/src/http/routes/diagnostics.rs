@@ -89,7 +89,8 @@ impl Api {
         let replica = self.node.get_replica_status();
         let (milestones, summary) = (self.get_milestones(&replica), &replica.view.summary);
         let mut sync = latest.sync_status.borrow().clone();
-        sync.is_safe_to_remove &= milestones.has_retired;
+        sync.is_safe_to_remove &= milestones.has_retired
+            && Some(self.node.get_time().monotonic) < sync.removal_expires_at;
         let checkpoint_height = latest.checkpoint.borrow().as_ref().map(|it| it.checkpoint.height);
         let dkg = latest.dkg_status.borrow().clone();
         let diagnosis = latest.diagnosis.borrow().clone();

@@ -206,7 +206,7 @@ pub async fn submit_batch(
             Some(error) => Err(error.into()),
             None => results.next().expect("each valid transaction was submitted"),
         };
-        result.map_or_else(|Error(error)| BatchItem::Error { error }, BatchItem::Status)
+        result.map_or_else(|Error(error, ..)| BatchItem::Error { error }, BatchItem::Status)
     });
     Ok(Json(BatchResults { results: results.collect() }))
 }

@@ -1,0 +1,138 @@
+//! When a node deletes data, permits the deletion of its disk, or cannot write a file.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use handoff_client::api::ErrorCode;
+use handoff_devnet::{CONFIG_FILE, LocalNode};
+use handoff_node::files::{Config, WriteMode};
+use handoff_types::{Action, Epoch, Position};
+
+use crate::cluster::{Cluster, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, wait_until};
+use crate::command::{assert_failure, run_command};
+use crate::health::{commit_action, has_warning, wait_for_status};
+
+fn enable_pruning(local: &LocalNode, archives: Option<Vec<String>>) -> Result<()> {
+    let path = local.directory.join(CONFIG_FILE);
+    let mut config = Config::read(&path)?;
+    (config.retained_log_entries, config.archives) = (Some(10), archives);
+    config.limits.snapshot_interval = 100;
+    Ok(config.write(&path, WriteMode::Replace)?)
+}
+
+async fn stop_node(local: &LocalNode) -> Result<()> {
+    local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await.map(drop)
+}
+
+async fn restart_with_pruning(local: &LocalNode) -> Result<()> {
+    enable_pruning(local, Some(Vec::new()))?;
+    stop_node(local).await?;
+    local.start_process().await?;
+    let client = &local.node.client;
+    wait_for_status(client, |status| status.is_ready && status.oldest_position.0 > 0)
+        .await
+        .map(drop)
+}
+
+/// Stops node 3, the only archive, while the others commit positions 300 to 599 and two handoffs.
+async fn run_archive_outage(
+    list_archives: impl Fn(&str) -> Option<Vec<String>>,
+) -> Result<Cluster> {
+    let cluster = Cluster::create(SHORT_EPOCH_MS, |_| {})?;
+    for local in &cluster.nodes[..3] {
+        enable_pruning(local, list_archives(&cluster.nodes[3].node.peer_address))?;
+    }
+    cluster.local.start_nodes(TIMEOUT).await?;
+    cluster.commit_transfers(0..300).await?;
+    wait_for_status(cluster.get_node(0), |status| status.oldest_position.0 == 290).await?;
+    wait_for_status(cluster.get_node(3), |status| status.log_size == 300).await?;
+    stop_node(&cluster.nodes[3]).await?;
+    let commits = cluster.commit_transfers(300..600).await?;
+    let epoch = commits.iter().map(|commit| Epoch(commit.epoch.0 + 2)).max();
+    for index in 0..3 {
+        wait_for_status(cluster.get_node(index), |status| status.checkpoint_epoch >= epoch).await?;
+    }
+    Ok(cluster)
+}
+
+async fn assert_pruning_waits(cluster: &Cluster, expected_cause: &str) -> Result<()> {
+    let (node, archive) = (cluster.get_node(0), cluster.get_node(3));
+    wait_for_status(node, |status| {
+        assert!(status.oldest_position.0 <= 300, "pruned below {}", status.oldest_position);
+        has_warning(status, expected_cause)
+    })
+    .await?;
+    let metrics = cluster.send_request("GET /metrics", b"").await?.body;
+    assert!(metrics.contains("\nhandoff_is_pruning_suspended 1"), "{metrics}");
+    cluster.nodes[3].start_process().await?;
+    wait_for_status(node, |status| {
+        status.oldest_position.0 == 590 && !has_warning(status, "pruning is suspended")
+    })
+    .await?;
+    assert_eq!(archive.get_log(Position(0), 1000, Duration::ZERO).await?.entries.len(), 600);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pruning_waits_for_a_stopped_archive_by_default() -> Result<()> {
+    let cluster = run_archive_outage(|_| None).await?;
+    assert_pruning_waits(&cluster, "no archive has confirmed them").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pruning_waits_for_a_listed_archive_and_names_it() -> Result<()> {
+    let cluster = run_archive_outage(|address| Some(vec![address.into()])).await?;
+    let cause = format!("have not confirmed them: {}", cluster.nodes[3].node.peer_address);
+    assert_pruning_waits(&cluster, &cause).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn entries_that_every_peer_has_pruned_are_reported_as_a_permanent_gap() -> Result<()> {
+    let cluster = run_archive_outage(|_| Some(Vec::new())).await?;
+    for index in 0..3 {
+        wait_for_status(cluster.get_node(index), |status| status.oldest_position.0 == 590).await?;
+    }
+    cluster.nodes[3].start_process().await?;
+    let archive = cluster.get_node(3);
+    wait_for_status(archive, |status| has_warning(status, "the log has a permanent gap")).await?;
+    let error = archive.get_entry(Position(589)).await.err().context("the entry exists")?;
+    assert_eq!(error.get_code(), Some(ErrorCode::Pruned));
+    assert!(error.to_string().contains("permanent gap"), "{error}");
+    wait_until(async || archive.get_entry(Position(590)).await.is_ok()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_disk_stops_being_removable_when_the_validators_prune() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    cluster.commit_transfers(0..300).await?;
+    commit_action(&cluster, 0, Action::Leave {}).await?;
+    wait_for_status(cluster.get_node(0), |status| status.is_disk_removable).await?;
+    for local in &cluster.nodes[1..] {
+        restart_with_pruning(local).await?;
+    }
+    let (directory, url) = (cluster.directory.path(), cluster.get_node(0).get_url());
+    let arguments = format!("wait --node {url} --disk-removable --timeout-seconds 120");
+    assert_failure(directory, &arguments, 4, "this node may have the last copy").await?;
+    restart_with_pruning(&cluster.nodes[0]).await?;
+    assert_eq!(run_command(directory, &arguments, 0).await?["is_disk_removable"], true);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_keeps_committing_while_it_cannot_write_snapshots() -> Result<()> {
+    let set_interval = |config: &mut Config| config.limits.snapshot_interval = 100;
+    let cluster = Cluster::start_with_config(LONG_EPOCH_MS, set_interval).await?;
+    let local = &cluster.nodes[0];
+    let directory = local.data_directory.join("snapshots");
+    std::fs::rename(&directory, local.directory.join("old_snapshots"))?;
+    wait_until(async || {
+        let log = std::fs::read_to_string(local.get_log_path());
+        log.is_ok_and(|log| log.contains("cannot access snapshots"))
+    })
+    .await?;
+    stop_node(&cluster.nodes[3]).await?;
+    cluster.local.check_processes()?;
+    cluster.commit_transfers(0..10).await?;
+    std::fs::create_dir(&directory)?;
+    wait_until(async || directory.read_dir().is_ok_and(|entries| entries.count() > 0)).await
+}
