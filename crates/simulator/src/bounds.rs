@@ -22,6 +22,8 @@ pub const MAX_PEER_WORK_PER_SECOND: WorkLimit =
 pub const MAX_REPLICA_STEP_WORK: WorkLimit = WorkLimit { signature_count: 1000, pairing_count: 80 };
 /// The honest peers of a campaign's network cost a node less than this.
 const HONEST_WORK_PER_SECOND: WorkLimit = WorkLimit { signature_count: 1000, pairing_count: 500 };
+/// What a node may keep once the adversaries have stopped. It has room for recent full blocks.
+const MAX_RESIDUAL_BYTES: usize = 32 << 20;
 
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
@@ -150,7 +152,29 @@ impl Simulation {
             "expected no timeout without a faulty validator, found {timeout_count}"
         );
         let (duration, peer_count) = (self.now - started_at, byzantine_nodes.len() as u64);
-        honest_nodes.iter().try_for_each(|node| self.check_work(*node, duration, peer_count))
+        honest_nodes.iter().try_for_each(|node| self.check_work(*node, duration, peer_count))?;
+        self.inject_fault(byzantine_nodes, Fault::Kill, START_TIMEOUT)?;
+        honest_nodes.iter().try_for_each(|node| self.check_memory_release(*node))
+    }
+
+    fn check_memory_release(&mut self, node: NodeIndex) -> Result<(), Violation> {
+        let get_retained_bytes = |simulation: &Self| {
+            simulation.nodes[node]
+                .process
+                .as_ref()
+                .map_or(0, |process| process.meter.memory.get_retained_bytes())
+        };
+        let is_retained = self.run_while(MAX_BYZANTINE_LATENCY, |simulation| {
+            get_retained_bytes(simulation) > MAX_RESIDUAL_BYTES
+        })?;
+        require!(
+            !is_retained,
+            BoundedMemory,
+            "node {node}: expected at most {MAX_RESIDUAL_BYTES} retained bytes after the adversaries \
+             have stopped, found {}",
+            get_retained_bytes(self)
+        );
+        Ok(())
     }
 
     fn check_work(

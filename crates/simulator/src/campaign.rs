@@ -24,6 +24,7 @@ const MAX_FAULT_PERIOD: Duration = Duration::from_secs(20);
 /// From this size, a burst of transfers makes a payload travel through relays.
 const MIN_RELAY_NODE_COUNT: usize = 100;
 const GROUPED_VALIDATOR_COUNT: usize = 10;
+const ONE_REGION: &str = "region,local\nlocal,2";
 const TWO_REGIONS: &str = "region,east,west\neast,2,60\nwest,60,2";
 const MAX_JOIN_COUNT: usize = 2;
 const MAX_KEY_RECOVERY_BLOCKS: usize = 4;
@@ -102,6 +103,9 @@ fn sample_config(seed: u64, validator_count: Option<usize>, randomness: &mut Ran
         4 | 5 => (4, Some(TWO_REGIONS.parse().expect("the matrix is valid"))),
         _ => (randomness.sample_choice([4, 4, 5, 5, 6, 7]), None),
     };
+    // A healthy link keeps its messages in order, which only regions model.
+    let regions =
+        regions.or((seed % 2 == 1).then(|| ONE_REGION.parse().expect("the matrix is valid")));
     let count = validator_count.unwrap_or(default_count) as u64;
     let stakes = match randomness.sample_index(4) {
         0 | 1 => vec![100; count as usize],

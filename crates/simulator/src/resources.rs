@@ -22,7 +22,7 @@ pub struct Usage {
 }
 
 pub(crate) struct ResourceMeter {
-    memory: MemoryMeter,
+    pub memory: MemoryMeter,
     usage: Usage,
 }
 

@@ -126,13 +126,15 @@ impl BranchRule {
     fn sample(randomness: &mut Randomness) -> Self {
         use Base::*;
         let bases = [Observed, Observed, PreviousTip, PreviousTip, Certified, Certified, Stored];
+        let ancestors = BlockRule::sample(75, randomness);
         Self {
             base: randomness.sample_choice(bases),
             ancestor_count: randomness.sample_choice([0, 0, 1, 1, 2, 4, 12, 40, 120]),
-            ancestors: BlockRule::sample(75, randomness),
+            ancestors,
             tip: BlockRule::sample(randomness.sample_choice([0, 0, 50]), randomness),
             follows_previous_tip: randomness.sample_chance(75),
-            is_newest_first: randomness.sample_chance(60),
+            // An honest node sends only fetched blocks newest first.
+            is_newest_first: (ancestors.carrier == Carrier::Blocks) != randomness.sample_chance(20),
             first_index: randomness.sample_choice([0, 1, 1, 2, 5]),
             ignores_leadership: randomness.sample_chance(25),
             is_certifying: randomness.sample_chance(70),
