@@ -18,6 +18,8 @@ use crate::scenario::{Fault, FaultAction, Scenario};
 
 /// On a saturated machine the scheduler shares cores by thread, so few threads would starve.
 const THREAD_COUNT: usize = 8;
+/// A smaller network fits one machine with the default configuration.
+const MIN_SHARED_CORES_VALIDATORS: usize = 17;
 /// What one transfer adds to one node's journal and history.
 const DISK_BYTES_PER_TRANSFER: f64 = 400.0;
 const MIN_FREE_BYTES: u64 = 256 << 20;
@@ -119,7 +121,8 @@ pub fn run_locally(arguments: RunArguments) -> Result<ExitCode> {
             directory.path().display()
         );
         // A node that shares cores ignores its round trips, and so would see no regions.
-        let has_shared_cores = scenario.faults.iter().all(|it| it.action != FaultAction::Regions);
+        let has_shared_cores = scenario.validators >= MIN_SHARED_CORES_VALIDATORS
+            && scenario.faults.iter().all(|it| it.action != FaultAction::Regions);
         let cluster = LocalCluster::create_with_shared_cores(
             scenario.build_network_spec()?,
             directory.path(),
