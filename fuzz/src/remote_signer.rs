@@ -46,6 +46,7 @@ fn check_signed_vote(request: &VoteRequest) {
                 header = parent;
             }
         }
+        VoteRequest::Complaint { .. } => {}
         VoteRequest::Commit(signed) => assert_eq!(signed, certificate),
         VoteRequest::Timeout { highest, .. } => {
             assert!(highest == certificate || *highest == fixture.get_root_certificate());
@@ -107,7 +108,7 @@ pub fn list_messages() -> Vec<Vec<u8>> {
         ),
         VoteRequest::Prepare(justified.into()),
         VoteRequest::Commit(certificate.clone()),
-        VoteRequest::Timeout { term: Term(1), highest: certificate.clone() },
+        VoteRequest::Timeout { term: Term(1), highest: certificate.clone(), previous: None },
     ];
     let statement = fixture.build_statement(next_key, fixture.genesis.compute_hash());
     let follow = ConsensusRequest::Follow {

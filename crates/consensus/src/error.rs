@@ -12,7 +12,7 @@ pub enum ConsensusError {
     Unjustified { round: Round, parent_round: Round },
     #[error("validator index {0} is outside the set")]
     Index(ValidatorIndex),
-    #[error("the routing has too many groups or aggregators")]
+    #[error("the routing has too many groups, aggregators or standbys")]
     Routing,
     #[error("the payload does not match the header's payload_hash")]
     PayloadHash,

@@ -1,36 +1,43 @@
 //! Stake-weighted BFT consensus for one epoch: pipelined, with a commit in three message delays.
 //!
-//! Rounds are grouped into *terms* with one leader each. The leader proposes a chain of blocks
-//! without waiting for votes. Prepare votes from more than 2/3 of stake certify a block, and commit
-//! votes on that certificate commit it. Votes travel through aggregators that the leader names in
-//! each locality. A leader ends its term by naming its successor in a last block, and timeouts from
-//! more than 2/3 of stake end the term of a leader that fails.
+//! Rounds are grouped into *terms*. A term's leader proposes a chain of blocks without waiting for
+//! votes. Prepare votes from more than 2/3 of stake certify a block, and commit votes on that
+//! certificate commit it. Every proposal, vote and certificate passes through two aggregators at
+//! once. A standby continues the term of a silent leader, and timeouts from more than 2/3 of stake
+//! end a term that does not commit.
+//!
+//! | Module | Decides | Affects safety |
+//! | --- | --- | --- |
+//! | `ordering` | Which headers are stored, what is voted for and what commits | Yes |
+//! | `leaders` | Who leads, when it proposes and when it is replaced | No |
+//! | `votes` | How votes become certificates | No |
+//! | `health`, `condition` | Who is running, and how slow the network is | No |
 //!
 //! The crate does no I/O. Of a payload it knows the size, and whether it is the switch that fixes
 //! the epoch's boundary. [`Consensus`] takes messages and the time, and queues [`Effect`]s.
 //! `docs/safety.md` has the safety argument.
 
-mod aggregator;
-mod certificates;
+mod condition;
+mod context;
+mod effect;
 mod error;
+mod health;
 mod instance;
+mod leaders;
 mod message;
-mod pacemaker;
-mod routing;
-mod schedule;
-mod signatures;
-mod timeouts;
-mod tree;
-mod window;
+mod ordering;
+mod tuning;
+mod votes;
 
+pub use context::RoundTrips;
+pub use effect::{Effect, Recipients};
 pub use error::ConsensusError;
-pub use instance::{
-    Acceptance, Consensus, Effect, EpochConfig, MAX_CLOCK_DRIFT_MS, MissingBlock, ProposalSlot,
-    Recipients, RoundTrips,
-};
+pub use instance::{Acceptance, Consensus, EpochConfig, ProposalSlot};
+pub use leaders::Schedule;
 pub use message::{
-    Certificates, ConsensusMessage, Justification, PartialAggregate, Proposal, Timeout, Vote,
+    Certificates, Complaint, ComplaintCertificate, ConsensusMessage, Justification,
+    PartialAggregate, Proposal, Timeout, Vote,
 };
-pub use pacemaker::{LeaderFault, Timing};
-pub use routing::{Routing, VoteGroup};
-pub use schedule::Schedule;
+pub use ordering::{MAX_CLOCK_DRIFT_MS, MissingBlock, OrderingCore};
+pub use tuning::TuningProfile;
+pub use votes::{Routing, VoteGroup};

@@ -17,6 +17,9 @@ pub struct Proposal {
     /// The leader's highest prepare and commit certificates, for nodes that no aggregator reaches.
     pub certificates: Vec<Certificate>,
     pub routing: Routing,
+    /// The leader will propose again within this time. A standby takes over if it does not. No
+    /// other timeout depends on it, so a large value gains a faulty leader nothing.
+    pub max_gap_ms: u16,
 }
 
 /// Shows that a term's first block extends every block that an earlier term can have committed.
@@ -57,12 +60,29 @@ impl Certificates {
     }
 }
 
+/// Asks to replace the leader of `term`. It promises nothing, so its sender keeps voting.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Complaint {
+    pub term: Term,
+    pub certificates: Certificates,
+    pub signature: ConsensusSignature,
+}
+
+/// Complaints about `term` from more than 1/3 of stake, and so from an honest validator.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ComplaintCertificate {
+    pub term: Term,
+    pub complaints: MultiSignature,
+}
+
 /// A promise to vote no more in `term`. It signs the round of `certificates.highest`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Timeout {
     pub term: Term,
     pub certificates: Certificates,
     pub signature: ConsensusSignature,
+    /// It makes each recipient sign a timeout too.
+    pub cause: ComplaintCertificate,
 }
 
 /// Every message but a proposal. Each has at most a few bitmaps of the set.
@@ -71,19 +91,26 @@ pub enum ConsensusMessage {
     Vote(Vote),
     PartialAggregate(PartialAggregate),
     Certificate(Certificate),
-    /// From a leader that is running but cannot propose, and to a leader whose term has begun.
+    /// Announces a timeout certificate.
     Certificates(Box<Certificates>),
-    /// Asks to replace the leader of `term`, or withdraws that request. It promises nothing, so its
-    /// sender keeps voting.
-    Complaint {
+    Complaint(Box<Complaint>),
+    /// Withdraws the sender's complaint.
+    Retraction {
         epoch: Epoch,
-        term: Term,
-        is_active: bool,
     },
     Timeout(Box<Timeout>),
-    /// From a candidate for the next term, to show that it is running.
-    Standby {
+    /// Asks for a [`ConsensusMessage::Pong`], which is all that it costs its recipient.
+    Ping {
         epoch: Epoch,
+        id: u64,
+    },
+    Pong {
+        epoch: Epoch,
+        id: u64,
+        /// How long the sender's votes wait for its disk and its signer.
+        sync_delay_ms: u16,
+        /// Whether the sender has recovered, so that it could lead the next term.
+        can_lead: bool,
     },
     /// To the leader of `term`, from a validator that abandoned it to recover and so cannot vote.
     Abstention {
@@ -100,8 +127,10 @@ impl ConsensusMessage {
             Self::Certificate(certificate) => certificate.get_target().epoch,
             Self::Certificates(certificates) => certificates.get_epoch(),
             Self::Timeout(timeout) => timeout.certificates.get_epoch(),
-            Self::Complaint { epoch, .. }
-            | Self::Standby { epoch }
+            Self::Complaint(complaint) => complaint.certificates.get_epoch(),
+            Self::Retraction { epoch }
+            | Self::Ping { epoch, .. }
+            | Self::Pong { epoch, .. }
             | Self::Abstention { epoch, .. } => *epoch,
         }
     }

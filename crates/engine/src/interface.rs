@@ -52,7 +52,10 @@ pub struct ReplicaStatus {
     /// The highest height that any peer has claimed lately. Unverified.
     pub peer_height: Height,
     pub pending_transaction_count: usize,
+    /// The terms that a timeout certificate has ended since the start.
     pub timeout_count: u64,
+    /// The takeovers by a standby that have committed since the start.
+    pub takeover_count: u64,
 }
 
 /// What the actors tell the runner.

@@ -82,8 +82,6 @@ pub enum Message {
     },
     /// Tells a subscriber where to send its transactions.
     Proposers(Vec<PublicKey>),
-    /// Consecutive proposals with empty payloads, at most one for each block of a switch's tail.
-    EmptyProposals(Vec<Proposal>),
 }
 
 /// Returns what a leader signs for [`Message::SignedProposal`]. The header covers an inline payload.

@@ -124,8 +124,10 @@ impl Metrics {
         for (name, help, value) in self.list_gauges(node, &status) {
             registry.register(name, help, ConstGauge::new(value));
         }
-        let help = "Rounds in which this node timed out";
+        let help = "Terms that a timeout certificate ended";
         registry.register("round_timeouts", help, ConstCounter::new(status.timeout_count));
+        let help = "Takeovers by a standby that have committed";
+        registry.register("takeovers", help, ConstCounter::new(status.takeover_count));
         let help = "Transactions submitted to this node, by result";
         registry.register("submissions", help, self.resolutions.clone());
         let help = "HTTP responses with status 429";

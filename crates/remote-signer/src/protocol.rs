@@ -15,7 +15,7 @@ use handoff_types::{
 use zeroize::ZeroizeOnDrop;
 
 /// Covers the handshake, the framing and every message.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 /// The largest request holds a transcript and two validator sets.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// The largest response is a partial signature with all shares of the largest set.

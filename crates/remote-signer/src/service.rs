@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use handoff_crypto::CryptoError;
 use handoff_signer::{
-    Anchor, Keyring, Membership, Reservation, SafetyRules, Seed, VoteRequest, Voter,
+    Anchor, Keyring, Membership, Reservation, SafetyRules, Seed, TermProof, VoteRequest, Voter,
 };
 use handoff_types::{
     Certificate, CertificateError, ChainId, Epoch, EpochKey, Hash, Round, SafetyRecord,
@@ -255,7 +255,13 @@ impl State {
                 || *certificate == Certificate::for_epoch_start(epoch, start_block_hash);
             if is_known { Ok(()) } else { certificate.verify(&chain_id, validators) }
         };
+        match rules.find_term_proof(&voter, &request).ok_or_else(refuse_as_unsafe)? {
+            TermProof::Record => {}
+            TermProof::Certificate(certificate) => verify_certificate(certificate)?,
+            TermProof::Timeout(timeout) => timeout.verify(epoch, &start_block_hash, validators)?,
+        }
         let reservation = match request {
+            VoteRequest::Complaint { term } => rules.reserve_complaint(&voter, term),
             VoteRequest::Prepare(request) => {
                 match rules.find_anchor(&voter, &request).ok_or_else(refuse_as_unsafe)? {
                     Anchor::LastVote => {}
@@ -271,14 +277,14 @@ impl State {
                 verify_certificate(&certificate)?;
                 rules.reserve_commit_vote(&voter, &certificate)
             }
-            VoteRequest::Timeout { term, highest } => {
+            VoteRequest::Timeout { term, highest, previous } => {
                 if let Some(lock) = &record.lock
                     && lock.get_round() > highest.get_round()
                 {
                     return Ok(Decision::Respond(Response::Locked(Box::new(lock.clone()))));
                 }
                 verify_certificate(&highest)?;
-                rules.reserve_timeout(&voter, term, &highest)
+                rules.reserve_timeout(&voter, term, &highest, previous.as_ref())
             }
         };
         reservation.map(Decision::Sign).ok_or_else(refuse_as_unsafe)

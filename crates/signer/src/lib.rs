@@ -15,7 +15,7 @@ mod votes;
 
 pub use keyring::{Keyring, Membership};
 pub use online_keys::OnlineKeys;
-pub use safety::{Anchor, Reservation, SafetyRules, Voter};
+pub use safety::{Anchor, Reservation, SafetyRules, TermProof, Voter};
 pub use seed::Seed;
 pub use signer::{
     ConsensusKeyHolder, EndorsementRequest, IdentityKey, NotSigned, ShareSigner, Signer,

@@ -5,6 +5,7 @@
 //! - A key signs nothing until it has recovered, and nothing for an epoch that the record forgot.
 //! - Prepare votes rise in round, and each descends from an [`Anchor`] by regular links.
 //! - No vote is signed in an abandoned term.
+//! - A prepare vote is at most one term beyond what a [`TermProof`] shows, and a timeout is not beyond.
 //! - A timeout reports a certificate at least as high as every one that got a commit vote.
 //! - A signature is released only after the record that covers it is durable.
 //!
@@ -16,7 +17,8 @@ use std::collections::BTreeMap;
 use handoff_crypto::ConsensusSignature;
 use handoff_types::{
     Certificate, ChainId, Epoch, Hash, Header, PublicKey, Round, SafetyRecord, Term,
-    TimeoutCertificate, VoteKind, VotingRecord, encode_timeout_message, is_regular_link,
+    TimeoutCertificate, VoteKind, VotingRecord, encode_complaint_message, encode_timeout_message,
+    is_regular_link,
 };
 
 use crate::{
@@ -49,6 +51,15 @@ pub enum Anchor<'a> {
     Certificate(&'a Certificate),
     /// A certified block that is at least as high as every lock in the previous term's timeouts.
     Timeout(&'a TimeoutCertificate, &'a Certificate),
+}
+
+/// What shows that a term has begun.
+#[derive(Clone, Copy)]
+pub enum TermProof<'a> {
+    /// The validator's own lock, or an earlier vote that had such a proof.
+    Record,
+    Certificate(&'a Certificate),
+    Timeout(&'a TimeoutCertificate),
 }
 
 /// A message that the record now covers. [`SafetyRules::sign_reservation`] signs it.
@@ -196,6 +207,36 @@ impl SafetyRules {
         })
     }
 
+    /// Returns what shows that the term of a prepare vote or a timeout is within reach.
+    pub fn find_term_proof<'a>(
+        &self,
+        voter: &Voter,
+        request: &'a VoteRequest,
+    ) -> Option<TermProof<'a>> {
+        let record = self.find_voting_record(voter)?;
+        let (term, highest, timeout) = match request {
+            VoteRequest::Prepare(request) => {
+                let term = request.path.last()?.round.get_term();
+                if term == record.last_voted_round.get_term() && term > record.abandoned_term {
+                    return Some(TermProof::Record);
+                }
+                let timeout = request.justification.as_ref().map(|(timeout, _)| timeout);
+                (Term(term.0.saturating_sub(1)), &request.highest, timeout)
+            }
+            VoteRequest::Timeout { term, highest, previous } => (*term, highest, previous.as_ref()),
+            VoteRequest::Commit(_) | VoteRequest::Complaint { .. } => {
+                return Some(TermProof::Record);
+            }
+        };
+        if term <= record.lock.as_ref().map_or(Term::FIRST, Certificate::get_next_term) {
+            Some(TermProof::Record)
+        } else if term <= highest.get_next_term() && highest.get_target().epoch == voter.epoch {
+            Some(TermProof::Certificate(highest))
+        } else {
+            timeout.filter(|timeout| term <= timeout.term.next()).map(TermProof::Timeout)
+        }
+    }
+
     /// Records a prepare vote for the last block of the request's path, unless a rule forbids it.
     pub fn reserve_prepare_vote(
         &mut self,
@@ -204,10 +245,12 @@ impl SafetyRules {
     ) -> Option<Reservation> {
         self.find_anchor(voter, &request)?;
         let target = request.path.last()?.compute_vote_target();
+        let request = VoteRequest::Prepare(Box::new(request));
+        self.find_term_proof(voter, &request)?;
         let record = self.get_voting_record_mut(voter.epoch);
         (record.last_voted_round, record.last_voted_hash) = (target.round, target.block_hash);
         let message = target.encode_message(VoteKind::Prepare, &voter.chain_id);
-        Some(self.reserve_message(voter, message, || VoteRequest::Prepare(Box::new(request))))
+        Some(self.reserve_message(voter, message, request))
     }
 
     /// Returns the round of the last block of `chain`, unless a rule forbids a prepare vote for it.
@@ -248,27 +291,37 @@ impl SafetyRules {
         }
         raise_lock(self.get_voting_record_mut(voter.epoch), certificate);
         let message = target.encode_message(VoteKind::Commit, &voter.chain_id);
-        Some(self.reserve_message(voter, message, || VoteRequest::Commit(certificate.clone())))
+        Some(self.reserve_message(voter, message, VoteRequest::Commit(certificate.clone())))
     }
 
-    /// Abandons `term`, unless `highest` is below the lock.
+    /// Abandons `term`, unless it has not begun or `highest` is below the lock. `previous` is the
+    /// timeout certificate that began `term`, if one did.
     pub fn reserve_timeout(
         &mut self,
         voter: &Voter,
         term: Term,
         highest: &Certificate,
+        previous: Option<&TimeoutCertificate>,
     ) -> Option<Reservation> {
         let (record, target) = (self.find_voting_record(voter)?, highest.get_target());
         if target.epoch != voter.epoch || target.round < record.get_lock_round() {
             return None;
         }
+        let request =
+            VoteRequest::Timeout { term, highest: highest.clone(), previous: previous.cloned() };
+        self.find_term_proof(voter, &request)?;
         self.abandon_term(voter.epoch, term, highest);
         let message =
             encode_timeout_message(voter.epoch, &voter.start_block_hash, term, target.round);
-        Some(self.reserve_message(voter, message, || VoteRequest::Timeout {
-            term,
-            highest: highest.clone(),
-        }))
+        Some(self.reserve_message(voter, message, request))
+    }
+
+    /// A complaint promises nothing, so it changes no record and waits for no sync.
+    pub fn reserve_complaint(&self, voter: &Voter, term: Term) -> Option<Reservation> {
+        self.find_voting_record(voter)?;
+        let message = encode_complaint_message(voter.epoch, &voter.start_block_hash, term);
+        let reservation = self.reserve_message(voter, message, VoteRequest::Complaint { term });
+        Some(Reservation { sync_id: 0, ..reservation })
     }
 
     /// Whether the record is durable and a remote signer, if there is one, has answered or failed.
@@ -319,14 +372,15 @@ impl SafetyRules {
         &self,
         voter: &Voter,
         message: Vec<u8>,
-        build_request: impl FnOnce() -> VoteRequest,
+        request: VoteRequest,
     ) -> Reservation {
-        assert!(self.is_record_changed, "a reservation follows a change of the record");
+        assert!(
+            self.is_record_changed || matches!(request, VoteRequest::Complaint { .. }),
+            "a vote or a timeout follows a change of the record"
+        );
         let remote_vote = match voter.membership.keys.get_consensus_key() {
             ConsensusKeyHolder::Local(_) => None,
-            ConsensusKeyHolder::Remote(signer) => {
-                Some(signer.request_vote(voter.epoch, build_request()))
-            }
+            ConsensusKeyHolder::Remote(signer) => Some(signer.request_vote(voter.epoch, request)),
         };
         Reservation {
             sync_id: self.requested_sync_id + 1,

@@ -21,7 +21,15 @@ pub struct PrepareRequest {
 pub enum VoteRequest {
     Prepare(Box<PrepareRequest>),
     Commit(Certificate),
-    Timeout { term: Term, highest: Certificate },
+    /// `previous` is the timeout certificate that began `term`, if one did.
+    Timeout {
+        term: Term,
+        highest: Certificate,
+        previous: Option<TimeoutCertificate>,
+    },
+    Complaint {
+        term: Term,
+    },
 }
 
 /// How a remote signer answered a [`VoteRequest`].

@@ -7,13 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use handoff_consensus::{Certificates, ConsensusMessage, Proposal, Routing, Timeout, Vote};
+use handoff_consensus::{
+    Certificates, Complaint, ConsensusMessage, Proposal, Routing, Timeout, Vote,
+};
 use handoff_crypto::ConsensusSignature;
 use handoff_engine::{Delivery, Message, hash_proposal};
 use handoff_signer::Keyring;
 use handoff_types::{
     Block, Certificate, Channel, Epoch, Header, Payload, QuorumCertificate, Round, ValidatorIndex,
-    VoteKind, VoteTarget, decode, encode, encode_timeout_message,
+    VoteKind, VoteTarget, decode, encode, encode_complaint_message, encode_timeout_message,
 };
 
 use crate::byzantine::Rewriter;
@@ -23,7 +25,8 @@ use crate::{Content, Misbehavior, Model, NodeIndex, Simulation};
 /// Returns a proposal without certificates, whether or not the header needs a justification.
 pub fn create_proposal_message(header: Header, payload: Arc<Payload>) -> Message {
     let (justification, certificates, routing) = (None, Vec::new(), Routing::default());
-    let proposal = Box::new(Proposal { header, justification, certificates, routing });
+    let proposal =
+        Box::new(Proposal { header, justification, certificates, routing, max_gap_ms: 100 });
     Message::Proposal { proposal, payload: Delivery::Inline(payload) }
 }
 
@@ -127,18 +130,33 @@ impl Simulation {
     fn send_false_complaint(&mut self, node: NodeIndex, proposal: &Proposal) {
         let (epoch, mut term) = (proposal.header.epoch, proposal.header.round.get_term());
         term.0 += self.randomness.sample_choice([0, 0, 0, 1, 1 << 40]);
-        let create_timeout = || {
+        let is_timeout = self.randomness.sample_chance(25);
+        let create_message = || {
             let model = self.get_model();
             let root = model.find_epoch(epoch)?.start_block_hash;
-            let message = encode_timeout_message(epoch, &root, term, Round(0));
+            let message = match is_timeout {
+                true => encode_timeout_message(epoch, &root, term, Round(0)),
+                false => encode_complaint_message(epoch, &root, term),
+            };
             let signature = sign_in_epoch((model, &self.nodes[node].keyring), epoch, &message)?;
             let highest = Certificate::for_epoch_start(epoch, root);
             let certificates = Certificates { highest, commit: None, timeout: None };
-            Some(ConsensusMessage::Timeout(Box::new(Timeout { term, certificates, signature })))
+            let cause = Default::default();
+            Some(match is_timeout {
+                true => ConsensusMessage::Timeout(Box::new(Timeout {
+                    term,
+                    certificates,
+                    signature,
+                    cause,
+                })),
+                false => ConsensusMessage::Complaint(Box::new(Complaint {
+                    term,
+                    certificates,
+                    signature,
+                })),
+            })
         };
-        let timeout = create_timeout().filter(|_| self.randomness.sample_chance(25));
-        let message =
-            timeout.unwrap_or(ConsensusMessage::Complaint { epoch, term, is_active: true });
+        let Some(message) = create_message() else { return };
         self.count_event(Misbehavior::Complainer.get_name());
         self.broadcast_forgery(node, &Message::Consensus(message));
     }

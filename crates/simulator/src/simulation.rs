@@ -572,18 +572,6 @@ impl Simulation {
             if matches!(message, Message::Proposal { payload: Delivery::Shards { .. }, .. }) {
                 self.count_event("proposals with shards");
             }
-            if let Message::EmptyProposals(proposals) = message {
-                self.count_event("messages of empty proposals");
-                for proposal in proposals {
-                    self.check_signing(
-                        sender,
-                        &crate::create_proposal_message(
-                            proposal.header.clone(),
-                            Default::default(),
-                        ),
-                    )?;
-                }
-            }
         }
         let find_nodes = |identity| self.list_recipients(sender, identity);
         let recipients: Vec<_> = identities.iter().flat_map(find_nodes).collect();

@@ -38,11 +38,12 @@ pub struct Header {
     pub epoch: Epoch,
     pub round: Round,
     pub height: Height,
-    /// Unix time, greater than the parent's.
+    /// Unix time by the proposer's clock.
     pub timestamp_ms: u64,
     pub proposer: ValidatorIndex,
-    /// Who collects the votes for this block and proposes its child.
+    /// The leader of the next term, once the proposer has chosen it, and until then the proposer.
     pub next_leader: ValidatorIndex,
+    /// Names the parent. It has votes only in blocks of release 0.3.0.
     pub parent: QuorumCertificate,
     pub payload_hash: Hash,
 }
@@ -54,6 +55,12 @@ impl Header {
 
     pub fn get_parent_hash(&self) -> Hash {
         self.parent.target.block_hash
+    }
+
+    /// Returns who proposes this block's child, unless it fails.
+    pub fn get_next_proposer(&self) -> ValidatorIndex {
+        let is_last = self.round == self.round.get_term().get_last_round();
+        if is_last { self.next_leader } else { self.proposer }
     }
 
     /// Returns the height of the epoch's last executed block, if this is its first switch block.

@@ -14,6 +14,8 @@ pub enum CertificateError {
     Signers(usize),
     #[error("the signers hold {actual} stake, but {required} is required")]
     Stake { required: u128, actual: u128 },
+    #[error("the lock rounds of a timeout certificate do not ascend strictly")]
+    GroupOrder,
     #[error(transparent)]
     Crypto(#[from] CryptoError),
 }

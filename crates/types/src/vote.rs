@@ -90,6 +90,11 @@ impl Certificate {
         self.quorum.target.round
     }
 
+    /// Returns the term of the block that follows the certified one without a timeout.
+    pub fn get_next_term(&self) -> Term {
+        self.get_round().next().get_term().max(Term::FIRST)
+    }
+
     /// `validators` must be the set of the target's epoch.
     pub fn verify(
         &self,
@@ -113,11 +118,17 @@ pub fn encode_timeout_message(
     Domain::Timeout.encode(&(epoch, start_block_hash, term, lock_round))
 }
 
+/// Returns what a complaint about the leader of `term` signs. A complaint promises nothing.
+pub fn encode_complaint_message(epoch: Epoch, start_block_hash: &Hash, term: Term) -> Vec<u8> {
+    Domain::Complaint.encode(&(epoch, start_block_hash, term))
+}
+
 /// Timeouts for one term from more than 2/3 of stake.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TimeoutCertificate {
     pub term: Term,
-    /// The signers, grouped by the round of their highest certificate.
+    /// The signers, grouped by the round of their highest certificate. Each group costs a pairing,
+    /// so the rounds must ascend strictly.
     pub groups: Vec<(Round, Signers)>,
     pub signature: ConsensusSignature,
 }
@@ -134,6 +145,9 @@ impl TimeoutCertificate {
         start_block_hash: &Hash,
         validators: &ValidatorSet,
     ) -> Result<(), CertificateError> {
+        if !self.groups.is_sorted_by(|(first, _), (second, _)| first < second) {
+            return Err(CertificateError::GroupOrder);
+        }
         let mut signers = BTreeSet::new();
         let mut groups = Vec::new();
         for (round, group) in &self.groups {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_client::get_unix_time_ms;
-use handoff_consensus::Timing;
+use handoff_consensus::TuningProfile;
 use handoff_dkg::{Envelope, Message as KeyMessage};
 use handoff_engine::{
     Actor, ActorInput, Actors, BoxedActor, EngineError, Host, Input, KeysInput, Message,
@@ -310,17 +310,17 @@ pub(super) fn wrap_actors(
     actors: Actors,
     control: &Arc<Control>,
     keyring: &Keyring,
-    timing: Timing,
+    tuning: TuningProfile,
 ) -> Actors {
     Actors {
         replica: Box::new(FaultyActor::new(
             actors.replica,
             control.clone(),
             keyring.clone(),
-            timing,
+            tuning,
         )),
-        keys: Box::new(FaultyActor::new(actors.keys, control.clone(), keyring.clone(), timing)),
-        sync: Box::new(FaultyActor::new(actors.sync, control.clone(), keyring.clone(), timing)),
+        keys: Box::new(FaultyActor::new(actors.keys, control.clone(), keyring.clone(), tuning)),
+        sync: Box::new(FaultyActor::new(actors.sync, control.clone(), keyring.clone(), tuning)),
         ..actors
     }
 }
@@ -331,12 +331,17 @@ struct FaultyActor<T> {
 }
 
 impl<T> FaultyActor<T> {
-    fn new(inner: BoxedActor<T>, control: Arc<Control>, keyring: Keyring, timing: Timing) -> Self {
+    fn new(
+        inner: BoxedActor<T>,
+        control: Arc<Control>,
+        keyring: Keyring,
+        tuning: TuningProfile,
+    ) -> Self {
         let own_region = keyring.iter_identities().next().as_ref().map(get_region);
         let state = State {
             control,
             injections: Arc::default(),
-            throttle: ProposalThrottle::new(timing),
+            throttle: ProposalThrottle::new(tuning),
             own_region,
             has_paused: false,
             adversary: Adversary::new(keyring),

@@ -93,8 +93,8 @@ impl Adversary {
                 let votes = MultiSignature { signers, signature };
                 ConsensusMessage::PartialAggregate(PartialAggregate { kind, target, votes })
             }
-            ConsensusMessage::Complaint { epoch, term, is_active } => {
-                ConsensusMessage::Complaint { epoch, term, is_active: !is_active }
+            ConsensusMessage::Complaint(complaint) => {
+                ConsensusMessage::Retraction { epoch: complaint.certificates.get_epoch() }
             }
             // It hides this node's lock behind the last commit.
             ConsensusMessage::Timeout(mut timeout) => {

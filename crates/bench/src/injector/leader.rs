@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use handoff_consensus::{ConsensusMessage, Timing};
+use handoff_consensus::{ConsensusMessage, TuningProfile};
 use handoff_engine::Message;
 use handoff_types::{Epoch, Hash, Payload, Term};
 
@@ -11,7 +11,7 @@ const MARGIN_PERCENT: u32 = 85;
 
 /// Releases a leader's proposals so slowly that its voters almost find it silent.
 pub(super) struct ProposalThrottle {
-    timing: Timing,
+    tuning: TuningProfile,
     term: (Epoch, Term),
     block_hash: Hash,
     release_at: Duration,
@@ -20,9 +20,9 @@ pub(super) struct ProposalThrottle {
 }
 
 impl ProposalThrottle {
-    pub fn new(timing: Timing) -> Self {
+    pub fn new(tuning: TuningProfile) -> Self {
         Self {
-            timing,
+            tuning,
             term: Default::default(),
             block_hash: Hash::default(),
             release_at: Duration::ZERO,
@@ -52,11 +52,11 @@ impl ProposalThrottle {
             if std::mem::replace(&mut self.term, term) != term {
                 (self.release_at, self.expected_gap) = (now, Duration::ZERO);
             }
-            let lateness = lateness.unwrap_or(self.timing.silence_margin * MARGIN_PERCENT / 100);
+            let lateness = lateness.unwrap_or(self.tuning.stage_margin * MARGIN_PERCENT / 100);
             self.release_at = now.max(self.release_at + self.expected_gap + lateness);
             self.expected_gap = match header.payload_hash == Payload::default().compute_hash() {
-                true => self.timing.idle_interval,
-                false => self.timing.block_interval,
+                true => self.tuning.idle_interval,
+                false => self.tuning.block_interval,
             };
         }
         Some(self.release_at.saturating_sub(now))

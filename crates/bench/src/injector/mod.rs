@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use handoff_consensus::Timing;
+use handoff_consensus::TuningProfile;
 use handoff_devnet::LocalNode;
 use handoff_node::files::{Config, read_genesis, read_json};
 use handoff_node::{Hooks, StartOptions};
@@ -185,8 +185,8 @@ pub fn run_node(config_path: &Path) -> Result<()> {
         let run = move || run_task(&control).expect("the fault files are readable and writable");
         std::thread::Builder::new().name("injector".into()).spawn(run)?;
     }
-    let parameters = read_genesis(&config.genesis_file)?.spec.parameters;
-    let timing = Timing::new(&parameters, config.shared_cores);
+    let spec = read_genesis(&config.genesis_file)?.spec;
+    let tuning = TuningProfile::new(&spec.parameters, spec.validators.len(), config.shared_cores);
     let hooks = Hooks {
         get_clock_offset_ms: {
             let control = control.clone();
@@ -194,7 +194,7 @@ pub fn run_node(config_path: &Path) -> Result<()> {
         },
         wrap_actors: Box::new(move |mut actors, keyring| {
             actors.journal = journal::wrap_journal(actors.journal, control.clone());
-            actor::wrap_actors(actors, &control, keyring, timing)
+            actor::wrap_actors(actors, &control, keyring, tuning)
         }),
     };
     Ok(handoff_node::run_node(&config, StartOptions::default(), hooks)?)

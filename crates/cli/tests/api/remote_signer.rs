@@ -153,8 +153,10 @@ async fn a_second_node_gets_no_conflicting_signature_from_a_restarted_signer() -
     };
     let prepare = PrepareRequest { path: vec![fork], highest: root.clone(), justification: None };
     let vote = voter.request_vote(Epoch(0), VoteRequest::Prepare(prepare.into()));
-    let timeout =
-        voter.request_vote(Epoch(0), VoteRequest::Timeout { term: Term(1), highest: root });
+    let timeout = voter.request_vote(
+        Epoch(0),
+        VoteRequest::Timeout { term: Term(1), highest: root, previous: None },
+    );
     wait_until(async || vote.get().is_some() && timeout.get().is_some()).await?;
     assert!(matches!(vote.get(), Some(VoteOutcome::NotSigned)));
     assert!(matches!(timeout.get(), Some(VoteOutcome::Locked(_))));

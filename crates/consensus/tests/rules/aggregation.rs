@@ -70,8 +70,8 @@ fn deliver_routing(
         Routing { groups: groups.iter().map(build_group).collect(), ..Routing::default() };
     let block = build_block(None, build_round(1, 0));
     let (header, certificates) = (block.header.clone(), Vec::new());
-    let proposal = Proposal { header, justification: None, certificates, routing };
-    let result = committee.node.handle_proposal(&proposal, &get_round_trip, Duration::ZERO);
+    let proposal = Proposal { header, justification: None, certificates, routing, max_gap_ms: 100 };
+    let result = committee.node.handle_proposal(&proposal, Duration::ZERO);
     result.expect("the proposal is well-formed");
     block.header.compute_vote_target()
 }
@@ -106,7 +106,7 @@ fn invalid_votes_of_850_tiny_validators_cost_a_leader_at_most_one_search() {
         }
         deliver_votes(&mut committee, target, QUORUM);
         assert_eq!(count_poll_pairings(&mut committee), VERIFICATION_PAIRINGS, "round {index}");
-        assert_eq!(*committee.node.get_certificates().highest.get_target(), target);
+        assert_eq!(*committee.node.core.get_certificates().highest.get_target(), target);
     }
 }
 
@@ -114,9 +114,15 @@ fn invalid_votes_of_850_tiny_validators_cost_a_leader_at_most_one_search() {
 fn invalid_timeouts_of_850_tiny_validators_cost_at_most_one_search() {
     let (mut committee, invalid_signature) = start_with_tiny_validators(0);
     for term in (1..=6).map(Term) {
-        let certificates = committee.node.get_certificates().clone();
+        let certificates = committee.node.core.get_certificates().clone();
+        let cause = committee.sign_complaints(term, QUORUM);
         let deliver_timeout = |committee: &mut Committee, sender, signature| {
-            let timeout = Timeout { term, certificates: certificates.clone(), signature };
+            let timeout = Timeout {
+                term,
+                certificates: certificates.clone(),
+                signature,
+                cause: cause.clone(),
+            };
             committee
                 .deliver_message(sender, ConsensusMessage::Timeout(Box::new(timeout)))
                 .unwrap();
@@ -132,7 +138,7 @@ fn invalid_timeouts_of_850_tiny_validators_cost_at_most_one_search() {
             deliver_timeout(&mut committee, *sender, signature);
         }
         assert_eq!(count_poll_pairings(&mut committee), VERIFICATION_PAIRINGS, "{term}");
-        assert_eq!(committee.node.get_term(), term.next());
+        assert_eq!(committee.node.core.get_term(), term.next());
     }
 }
 
@@ -169,7 +175,7 @@ fn a_valid_sum_across_groups_does_not_displace_their_partial_aggregates() {
         committee.deliver_message(sender, partial).unwrap();
     }
     committee.run_node();
-    assert_eq!(*committee.node.get_certificates().highest.get_target(), target);
+    assert_eq!(*committee.node.core.get_certificates().highest.get_target(), target);
 }
 
 #[test]

@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_consensus::{
-    Acceptance, Certificates, Consensus, ConsensusError, ConsensusMessage, Effect, EpochConfig,
-    Justification, Proposal, Routing, Schedule, Timing,
+    Acceptance, Certificates, Complaint, ComplaintCertificate, Consensus, ConsensusError,
+    ConsensusMessage, Effect, EpochConfig, Justification, Proposal, Routing, Schedule,
+    TuningProfile,
 };
 use handoff_crypto::aggregate_signatures;
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_types::{
     Block, Certificate, ChainHead, ChainId, Epoch, Hash, Header, Height, MultiSignature,
     Parameters, Payload, PublicKey, QuorumCertificate, Round, SafetyRecord, Stake, Term, Time,
-    TimeoutCertificate, Validator, ValidatorIndex, ValidatorSet, VoteKind, encode_timeout_message,
+    TimeoutCertificate, Validator, ValidatorIndex, ValidatorSet, VoteKind,
+    encode_complaint_message, encode_timeout_message,
 };
 
 pub const EPOCH: Epoch = Epoch(1);
@@ -100,7 +102,7 @@ impl Committee {
             epoch: EPOCH,
             membership: own_keyring.find_membership(schedule.get_validators()),
             schedule,
-            timing: Timing::new(&Parameters::default(), false),
+            tuning: TuningProfile::new(&Parameters::default(), stakes.len(), false),
             start_block_hash: Hash::default(),
             first_leader: 0,
             head: ChainHead::default(),
@@ -145,7 +147,20 @@ impl Committee {
         sender: ValidatorIndex,
         message: ConsensusMessage,
     ) -> Result<(), ConsensusError> {
-        self.node.handle_message(Some(sender), message, self.now.monotonic)
+        self.node.handle_message(Some(sender), message, &self.safety, self.now.monotonic)
+    }
+
+    pub fn sign_complaints(&self, term: Term, signers: &[ValidatorIndex]) -> ComplaintCertificate {
+        let message = encode_complaint_message(EPOCH, &Hash::default(), term);
+        ComplaintCertificate { term, complaints: self.sign_message(&message, signers) }
+    }
+
+    pub fn deliver_complaint(&mut self, sender: ValidatorIndex, term: Term) {
+        let signature = self.sign_complaints(term, &[sender]).complaints.signature;
+        let certificates = self.node.core.get_certificates().clone();
+        let message =
+            ConsensusMessage::Complaint(Box::new(Complaint { term, certificates, signature }));
+        self.deliver_message(sender, message).expect("the complaint is valid");
     }
 
     pub fn deliver_certificate(&mut self, kind: VoteKind, block: &Block) {
@@ -170,17 +185,19 @@ impl Committee {
             justification: justification.map(Box::new),
             certificates: Vec::new(),
             routing: Routing::default(),
+            max_gap_ms: 100,
         };
-        let acceptance = self.node.handle_proposal(&proposal, &get_round_trip, self.now.monotonic);
+        let acceptance = self.node.handle_proposal(&proposal, self.now.monotonic);
         if let Acceptance::Accepted(hash) = acceptance? {
-            self.node.add_payload(&hash, &block.payload)?;
+            self.node.core.add_payload(&hash, &block.payload)?;
         }
         Ok(())
     }
 
     pub fn poll_node(&mut self) -> Vec<Effect> {
         self.node.poll(&mut self.safety, &get_round_trip, self.now);
-        std::iter::from_fn(|| self.node.pop_effect()).collect()
+        let is_ping = |effect: &_| matches!(effect, Effect::Send(_, ConsensusMessage::Ping { .. }));
+        std::iter::from_fn(|| self.node.pop_effect()).filter(|effect| !is_ping(effect)).collect()
     }
 
     pub fn complete_sync(&mut self) {
@@ -196,10 +213,10 @@ impl Committee {
             for effect in self.poll_node() {
                 match effect {
                     Effect::VerifyPayload(it) => {
-                        self.node.approve_payload(&it.header.compute_hash())
+                        self.node.core.approve_payload(&it.header.compute_hash())
                     }
                     Effect::Send(_, message) => messages.push(message),
-                    Effect::Append(_) | Effect::TermTimedOut => {}
+                    _ => {}
                 }
             }
             self.complete_sync();

@@ -91,7 +91,7 @@ fn a_timeout_keeps_the_ancestors_of_a_block_that_may_be_certified() {
         (build_block(None, build_round(2, 0)), build_block(Some(&parent), build_round(3, 0)));
     assert!(committee.request_vote(&parent, None));
     assert!(committee.request_vote(&conflicting, Some(committee.build_justification(1, None))));
-    committee.node.add_journaled_block(child.clone(), Duration::ZERO);
+    committee.node.core.add_journaled_block(child.clone());
     committee.deliver_timeout_certificate(3, Some(&conflicting));
     committee.deliver_certificate(VoteKind::Commit, &child);
     assert_eq!(committee.node.take_committed_blocks(Duration::ZERO).unwrap().blocks.len(), 2);
@@ -134,7 +134,7 @@ fn the_leader_of_a_switch_gets_no_vote_past_the_boundary() {
 fn a_certified_legacy_switch_commits_through_an_empty_descendant_only() {
     for barriers in [Vec::new(), vec![Barrier::default()]] {
         let (mut committee, switch) = (Committee::new(), build_switch_block(Round(5)));
-        committee.node.add_journaled_block(switch.clone(), Duration::ZERO);
+        committee.node.core.add_journaled_block(switch.clone());
         let payload = Payload { barriers, ..Payload::default() };
         let child = replace_payload(build_block(Some(&switch), build_round(2, 0)), payload);
         let justification = committee.build_justification(1, Some(&switch));
@@ -144,6 +144,6 @@ fn a_certified_legacy_switch_commits_through_an_empty_descendant_only() {
         assert_eq!((page.blocks.len(), &page.proof.descendants[..]), (1, &[child.header][..]));
         let mut other = Committee::new();
         other.node.handle_committed_blocks(page, Duration::ZERO).unwrap();
-        assert!(other.node.is_finished());
+        assert!(other.node.core.is_finished());
     }
 }

@@ -46,7 +46,7 @@ fn an_invalid_signer_neither_counts_nor_prevents_a_certificate() {
     let (kind, target) = (VoteKind::Prepare, proposal.header.compute_vote_target());
     committee.run_node();
     for (sender, signer) in [(0, 1), (1, 1), (2, 2), (3, 3), (0, 0), (4, 4)] {
-        assert_eq!(committee.node.get_certificates().highest.get_round(), Round(0));
+        assert_eq!(committee.node.core.get_certificates().highest.get_round(), Round(0));
         let message = target.encode_message(kind, &get_chain_id());
         let signature = committee.sign_message(&message, &[signer]).signature;
         committee
@@ -54,7 +54,7 @@ fn an_invalid_signer_neither_counts_nor_prevents_a_certificate() {
             .unwrap();
         committee.run_node();
     }
-    let certificate = &committee.node.get_certificates().highest;
+    let certificate = &committee.node.core.get_certificates().highest;
     assert_eq!(*certificate.get_target(), target);
     assert!(!certificate.quorum.votes.signers.contains(0));
 }
@@ -137,7 +137,7 @@ fn a_chain_of_200_certified_blocks_without_a_commit_still_commits() {
         if term == 195 {
             // The node misses this proposal, and fetches the block once it is certified.
             committee.deliver_certificate(VoteKind::Prepare, &block);
-            assert!(committee.node.add_missing_block(&block, Duration::ZERO).unwrap());
+            assert!(committee.node.add_missing_block(&block, committee.now.monotonic).unwrap());
         } else {
             committee.request_vote(&block, Some(justification));
             let record = committee.safety.get_record().get_voting_record(EPOCH).unwrap();

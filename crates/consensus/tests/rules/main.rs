@@ -5,4 +5,5 @@ mod committee;
 mod committing;
 mod leadership;
 mod remote_votes;
+mod takeover;
 mod voting;

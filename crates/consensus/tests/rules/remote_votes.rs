@@ -10,7 +10,7 @@ use handoff_signer::{
 };
 use handoff_types::{Epoch, KeySession, Term, ValidatorIndex, ValidatorKeys, VoteKind};
 
-use crate::committee::{Committee, EPOCH, QUORUM, build_block, build_round, get_chain_id};
+use crate::committee::{Committee, QUORUM, build_block, build_round, get_chain_id};
 
 /// Queues the requests for votes, which the test answers.
 struct ScriptedSigner {
@@ -94,7 +94,7 @@ fn a_vote_waits_for_the_signer_and_the_journal_and_covers_a_failed_one() {
 
     committee.deliver_block(&second, None).unwrap();
     committee.poll_node();
-    committee.node.approve_payload(&second.header.compute_hash());
+    committee.node.core.approve_payload(&second.header.compute_hash());
     let message =
         second.header.compute_vote_target().encode_message(VoteKind::Prepare, &get_chain_id());
     let request = signer
@@ -114,9 +114,7 @@ fn a_timeout_that_is_below_the_signers_lock_is_repeated_with_that_lock() {
     let contest_term = |committee: &mut Committee| {
         committee.now.monotonic += 4 * committee.node.get_base_timeout();
         for sender in [1, 2, 3] {
-            let complaint =
-                ConsensusMessage::Complaint { epoch: EPOCH, term: Term(1), is_active: true };
-            committee.deliver_message(sender, complaint).unwrap();
+            committee.deliver_complaint(sender, Term(1));
         }
         committee.run_node();
     };

@@ -3,7 +3,7 @@
 use handoff_consensus::{
     ConsensusError, ConsensusMessage, Effect, Justification, MAX_CLOCK_DRIFT_MS,
 };
-use handoff_signer::Anchor;
+use handoff_signer::{Anchor, PrepareRequest};
 use handoff_types::{Block, Epoch, Height, Round, SafetyRecord, Term, VoteKind};
 
 use crate::committee::{Committee, EPOCH, QUORUM, TWO_THIRDS, build_block, build_round};
@@ -30,7 +30,7 @@ fn a_vote_waits_for_both_the_sync_and_the_verification() {
             assert!(!has_vote(&effects));
             match is_sync {
                 true => committee.complete_sync(),
-                false => committee.node.approve_payload(&block.header.compute_hash()),
+                false => committee.node.core.approve_payload(&block.header.compute_hash()),
             }
             effects = committee.poll_node();
         }
@@ -103,9 +103,7 @@ fn a_timeout_needs_complaints_from_over_a_third_and_abandons_its_term_only() {
     let (mut committee, first) = (Committee::new(), build_block(None, build_round(1, 0)));
     assert!(committee.request_vote(&first, None));
     for sender in 1..=3 {
-        let complaint =
-            ConsensusMessage::Complaint { epoch: EPOCH, term: Term(1), is_active: true };
-        committee.deliver_message(sender, complaint).unwrap();
+        committee.deliver_complaint(sender, Term(1));
         let messages = committee.run_node();
         assert_eq!(
             messages.iter().any(|it| matches!(it, ConsensusMessage::Timeout(_))),
@@ -128,8 +126,8 @@ fn a_timeout_never_reports_less_than_the_highest_commit_vote() {
         .map(|block| committee.certify_block(VoteKind::Prepare, block, QUORUM));
     let (voter, safety) = (committee.node.get_voter().unwrap(), &mut committee.safety);
     assert!([&high, &low].iter().all(|it| safety.reserve_commit_vote(voter, it).is_some()));
-    assert!(safety.reserve_timeout(voter, Term(1), &low).is_none());
-    assert!(safety.reserve_timeout(voter, Term(1), &high).is_some());
+    assert!(safety.reserve_timeout(voter, Term(1), &low, None).is_none());
+    assert!(safety.reserve_timeout(voter, Term(1), &high, None).is_some());
 }
 
 #[test]
@@ -143,7 +141,7 @@ fn a_certificate_from_two_thirds_of_stake_is_refused() {
             Err(ConsensusError::Certificate(_))
         ));
     }
-    assert_eq!(committee.node.get_certificates().highest.get_round(), Round(0));
+    assert_eq!(committee.node.core.get_certificates().highest.get_round(), Round(0));
 }
 
 #[test]
@@ -191,4 +189,29 @@ fn a_node_that_voted_under_the_old_release_does_not_vote_on_the_epoch_start() {
     let mut committee = Committee::start_with_record(record, 0);
     committee.safety.resume_from_record();
     assert!(!committee.request_vote(&build_block(None, build_round(1, 0)), None));
+}
+
+#[test]
+fn the_signer_needs_a_certificate_for_a_vote_two_terms_ahead_or_a_timeout_one_term_ahead() {
+    let mut chain: Vec<Block> = Vec::new();
+    for round in [Term(1), Term(2), Term(3)]
+        .map(|term| [term.get_first_round(), term.get_last_round()])
+        .concat()
+    {
+        chain.push(build_block(chain.last(), round));
+    }
+    // The certificate of the second block, which is the first term's last, begins the second term.
+    for (certified_index, is_allowed) in [(0, false), (1, true)] {
+        let mut committee = Committee::new();
+        let highest = committee.certify_block(VoteKind::Prepare, &chain[certified_index], QUORUM);
+        let (voter, safety) = (committee.node.get_voter().unwrap(), &mut committee.safety);
+        let mut request_vote = |block_count: usize| {
+            let path = chain[..block_count].iter().map(|block| block.header.clone()).collect();
+            let request = PrepareRequest { path, highest: highest.clone(), justification: None };
+            safety.reserve_prepare_vote(voter, request).is_some()
+        };
+        assert!(request_vote(4));
+        assert_eq!(request_vote(5), is_allowed);
+        assert_eq!(safety.reserve_timeout(voter, Term(2), &highest, None).is_some(), is_allowed);
+    }
 }

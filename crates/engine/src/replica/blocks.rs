@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_consensus::{Acceptance, ConsensusError, ConsensusMessage, Proposal};
+use handoff_consensus::{Acceptance, ConsensusError, Proposal};
 use handoff_crypto::Signature;
 use handoff_dissemination::{Event, decompress_payload};
 use handoff_epoch::predict_first_leader;
@@ -102,8 +102,7 @@ impl Replica {
         });
         let Some(live) = live else { return Ok(()) };
         tracing::trace!(epoch = %header.epoch, round = %header.round, "received a header");
-        let acceptance =
-            live.consensus.handle_proposal(&proposal, &live.bind_round_trips(host), now)?;
+        let acceptance = live.consensus.handle_proposal(&proposal, now)?;
         match (acceptance, payload) {
             (Acceptance::Accepted(block_hash), Delivery::Inline(payload)) => {
                 self.add_payload(&block_hash, payload, now)?;
@@ -118,7 +117,7 @@ impl Replica {
                 }
                 self.apply_assembler_events(host);
             }
-            (Acceptance::Early, payload) => {
+            (Acceptance::Early | Acceptance::Claim, payload) => {
                 self.hold_early_message(
                     sender.clone(),
                     Message::Proposal { proposal, payload },
@@ -130,7 +129,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Handles the proposal as if its proposer had sent it, and relays it if that is this node's turn.
+    /// Handles the proposal as if its proposer had sent it, and relays it if that is this node's role.
     pub(super) fn receive_signed_proposal(
         &mut self,
         sender: &Sender,
@@ -155,28 +154,18 @@ impl Replica {
         }
         if acceptance == Acceptance::Early {
             // The certificates may be what shows this node who leads.
-            let index = live.state.get_validators().find_peer(&sender.peer);
             for certificate in proposal.certificates.iter().take(2).filter(|_| is_direct) {
-                if let Err(error) = live.consensus.handle_message(
-                    index,
-                    ConsensusMessage::Certificate(certificate.clone()),
-                    now,
-                ) {
+                if let Err(error) = live.consensus.handle_certificate(certificate, now) {
                     return self.limits.penalize_peer(sender, &error, now);
                 }
             }
-            return self.hold_early_message(
-                sender.clone(),
-                Message::SignedProposal { proposal, payload, signature },
-                host,
-            );
+            let message = Message::SignedProposal { proposal, payload, signature };
+            return self.hold_early_message(sender.clone(), message, host);
         }
-        let is_known =
-            acceptance != Acceptance::Ignored || live.consensus.has_header(&header.compute_hash());
-        let recipients = if is_direct && is_known {
-            live.take_relay_turn(&proposal, &payload)
-        } else {
-            Vec::new()
+        // The block tree accepts a header once, and has limited room, which bounds the relaying.
+        let recipients = match acceptance {
+            Acceptance::Accepted(_) => live.list_relay_recipients(&proposal, &payload),
+            _ => Vec::new(),
         };
         // The connection authenticates a direct proposal, but a relay answers for what it passes on.
         let sender_index = live.state.get_validators().find_peer(&sender.peer);
@@ -185,6 +174,13 @@ impl Replica {
         {
             sender_index.into_iter().for_each(|index| live.consensus.distrust_validator(index));
             return self.limits.penalize_peer(sender, &error, now);
+        }
+        if acceptance == Acceptance::Claim {
+            if let Err(error) = live.consensus.handle_proposal(&proposal, now) {
+                return self.limits.penalize_peer(&proposer, &error, now);
+            }
+            let message = Message::SignedProposal { proposal, payload, signature };
+            return self.hold_early_message(proposer, message, host);
         }
         let relayed = (!recipients.is_empty()).then(|| Message::SignedProposal {
             proposal: proposal.clone(),
@@ -220,7 +216,7 @@ impl Replica {
         now: Duration,
     ) -> Result<(), ConsensusError> {
         let mut results =
-            self.epochs.iter_mut().map(|it| it.consensus.add_payload(block_hash, &payload));
+            self.epochs.iter_mut().map(|it| it.consensus.core.add_payload(block_hash, &payload));
         let block = results.find_map(Result::transpose).transpose()?;
         drop(results);
         block.into_iter().for_each(|block| self.record_proposed_block(&block, None, now));
@@ -264,7 +260,7 @@ impl Replica {
             live.consensus.list_missing_blocks().into_iter().map(move |it| (live, it))
         });
         let missing: Vec<_> = list_missing.collect();
-        let block_bytes = self.estimate_block_bytes(now);
+        let block_bytes = self.epochs.current.consensus.get_block_bytes();
         let leader_request_count =
             LEADER_REQUEST_COUNT.min(1 + LEADER_REQUEST_BYTES / block_bytes.max(1));
         let request_block = |hash, attempt_count: u32| {
@@ -286,7 +282,7 @@ impl Replica {
             let recipients: Vec<_> =
                 peer.into_iter().chain(leader.filter(|it| Some(*it) != peer)).collect();
             tracing::debug!(%hash, attempt_count, "fetching a block");
-            let above = (!block.has_header).then_some(live.consensus.get_head().height);
+            let above = (!block.has_header).then_some(live.consensus.core.get_head().height);
             Message::FetchBlocks { hash, above }.send(&recipients, host);
             peer.and_then(|peer| host.get_round_trip(&peer)).unwrap_or_default()
         };
@@ -312,7 +308,8 @@ impl Replica {
         host: &mut dyn Host,
     ) {
         let find_block = |hash: &Hash| {
-            let uncommitted = self.epochs.iter().find_map(|live| live.consensus.get_block(hash));
+            let uncommitted =
+                self.epochs.iter().find_map(|live| live.consensus.core.get_block(hash));
             uncommitted.or_else(|| self.recent_blocks.find_block(hash))
         };
         let find_parent = |Block { header, .. }: &Block| {

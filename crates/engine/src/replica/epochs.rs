@@ -1,15 +1,15 @@
 //! The consensus instances that are live: the current epoch's and, between the commit of its switch
 //! and its boundary, the next epoch's.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_chain::Snapshot;
-use handoff_consensus::{Consensus, EpochConfig, Proposal, Recipients, Schedule, Timing};
+use handoff_consensus::{Consensus, EpochConfig, Proposal, Recipients, Schedule, TuningProfile};
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_types::{
-    Block, ChainHead, Domain, Epoch, EpochState, Height, PublicKey, Round, Transport,
+    Block, ChainHead, Domain, Epoch, EpochState, Height, Parameters, PublicKey, Round, Transport,
     ValidatorIndex,
 };
 
@@ -21,10 +21,6 @@ const MAX_ONWARD_RELAY_COUNT: usize = 64;
 pub(super) struct LiveEpoch {
     pub state: Arc<EpochState>,
     pub consensus: Consensus,
-    /// See [`LiveEpochs::get_overlap_deadline`].
-    overlap_deadline: Duration,
-    /// For each proposer, so that a deposed leader's rounds do not suppress its successor's.
-    last_relayed_rounds: BTreeMap<ValidatorIndex, Round>,
 }
 
 impl LiveEpoch {
@@ -39,26 +35,24 @@ impl LiveEpoch {
         identities.filter(|it| self.state.get_validators().find_identity(it).is_none()).collect()
     }
 
-    /// Returns the nodes to which this node passes on the leader's proposal, at most once a round:
-    /// its group if it is the aggregator, and the relays to which it sends a shard.
-    /// The block tree must have the header or room for it, which limits the rate.
-    pub fn take_relay_turn(
-        &mut self,
+    /// Returns the nodes to which this node passes on a proposal: its group if it is an aggregator,
+    /// and the relays to which it sends a shard.
+    pub fn list_relay_recipients(
+        &self,
         Proposal { header, routing, .. }: &Proposal,
         payload: &Delivery,
     ) -> Vec<PublicKey> {
         let (validators, own_index) = (self.state.get_validators(), self.consensus.get_own_index());
-        let last_round = self.last_relayed_rounds.entry(header.proposer).or_default();
-        if header.round <= *last_round || routing.check_form(validators).is_err() {
-            return Vec::new();
-        }
-        *last_round = header.round;
-        let group =
-            routing.groups.iter().find(|it| Some(it.get_aggregator(header.round)) == own_index);
-        let mut members = group.and_then(|it| it.members.list(validators).ok()).unwrap_or_default();
-        members.retain(|index| *index != header.proposer);
-        members.sort_by_key(|index| std::cmp::Reverse(validators[*index].stake));
-        let mut recipients: Vec<_> = members.into_iter().map(|it| self.get_identity(it)).collect();
+        let group = own_index.and_then(|index| routing.find_served_group(index));
+        let members = group.and_then(|group| group.members.list(validators).ok());
+        let mut members = members.unwrap_or_default();
+        members.retain(|index| *index != header.proposer && Some(*index) != own_index);
+        // The copies leave one after another, so each aggregator begins with another half.
+        let is_first = group.is_some_and(|group| group.aggregators.first() == own_index.as_ref());
+        members
+            .sort_by_key(|index| ((index % 2 == 0) == is_first, Reverse(validators[*index].stake)));
+        let mut recipients: Vec<_> =
+            members.into_iter().map(|index| self.get_identity(index)).collect();
         if let (Delivery::Shards { manifest, plan }, Some(own_index)) = (payload, own_index)
             && let Some(assignment) = plan.assign_relays(manifest, validators)
         {
@@ -119,25 +113,25 @@ impl LiveEpochs {
         environment: Environment,
     ) -> Self {
         let (state, head) = (chain.get_view(), chain.get_head());
-        let timing = Timing::new(chain.get_parameters(), has_shared_cores);
-        let current = start_epoch(state, head, (timing, &mut blocks, None), environment);
+        let tuning = build_tuning(state, chain.get_parameters(), has_shared_cores);
+        let current = start_epoch(state, head, (tuning, &mut blocks, None), environment);
         let mut epochs = Self { current, next: None, has_shared_cores, later_blocks: blocks };
         epochs.follow_state(chain, environment);
         epochs
     }
 
-    /// Follows the executed state. Each instance takes its timing from its own epoch's parameters.
+    /// Follows the executed state. Each instance takes its tuning from its own epoch's parameters.
     pub fn follow_state(&mut self, chain: &Snapshot, environment: Environment) {
         let (state, head) = (chain.get_view(), chain.get_head());
         if state.get_epoch() != self.current.state.get_epoch() {
             let next = self.next.take().filter(|next| next.state.get_epoch() == state.get_epoch());
-            let timing = Timing::new(chain.get_parameters(), self.has_shared_cores);
-            let origin = (timing, &mut self.later_blocks, Some(&self.current.consensus));
+            let tuning = build_tuning(state, chain.get_parameters(), self.has_shared_cores);
+            let origin = (tuning, &mut self.later_blocks, Some(&self.current.consensus));
             self.current = next.unwrap_or_else(|| start_epoch(state, head, origin, environment));
         }
         let current = &mut self.current;
-        if head.height > current.consensus.get_head().height {
-            current.consensus.skip_to(head, get_boundary(state));
+        if head.height > current.consensus.core.get_head().height {
+            current.consensus.core.skip_to(head, get_boundary(state));
         }
         if current.consensus.get_schedule().get_preferred_leaders() != state.get_preferred_leaders()
         {
@@ -145,17 +139,11 @@ impl LiveEpochs {
         }
         current.state = state.clone();
         if let Some((next, height)) = state.get_next_epoch().filter(|_| self.next.is_none()) {
-            let timing = Timing::new(chain.get_next_parameters(), self.has_shared_cores);
-            let origin = (timing, &mut self.later_blocks, Some(&current.consensus));
+            let tuning = build_tuning(next, chain.get_next_parameters(), self.has_shared_cores);
+            let origin = (tuning, &mut self.later_blocks, Some(&current.consensus));
             let head = ChainHead { height, round: Round(0), ..head };
             self.next = Some(start_epoch(next, head, origin, environment));
         }
-    }
-
-    /// On shared cores, two rounds at once take as long as one after the other. So while `epoch` is
-    /// the next one, its leader waits until this time, which is within its voters' silence margin.
-    pub fn get_overlap_deadline(&self, epoch: Epoch) -> Option<Duration> {
-        self.next.as_ref().filter(|it| it.state.get_epoch() == epoch).map(|it| it.overlap_deadline)
     }
 
     pub fn find_epoch(&mut self, epoch: Epoch) -> Option<&mut LiveEpoch> {
@@ -183,6 +171,14 @@ fn get_boundary(state: &EpochState) -> Option<Height> {
     state.get_next_epoch().map(|(_, boundary)| boundary)
 }
 
+fn build_tuning(
+    state: &EpochState,
+    parameters: &Parameters,
+    has_shared_cores: bool,
+) -> TuningProfile {
+    TuningProfile::new(parameters, state.get_validators().get_members().len(), has_shared_cores)
+}
+
 fn build_schedule(state: &EpochState) -> Schedule {
     let seed = Domain::Leader.hash(&state.summary.group_key);
     Schedule::new(state.get_validators().clone(), seed, state.get_preferred_leaders())
@@ -191,7 +187,7 @@ fn build_schedule(state: &EpochState) -> Schedule {
 fn start_epoch(
     state: &Arc<EpochState>,
     head: ChainHead,
-    (timing, journaled_blocks, previous): (Timing, &mut Vec<Block>, Option<&Consensus>),
+    (tuning, journaled_blocks, previous): (TuningProfile, &mut Vec<Block>, Option<&Consensus>),
     Environment { keyring, safety, now }: Environment,
 ) -> LiveEpoch {
     let epoch = state.get_epoch();
@@ -199,7 +195,7 @@ fn start_epoch(
         chain_id: state.session.chain_id,
         epoch,
         schedule: build_schedule(state),
-        timing,
+        tuning,
         start_block_hash: state.start_block_hash,
         first_leader: state.first_leader,
         head: ChainHead { block_hash: state.get_expected_parent_hash(&head), ..head },
@@ -210,12 +206,6 @@ fn start_epoch(
     let blocks = journaled_blocks.extract_if(.., |block| block.header.epoch <= epoch);
     blocks
         .filter(|block| block.header.epoch == epoch)
-        .for_each(|it| consensus.add_journaled_block(it, now));
-    let overlap_deadline = now + timing.silence_margin / 2;
-    LiveEpoch {
-        state: state.clone(),
-        consensus,
-        overlap_deadline,
-        last_relayed_rounds: BTreeMap::new(),
-    }
+        .for_each(|it| consensus.core.add_journaled_block(it));
+    LiveEpoch { state: state.clone(), consensus }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use handoff_chain::Chain;
-use handoff_consensus::{ConsensusError, ConsensusMessage};
+use handoff_consensus::ConsensusError;
 use handoff_storage::JournalRecord;
 use handoff_types::{CommittedBlocks, Time};
 
@@ -32,12 +32,12 @@ impl Replica {
         host: &mut dyn Host,
     ) -> Result<(), ConsensusError> {
         let (consensus, now) = (&mut self.epochs.current.consensus, host.get_time().monotonic);
-        let next_height = consensus.get_head().height.next();
+        let next_height = consensus.core.get_head().height.next();
         let (certificate, _) = page.proof.get_commit();
         if page.blocks.first().is_none_or(|block| block.header.height <= next_height)
-            || certificate.get_target().epoch != consensus.get_epoch()
+            || certificate.get_target().epoch != consensus.core.get_epoch()
         {
-            let (head, blocks) = (consensus.get_head().height, page.blocks.clone());
+            let (head, blocks) = (consensus.core.get_head().height, page.blocks.clone());
             self.apply_page(page, true, host);
             let executed = head.next()..=self.chain.get_head().height;
             for block in blocks.iter().filter(|it| executed.contains(&it.header.height)) {
@@ -45,7 +45,7 @@ impl Replica {
             }
             return Ok(());
         }
-        consensus.handle_message(None, ConsensusMessage::Certificate(certificate), now)?;
+        consensus.handle_certificate(&certificate, now)?;
         self.receive_fetched_blocks(page.blocks.into_iter().rev().collect(), now)
     }
 

@@ -214,7 +214,7 @@ impl Replica {
         // leader is at fault, so it appeals without a complaint, and no new term restarts its wait.
         let bound = InclusionBound {
             timeout: consensus.get_inclusion_timeout() + round_trip.unwrap_or(commit_timeout),
-            block_interval: consensus.get_timing().block_interval,
+            block_interval: consensus.get_tuning().block_interval,
             term_started_at: round_trip.map_or(Duration::ZERO, |_| consensus.get_term_start_time()),
         };
         let report =

@@ -1,16 +1,12 @@
 //! Decoding peers' messages and routing each to the component that owns it.
 
-use std::sync::Arc;
-
 use handoff_consensus::{ConsensusError, ConsensusMessage};
 use handoff_mempool::Purpose;
-use handoff_types::{
-    Certificate, Epoch, Peer, Phase, SWITCH_TAIL_LENGTH, Term, ValidatorIndex, decode,
-};
+use handoff_types::{Epoch, Peer, Term, ValidatorIndex, decode};
 
 use super::Replica;
 use super::peer_limits::Sender;
-use crate::{Delivery, Host, MAX_REPLICA_MESSAGE_BYTES, Message};
+use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message};
 
 /// The followed term and leader of each live epoch. Early messages are retried when it changes.
 pub(super) type Leaderships = [Option<(Epoch, Term, Option<ValidatorIndex>)>; 2];
@@ -88,15 +84,6 @@ impl Replica {
         }
     }
 
-    /// On shared cores, a node on whose commit nobody waits saves a pairing by executing two blocks
-    /// at once, after it has verified the second one's certificate.
-    fn can_defer_commit(&self, certificate: &Certificate) -> bool {
-        self.epochs.current.consensus.is_commit_deferrable(certificate)
-            && matches!(self.get_state().phase, Phase::Active)
-            && !self.observers.has_subscribers()
-            && !self.mempool.is_awaiting_commit()
-    }
-
     fn dispatch_message(
         &mut self,
         sender: &Sender,
@@ -106,27 +93,11 @@ impl Replica {
         let now = host.get_time().monotonic;
         let Sender { identity, source, .. } = *sender;
         match message {
-            Message::Consensus(ConsensusMessage::Certificate(it)) if self.can_defer_commit(&it) => {
-            }
-            Message::Proposal { mut proposal, payload } => {
-                proposal.certificates.retain(|it| !self.can_defer_commit(it));
+            Message::Proposal { proposal, payload } => {
                 self.receive_proposal(sender, proposal, payload, host)?
             }
             Message::SignedProposal { proposal, payload, signature } if sender.is_validator() => {
                 self.receive_signed_proposal(sender, (proposal, payload, signature), host);
-            }
-            Message::EmptyProposals(proposals) if sender.is_validator() => {
-                for proposal in proposals.into_iter().take(SWITCH_TAIL_LENGTH as usize) {
-                    let (proposal, payload) =
-                        (Box::new(proposal), Delivery::Inline(Arc::default()));
-                    if !self.limits.is_penalized(sender, now) {
-                        self.handle_message(
-                            sender.clone(),
-                            Message::Proposal { proposal, payload },
-                            host,
-                        );
-                    }
-                }
             }
             Message::Shard(shard) if sender.is_validator() => {
                 self.assembler.add_shard(identity, shard, now);
@@ -205,7 +176,6 @@ impl Replica {
             }
             Message::Shard(_)
             | Message::SignedProposal { .. }
-            | Message::EmptyProposals(_)
             | Message::RelayedStreams(_)
             | Message::Proposers(_)
             | Message::Committed(_)
@@ -223,6 +193,6 @@ impl Replica {
     ) -> Result<(), ConsensusError> {
         let Some(live) = self.epochs.find_epoch(message.get_epoch()) else { return Ok(()) };
         let index = live.state.get_validators().find_peer(&sender.peer);
-        live.consensus.handle_message(index, message, host.get_time().monotonic)
+        live.consensus.handle_message(index, message, &self.safety, host.get_time().monotonic)
     }
 }

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_chain::Chain;
-use handoff_consensus::{ConsensusMessage, Effect, Timing};
+use handoff_consensus::Effect;
 use handoff_dissemination::{Assembler, Fetcher, Localities};
 use handoff_mempool::{FlowTuning, Mempool};
 use handoff_signer::{Keyring, SafetyRules};
@@ -73,6 +73,7 @@ pub(crate) struct Replica {
     next_tick_at: Option<Duration>,
     next_measurement_at: Duration,
     timeout_count: u64,
+    takeover_count: u64,
 }
 
 impl Replica {
@@ -87,18 +88,18 @@ impl Replica {
         mut randomness: Randomness,
     ) -> Self {
         let safety = SafetyRules::new(record, &keyring.iter_identities().collect::<Vec<_>>());
-        let timing = Timing::new(chain.get_parameters(), options.has_shared_cores);
         let environment = Environment { keyring: &keyring, safety: &safety, now: Duration::ZERO };
         let mut commands = commands::CommandPool::default();
         commands.follow_state(chain.get_view());
+        let epochs = LiveEpochs::new(&chain, blocks, options.has_shared_cores, environment);
         Self {
-            epochs: LiveEpochs::new(&chain, blocks, options.has_shared_cores, environment),
             mempool: Mempool::new(
                 spec.get_chain_id(),
                 options.max_pending_transactions,
                 FlowTuning::DEFAULT,
             ),
-            fetcher: Fetcher::new(timing.silence_margin / 4),
+            fetcher: Fetcher::new(epochs.current.consensus.get_tuning().stage_margin / 4),
+            epochs,
             verification: Default::default(),
             recovery: recovery::Recovery::new(&mut randomness),
             spec,
@@ -123,6 +124,7 @@ impl Replica {
             next_tick_at: None,
             next_measurement_at: Duration::ZERO,
             timeout_count: 0,
+            takeover_count: 0,
         }
     }
 
@@ -167,7 +169,7 @@ impl Replica {
     }
 
     fn apply_effects(&mut self, host: &mut dyn Host) {
-        let mut has_timed_out = false;
+        let mut has_left_branch = false;
         for live in self.epochs.iter_mut() {
             while let Some(effect) = live.consensus.pop_effect() {
                 match effect {
@@ -176,15 +178,17 @@ impl Replica {
                     }
                     Effect::VerifyPayload(block) => self.verification.add_block(block),
                     Effect::Send(recipients, message) => {
-                        self.timeout_count +=
-                            u64::from(matches!(message, ConsensusMessage::Timeout(_)));
                         Message::Consensus(message).send(&live.list_recipients(recipients), host);
                     }
-                    Effect::TermTimedOut => has_timed_out = true,
+                    Effect::BranchChanged => has_left_branch = true,
+                    Effect::TermTimedOut => {
+                        (has_left_branch, self.timeout_count) = (true, self.timeout_count + 1)
+                    }
+                    Effect::TakeoverCommitted => self.takeover_count += 1,
                 }
             }
         }
-        if has_timed_out {
+        if has_left_branch {
             self.follow_branch(host);
         }
     }

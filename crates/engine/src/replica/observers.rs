@@ -88,10 +88,6 @@ impl Observers {
         }
     }
 
-    pub fn has_subscribers(&self) -> bool {
-        !self.subscribed_until.is_empty()
-    }
-
     fn list_subscribers(&self) -> Vec<PublicKey> {
         self.subscribed_until.keys().copied().collect()
     }
@@ -131,7 +127,7 @@ impl Replica {
             return;
         }
         // Under load, a proposer has no capacity left for a copy of every block.
-        let is_loaded = !self.get_load_delay(now).is_zero();
+        let is_loaded = self.is_loaded();
         let busy_peers =
             if is_loaded { self.observers.get_upstream_proposers().to_vec() } else { Vec::new() };
         let max_silence = self.epochs.current.consensus.get_base_timeout();

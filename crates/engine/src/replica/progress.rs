@@ -135,12 +135,12 @@ impl Replica {
         let is_stalled = self.recovery.measure_stall(current, &self.progress, now).is_some();
         let progress = Message::Progress {
             height: self.chain.get_head().height,
-            certificates: Box::new(current.consensus.get_certificates().clone()),
+            certificates: Box::new(current.consensus.core.get_certificates().clone()),
             next_certificates: self
                 .epochs
                 .next
                 .as_ref()
-                .map(|it| Box::new(it.consensus.get_certificates().clone())),
+                .map(|it| Box::new(it.consensus.core.get_certificates().clone())),
             stalled_challenge: is_stalled.then_some(challenge),
             has_record: super::recovery::get_recovery_state(current, &self.safety)
                 != crate::RecoveryState::AwaitingNonce,
@@ -176,7 +176,7 @@ impl Replica {
             view: live.state.clone(),
             head,
             log_size: self.chain.get_log_size(),
-            round: live.consensus.get_round(),
+            round: live.consensus.core.get_round(),
             leader: live.consensus.get_leader(),
             own_index: live.consensus.get_own_index(),
             recovery: super::recovery::get_recovery_state(live, &self.safety),
@@ -185,6 +185,7 @@ impl Replica {
             peer_height: advertised_height.unwrap_or_default().max(head.height),
             pending_transaction_count: self.mempool.count_pending(),
             timeout_count: self.timeout_count,
+            takeover_count: self.takeover_count,
         }));
     }
 }

@@ -2,22 +2,21 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_consensus::{Proposal, Recipients, VoteGroup};
+use handoff_consensus::{Proposal, VoteGroup};
 use handoff_dissemination::{Broadcast, Localities, compress_payload, plan_broadcast};
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
-    Block, Epoch, Payload, Phase, PublicKey, Round, TransactionId, ValidatorIndex, encode,
+    Block, Epoch, Payload, PublicKey, Round, TransactionId, ValidatorIndex, encode,
     get_encoded_size,
 };
 
 use super::Replica;
 use super::block_sizer::MIN_CONTENT_BYTES;
 use super::epochs::LiveEpoch;
-use crate::{Delivery, Host, MIN_CPU_BOUND_VALIDATOR_COUNT, Message, RelayPlan, hash_proposal};
+use crate::{Delivery, Host, Message, RelayPlan, hash_proposal};
 
 /// It leaves room for what compression may add.
 const MAX_BLOCK_BYTES: usize = MAX_PAYLOAD_BYTES - (16 << 10);
@@ -34,36 +33,11 @@ const MAX_SHARED_CORE_INLINE_BYTES: usize = 32 << 20;
 pub(super) const MAX_RELAYED_INLINE_BYTES: usize = 40 << 10;
 /// The leader serves a smaller group itself.
 const MIN_RELAYED_GROUP_SIZE: usize = 4;
-/// The time since the freeze in which a DKG lacks CPU time. A later one lacks validators.
-const SLOW_DKG_AGE_MS: Range<u64> = 400..5000;
-const SLOW_DKG_DELAY: Duration = Duration::from_millis(35);
 
 impl Replica {
-    /// Returns the time that the present load adds between two blocks.
-    pub(super) fn get_load_delay(&self, now: Duration) -> Duration {
-        let timing = self.epochs.current.consensus.get_timing();
-        timing.compute_load_delay(self.block_sizer.get_transaction_rate(now))
-    }
-
-    /// Returns the time that a slow DKG on shared cores adds between two blocks. The DKG gets only
-    /// the CPU time that the rounds leave, and fewer rounds carry the same transactions for less.
-    fn get_dkg_delay(&self) -> Duration {
-        let (state, timing) = (self.get_state(), self.epochs.current.consensus.get_timing());
-        let get_age_ms = |at_ms| self.chain.get_head().timestamp_ms.saturating_sub(at_ms);
-        let age_ms = state.summary.freeze_timestamp_ms.map_or(0, get_age_ms);
-        let is_slow = timing.has_shared_cores
-            && state.get_validators().get_members().len() >= MIN_CPU_BOUND_VALIDATOR_COUNT
-            && matches!(state.phase, Phase::Frozen { .. })
-            && SLOW_DKG_AGE_MS.contains(&age_ms);
-        if is_slow { SLOW_DKG_DELAY.min(timing.silence_margin / 2) } else { Duration::ZERO }
-    }
-
-    /// Returns the size of a block at the recent peak of the load.
-    pub(super) fn estimate_block_bytes(&self, now: Duration) -> usize {
-        let timing = self.epochs.current.consensus.get_timing();
-        let interval = timing.block_interval + self.get_load_delay(now);
-        ((self.block_sizer.get_peak_rate(now) * interval.as_secs_f64()) as usize)
-            .min(MAX_BLOCK_BYTES)
+    /// Whether the recent blocks were too large to travel inside their proposals.
+    pub(super) fn is_loaded(&self) -> bool {
+        self.epochs.current.consensus.get_block_bytes() > MAX_RELAYED_INLINE_BYTES
     }
 
     /// Proposes one block if one is due. Otherwise returns when one will be.
@@ -74,34 +48,20 @@ impl Replica {
             Some((live.state.get_epoch(), live.consensus.get_proposal_slot(&self.safety)?))
         });
         let (epoch, slot) = slot.ok_or(None)?;
-        if slot.is_padding {
-            self.propose_padding(epoch, host);
-            return Ok(());
-        }
         if now >= slot.busy_at {
             self.follow_branch(host);
         }
         let state = &self.epochs.current.state;
         let has_command =
             epoch == current_epoch && !slot.has_command && self.commands.has_command(state, now);
-        let load_delay = self.get_load_delay(now).max(self.get_dkg_delay());
-        let due_at = if has_command || self.mempool.has_payload() {
-            slot.busy_at + load_delay
-        } else {
-            slot.idle_at.max(slot.busy_at + load_delay)
-        };
+        let due_at =
+            if has_command || self.mempool.has_payload() { slot.busy_at } else { slot.idle_at };
         if now < due_at {
             return Err(Some(due_at));
         }
-        if self.options.has_shared_cores
-            && let Some(at) = self.epochs.get_overlap_deadline(epoch).filter(|at| now < *at)
-        {
-            return Err(Some(at));
-        }
         let (mut payload, mut ids) = (Payload::default(), Vec::new());
         // Under load, the tail's first block takes what is queued, and the next epoch's the rest.
-        let is_idle_tail =
-            slot.is_tail && !load_delay.is_zero() && self.block_sizer.has_just_sent(now);
+        let is_idle_tail = slot.is_tail && self.is_loaded() && self.block_sizer.has_just_sent(now);
         if !slot.must_be_empty && !is_idle_tail {
             payload.command = has_command.then(|| self.commands.get_command(state, now)).flatten();
             let commit_delay = slot.oldest_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
@@ -113,24 +73,6 @@ impl Replica {
         }
         self.propose_block(epoch, Arc::new(payload), ids, host);
         Ok(())
-    }
-
-    /// Fills the tail up to its last block with one message, which wakes each recipient once.
-    fn propose_padding(&mut self, epoch: Epoch, host: &mut dyn Host) {
-        let live = self.epochs.find_epoch(epoch).expect("the epoch of a proposal slot is live");
-        let mut proposals = Vec::new();
-        while live.consensus.get_proposal_slot(&self.safety).is_some_and(|slot| slot.is_padding) {
-            let get_round_trip = live.bind_round_trips(host);
-            proposals.push(live.consensus.propose(
-                Arc::default(),
-                &[],
-                &get_round_trip,
-                host.get_time(),
-            ));
-        }
-        let mut recipients = live.list_recipients(Recipients::AllValidators);
-        recipients.extend(live.list_non_voters());
-        Message::EmptyProposals(proposals).send(&recipients, host);
     }
 
     fn get_shared_core_content_bytes(&self) -> usize {
@@ -156,8 +98,7 @@ impl Replica {
         let now = host.get_time();
         let live = self.epochs.find_epoch(epoch).expect("the epoch of a proposal slot is live");
         let has_shared_cores = self.options.has_shared_cores;
-        let localities =
-            if has_shared_cores { Vec::new() } else { list_localities(live, &self.localities) };
+        let localities = list_localities(live, &self.localities);
         let proposal =
             live.consensus.propose(payload.clone(), &localities, &live.bind_round_trips(host), now);
         let header = proposal.header.clone();
@@ -165,12 +106,12 @@ impl Replica {
         let (groups, near_index) = group_recipients(live, &proposal, &self.localities, host);
         let (mut aggregators, mut recipients) =
             split_recipients(live, &proposal, groups.concat(), now.monotonic);
-        if has_shared_cores {
-            // The copies leave one after another, so the votes that count most should start first.
-            let validators = live.state.get_validators();
-            let get_stake = |it: &_| validators.find_identity(it).map(|it| validators[it].stake);
-            recipients.sort_by_cached_key(|it| Reverse(get_stake(it)));
-        }
+        // The copies leave one after another, so the standbys and the largest voters come first.
+        let validators = live.state.get_validators();
+        let get_priority =
+            |index| (proposal.routing.standbys.contains(&index), validators[index].stake);
+        recipients
+            .sort_by_cached_key(|peer| Reverse(validators.find_identity(peer).map(get_priority)));
         let max_inline_bytes =
             if has_shared_cores { MAX_SHARED_CORE_INLINE_BYTES } else { MAX_INLINE_BYTES };
         let payload_bytes = get_encoded_size(&payload);
@@ -186,7 +127,8 @@ impl Replica {
             let plan = RelayPlan::new(&groups, near_index, live.state.get_validators());
             (Delivery::Shards { manifest, plan }, shards)
         };
-        if let Some(voter) = live.consensus.get_voter().filter(|_| !aggregators.is_empty()) {
+        let signer = live.consensus.get_voter().filter(|_| !aggregators.is_empty());
+        if signer.is_some() {
             // The relays do not depend on an aggregator, since every locality needs their shards.
             for relay in shards.iter().flat_map(|(relays, _)| relays) {
                 if !aggregators.contains(relay) {
@@ -194,13 +136,16 @@ impl Replica {
                 }
             }
             recipients.retain(|recipient| !aggregators.contains(recipient));
+        }
+        // A standby that lacks a block which the voters have cannot take over.
+        Message::Proposal { proposal: Box::new(proposal.clone()), payload: delivery.clone() }
+            .send(&recipients, host);
+        if let Some(voter) = signer {
             let signature =
                 voter.membership.keys.sign_proposal(&hash_proposal(&proposal, &delivery));
-            let (proposal, payload) = (Box::new(proposal.clone()), delivery.clone());
+            let (proposal, payload) = (Box::new(proposal), delivery);
             Message::SignedProposal { proposal, payload, signature }.send(&aggregators, host);
         }
-        Message::Proposal { proposal: Box::new(proposal), payload: delivery }
-            .send(&recipients, host);
         shards.into_iter().for_each(|(relays, shard)| Message::Shard(shard).send(&relays, host));
         tracing::trace!(%epoch, round = %header.round, "proposed");
         self.record_proposed_block(&Block { header, payload }, Some(ids), now.monotonic);
@@ -210,10 +155,10 @@ impl Replica {
 /// Returns the aggregators that pass the proposal on, and the `recipients` that they do not cover.
 ///
 /// A term's first proposal after a timeout goes directly to everyone, as does any proposal to a
-/// validator that complains or bypasses its aggregator.
+/// standby, and to a validator that complains or bypasses its aggregators.
 fn split_recipients(
     live: &LiveEpoch,
-    Proposal { header, justification, routing, .. }: &Proposal,
+    Proposal { justification, routing, .. }: &Proposal,
     recipients: Vec<PublicKey>,
     now: Duration,
 ) -> (Vec<PublicKey>, Vec<PublicKey>) {
@@ -223,15 +168,17 @@ fn split_recipients(
     };
     let groups: Vec<_> =
         routing.groups.iter().filter(|_| justification.is_none()).filter(is_large).collect();
+    let direct_recipients =
+        [live.consensus.list_bypassing_voters(now), routing.standbys.clone()].concat();
     let (mut aggregators, mut uncovered) = (Vec::new(), Vec::new());
     for recipient in recipients {
         let find_group =
             |index| Some((index, groups.iter().find(|it| it.members.contains(index))?));
         match validators.find_identity(&recipient).and_then(find_group) {
-            Some((index, group)) if group.get_aggregator(header.round) == index => {
+            Some((index, group)) if group.aggregators.contains(&index) => {
                 aggregators.push(recipient)
             }
-            Some((index, _)) if !live.consensus.needs_direct_proposals(index, now) => {}
+            Some((index, _)) if !direct_recipients.contains(&index) => {}
             _ => uncovered.push(recipient),
         }
     }

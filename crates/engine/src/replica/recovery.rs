@@ -92,9 +92,9 @@ impl Recovery {
         safety: &mut SafetyRules,
     ) {
         if index >= self.first_nonce_index && !safety.has_recovered_all_keys() {
-            tracing::info!(epoch = %consensus.get_epoch(), "recovered: the nonce is committed");
+            tracing::info!(epoch = %consensus.core.get_epoch(), "recovered: the nonce is committed");
             consensus.abandon_for_recovery(safety, true);
-            safety.recover_with_nonce(consensus.get_epoch(), follows_switch);
+            safety.recover_with_nonce(consensus.core.get_epoch(), follows_switch);
         }
     }
 

@@ -61,7 +61,7 @@ fn only_a_quorum_moves_the_signer_to_another_branch() {
         let prepare = fixture.build_prepare(&[&fork], Some(certificate.clone()));
         assert_refused(request_vote(&service, prepare), INVALID);
         assert_refused(request_vote(&service, VoteRequest::Commit(certificate.clone())), INVALID);
-        let timeout = VoteRequest::Timeout { term: Term(1), highest: certificate };
+        let timeout = VoteRequest::Timeout { term: Term(1), highest: certificate, previous: None };
         assert_refused(request_vote(&service, timeout), INVALID);
     }
     let request = fixture.build_prepare(&[&fork], Some(fixture.certify_block(&twin, QUORUM)));
@@ -92,7 +92,7 @@ fn a_timeout_reports_the_lock_and_ends_the_term_across_restarts() {
     let message = lock.get_target().encode_message(VoteKind::Commit, &fixture.chain_id);
     assert_signed(&fixture, request_once(VoteRequest::Commit(lock.clone())), &message);
 
-    let build_timeout = |highest| VoteRequest::Timeout { term: Term(1), highest };
+    let build_timeout = |highest| VoteRequest::Timeout { term: Term(1), highest, previous: None };
     let response = request_once(build_timeout(fixture.get_root_certificate()));
     assert!(matches!(response, Response::Locked(reported) if *reported == lock));
     let message =
@@ -119,7 +119,7 @@ fn only_a_signed_handoff_starts_an_epoch() {
     };
     let request_timeout = || {
         let highest = Certificate::for_epoch_start(Epoch(1), start_hash);
-        let request = VoteRequest::Timeout { term: Term(1), highest }.into();
+        let request = VoteRequest::Timeout { term: Term(1), highest, previous: None }.into();
         send_request(&service, ConsensusRequest::Vote { epoch: Epoch(1), request })
     };
     let start = fixture.build_start(1, start_hash);
@@ -157,9 +157,23 @@ fn a_false_start_block_gives_no_timeout_that_hides_the_lock_of_another_epoch() {
     send_request(&service, ConsensusRequest::Follow { handoffs, epochs });
 
     let highest = Certificate::for_epoch_start(Epoch(1), genesis_hash);
-    let request = VoteRequest::Timeout { term: Term(1), highest }.into();
+    let request = VoteRequest::Timeout { term: Term(1), highest, previous: None }.into();
     let response = send_request(&service, ConsensusRequest::Vote { epoch: Epoch(1), request });
     let Response::Signature(signature) = response else { panic!("expected a signature") };
     let message = encode_timeout_message(Epoch(0), &genesis_hash, Term(1), Round(0));
     assert_ne!(signature, fixture.keys[0].expose_consensus_key().sign(&message));
+}
+
+#[test]
+fn a_timeout_needs_a_valid_certificate_that_its_term_has_begun() {
+    let (fixture, root_round) = (Fixture::new(), build_round(0, 0));
+    let service = fixture.start_service();
+    let request_timeout = |signers: Option<_>| {
+        let previous = signers.map(|signers| fixture.certify_timeout(Term(1), root_round, signers));
+        let highest = fixture.get_root_certificate();
+        request_vote(&service, VoteRequest::Timeout { term: Term(2), highest, previous })
+    };
+    assert_refused(request_timeout(None), UNSAFE);
+    assert_refused(request_timeout(Some(MINORITY)), INVALID);
+    assert!(matches!(request_timeout(Some(QUORUM)), Response::Signature(_)));
 }

@@ -307,11 +307,6 @@ impl Generator {
                     .iter()
                     .try_for_each(|block| self.propose_block(simulation, block, carrier));
             }
-            Carrier::ProposalBatch => {
-                let create_proposal =
-                    |block: &Block| Some(*self.create_proposal(&block.header, carrier)?);
-                Message::EmptyProposals(blocks.iter().map(create_proposal).collect::<Option<_>>()?)
-            }
             Carrier::Blocks => Message::Blocks(blocks.to_vec()),
             Carrier::CommittedPage => {
                 let certificate = simulation.checker.newest_certificate.clone()?.quorum;

@@ -5,7 +5,9 @@ use handoff_crypto::ConsensusSignature;
 use handoff_dkg::Message as KeyMessage;
 use handoff_engine::{Delivery, Message, hash_proposal};
 use handoff_signer::Membership;
-use handoff_types::{Block, Epoch, MultiSignature, encode_timeout_message};
+use handoff_types::{
+    Block, Epoch, MultiSignature, encode_complaint_message, encode_timeout_message,
+};
 
 use super::Generator;
 use crate::Simulation;
@@ -85,8 +87,13 @@ impl Generator {
                 let signature = sign_bytes(partial.target.encode_message(partial.kind, chain_id))?;
                 partial.votes = MultiSignature { signers, signature };
             }
+            ConsensusMessage::Complaint(complaint) => {
+                let root_hash = &simulation.get_model().find_epoch(epoch)?.start_block_hash;
+                complaint.signature =
+                    sign_bytes(encode_complaint_message(epoch, root_hash, complaint.term))?;
+            }
             ConsensusMessage::Timeout(timeout) => {
-                let Timeout { term, certificates, signature } = &mut **timeout;
+                let Timeout { term, certificates, signature, .. } = &mut **timeout;
                 let root_hash = &simulation.get_model().find_epoch(epoch)?.start_block_hash;
                 let lock_round = certificates.highest.get_round();
                 *signature =

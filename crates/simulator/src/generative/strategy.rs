@@ -46,7 +46,6 @@ pub(super) enum Carrier {
     /// A signed proposal, which honest aggregators relay.
     RelayedProposal,
     Shards,
-    ProposalBatch,
     /// A fetch response that nobody has requested.
     Blocks,
     CommittedPage,
@@ -73,7 +72,7 @@ impl BlockRule {
         let (round_count, term_count) =
             (randomness.sample_choice([0, 2, 2, 500]), randomness.sample_choice([1, 2]));
         let rounds = [Add(round_count), NextBoundary, AddTerms(term_count), AddTerms(1 << 20)];
-        let carriers = [Shards, ProposalBatch, Blocks, Blocks, CommittedPage, Response, Withheld];
+        let carriers = [Shards, Blocks, Blocks, CommittedPage, Response, Withheld];
         let [has_other_round, has_other_payload, has_other_carrier] =
             [(); 3].map(|()| randomness.sample_chance(deviation_percent));
         Self {

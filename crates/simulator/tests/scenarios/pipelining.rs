@@ -97,8 +97,10 @@ fn transfers_in_the_shards_of_a_failed_leader_commit_under_the_next() -> Outcome
 fn a_backlog_commits_without_a_resend() -> Outcome {
     let mut simulation = start_distant_network(7, LONG_EPOCH_MS)?;
     let leader = simulation.find_leader().unwrap();
-    let state = filter_with_state(&mut simulation, |count: &mut usize, packet| {
-        if let Content::Consensus(Message::Stream(segment)) = packet.content {
+    let state = filter_with_state(&mut simulation, move |count: &mut usize, packet| {
+        if let Content::Consensus(Message::Stream(segment)) = packet.content
+            && packet.recipient == leader
+        {
             *count += segment.transactions.len();
         }
         Verdict::Deliver
@@ -177,14 +179,22 @@ fn count_votes_for_shard(is_forged: bool) -> Result<usize, Violation> {
     let leader = simulation.find_leader().unwrap();
     simulation.make_byzantine(leader, &[], 0);
     let held = filter_with_state(&mut simulation, |held: &mut Option<_>, packet| {
-        let Content::Consensus(Message::Proposal { proposal, .. }) = packet.content else {
+        let Content::Consensus(Message::Proposal { proposal, payload }) = packet.content else {
             return Verdict::Deliver;
         };
-        *held = Some(proposal.clone());
+        *held = Some((proposal.clone(), payload.clone()));
         Verdict::Drop
     });
+    // The proposal before it announces the delay, so that no standby takes over.
     simulation.run_until(TIMEOUT, |_| held.borrow().is_some())?;
-    let mut proposal = held.take().unwrap();
+    let (mut proposal, payload) = held.take().unwrap();
+    proposal.max_gap_ms = u16::MAX;
+    let bytes = encode(&Message::Proposal { proposal, payload });
+    for node in (0..VALIDATOR_COUNT).filter(|node| *node != leader) {
+        simulation.inject_message(leader, node, Channel::Consensus, bytes.clone());
+    }
+    simulation.run_until(TIMEOUT, |_| held.borrow().is_some())?;
+    let (mut proposal, _) = held.take().unwrap();
     let mut transaction = simulation.get_model().log[0].transaction.clone();
     transaction.body.nonce.0 += u64::from(is_forged);
     let content = Payload { transactions: vec![transaction], ..Payload::default() };
@@ -277,7 +287,8 @@ fn a_leader_sends_large_payloads_only_to_its_own_region_and_the_aggregators() ->
     let ids = nodes.map(|node| simulation.submit_transfers(node, 15_000)).concat();
     wait_for_commits(&mut simulation, ids)?;
     let (remote_counts, fetch_count) = state.take();
-    assert_eq!(remote_counts.into_values().collect::<BTreeSet<_>>(), [4].into());
+    // Each other region has two aggregators, and one of those regions has a standby.
+    assert_eq!(remote_counts.into_values().collect::<BTreeSet<_>>(), [9].into());
     assert_eq!(fetch_count, 0);
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! With `has_shared_cores`, only the largest validators vote, and the others replace any that fail.
+//! The numbers that `has_shared_cores` selects, with a window of one block.
 
 use std::collections::BTreeSet;
 
@@ -7,8 +7,8 @@ use handoff_types::{Term, VoteKind};
 
 use crate::{
     Config, Duration, Fault, INDEFINITELY, NodeIndex, Outcome, Packet, SECOND, Simulation, Verdict,
-    Violation, drop_if, filter_with_state, find_votes, get_count, list_nodes,
-    start_configured_network, wait_for_handoffs,
+    Violation, drop_if, filter_with_state, find_votes, list_nodes, start_configured_network,
+    wait_for_handoffs,
 };
 
 const VALIDATOR_COUNT: usize = 20;
@@ -32,20 +32,7 @@ fn select_faulty_nodes(simulation: &Simulation) -> (Vec<NodeIndex>, Vec<NodeInde
 }
 
 #[test]
-fn the_smallest_validators_commit_without_voting() -> Outcome {
-    let mut simulation = start_shared_network(1, 60_000)?;
-    let voters = filter_with_state(&mut simulation, |voters: &mut BTreeSet<_>, packet| {
-        voters.extend(find_votes(packet).map(|_| packet.sender));
-        Verdict::Deliver
-    });
-    simulation.check_latency(&list_nodes(&simulation), 2 * SECOND, MAX_LATENCY)?;
-    assert!(voters.borrow().len() >= 13, "the voters are {voters:?}");
-    assert!(voters.borrow().iter().all(|node| *node < 16), "the voters are {voters:?}");
-    Ok(())
-}
-
-#[test]
-fn backup_voters_replace_validators_that_stop() -> Outcome {
+fn large_validators_that_stop_cause_no_timeout() -> Outcome {
     for fault in [Fault::Pause, Fault::Kill] {
         let mut simulation = start_shared_network(2, 60_000)?;
         let (faulty_nodes, other_nodes) = select_faulty_nodes(&simulation);
@@ -56,7 +43,7 @@ fn backup_voters_replace_validators_that_stop() -> Outcome {
 }
 
 #[test]
-fn backup_voters_replace_validators_that_send_only_prepare_votes() -> Outcome {
+fn large_validators_that_send_only_prepare_votes_cause_no_timeout() -> Outcome {
     let mut simulation = start_shared_network(3, 60_000)?;
     let (faulty_nodes, other_nodes) = select_faulty_nodes(&simulation);
     simulation.set_filter(move |packet: &Packet| {
@@ -67,10 +54,9 @@ fn backup_voters_replace_validators_that_send_only_prepare_votes() -> Outcome {
 }
 
 #[test]
-fn a_tail_travels_in_one_message_and_takes_few_certificates() -> Outcome {
+fn a_tail_takes_few_certificates() -> Outcome {
     let mut simulation = start_shared_network(4, 4000)?;
     let epoch = simulation.get_model().get_epoch();
-    let message_count = get_count(&simulation, "messages of empty proposals");
     let rounds = filter_with_state(&mut simulation, move |rounds: &mut BTreeSet<_>, packet| {
         if let Some(ConsensusMessage::Vote(vote)) = packet.content.get_consensus_message()
             && vote.target.epoch == epoch
@@ -80,45 +66,9 @@ fn a_tail_travels_in_one_message_and_takes_few_certificates() -> Outcome {
         Verdict::Deliver
     });
     wait_for_handoffs(&mut simulation, 1)?;
-    assert_eq!(get_count(&simulation, "messages of empty proposals"), message_count + 1);
     let indices: Vec<_> = rounds.borrow().iter().map(|round| round.get_index()).collect();
     let [.., previous_index, last_index] = indices[..] else { panic!("no votes") };
     assert!(last_index - previous_index >= 12, "the voted indices are {indices:?}");
-    simulation.finish().map(drop)
-}
-
-#[test]
-fn the_next_epoch_proposes_only_after_the_boundary_has_its_commit_certificate() -> Outcome {
-    let mut simulation = start_shared_network(5, 4000)?;
-    let epoch = simulation.get_model().get_epoch();
-    let vote_epochs = filter_with_state(&mut simulation, |epochs: &mut Vec<_>, packet| {
-        if let Some(ConsensusMessage::Vote(vote)) = packet.content.get_consensus_message()
-            && vote.kind == VoteKind::Prepare
-        {
-            epochs.push(vote.target.epoch);
-        }
-        Verdict::Deliver
-    });
-    wait_for_handoffs(&mut simulation, 1)?;
-    simulation.run_for(SECOND)?;
-    let mut epochs = vote_epochs.borrow().clone();
-    epochs.dedup();
-    assert_eq!(epochs, [epoch, epoch.next()]);
-    Ok(())
-}
-
-#[test]
-fn a_validator_without_clients_verifies_every_second_commit_certificate() -> Outcome {
-    let mut simulation = start_shared_network(6, 60_000)?;
-    let leader = simulation.find_leader();
-    let mut backups = (16..VALIDATOR_COUNT).filter(|node| Some(*node) != leader);
-    let [busy_node, idle_node] = [(); 2].map(|()| backups.next().unwrap());
-    _ = [busy_node, idle_node].map(|node| simulation.take_usage(node));
-    simulation.check_latency(&[busy_node], 4 * SECOND, MAX_LATENCY)?;
-    let [busy_count, idle_count] =
-        [busy_node, idle_node].map(|node| simulation.take_usage(node).unwrap().work.pairing_count);
-    assert!(4 * idle_count < 3 * busy_count, "{idle_count} pairings against {busy_count}");
-    simulation.check_latency(&[idle_node], SECOND, MAX_LATENCY)?;
     simulation.finish().map(drop)
 }
 

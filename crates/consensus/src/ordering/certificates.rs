@@ -1,31 +1,27 @@
 //! The highest certificates of one epoch, which alone determine the current term.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use handoff_types::{
-    Certificate, ChainId, Epoch, Hash, Round, Term, TimeoutCertificate, ValidatorSet, VoteKind,
-};
+use handoff_types::{Certificate, Round, Term, TimeoutCertificate, VoteKind};
 
+use crate::context::EpochContext;
 use crate::{Certificates, ConsensusError};
 
 pub(crate) struct CertificateStore {
-    pub chain_id: ChainId,
-    pub validators: Arc<ValidatorSet>,
+    context: Arc<EpochContext>,
     start: Certificate,
-    /// All verified. `highest` is at least as high as the lock round of `timeout`.
+    /// All are verified. `highest` is at least as high as the lock round of `timeout`.
     certificates: Certificates,
+    /// The latest commit certificates, newest first.
+    commits: VecDeque<Certificate>,
 }
 
 impl CertificateStore {
-    pub fn new(
-        chain_id: ChainId,
-        validators: Arc<ValidatorSet>,
-        epoch: Epoch,
-        start_block_hash: Hash,
-    ) -> Self {
-        let start = Certificate::for_epoch_start(epoch, start_block_hash);
+    pub fn new(context: Arc<EpochContext>) -> Self {
+        let start = Certificate::for_epoch_start(context.epoch, context.start_block_hash);
         let certificates = Certificates { highest: start.clone(), commit: None, timeout: None };
-        Self { chain_id, validators, start, certificates }
+        Self { context, start, certificates, commits: VecDeque::new() }
     }
 
     pub fn get_certificates(&self) -> &Certificates {
@@ -36,31 +32,22 @@ impl CertificateStore {
         &self.certificates.highest
     }
 
+    pub fn iter_commits(&self) -> impl Iterator<Item = &Certificate> {
+        self.commits.iter()
+    }
+
     pub fn get_commit_round(&self) -> Round {
         self.certificates.commit.as_ref().map_or(Round(0), Certificate::get_round)
     }
 
-    pub fn get_epoch(&self) -> Epoch {
-        self.start.get_target().epoch
-    }
-
-    pub fn get_start_block_hash(&self) -> &Hash {
-        &self.start.get_target().block_hash
-    }
-
     /// Returns the term of the block that would follow the highest certificate without a timeout.
     pub fn get_certified_term(&self) -> Term {
-        self.get_highest().get_round().next().get_term().max(Term::FIRST)
+        self.get_highest().get_next_term()
     }
 
     pub fn get_term(&self) -> Term {
         let timeout = self.certificates.timeout.as_ref();
         timeout.map_or(self.get_certified_term(), |certificate| certificate.term.next())
-    }
-
-    pub fn check_epoch(&self, actual: Epoch) -> Result<(), ConsensusError> {
-        let expected = self.get_epoch();
-        if actual == expected { Ok(()) } else { Err(ConsensusError::Epoch { expected, actual }) }
     }
 
     /// Whether the certificate would replace one that this store holds.
@@ -72,17 +59,18 @@ impl CertificateStore {
     }
 
     pub fn verify_certificate(&self, certificate: &Certificate) -> Result<(), ConsensusError> {
-        self.check_epoch(certificate.get_target().epoch)?;
+        self.context.check_epoch(certificate.get_target().epoch)?;
         let Certificates { highest, commit, .. } = &self.certificates;
         if ![&self.start, highest].into_iter().chain(commit).any(|known| known == certificate) {
-            certificate.verify(&self.chain_id, &self.validators)?;
+            certificate.verify(&self.context.chain_id, &self.context.validators)?;
         }
         Ok(())
     }
 
     pub fn verify_timeout(&self, certificate: &TimeoutCertificate) -> Result<(), ConsensusError> {
         if self.certificates.timeout.as_ref() != Some(certificate) {
-            certificate.verify(self.get_epoch(), self.get_start_block_hash(), &self.validators)?;
+            let EpochContext { epoch, start_block_hash, validators, .. } = &*self.context;
+            certificate.verify(*epoch, start_block_hash, validators)?;
         }
         Ok(())
     }
@@ -95,6 +83,8 @@ impl CertificateStore {
         }
         if certificate.kind == VoteKind::Commit {
             self.certificates.commit = Some(certificate.clone());
+            self.commits.push_front(certificate.clone());
+            self.commits.truncate(self.context.tuning.leader_window.block_count);
         }
         if round > self.get_highest().get_round() {
             self.certificates.highest = certificate.clone();
@@ -103,12 +93,15 @@ impl CertificateStore {
         true
     }
 
-    /// `certificate` must be verified. It is ignored if it is old, or if it came without the
-    /// certificate that the next term must extend.
-    pub fn adopt_timeout(&mut self, certificate: &TimeoutCertificate) {
-        if certificate.term >= self.get_term()
+    /// Whether `certificate` begins a new term, and this store has the block that it must extend.
+    pub fn is_new_timeout(&self, certificate: &TimeoutCertificate) -> bool {
+        certificate.term >= self.get_term()
             && certificate.get_lock_round() <= self.get_highest().get_round()
-        {
+    }
+
+    /// `certificate` must be verified.
+    pub fn adopt_timeout(&mut self, certificate: &TimeoutCertificate) {
+        if self.is_new_timeout(certificate) {
             self.certificates.timeout = Some(certificate.clone());
         }
     }

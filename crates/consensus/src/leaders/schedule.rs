@@ -99,8 +99,13 @@ impl Schedule {
         candidates
     }
 
-    /// Returns an order for choosing aggregators, lowest first, that is random by stake.
-    pub(crate) fn rank_aggregator(&self, term: Term, index: ValidatorIndex) -> u128 {
+    /// Returns the validator at `step` of a rotation through the whole set.
+    pub(crate) fn find_rotation_member(&self, step: u64) -> ValidatorIndex {
+        self.full_rotation.find_member(step.wrapping_mul(ROTATION_STEP))
+    }
+
+    /// Returns an order for choosing aggregators and standbys, lowest first, that is random by stake.
+    pub(crate) fn rank_validator(&self, term: Term, index: ValidatorIndex) -> u128 {
         let hash = Domain::Leader.hash(&(self.seed, term, index));
         let sample = u64::from_le_bytes(std::array::from_fn(|offset| hash.0[offset]));
         (u128::from(sample) << 64) / self.validators.sum_stake([index])

@@ -1,0 +1,166 @@
+//! How slow the network is at present, and the timeouts that follow from that.
+//!
+//! A validator pings its peers in a rotation by stake, and each answer passes through both
+//! replicas' mailboxes. The estimates are medians, which less than 1/3 of stake cannot move. No
+//! timeout depends on the leader, except for an allowance for the bytes that this node has stored.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use handoff_types::{ValidatorIndex, compute_transfer_time};
+
+use crate::TuningProfile;
+
+#[derive(Clone, Copy, Default)]
+struct Delays {
+    /// The time that a ping and its answer took beyond the connection's round trip.
+    queue: Duration,
+    /// The time that the peer's votes wait for its disk and its signer.
+    sync: Duration,
+}
+
+#[derive(Clone)]
+enum Sample {
+    Pending { id: u64, peer: ValidatorIndex, expected_at: Duration },
+    Complete(Delays),
+}
+
+#[derive(Clone)]
+pub(crate) struct NetworkCondition {
+    pub tuning: TuningProfile,
+    /// The round trip within which the transport reaches a quorum.
+    pub quorum_round_trip: Duration,
+    /// The mean payload size of the recently committed blocks.
+    pub block_bytes: usize,
+    /// The factor by which late commits stretch the block interval.
+    pub slowdown: f64,
+    samples: VecDeque<Sample>,
+    median: Delays,
+    pub ping_count: u64,
+}
+
+impl NetworkCondition {
+    pub fn new(tuning: TuningProfile) -> Self {
+        Self {
+            tuning,
+            quorum_round_trip: Duration::ZERO,
+            block_bytes: 0,
+            slowdown: 1.0,
+            samples: vec![Sample::Complete(Delays::default()); tuning.ping_sample_count].into(),
+            median: Delays::default(),
+            ping_count: 0,
+        }
+    }
+
+    /// Returns the estimates for the next epoch, which gets no answers to this epoch's pings.
+    pub fn carry_over(&self, tuning: TuningProfile) -> Self {
+        let samples = vec![Sample::Complete(self.median); tuning.ping_sample_count].into();
+        Self { tuning, samples, ..self.clone() }
+    }
+
+    /// Records the ping with id `ping_count`. An idle `peer` would answer it at `expected_at`.
+    pub fn record_ping(&mut self, peer: ValidatorIndex, expected_at: Duration, now: Duration) {
+        let get_delays = |sample: &Sample| match *sample {
+            Sample::Complete(delays) => delays,
+            Sample::Pending { expected_at, .. } => {
+                Delays { queue: now.saturating_sub(expected_at), sync: self.median.sync }
+            }
+        };
+        let mut delays: Vec<_> = self.samples.iter().map(get_delays).collect();
+        let middle = delays.len() / 2;
+        self.median = Delays {
+            queue: delays.select_nth_unstable_by_key(middle, |delays| delays.queue).1.queue,
+            sync: delays.select_nth_unstable_by_key(middle, |delays| delays.sync).1.sync,
+        };
+        self.samples.pop_front();
+        self.samples.push_back(Sample::Pending { id: self.ping_count, peer, expected_at });
+    }
+
+    pub fn record_pong(&mut self, ping: (u64, ValidatorIndex), sync: Duration, now: Duration) {
+        for sample in &mut self.samples {
+            if let Sample::Pending { id, peer, expected_at } = *sample
+                && (id, peer) == ping
+            {
+                *sample = Sample::Complete(Delays { queue: now.saturating_sub(expected_at), sync });
+            }
+        }
+    }
+
+    pub fn record_committed_block(&mut self, payload_bytes: usize) {
+        self.block_bytes = (7 * self.block_bytes + payload_bytes) / 8;
+    }
+
+    /// A commit that is later than the farthest region explains has waited in a queue. Each block
+    /// costs the same packets and pairings at any size, so fewer blocks drain that queue.
+    pub fn record_commit_delay(&mut self, delay: Duration) {
+        let max_slowdown = self.tuning.max_slowdown;
+        let expected_delay = 3 * self.quorum_round_trip
+            + 2 * self.median.sync
+            + self.tuning.stage_margin.max(max_slowdown * self.tuning.block_interval);
+        let step = delay.div_duration_f64(expected_delay).sqrt().clamp(0.8, 1.1);
+        self.slowdown = (self.slowdown * step).clamp(1.0, max_slowdown.into());
+    }
+
+    pub fn get_queue_delay(&self) -> Duration {
+        self.median.queue
+    }
+
+    /// Returns what the present shortage of CPU time, disk or bandwidth may add to one vote phase.
+    /// A quorum waits for validators that are slower than the median, hence the factors.
+    pub fn get_load_allowance(&self) -> Duration {
+        4 * self.median.queue + 2 * self.median.sync
+    }
+
+    /// Returns how long one stage of a commit may take beyond its message delays.
+    pub fn get_stage_timeout(&self) -> Duration {
+        self.tuning.stage_margin
+            + self.get_load_allowance()
+            + compute_transfer_time(2 * self.block_bytes)
+    }
+
+    /// Returns how long a commit takes at most in a healthy network.
+    pub fn get_base_timeout(&self) -> Duration {
+        self.tuning.processing_margin + 2 * self.quorum_round_trip
+    }
+
+    /// Returns how long a commit of empty blocks may take. Validators that hang stay connected, so
+    /// the quorum that votes may be twice as distant as the measured one.
+    pub fn get_commit_timeout(&self) -> Duration {
+        self.get_base_timeout() + 2 * (self.quorum_round_trip + self.get_load_allowance())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_types::Parameters;
+
+    use super::{Duration, NetworkCondition, TuningProfile};
+
+    /// Pings three equal peers for two seconds. Peer `index` answers after `delays_ms[index]`.
+    fn measure_allowance(condition: &mut NetworkCondition, delays_ms: [Option<u64>; 3]) -> u128 {
+        for _ in 0..20 {
+            condition.ping_count += 1;
+            let (id, peer) = (condition.ping_count, (condition.ping_count % 3) as u16);
+            let now = condition.tuning.ping_interval * id as u32;
+            condition.record_ping(peer, now, now);
+            if let Some(delay) = delays_ms[usize::from(peer)].map(Duration::from_millis) {
+                condition.record_pong((id, peer), delay, now + delay);
+            }
+        }
+        condition.get_load_allowance().as_millis()
+    }
+
+    #[test]
+    fn only_a_majority_extends_the_timeouts_and_only_while_it_is_slow() {
+        let tuning = TuningProfile::new(&Parameters::default(), 3, false);
+        let mut condition = NetworkCondition::new(tuning);
+        for (delays_ms, expected_ms) in [
+            ([Some(1), Some(1), Some(60_000)], 6),
+            ([Some(1), Some(1), None], 6),
+            ([Some(1), Some(90), Some(90)], 540),
+            ([Some(1), Some(1), Some(1)], 6),
+        ] {
+            assert_eq!(measure_allowance(&mut condition, delays_ms), expected_ms, "{delays_ms:?}");
+        }
+    }
+}

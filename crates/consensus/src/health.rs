@@ -1,0 +1,68 @@
+//! This node's one view of which validators are running and which have misbehaved.
+
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use handoff_types::ValidatorIndex;
+
+/// What this node has observed of one validator. Each time is that of the latest such event.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PeerRecord {
+    /// It took part in consensus, by a message or by a signature in a sum.
+    pub active_at: Option<Duration>,
+    /// It answered a ping, and was able to lead.
+    pub answered_at: Option<Duration>,
+    /// This node replaced it as an aggregator.
+    pub failed_at: Option<Duration>,
+    /// It complained to this node, or sent it a vote past its aggregators.
+    pub bypassed_at: Option<Duration>,
+    /// A leader ended a term early for it.
+    pub abstained_at: Option<Duration>,
+    /// It has sent an invalid certificate or relayed proposal, so this node does not depend on it.
+    pub is_distrusted: bool,
+    /// It has sent an invalid signature, so its messages are ignored while it keeps its key.
+    pub has_invalid_signature: bool,
+}
+
+impl PeerRecord {
+    pub fn is_faulty(&self) -> bool {
+        self.is_distrusted || self.has_invalid_signature
+    }
+}
+
+pub(crate) struct PeerHealth(Vec<PeerRecord>);
+
+impl PeerHealth {
+    pub fn record_activity(
+        &mut self,
+        indices: impl IntoIterator<Item = ValidatorIndex>,
+        now: Duration,
+    ) {
+        indices.into_iter().for_each(|index| self[index].active_at = Some(now));
+    }
+}
+
+impl FromIterator<PeerRecord> for PeerHealth {
+    fn from_iter<I: IntoIterator<Item = PeerRecord>>(records: I) -> Self {
+        Self(records.into_iter().collect())
+    }
+}
+
+impl Index<ValidatorIndex> for PeerHealth {
+    type Output = PeerRecord;
+
+    fn index(&self, index: ValidatorIndex) -> &PeerRecord {
+        &self.0[usize::from(index)]
+    }
+}
+
+impl IndexMut<ValidatorIndex> for PeerHealth {
+    fn index_mut(&mut self, index: ValidatorIndex) -> &mut PeerRecord {
+        &mut self.0[usize::from(index)]
+    }
+}
+
+/// Whether `event_at` is less than `lifetime` ago.
+pub(crate) fn is_within(event_at: Option<Duration>, lifetime: Duration, now: Duration) -> bool {
+    event_at.is_some_and(|event_at| now < event_at + lifetime)
+}

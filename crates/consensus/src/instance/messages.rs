@@ -1,0 +1,221 @@
+//! Handling every message but a proposal.
+//!
+//! A certificate is verified only if it advances this node, so valid messages cost no more pairings
+//! than the chain has certificates, however often they are repeated or regrouped.
+
+use std::time::Duration;
+
+use handoff_signer::SafetyRules;
+use handoff_types::{Certificate, Round, Signers, TimeoutCertificate, ValidatorIndex, VoteKind};
+
+use super::Consensus;
+use crate::health::is_within;
+use crate::votes::Contribution;
+use crate::{Certificates, ConsensusError, ConsensusMessage, PartialAggregate, Vote};
+
+impl Consensus {
+    /// `sender` is `None` for a peer outside the set, of which only certificates count.
+    pub fn handle_message(
+        &mut self,
+        sender: Option<ValidatorIndex>,
+        message: ConsensusMessage,
+        safety: &SafetyRules,
+        now: Duration,
+    ) -> Result<(), ConsensusError> {
+        self.context.check_epoch(message.get_epoch())?;
+        let sender = sender.filter(|index| !self.health[*index].has_invalid_signature);
+        match (message, sender) {
+            (ConsensusMessage::Certificate(certificate), _) => {
+                let result = self.handle_certificate(&certificate, now);
+                if let Some(sender) = sender {
+                    self.health[sender].is_distrusted |= result.is_err();
+                    let signers = &certificate.quorum.votes.signers;
+                    self.record_delivery(sender, certificate.get_round(), signers, now);
+                }
+                result?;
+            }
+            (ConsensusMessage::Certificates(certificates), _) => {
+                self.handle_certificates(&certificates, now)?;
+            }
+            (_, None) => {}
+            (ConsensusMessage::Vote(vote), Some(sender)) => self.handle_vote(sender, &vote, now),
+            (ConsensusMessage::PartialAggregate(partial), Some(sender)) => {
+                self.handle_partial(sender, partial, now)?;
+            }
+            (ConsensusMessage::Complaint(complaint), Some(sender)) => {
+                self.handle_certificates(&complaint.certificates, now)?;
+                self.leadership.record_timeout_request(sender, complaint.term);
+                self.view_change.add_complaint(sender, &complaint, now);
+                (self.health[sender].active_at, self.health[sender].bypassed_at) =
+                    (Some(now), Some(now));
+            }
+            (ConsensusMessage::Retraction { .. }, Some(sender)) => {
+                self.view_change.remove_complaint(sender);
+            }
+            (ConsensusMessage::Timeout(timeout), Some(sender)) => {
+                self.handle_certificates(&timeout.certificates, now)?;
+                self.leadership.record_timeout_request(sender, timeout.term);
+                self.view_change.add_timeout(sender, &timeout)?;
+                self.health[sender].active_at = Some(now);
+            }
+            (ConsensusMessage::Abstention { term, .. }, Some(sender)) => {
+                let interval = self.context.tuning.abstention_interval;
+                if term == self.leadership.term
+                    && !is_within(self.health[sender].abstained_at, interval, now)
+                {
+                    self.succession.abstainers.insert(sender);
+                }
+            }
+            (ConsensusMessage::Ping { id, .. }, Some(sender)) => {
+                let pong = self.create_pong(id, safety);
+                self.outbox.send_message([sender], pong);
+            }
+            (ConsensusMessage::Pong { id, sync_delay_ms, can_lead, .. }, Some(sender)) => {
+                let sync_delay = Duration::from_millis(sync_delay_ms.into());
+                self.condition.record_pong((id, sender), sync_delay, now);
+                if can_lead {
+                    self.health[sender].answered_at = Some(now);
+                    self.succession.record_presence(&self.condition, sender, now);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn create_pong(&self, id: u64, safety: &SafetyRules) -> ConsensusMessage {
+        ConsensusMessage::Pong {
+            epoch: self.context.epoch,
+            id,
+            sync_delay_ms: self.own_votes.sync_delay.as_millis().try_into().unwrap_or(u16::MAX),
+            can_lead: self.find_voting_record(safety).is_some(),
+        }
+    }
+
+    pub fn handle_certificates(
+        &mut self,
+        Certificates { highest, commit, timeout }: &Certificates,
+        now: Duration,
+    ) -> Result<(), ConsensusError> {
+        for certificate in commit.iter().chain([highest]) {
+            self.handle_certificate(certificate, now)?;
+        }
+        timeout.iter().try_for_each(|timeout| self.handle_timeout_certificate(timeout, now))
+    }
+
+    pub fn handle_certificate(
+        &mut self,
+        certificate: &Certificate,
+        now: Duration,
+    ) -> Result<(), ConsensusError> {
+        self.context.check_epoch(certificate.get_target().epoch)?;
+        if self.core.store.is_new(certificate.kind, certificate.get_round()) {
+            self.core.store.verify_certificate(certificate)?;
+            self.adopt_certificate(certificate, now);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_timeout_certificate(
+        &mut self,
+        certificate: &TimeoutCertificate,
+        now: Duration,
+    ) -> Result<(), ConsensusError> {
+        if self.core.store.is_new_timeout(certificate) {
+            self.core.store.verify_timeout(certificate)?;
+            self.core.store.adopt_timeout(certificate);
+            self.update_term(now);
+        }
+        Ok(())
+    }
+
+    /// `certificate` must be verified.
+    pub(super) fn adopt_certificate(&mut self, certificate: &Certificate, now: Duration) {
+        if !self.core.store.adopt_certificate(certificate) {
+            return;
+        }
+        self.new_certificates.push(certificate.clone());
+        self.update_term(now);
+        self.aggregator.retry_contributions((&self.core, &self.router), now);
+        let round = certificate.get_round();
+        let is_current_term = round.get_term() == self.leadership.term;
+        // The signers of a block from before a timeout may have failed with its leader.
+        let is_timely = is_current_term || self.leadership.timeout_count == 0;
+        if is_timely {
+            let signers = certificate.quorum.votes.signers.list(&self.context.validators);
+            self.health.record_activity(signers.unwrap_or_default(), now);
+        }
+        if certificate.kind == VoteKind::Commit {
+            let delay = self.monitor.record_commit(&self.condition, (round, is_current_term), now);
+            delay.into_iter().for_each(|delay| self.condition.record_commit_delay(delay));
+            if is_timely {
+                self.monitor.last_timely_commit_at = Some(now);
+            }
+        }
+    }
+
+    /// Whether this node sums votes for any undecided block.
+    pub fn is_aggregating(&self) -> bool {
+        let has_role = |index| self.router.iter_routes().any(|route| route.is_collector(index));
+        self.outbox.is_own(self.leadership.leader) || self.outbox.own_index.is_some_and(has_role)
+    }
+
+    pub(super) fn handle_vote(&mut self, sender: ValidatorIndex, vote: &Vote, now: Duration) {
+        let Vote { kind, target, signature } = *vote;
+        self.health[sender].active_at = Some(now);
+        let is_addressee = |index: &ValidatorIndex| self.outbox.is_own(*index);
+        if self.outbox.is_own(self.leadership.leader)
+            && !self.outbox.is_own(sender)
+            && let Some(route) = self.router.find_route(target.round)
+            && !route.list_collectors(sender).iter().any(is_addressee)
+        {
+            self.health[sender].bypassed_at = Some(now);
+        }
+        // The proposal that has yet to arrive may name this node.
+        if self.is_aggregating() || !self.core.is_known_target(&target) {
+            let vote = Contribution::from_signer(&self.context.validators, sender, signature);
+            self.aggregator.add_contribution((&self.core, &self.router), (kind, target), vote, now);
+        }
+    }
+
+    fn handle_partial(
+        &mut self,
+        sender: ValidatorIndex,
+        PartialAggregate { kind, target, votes }: PartialAggregate,
+        now: Duration,
+    ) -> Result<(), ConsensusError> {
+        let signers = votes.signers.list(&self.context.validators)?;
+        let route = self.router.find_route(target.round);
+        if let Some(group) = route.and_then(|route| route.routing.find_served_group(sender)) {
+            let members = signers.iter().copied().filter(|index| group.members.contains(*index));
+            self.health.record_activity(members, now);
+        }
+        self.record_delivery(sender, target.round, &votes.signers, now);
+        let stake = self.context.validators.sum_stake(signers.iter().copied());
+        if stake > 0 {
+            let sum = Contribution { sender, signers, stake, signature: votes.signature };
+            self.aggregator.add_contribution((&self.core, &self.router), (kind, target), sum, now);
+        }
+        Ok(())
+    }
+
+    /// An aggregator does not keep its role by replaying old sums.
+    fn record_delivery(
+        &mut self,
+        sender: ValidatorIndex,
+        round: Round,
+        signers: &Signers,
+        now: Duration,
+    ) {
+        let lifetime = self.condition.get_commit_timeout();
+        if round >= self.core.store.get_commit_round() {
+            let is_active = |index| is_within(self.health[index].active_at, lifetime, now);
+            self.planner.record_delivery(sender, signers, is_active);
+        }
+    }
+
+    /// Records that the validator sent something that no honest aggregator sends. This node then
+    /// gives it no role, and does not depend on it for its votes.
+    pub fn distrust_validator(&mut self, index: ValidatorIndex) {
+        self.health[index].is_distrusted = true;
+    }
+}

@@ -1,0 +1,242 @@
+//! When this node finds its leader silent, and when it finds it at fault.
+//!
+//! Silence and slowness are separate. A leader says when its next proposal is due, which lets a
+//! standby notice a crash quickly. Slowness is judged by commits alone, so nothing that a leader
+//! merely sends postpones its replacement.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use handoff_types::{Header, Round, Time, compute_transfer_time};
+
+use crate::MAX_CLOCK_DRIFT_MS;
+use crate::condition::NetworkCondition;
+
+/// The backoff factor doubles at most this many times.
+const MAX_DOUBLINGS: u64 = 6;
+
+/// Why a validator complains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LeaderFault {
+    /// No standby has replaced a silent leader.
+    Silent,
+    NoCommit,
+    /// An item that this node forwarded is in no block.
+    Overdue,
+    StillChainTime,
+    /// The leader has exceeded its term, or has a term that another candidate should lead.
+    OutOfTurn,
+    /// This node's safety record keeps it from voting until the term ends.
+    CannotVote,
+}
+
+pub(crate) struct LeaderMonitor {
+    /// When the term began, or the last term of the previous epoch if its leader has stayed.
+    pub leading_since: Duration,
+    pub term_started_at: Duration,
+    pub is_overdue: bool,
+    /// The factor by which consecutive timeouts have extended the timeouts.
+    pub backoff_factor: u32,
+    /// When a block last committed without a timeout after its proposal. It is `None` after a start,
+    /// since a stall may be older than the process.
+    pub last_timely_commit_at: Option<Duration>,
+    last_commit_at: Duration,
+    /// The rounds of the accepted proposals without a commit, each with the time of its arrival.
+    undecided: VecDeque<(Round, Duration)>,
+    last_heard_at: Duration,
+    /// The gap that the last proposal announced. It is `None` until the present leader proposes.
+    announced_gap: Option<Duration>,
+    /// When the term's blocks first exceeded their number.
+    overrun_at: Option<Duration>,
+    /// The time and the chain time of the term's first proposal.
+    first_proposal: Option<(Duration, u64)>,
+    chain_time_ms: u64,
+}
+
+impl LeaderMonitor {
+    pub fn new(chain_time_ms: u64, now: Duration) -> Self {
+        Self {
+            leading_since: now,
+            term_started_at: now,
+            is_overdue: false,
+            backoff_factor: 1,
+            last_timely_commit_at: None,
+            last_commit_at: now,
+            undecided: VecDeque::new(),
+            last_heard_at: now,
+            announced_gap: None,
+            overrun_at: None,
+            first_proposal: None,
+            chain_time_ms,
+        }
+    }
+
+    /// Timeouts double at the third consecutive one, and then at every second, since a faulty leader
+    /// can cause two by handing over a term that has not committed. Such terms time out together, so
+    /// the timeouts also stay within half of the stall's duration.
+    pub fn start_term(
+        &mut self,
+        condition: &NetworkCondition,
+        timeout_count: u64,
+        chain_time_ms: u64,
+        now: Duration,
+    ) {
+        let last_timely_commit_at = self.last_timely_commit_at;
+        let max_factor = last_timely_commit_at
+            .map_or(u32::MAX, |at| compute_factor(condition, now.saturating_sub(at) / 2));
+        let doubling_count = (timeout_count.saturating_sub(1) / 2).min(MAX_DOUBLINGS);
+        let backoff_factor = max_factor.min(1 << doubling_count);
+        *self = Self { backoff_factor, last_timely_commit_at, ..Self::new(chain_time_ms, now) };
+    }
+
+    pub fn has_proposal(&self) -> bool {
+        self.first_proposal.is_some()
+    }
+
+    pub fn count_undecided(&self) -> usize {
+        self.undecided.len()
+    }
+
+    /// Returns when the term's oldest undecided proposal arrived.
+    pub fn get_oldest_time(&self) -> Option<Duration> {
+        self.undecided.front().map(|(_, arrived_at)| *arrived_at)
+    }
+
+    /// Whether the present leader has yet to propose.
+    pub fn awaits_leader(&self) -> bool {
+        self.announced_gap.is_none()
+    }
+
+    /// Starts the wait for a leader that this node follows without having its latest proposal.
+    pub fn record_new_leader(&mut self, chain_time_ms: u64, now: Duration) {
+        (self.last_heard_at, self.announced_gap) = (now, None);
+        self.chain_time_ms = self.chain_time_ms.max(chain_time_ms);
+    }
+
+    pub fn record_proposal(
+        &mut self,
+        condition: &NetworkCondition,
+        header: &Header,
+        announced_gap: Duration,
+        now: Duration,
+    ) {
+        self.record_new_leader(header.timestamp_ms, now);
+        self.announced_gap = Some(announced_gap);
+        self.undecided.push_back((header.round, now));
+        self.first_proposal.get_or_insert((now, self.chain_time_ms));
+        if header.round.get_index() >= condition.tuning.term_rounds {
+            self.overrun_at.get_or_insert(now);
+        }
+    }
+
+    /// Returns how long the oldest block that `round` decides has waited. A commit in the current
+    /// term limits the backoff to twice the time that it took. Otherwise a fault after an outage
+    /// would go unnoticed for as long as the outage's last term.
+    pub fn record_commit(
+        &mut self,
+        condition: &NetworkCondition,
+        (round, is_current_term): (Round, bool),
+        now: Duration,
+    ) -> Option<Duration> {
+        self.last_commit_at = now;
+        if is_current_term {
+            let factor = compute_factor(condition, 2 * now.saturating_sub(self.term_started_at));
+            self.backoff_factor = self.backoff_factor.min(factor);
+        }
+        let oldest = self.undecided.front().copied().filter(|(oldest, _)| *oldest <= round);
+        self.undecided.retain(|(undecided_round, _)| *undecided_round > round);
+        oldest.map(|(_, arrived_at)| now.saturating_sub(arrived_at))
+    }
+
+    /// Returns when the next proposal is due. A new leader may learn of its turn up to a round trip
+    /// later than this node, and then builds a block of everything that is pending.
+    pub fn get_proposal_deadline(
+        &self,
+        condition: &NetworkCondition,
+        leader_round_trip: Duration,
+    ) -> Duration {
+        let first_gap = leader_round_trip + condition.get_stage_timeout();
+        self.last_heard_at + self.announced_gap.unwrap_or(first_gap * self.backoff_factor)
+    }
+
+    /// Returns when the next commit is due. This node has stored `voted_bytes` of undecided payloads.
+    pub fn get_commit_deadline(
+        &self,
+        condition: &NetworkCondition,
+        voted_bytes: usize,
+    ) -> Duration {
+        let tuning = &condition.tuning;
+        let max_interval = tuning.idle_interval.max(tuning.block_interval * tuning.max_slowdown);
+        let next_block_at = self.last_commit_at + max_interval;
+        let oldest_at = self.undecided.front().map_or(Duration::MAX, |(_, arrived_at)| *arrived_at);
+        let transfer_time = compute_transfer_time(voted_bytes + condition.block_bytes);
+        oldest_at.min(next_block_at)
+            + (condition.get_commit_timeout() + transfer_time) * self.backoff_factor
+    }
+
+    pub fn get_term_deadline(&self, condition: &NetworkCondition) -> Duration {
+        let tuning = &condition.tuning;
+        let full_term_end = self.leading_since + tuning.term_duration;
+        let commit_timeout = condition.get_commit_timeout() * self.backoff_factor;
+        full_term_end.min(self.overrun_at.unwrap_or(Duration::MAX))
+            + tuning.term_grace_period.max(2 * commit_timeout)
+    }
+
+    /// Whether chain time is behind by more than the clock drift, and advances at under half speed.
+    pub fn is_chain_time_still(&self, now: Time) -> bool {
+        let min_age = Duration::from_millis(MAX_CLOCK_DRIFT_MS / 2) * self.backoff_factor;
+        self.first_proposal.is_some_and(|(first_at, first_ms)| {
+            let age = self.last_heard_at.saturating_sub(first_at);
+            age > min_age
+                && Duration::from_millis(self.chain_time_ms - first_ms) < age / 2
+                && self.chain_time_ms.saturating_add(MAX_CLOCK_DRIFT_MS) < now.wall_ms
+        })
+    }
+}
+
+/// Returns the smallest backoff factor with which a commit may take `duration`.
+fn compute_factor(condition: &NetworkCondition, duration: Duration) -> u32 {
+    (duration.div_duration_f64(condition.get_base_timeout()).ceil() as u32).max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_types::{Header, Parameters, Round};
+
+    use super::{Duration, LeaderMonitor, NetworkCondition};
+    use crate::TuningProfile;
+
+    fn create_condition() -> NetworkCondition {
+        NetworkCondition::new(TuningProfile::new(&Parameters::default(), 4, false))
+    }
+
+    #[test]
+    fn the_backoff_is_limited_by_the_timeout_count_and_by_half_of_the_stall() {
+        let condition = create_condition();
+        for (timeout_count, stall_in_timeouts, expected_factor) in
+            [(5, 2, 1), (5, 3, 2), (5, 100, 4), (13, 20, 10), (13, 200, 64), (2, 100, 1)]
+        {
+            let mut monitor = LeaderMonitor::new(0, Duration::ZERO);
+            monitor.last_timely_commit_at = Some(Duration::ZERO);
+            let now = stall_in_timeouts * condition.get_base_timeout();
+            monitor.start_term(&condition, timeout_count, 0, now);
+            let actual_factor = monitor.backoff_factor;
+            assert_eq!(actual_factor, expected_factor, "{timeout_count} timeouts in {now:?}");
+        }
+    }
+
+    #[test]
+    fn neither_proposals_nor_their_announced_gaps_extend_the_deadlines() {
+        let (condition, mut monitor) = (create_condition(), LeaderMonitor::new(0, Duration::ZERO));
+        for index in 0..32 {
+            let header = Header { round: Round(1 << 32 | index), ..Header::default() };
+            let now = Duration::from_millis(25 * index);
+            monitor.record_proposal(&condition, &header, Duration::from_secs(60), now);
+        }
+        assert_eq!(monitor.get_commit_deadline(&condition, 0), Duration::from_millis(250));
+        let full_bytes = condition.tuning.voter_window.payload_bytes;
+        let full_deadline = monitor.get_commit_deadline(&condition, full_bytes);
+        assert_eq!(full_deadline, Duration::from_millis(250 + 2560));
+        assert_eq!(monitor.get_term_deadline(&condition), Duration::from_millis(11_500));
+    }
+}

@@ -1,0 +1,75 @@
+//! When a leader's next block is due.
+//!
+//! Pacing follows commits. The window covers four round trips to a quorum, which is about twice a
+//! commit's delay, so without network delay it is one block. When commits are late, the interval
+//! grows and the window shrinks: blocks become fewer and larger. A full window slows the leader
+//! down without stopping it, since only a new proposal can replace failed aggregators.
+
+use std::time::Duration;
+
+use handoff_types::compute_transfer_time;
+use handoff_types::limits::MAX_PAYLOAD_BYTES;
+
+use crate::condition::NetworkCondition;
+
+#[derive(Clone, Default)]
+pub(crate) struct Pacer {
+    /// When the next block is due if there is something to propose, and if there is not.
+    busy_at: Duration,
+    idle_at: Duration,
+    /// With this many undecided blocks, the next one waits until `overdue_at`.
+    window: usize,
+    overdue_at: Duration,
+    /// A decaying maximum of how late this node has proposed, which its announcements allow for.
+    lateness: Duration,
+    announced_at: Duration,
+}
+
+impl Pacer {
+    /// Returns when the next block is due if there is something to propose, and if there is not.
+    pub fn get_due_times(&self, undecided_count: usize) -> [Duration; 2] {
+        let min_at = if undecided_count >= self.window { self.overdue_at } else { Duration::ZERO };
+        [self.busy_at.max(min_at), self.idle_at.max(min_at)]
+    }
+
+    /// Plans the next block after one of `payload_bytes`, and returns the longest gap before it.
+    /// The undecided blocks include the new one, and the oldest is `undecided_age` old.
+    pub fn plan_next_block(
+        &mut self,
+        condition: &NetworkCondition,
+        (payload_bytes, is_first): (usize, bool),
+        (undecided_count, undecided_age): (usize, Duration),
+        now: Duration,
+    ) -> Duration {
+        let tuning = &condition.tuning;
+        let lateness =
+            if is_first { Duration::ZERO } else { now.saturating_sub(self.announced_at) };
+        self.lateness = (self.lateness * 31 / 32).max(lateness.min(tuning.stage_margin));
+        let max_interval = tuning.block_interval * tuning.max_slowdown;
+        // A block's packets and pairings cost the same at any size, so large blocks move apart. Once
+        // they are nearly full, fewer of them would only carry less.
+        let interval = if payload_bytes > MAX_PAYLOAD_BYTES * 2 / 3 {
+            self.window = tuning.leader_window.block_count;
+            tuning.block_interval
+        } else {
+            let loaded_interval = 2 * compute_transfer_time(condition.block_bytes);
+            let interval = tuning.block_interval.mul_f64(condition.slowdown);
+            let interval = interval.max(loaded_interval.min(max_interval * 3 / 4));
+            let span = 4 * condition.quorum_round_trip + compute_transfer_time(payload_bytes);
+            self.window = (span.div_duration_f64(interval) as usize).saturating_add(1);
+            interval
+        };
+        // Lateness of up to half an interval does not accumulate.
+        let is_on_schedule = (self.busy_at..self.busy_at + interval / 2).contains(&now);
+        self.busy_at = if is_on_schedule { self.busy_at } else { now } + interval;
+        let idle_gap = if payload_bytes == 0 { tuning.idle_interval } else { Duration::ZERO };
+        self.idle_at = self.busy_at.max(now + idle_gap);
+        let overdue_gap = 2 * undecided_age / self.window.min(undecided_count).max(1) as u32;
+        self.overdue_at = now + overdue_gap.max(condition.get_stage_timeout());
+        self.announced_at = self.get_due_times(undecided_count)[1];
+        let allowance = self.lateness
+            + 2 * condition.get_queue_delay()
+            + compute_transfer_time(payload_bytes.max(condition.block_bytes));
+        self.announced_at - now + allowance
+    }
+}

@@ -1,0 +1,138 @@
+//! The regular end of a term: its leader names the next running candidate in a last block.
+//!
+//! The leader pings the candidates, and passes over one only after a long silence. Its voters then
+//! ping that candidate themselves, and complain if it answers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use handoff_types::ValidatorIndex;
+
+use super::schedule::MAX_PREFERRED_TIMEOUTS;
+use super::{LeaderMonitor, Leadership};
+use crate::condition::NetworkCondition;
+use crate::health::{PeerHealth, is_within};
+use crate::votes::PlanningView;
+
+#[derive(Default)]
+pub(crate) struct Succession {
+    /// Since when this node, as the leader, has been pinging the candidates.
+    probing_since: Option<Duration>,
+    /// The successor that this node has named, and since when.
+    announcement: Option<(ValidatorIndex, Duration)>,
+    /// The validators that have told this node that they cannot vote in the followed term.
+    pub abstainers: BTreeSet<ValidatorIndex>,
+    /// The candidates that recent handovers passed over, each with the end of its time to answer.
+    skipped: Vec<(ValidatorIndex, Duration)>,
+    /// A further handover does not clear the complaint about an improper one before this time.
+    pub disputed_until: Duration,
+}
+
+impl Succession {
+    pub fn start_term(&mut self) {
+        self.restart_probing();
+        self.abstainers.clear();
+    }
+
+    /// Call it when the candidates change.
+    pub fn restart_probing(&mut self) {
+        (self.probing_since, self.announcement) = (None, None);
+    }
+
+    /// Lists the candidates whose presence this node needs to know.
+    pub fn list_probed(&mut self, leadership: &Leadership, now: Duration) -> Vec<ValidatorIndex> {
+        self.skipped.retain(|(_, deadline)| now < *deadline);
+        let list_candidates = |_| leadership.schedule.list_candidates(leadership.term.next(), 0);
+        let mut candidates = self.probing_since.map(list_candidates).unwrap_or_default();
+        candidates.extend(self.skipped.iter().map(|(index, _)| *index));
+        candidates
+    }
+
+    /// Judges the handover of the followed term to `successor`. Returns whether it skips a candidate.
+    pub fn check_handover(
+        &mut self,
+        leadership: &Leadership,
+        condition: &NetworkCondition,
+        successor: ValidatorIndex,
+        now: Duration,
+    ) -> bool {
+        let candidates = leadership.schedule.list_candidates(leadership.term.next(), 0);
+        let Some(rank) = candidates.iter().position(|candidate| *candidate == successor) else {
+            self.disputed_until = now + condition.tuning.short_term_duration;
+            return false;
+        };
+        let deadline = now + condition.get_commit_timeout() / 2;
+        self.skipped.extend(candidates[..rank].iter().map(|index| (*index, deadline)));
+        rank > 0
+    }
+
+    /// Records that `candidate` has answered a ping, and could lead.
+    pub fn record_presence(
+        &mut self,
+        condition: &NetworkCondition,
+        candidate: ValidatorIndex,
+        now: Duration,
+    ) {
+        if self.skipped.iter().any(|(index, deadline)| *index == candidate && now < *deadline) {
+            self.disputed_until = now + condition.tuning.short_term_duration;
+        }
+    }
+
+    /// Returns the `next_leader` of the leader's next block, and whether the term should end with it.
+    pub fn plan_handover(
+        &mut self,
+        view: &PlanningView,
+        (leadership, monitor, health): (&Leadership, &LeaderMonitor, &PeerHealth),
+    ) -> (ValidatorIndex, bool) {
+        let PlanningView { schedule, condition, leader, now, .. } = *view;
+        let (tuning, validators) = (&condition.tuning, schedule.get_validators());
+        let mut ends_at = monitor.leading_since + tuning.term_duration;
+        let abstaining_stake = validators.sum_stake(self.abstainers.iter().copied());
+        if abstaining_stake * 100 >= validators.get_total_stake() * tuning.abstention_percent {
+            ends_at = ends_at.min(monitor.term_started_at + tuning.short_term_duration);
+        }
+        let block_count = leadership.get_next_round().get_index() + 1;
+        let remaining_rounds = tuning.term_rounds.saturating_sub(block_count);
+        let remaining_time = tuning.block_interval.mul_f64(remaining_rounds.min(1 << 32) as f64);
+        let remaining_time = remaining_time.min(ends_at.saturating_sub(now));
+        let is_ending = remaining_time <= tuning.handover_notice;
+        let is_preferred = |index| schedule.get_preferred_leaders().contains(&index);
+        // A leader that got its term because the preferred ones failed keeps all of it.
+        let is_misplaced =
+            !is_preferred(leader) && leadership.timeout_count < MAX_PREFERRED_TIMEOUTS;
+        let successor = (is_ending || is_misplaced).then(|| self.select_successor(view, health));
+        let Some(successor) = successor.flatten().filter(|index| is_ending || is_preferred(*index))
+        else {
+            return (leader, false);
+        };
+        self.announcement.take_if(|(announced, _)| *announced != successor);
+        let (_, announced_at) = *self.announcement.get_or_insert((successor, now));
+        let has_given_notice = now >= announced_at + tuning.handover_notice;
+        let is_due = has_given_notice && (is_misplaced || remaining_time.is_zero());
+        (successor, is_due || remaining_rounds == 0)
+    }
+
+    /// Returns the first candidate that is not absent, once it is known to be running.
+    fn select_successor(
+        &mut self,
+        view: &PlanningView,
+        health: &PeerHealth,
+    ) -> Option<ValidatorIndex> {
+        let PlanningView { condition, now, .. } = *view;
+        let probing_since = *self.probing_since.get_or_insert(now);
+        let candidates = view.schedule.list_candidates(view.term.next(), 0);
+        for &candidate in &candidates {
+            let Some(round_trip) = (view.get_round_trip)(candidate) else { continue };
+            let heard_at = health[candidate].active_at.max(health[candidate].answered_at);
+            let max_age = condition.tuning.ping_interval + condition.get_stage_timeout();
+            if candidate == view.leader || is_within(heard_at, max_age, now) {
+                return Some(candidate);
+            }
+            let timeout = condition.get_commit_timeout().max(2 * (round_trip + max_age));
+            if is_within(heard_at.max(Some(probing_since)), timeout, now) {
+                return None;
+            }
+        }
+        Some(candidates[0])
+    }
+}

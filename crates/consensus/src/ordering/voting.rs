@@ -1,0 +1,215 @@
+//! Deciding what to vote for. A vote is first reserved in the safety record, and signed once that
+//! record is durable and the payloads are verified, so the sync and the verification overlap.
+
+use std::time::Duration;
+
+use handoff_signer::{PrepareRequest, Reservation, SafetyRules, Voter};
+use handoff_types::{Certificate, Round, Term, Time, VoteKind, VoteTarget};
+
+use super::{BlockId, Node, OrderingCore, Verification};
+use crate::effect::Outbox;
+use crate::tuning::Window;
+use crate::{Effect, Justification, Vote};
+
+/// Voters refuse a block whose timestamp is further ahead of their clock.
+pub const MAX_CLOCK_DRIFT_MS: u64 = 2000;
+
+/// A validator that has several blocks to vote for signs the newest, and every third one. So
+/// validators that lag by different amounts still sign some blocks in common.
+fn is_common_vote(round: Round) -> bool {
+    round.get_index().is_multiple_of(3)
+}
+
+struct ReservedVote {
+    kind: VoteKind,
+    target: VoteTarget,
+    reservation: Reservation,
+    /// It is `None` once the record is durable and the signer has answered.
+    waiting_since: Option<Duration>,
+}
+
+/// This node's unsigned votes. The voter's window limits their number.
+#[derive(Default)]
+pub(crate) struct OwnVotes {
+    reserved: Vec<ReservedVote>,
+    /// How long the latest vote waited for the disk and the signer.
+    pub sync_delay: Duration,
+}
+
+impl OwnVotes {
+    /// Discards the votes up to `term`.
+    pub fn abandon_term(&mut self, term: Term) {
+        self.reserved.retain(|vote| vote.target.round.get_term() > term);
+    }
+
+    pub fn reserve_commit_votes(
+        &mut self,
+        core: &OrderingCore,
+        (safety, voter): (&mut SafetyRules, &Voter),
+        certificates: &[Certificate],
+        now: Duration,
+    ) {
+        for certificate in certificates.iter().filter(|new| new.kind == VoteKind::Prepare) {
+            let (kind, target) = (VoteKind::Commit, *certificate.get_target());
+            let is_newest = target.round == core.store.get_highest().get_round();
+            let tuning = &core.context.tuning;
+            let max_pending_syncs = match is_newest {
+                true => tuning.voter_window.block_count as u64,
+                false => tuning.max_pending_syncs,
+            };
+            if core.store.is_new(kind, target.round)
+                && (is_newest || is_common_vote(target.round))
+                && safety.count_pending_syncs() < max_pending_syncs
+                && let Some(reservation) = safety.reserve_commit_vote(voter, certificate)
+            {
+                let waiting_since = Some(now);
+                self.reserved.push(ReservedVote { kind, target, reservation, waiting_since });
+            }
+        }
+    }
+
+    /// Reserves votes on the path to `tip`. `justification` is that of the term's first block.
+    pub fn reserve_prepare_votes(
+        &mut self,
+        core: &mut OrderingCore,
+        (safety, voter): (&mut SafetyRules, &Voter),
+        (tip, justification): (BlockId, Option<&Justification>),
+        outbox: &mut Outbox,
+        now: Time,
+    ) {
+        let Some(record) = safety.find_voting_record(voter) else { return };
+        let highest = core.store.get_highest();
+        let min_round = record.last_voted_round.max(highest.get_round());
+        if tip.0 <= min_round
+            || tip.0.get_term() <= record.abandoned_term
+            || safety.count_pending_syncs() >= core.context.tuning.max_pending_syncs
+        {
+            return;
+        }
+        let Ok(mut path) = core.tree.find_path(tip) else { return };
+        path.truncate(core.count_valid_blocks(&path, justification, now.wall_ms));
+        let mut voted_count = 0;
+        for (index, node) in path.iter().enumerate() {
+            let round = node.header.round;
+            let is_selected = index + 1 == path.len() || is_common_vote(round);
+            if round <= min_round || !is_selected || core.is_tail_padding(node, &path) {
+                continue;
+            }
+            let request = PrepareRequest {
+                path: path[..=index].iter().map(|node| node.header.clone()).collect(),
+                highest: highest.clone(),
+                justification: justification.cloned().map(|proof| (proof.timeout, proof.parent)),
+            };
+            if let Some(reservation) = safety.reserve_prepare_vote(voter, request) {
+                let (kind, target) = (VoteKind::Prepare, node.header.compute_vote_target());
+                let waiting_since = Some(now.monotonic);
+                self.reserved.push(ReservedVote { kind, target, reservation, waiting_since });
+                voted_count = index + 1;
+            }
+        }
+        let certified_hashes = [Some(highest), justification.map(|proof| &proof.parent)]
+            .map(|certificate| Some(certificate?.get_target().block_hash));
+        let hashes: Vec<_> = path[..voted_count].iter().map(|node| node.hash).collect();
+        let last_certified_index =
+            hashes.iter().rposition(|hash| certified_hashes.contains(&Some(*hash)));
+        for (index, hash) in hashes.iter().enumerate() {
+            let node = core.tree.get_node_mut(hash).expect("the path is in the tree");
+            if Some(index) <= last_certified_index {
+                node.verification = Verification::Certified;
+            }
+            if !std::mem::replace(&mut node.is_journaled, true) {
+                outbox.effects.extend(node.get_block().map(Effect::Append));
+            }
+            if node.verification == Verification::Unrequested {
+                node.verification = Verification::Requested;
+                outbox.effects.extend(node.get_block().map(Effect::VerifyPayload));
+            }
+        }
+    }
+
+    /// Signs the votes whose record is durable and whose payloads are verified.
+    pub fn release_votes(
+        &mut self,
+        core: &OrderingCore,
+        safety: &SafetyRules,
+        now: Duration,
+    ) -> Vec<Vote> {
+        let mut votes = Vec::new();
+        self.reserved.retain_mut(|ReservedVote { kind, target, reservation, waiting_since }| {
+            let (kind, target) = (*kind, *target);
+            if let Some(since) = waiting_since.take_if(|_| safety.is_releasable(reservation)) {
+                self.sync_delay = now.saturating_sub(since);
+            }
+            if !core.store.is_new(kind, target.round) {
+                return false;
+            }
+            if waiting_since.is_some() || (kind == VoteKind::Prepare && !core.is_verified(&target))
+            {
+                return true;
+            }
+            let signature = safety.sign_reservation(reservation);
+            votes.extend(signature.map(|signature| Vote { kind, target, signature }));
+            false
+        });
+        votes
+    }
+}
+
+impl OrderingCore {
+    /// Whether a block of `round` may be more than an empty first block of its term.
+    pub(crate) fn is_term_open(&self, round: Round) -> bool {
+        let certified_term = self.store.get_certified_term();
+        round.get_term().0 <= certified_term.0 + self.context.tuning.max_uncertified_terms
+    }
+
+    /// Counts the first blocks of `path` that have their payload, and satisfy the rules that depend
+    /// on their ancestors or on the clock.
+    fn count_valid_blocks(
+        &self,
+        path: &[&Node],
+        justification: Option<&Justification>,
+        wall_ms: u64,
+    ) -> usize {
+        let boundary = self.find_boundary(path);
+        let justified_round =
+            justification.map(|proof| proof.timeout.term.next().get_first_round());
+        let (mut window, mut height) = (Window::default(), self.get_head().height);
+        let is_valid = |node: &&&Node| {
+            let (header, Some(payload)) = (&node.header, &node.payload) else { return false };
+            window.add_block(node.payload_bytes);
+            height = height.next();
+            // Only a term's first block can get a chain that has filled its window committed.
+            let is_exempt = payload.is_empty() && Some(header.round) == justified_round;
+            let is_in_window = !window.exceeds(self.context.tuning.voter_window)
+                && self.is_term_open(header.round)
+                && boundary.is_none_or(|boundary| height <= boundary);
+            // A path's certified blocks come first, so a later certificate elsewhere can exempt
+            // only a branch that no quorum can certify.
+            let is_certified = header.round <= self.store.get_highest().get_round();
+            is_certified
+                || (header.height == height
+                    && header.timestamp_ms <= wall_ms.saturating_add(MAX_CLOCK_DRIFT_MS)
+                    && (is_in_window || is_exempt))
+        };
+        path.iter().take_while(is_valid).count()
+    }
+
+    /// Whether `node`, a block of `path`, only fills the tail after a decided switch. The leader
+    /// proposes the boundary block at once, and the vote for that covers it.
+    fn is_tail_padding(&self, node: &Node, path: &[&Node]) -> bool {
+        let commit_round = self.store.get_commit_round();
+        let decided = &path[..path.partition_point(|node| node.header.round <= commit_round)];
+        node.payload_bytes == 0
+            && node.header.round.get_index() > 0
+            && self.find_boundary(decided).is_some_and(|boundary| node.header.height < boundary)
+    }
+
+    /// Whether every block after the last certified one, up to `target`, is approved.
+    fn is_verified(&self, target: &VoteTarget) -> bool {
+        self.tree.find_path((target.round, target.block_hash)).is_ok_and(|path| {
+            let states = path.iter().rev().map(|node| node.verification);
+            let mut uncertified = states.take_while(|state| *state != Verification::Certified);
+            uncertified.all(|state| state == Verification::Approved)
+        })
+    }
+}

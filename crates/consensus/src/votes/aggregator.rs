@@ -1,0 +1,199 @@
+//! Turning votes and partial aggregates into certificates, at an aggregator or at the leader.
+//!
+//! An aggregator sends the sum of its group's votes to the other groups' aggregators and to the
+//! leader as soon as the expected votes are in, and again if more follow. It verifies each sum
+//! first, so an invalid one is its sender's fault.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use handoff_types::{
+    Certificate, QuorumCertificate, Threshold, ValidatorIndex, VoteKind, VoteTarget,
+    compute_transfer_time,
+};
+
+use super::router::Route;
+use super::{Contribution, VoteRouter, sum_largest, sum_verified};
+use crate::condition::NetworkCondition;
+use crate::context::EpochContext;
+use crate::effect::Outbox;
+use crate::health::{PeerHealth, is_within};
+use crate::{ConsensusMessage, OrderingCore, PartialAggregate, VoteGroup};
+
+/// A partial aggregate leaves out the smallest votes, up to this fraction of their stake. So many
+/// tiny validators cannot make an aggregator search their signatures.
+const NEGLIGIBLE_FRACTION: u128 = 1000;
+/// This many of each sender's contributions wait for a header that has not arrived.
+const MAX_EARLY_CONTRIBUTIONS: usize = 4;
+
+type TallyKey = (VoteKind, VoteTarget);
+
+struct Tally {
+    route: Arc<Route>,
+    votes: BTreeMap<ValidatorIndex, Contribution>,
+    /// The largest from each aggregator.
+    partials: BTreeMap<ValidatorIndex, Contribution>,
+    is_changed: bool,
+    /// When the oldest vote arrived that no partial aggregate has carried.
+    unsent_since: Option<Duration>,
+    /// When the votes first held half of the stake that this node expects.
+    majority_at: Option<Duration>,
+    partial_count: u32,
+}
+
+pub(crate) struct Aggregator {
+    context: Arc<EpochContext>,
+    tallies: BTreeMap<TallyKey, Tally>,
+    /// The contributions that wait for their header, newest first.
+    unassigned: BTreeMap<ValidatorIndex, VecDeque<(TallyKey, Contribution)>>,
+}
+
+impl Aggregator {
+    pub fn new(context: Arc<EpochContext>) -> Self {
+        Self { context, tallies: BTreeMap::new(), unassigned: BTreeMap::new() }
+    }
+
+    /// Takes a vote, or a partial aggregate.
+    pub fn add_contribution(
+        &mut self,
+        (core, router): (&OrderingCore, &VoteRouter),
+        key @ (kind, target): TallyKey,
+        contribution: Contribution,
+        now: Duration,
+    ) {
+        if !core.store.is_new(kind, target.round) {
+            return;
+        }
+        let sender = contribution.sender;
+        let Some(route) = router.find_route(target.round).filter(|_| core.is_known_target(&target))
+        else {
+            let queue = self.unassigned.entry(sender).or_default();
+            queue.truncate(MAX_EARLY_CONTRIBUTIONS - 1);
+            return queue.push_front((key, contribution));
+        };
+        let tally = self.tallies.entry(key).or_insert_with(|| Tally {
+            route: route.clone(),
+            votes: BTreeMap::new(),
+            partials: BTreeMap::new(),
+            is_changed: false,
+            unsent_since: None,
+            majority_at: None,
+            partial_count: 0,
+        });
+        // A valid sum with one signer from each other group would displace their sums.
+        let is_within_group = |group: &VoteGroup| {
+            contribution.signers.iter().all(|signer| group.members.contains(*signer))
+        };
+        if contribution.signers == [sender] && !tally.votes.contains_key(&sender) {
+            tally.votes.insert(sender, contribution);
+            tally.unsent_since.get_or_insert(now);
+            tally.is_changed = true;
+        } else if tally.route.routing.find_served_group(sender).is_some_and(is_within_group)
+            && tally.partials.get(&sender).is_none_or(|known| contribution.stake > known.stake)
+        {
+            tally.partials.insert(sender, contribution);
+            tally.is_changed = true;
+        }
+    }
+
+    /// Call it after a new header or certificate, for which contributions may be waiting.
+    pub fn retry_contributions(&mut self, sources: (&OrderingCore, &VoteRouter), now: Duration) {
+        for queue in std::mem::take(&mut self.unassigned).into_values() {
+            for (key, contribution) in queue.into_iter().rev() {
+                self.add_contribution(sources, key, contribution, now);
+            }
+        }
+    }
+
+    /// Sends the partial aggregates that are due. Returns the verified certificates that the new
+    /// contributions complete.
+    pub fn poll_tallies(
+        &mut self,
+        core: &OrderingCore,
+        (health, condition): (&mut PeerHealth, &NetworkCondition),
+        outbox: &mut Outbox,
+        now: Duration,
+    ) -> Vec<Certificate> {
+        let (context, mut certificates) = (&*self.context, Vec::new());
+        let quorum = context.validators.get_required_stake(Threshold::TwoThirds);
+        self.tallies.retain(|(kind, target), _| {
+            core.store.is_new(*kind, target.round)
+                && (*kind == VoteKind::Commit || core.is_known_target(target))
+        });
+        for (&(kind, target), tally) in &mut self.tallies {
+            let route = tally.route.clone();
+            let group = outbox.own_index.and_then(|index| route.routing.find_served_group(index));
+            let sum_votes = |selection: &[&Contribution]| {
+                let message = target.encode_message(kind, &context.chain_id);
+                sum_verified(&context.validators, &message, selection)
+            };
+            if let Some(group) = group
+                && let Some(due_at) = tally.get_send_time(context, group, (health, condition), now)
+                && outbox.poll_deadline(due_at, now)
+            {
+                (tally.unsent_since, tally.partial_count) = (None, tally.partial_count + 1);
+                let stake: u128 = tally.iter_votes(group).map(|vote| vote.stake).sum();
+                let stakes = (1, stake - stake / NEGLIGIBLE_FRACTION);
+                if let Some(votes) = sum_largest(health, tally.iter_votes(group), stakes, sum_votes)
+                {
+                    let peers = route.routing.iter_aggregators();
+                    let peers = peers.filter(|peer| !group.aggregators.contains(peer));
+                    let partial = PartialAggregate { kind, target, votes };
+                    let message = ConsensusMessage::PartialAggregate(partial);
+                    outbox.send_message(peers.chain([route.proposer]), message);
+                }
+            }
+            let contributions = tally.votes.values().chain(tally.partials.values());
+            if std::mem::take(&mut tally.is_changed)
+                && let Some(votes) = sum_largest(health, contributions, (quorum, quorum), sum_votes)
+            {
+                let certificate = Certificate { kind, quorum: QuorumCertificate { target, votes } };
+                // Faulty aggregators could otherwise keep the commits from the leader alone.
+                let message = ConsensusMessage::Certificate(certificate.clone());
+                outbox.send_message([route.proposer], message);
+                certificates.push(certificate);
+            }
+        }
+        certificates
+    }
+}
+
+impl Tally {
+    /// A voter that reached every aggregator would make all partial aggregates overlap, so a sum
+    /// has only the votes of its own group.
+    fn iter_votes<'a>(&'a self, group: &'a VoteGroup) -> impl Iterator<Item = &'a Contribution> {
+        self.votes.values().filter(|vote| group.members.contains(vote.sender))
+    }
+
+    /// Returns when the next partial aggregate is due. Each costs a verification and a packet for
+    /// every other aggregator, so the wait for the remaining votes doubles after each.
+    fn get_send_time(
+        &mut self,
+        context: &EpochContext,
+        group: &VoteGroup,
+        (health, condition): (&PeerHealth, &NetworkCondition),
+        now: Duration,
+    ) -> Option<Duration> {
+        let (unsent_since, lifetime) = (self.unsent_since?, 2 * condition.get_stage_timeout());
+        let is_missing = |index: &ValidatorIndex| {
+            group.members.contains(*index)
+                && !self.votes.contains_key(index)
+                && is_within(health[*index].active_at, lifetime, now)
+        };
+        let missing_stake = context.validators.sum_stake(context.iter_indices().filter(is_missing));
+        let stake: u128 = self.iter_votes(group).map(|vote| vote.stake).sum();
+        if missing_stake <= stake / NEGLIGIBLE_FRACTION {
+            return Some(now);
+        }
+        let linger = context.tuning.vote_linger
+            + condition.get_queue_delay()
+            + compute_transfer_time(condition.block_bytes / 8);
+        if stake >= missing_stake {
+            self.majority_at.get_or_insert(now);
+        }
+        let waiting_since = self.majority_at.unwrap_or(Duration::MAX);
+        let waiting_since = waiting_since.clamp(unsent_since, unsent_since + 4 * linger);
+        Some(waiting_since + linger * (1 << self.partial_count.min(5)))
+    }
+}

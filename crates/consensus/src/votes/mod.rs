@@ -1,0 +1,13 @@
+//! How votes become certificates. This module does not know the voting rules.
+
+mod aggregator;
+mod planner;
+mod router;
+mod routing;
+mod signatures;
+
+pub(crate) use aggregator::Aggregator;
+pub(crate) use planner::{PlanningView, RoutePlanner};
+pub(crate) use router::VoteRouter;
+pub use routing::{Routing, VoteGroup};
+pub(crate) use signatures::{Contribution, sum_largest, sum_verified};

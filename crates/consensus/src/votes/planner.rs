@@ -1,0 +1,237 @@
+//! A leader's choice of aggregators and standbys, and the replacement of those that fail.
+//!
+//! Roles are random by stake, so many small validators gain none. A *large* validator is one of
+//! those that hold the first third of the stake. When they stop, a quorum needs every region. So a
+//! group has at most one of them as an aggregator, and none is a standby while another can be.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use handoff_types::{Signers, Term, Threshold, ValidatorIndex};
+
+use super::routing::{MAX_GROUPS, REDUNDANCY};
+use crate::condition::NetworkCondition;
+use crate::context::EpochContext;
+use crate::health::{PeerHealth, is_within};
+use crate::{RoundTrips, Routing, Schedule, VoteGroup};
+
+/// What the leader knows when it proposes.
+pub(crate) struct PlanningView<'a> {
+    pub schedule: &'a Schedule,
+    pub condition: &'a NetworkCondition,
+    pub term: Term,
+    pub leader: ValidatorIndex,
+    /// The disjoint groups of validators that are near each other.
+    pub localities: &'a [Vec<ValidatorIndex>],
+    /// The standbys whose takeover has failed in this term.
+    pub spent_standbys: &'a [ValidatorIndex],
+    pub get_round_trip: RoundTrips<'a>,
+    pub now: Duration,
+}
+
+impl PlanningView<'_> {
+    fn is_eligible(&self, health: &PeerHealth, index: ValidatorIndex) -> bool {
+        index != self.leader && (self.get_round_trip)(index).is_some() && !health[index].is_faulty()
+    }
+
+    fn is_active(&self, health: &PeerHealth, index: ValidatorIndex) -> bool {
+        is_within(health[index].active_at, self.condition.get_commit_timeout(), self.now)
+    }
+
+    /// Returns how long `aggregator` may take to answer a proposal with its group's votes.
+    fn get_delivery_timeout(&self, aggregator: ValidatorIndex) -> Duration {
+        (self.get_round_trip)(aggregator).unwrap_or_default()
+            + 2 * self.condition.get_stage_timeout()
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Assignment {
+    named_at: Duration,
+    /// The time of the first proposal since the aggregator last delivered most of its group's votes.
+    awaited_since: Option<Duration>,
+}
+
+pub(crate) struct RoutePlanner {
+    context: Arc<EpochContext>,
+    /// A validator with more stake than this is large.
+    max_small_stake: u128,
+    routing: Routing,
+    assignments: BTreeMap<ValidatorIndex, Assignment>,
+}
+
+impl RoutePlanner {
+    pub fn new(context: Arc<EpochContext>) -> Self {
+        let validators = &context.validators;
+        let mut remaining_stake = validators.get_required_stake(Threshold::OneThird);
+        let stakes = validators.order_by_stake().into_iter();
+        let last_stake = stakes.map(|index| validators.sum_stake([index])).find(|stake| {
+            remaining_stake = remaining_stake.saturating_sub(*stake);
+            remaining_stake == 0
+        });
+        let (routing, assignments) = Default::default();
+        Self { max_small_stake: last_stake.unwrap_or_default(), context, routing, assignments }
+    }
+
+    /// Starts from the roles in `routing`: none in a new term, and the leader's after a takeover.
+    pub fn reset_roles(&mut self, routing: Routing, now: Duration) {
+        let assignment = Assignment { named_at: now, awaited_since: None };
+        self.assignments = routing.iter_aggregators().map(|index| (index, assignment)).collect();
+        self.routing = routing;
+    }
+
+    /// `signers` are those of a partial aggregate or a certificate that `aggregator` sent.
+    pub fn record_delivery(
+        &mut self,
+        aggregator: ValidatorIndex,
+        signers: &Signers,
+        is_active: impl Fn(ValidatorIndex) -> bool,
+    ) {
+        if let Some(assignment) = self.assignments.get_mut(&aggregator)
+            && assignment.awaited_since.is_some()
+            && let Some(group) = self.routing.find_served_group(aggregator)
+        {
+            let is_missing = |index| !signers.contains(index);
+            assignment
+                .awaited_since
+                .take_if(|_| !is_majority(&self.context, group, is_active, is_missing));
+        }
+    }
+
+    /// Returns the roles for the next proposal. It keeps those that work.
+    pub fn plan_routing(&mut self, view: &PlanningView, health: &mut PeerHealth) -> Routing {
+        self.remove_failed_aggregators(view, health);
+        let groups = self.split_localities(view.localities).into_iter().map(|members| VoteGroup {
+            aggregators: self.select_aggregators(view, health, &members),
+            members: members.into_iter().collect(),
+        });
+        let groups = groups.filter(|group| !group.aggregators.is_empty()).collect();
+        if groups != self.routing.groups {
+            self.routing.groups = groups;
+            let aggregators: Vec<_> = self.routing.iter_aggregators().collect();
+            tracing::debug!(?aggregators, "naming the aggregators");
+        }
+        let previous = std::mem::take(&mut self.assignments);
+        for index in self.routing.iter_aggregators() {
+            let new = Assignment { named_at: view.now, awaited_since: None };
+            let assignment = previous.get(&index).copied().unwrap_or(new);
+            let awaited_since = assignment.awaited_since.or(Some(view.now));
+            self.assignments.insert(index, Assignment { awaited_since, ..assignment });
+        }
+        self.routing.standbys = self.select_standbys(view, health);
+        self.routing.clone()
+    }
+
+    /// Aggregators can feign delivery, so they also fail when most of their group bypasses them.
+    fn remove_failed_aggregators(&mut self, view: &PlanningView, health: &mut PeerHealth) {
+        self.assignments.retain(|&aggregator, Assignment { named_at, awaited_since }| {
+            let timeout = view.get_delivery_timeout(aggregator);
+            // For a while, the votes for earlier blocks still bypass a new aggregator.
+            let settled_at = *named_at + timeout + view.condition.get_commit_timeout();
+            let has_bypassed = |index| {
+                let bypassed_at = health[index].bypassed_at.filter(|at| *at > settled_at);
+                is_within(bypassed_at, timeout, view.now)
+            };
+            let is_active = |index| view.is_active(health, index);
+            let is_bypassed = |group| is_majority(&self.context, group, is_active, has_bypassed);
+            let is_working = view.is_eligible(health, aggregator)
+                && awaited_since.is_none_or(|since| view.now < since + timeout)
+                && !self.routing.find_served_group(aggregator).is_some_and(is_bypassed);
+            if !is_working {
+                tracing::debug!(validator_index = aggregator, "replacing an aggregator");
+                health[aggregator].failed_at = Some(view.now);
+            }
+            is_working
+        });
+    }
+
+    fn split_localities(&self, localities: &[Vec<ValidatorIndex>]) -> Vec<Vec<ValidatorIndex>> {
+        let (tuning, mut groups) = (&self.context.tuning, Vec::new());
+        for members in localities {
+            if localities.len() > 1 || members.len() > tuning.max_direct_voters {
+                let group_count = members.len().div_ceil(tuning.max_group_size).max(1);
+                let group_size = members.len().div_ceil(group_count).max(1);
+                groups.extend(members.chunks(group_size).map(<[_]>::to_vec));
+            }
+        }
+        let validators = &self.context.validators;
+        groups.sort_by_cached_key(|group| Reverse(validators.sum_stake(group.iter().copied())));
+        groups.truncate(MAX_GROUPS);
+        groups
+    }
+
+    fn is_large(&self, index: ValidatorIndex) -> bool {
+        self.context.validators.sum_stake([index]) > self.max_small_stake
+    }
+
+    fn select_aggregators(
+        &self,
+        view: &PlanningView,
+        health: &PeerHealth,
+        members: &[ValidatorIndex],
+    ) -> Vec<ValidatorIndex> {
+        let current = members.iter().filter(|index| self.assignments.contains_key(index));
+        let mut aggregators: Vec<_> = current.copied().take(REDUNDANCY).collect();
+        for _ in aggregators.len()..REDUNDANCY {
+            let has_large = aggregators.iter().any(|index| self.is_large(*index));
+            let is_free =
+                |index: &_| !aggregators.contains(index) && view.is_eligible(health, *index);
+            let best = members.iter().copied().filter(is_free).min_by_key(|&index| {
+                let is_busy = self.routing.standbys.contains(&index);
+                let rank = view.schedule.rank_validator(view.term, index);
+                let preference = (has_large && self.is_large(index), is_busy, rank);
+                (!view.is_active(health, index), health[index].failed_at, preference)
+            });
+            aggregators.extend(best);
+        }
+        aggregators.sort_unstable();
+        aggregators
+    }
+
+    /// The first standby is near the leader, so it notices silence at once. The second is in the
+    /// nearest other locality, so it survives the loss of the leader's region.
+    fn select_standbys(&self, view: &PlanningView, health: &PeerHealth) -> Vec<ValidatorIndex> {
+        let is_usable = |index: &ValidatorIndex| {
+            view.is_eligible(health, *index)
+                && view.is_active(health, *index)
+                && !view.spent_standbys.contains(index)
+        };
+        let find_locality =
+            |index| view.localities.iter().find(|members| members.binary_search(&index).is_ok());
+        let is_near = |index| find_locality(index) == find_locality(view.leader);
+        let mut standbys = Vec::new();
+        for should_be_near in [true, false] {
+            let is_free = |index: &_| !standbys.contains(index) && is_usable(index);
+            let is_misplaced =
+                |index| view.localities.len() > 1 && is_near(index) != should_be_near;
+            let mut current = self.routing.standbys.iter().copied().filter(is_free);
+            let best = current.find(|index| !is_misplaced(*index)).or_else(|| {
+                self.context.iter_indices().filter(is_free).min_by_key(|&index| {
+                    let round_trip = (view.get_round_trip)(index).unwrap_or_default();
+                    let distance = round_trip.div_duration_f64(self.context.tuning.takeover_margin);
+                    let is_busy = self.assignments.contains_key(&index);
+                    let rank = view.schedule.rank_validator(view.term, index);
+                    let preference = (health[index].failed_at, self.is_large(index), is_busy, rank);
+                    (is_misplaced(index), distance.round() as u64, preference)
+                })
+            });
+            standbys.extend(best);
+        }
+        standbys
+    }
+}
+
+/// Whether the active members of `group` that satisfy `predicate` outweigh the other active ones.
+fn is_majority(
+    context: &EpochContext,
+    group: &VoteGroup,
+    is_active: impl Fn(ValidatorIndex) -> bool,
+    predicate: impl Fn(ValidatorIndex) -> bool,
+) -> bool {
+    let members = context.iter_indices().filter(|index| group.members.contains(*index));
+    let (matching, others): (Vec<_>, Vec<_>) =
+        members.filter(|index| is_active(*index)).partition(|index| predicate(*index));
+    context.validators.sum_stake(matching) > context.validators.sum_stake(others)
+}

@@ -1,0 +1,149 @@
+//! Where this node sends its votes, and the certificates that it passes on.
+//!
+//! Both votes on a block follow the routing of that block's own proposal, so a change of the leader
+//! or of an aggregator does not disturb the blocks in flight. Only if both aggregators of a group
+//! fail does a vote wait for a timer, and then go directly to the leader.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use handoff_types::{Certificate, Round, Term, ValidatorIndex, VoteKind};
+
+use crate::condition::NetworkCondition;
+use crate::context::EpochContext;
+use crate::effect::Outbox;
+use crate::health::PeerHealth;
+use crate::ordering::CertificateStore;
+use crate::{ConsensusMessage, Effect, Recipients, Routing, Vote};
+
+pub(crate) struct Route {
+    pub proposer: ValidatorIndex,
+    pub routing: Routing,
+}
+
+impl Route {
+    /// Whether the validator sums any votes.
+    pub fn is_collector(&self, index: ValidatorIndex) -> bool {
+        self.proposer == index || self.routing.find_served_group(index).is_some()
+    }
+
+    /// Lists the validators that sum the votes of `voter`.
+    pub fn list_collectors(&self, voter: ValidatorIndex) -> &[ValidatorIndex] {
+        let group = self.routing.find_group(voter);
+        group.map_or(std::slice::from_ref(&self.proposer), |group| &group.aggregators)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct VoteRouter {
+    /// It has an entry for each accepted proposal since the last commit or timeout.
+    routes: BTreeMap<Round, Arc<Route>>,
+    /// This node's votes that no certificate covers, each with the time of its last transmission.
+    sent: VecDeque<(Vote, Duration)>,
+    /// After a vote had to be resent, the next ones also go to the leader until this time.
+    bypass_until: Duration,
+}
+
+impl VoteRouter {
+    pub fn add_route(&mut self, round: Round, proposer: ValidatorIndex, routing: &Routing) {
+        let is_same = |route: &&Arc<Route>| route.proposer == proposer && route.routing == *routing;
+        let route = self.find_route(round).filter(is_same).cloned();
+        let route = route.unwrap_or_else(|| Arc::new(Route { proposer, routing: routing.clone() }));
+        self.routes.insert(round, route);
+    }
+
+    /// A fetched block has no routing of its own, and uses that of the nearest proposal.
+    pub fn find_route(&self, round: Round) -> Option<&Arc<Route>> {
+        let earlier = self.routes.range(..=round).next_back();
+        earlier.or(self.routes.first_key_value()).map(|(_, route)| route)
+    }
+
+    pub fn iter_routes(&self) -> impl Iterator<Item = &Arc<Route>> {
+        self.routes.values()
+    }
+
+    pub fn remove_decided_routes(&mut self, commit_round: Round) {
+        while self.routes.keys().nth(1).is_some_and(|round| *round <= commit_round) {
+            self.routes.pop_first();
+        }
+    }
+
+    /// Stops resending the votes up to `term`.
+    pub fn abandon_term(&mut self, term: Term) {
+        self.sent.retain(|(vote, _)| vote.target.round.get_term() > term);
+    }
+
+    pub fn send_vote(
+        &mut self,
+        vote: Vote,
+        leader: Option<ValidatorIndex>,
+        health: &PeerHealth,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        let route = self.find_route(vote.target.round).zip(outbox.own_index);
+        let collectors = route.map_or(&[][..], |(route, voter)| route.list_collectors(voter));
+        let should_bypass =
+            now < self.bypass_until || collectors.iter().all(|index| health[*index].is_faulty());
+        let leader = leader.filter(|leader| should_bypass && !collectors.contains(leader));
+        let recipients = collectors.iter().copied().chain(leader);
+        outbox.send_message(recipients, ConsensusMessage::Vote(vote.clone()));
+        self.sent.push_back((vote, now));
+    }
+
+    /// A vote that no certificate follows in time goes to the leader, past aggregators that may be
+    /// withholding it. The newest of each kind is repeated until a certificate covers it.
+    pub fn resend_votes(
+        &mut self,
+        store: &CertificateStore,
+        condition: &NetworkCondition,
+        leader: Option<ValidatorIndex>,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        self.sent.retain(|(vote, _)| store.is_new(vote.kind, vote.target.round));
+        let delay = condition.quorum_round_trip + condition.get_stage_timeout();
+        while let Some((vote, _)) =
+            self.sent.pop_front_if(|(_, sent_at)| outbox.poll_deadline(*sent_at + delay, now))
+        {
+            tracing::debug!(round = %vote.target.round, kind = ?vote.kind, "resending a vote");
+            self.bypass_until = now + condition.get_commit_timeout();
+            outbox.send_message(leader, ConsensusMessage::Vote(vote.clone()));
+            let is_newer =
+                |other: &Vote| other.kind == vote.kind && other.target.round > vote.target.round;
+            if !self.sent.iter().any(|(other, _)| is_newer(other)) {
+                self.sent.push_back((vote, now));
+            }
+        }
+    }
+
+    /// Passes a new certificate on to the validators that vote through this node, whoever formed
+    /// it, and to `bypassing_voters`.
+    pub fn distribute_certificate(
+        &self,
+        context: &EpochContext,
+        certificate: &Certificate,
+        bypassing_voters: &[ValidatorIndex],
+        outbox: &mut Outbox,
+    ) {
+        let Some((route, own_index)) =
+            self.find_route(certificate.get_round()).zip(outbox.own_index)
+        else {
+            return;
+        };
+        let (message, routing) =
+            (ConsensusMessage::Certificate(certificate.clone()), &route.routing);
+        let (group, is_proposer) =
+            (routing.find_served_group(own_index), route.proposer == own_index);
+        let is_recipient = |index: &ValidatorIndex| {
+            group.is_some_and(|group| group.members.contains(*index))
+                || (is_proposer && routing.find_group(*index).is_none())
+                || bypassing_voters.binary_search(index).is_ok()
+        };
+        outbox.send_message(context.iter_indices().filter(is_recipient), message.clone());
+        if is_proposer && certificate.kind == VoteKind::Commit {
+            outbox.effects.push_back(Effect::Send(Recipients::NonVoters, message));
+        }
+    }
+}

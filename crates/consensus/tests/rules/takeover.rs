@@ -1,0 +1,113 @@
+//! When a voter follows a standby, and when a standby takes over.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use handoff_consensus::{Acceptance, Proposal, Routing};
+use handoff_types::{Block, ValidatorIndex, VoteKind};
+
+use crate::committee::{Committee, OWN_INDEX, build_block, build_round, get_round_trip};
+
+const STANDBY: ValidatorIndex = 1;
+const ANNOUNCED_GAP_MS: u16 = 25;
+
+/// Delivers the leader's next block, which names `standbys`.
+fn deliver_leader_block(
+    committee: &mut Committee,
+    parent: Option<&Block>,
+    standbys: &[ValidatorIndex],
+) -> Block {
+    let round = parent.map_or(build_round(1, 0), |parent| parent.header.round.next());
+    let block = build_block(parent, round);
+    let proposal = Proposal {
+        header: block.header.clone(),
+        justification: None,
+        certificates: Vec::new(),
+        routing: Routing { standbys: standbys.to_vec(), ..Routing::default() },
+        max_gap_ms: ANNOUNCED_GAP_MS,
+    };
+    let hash = block.header.compute_hash();
+    let acceptance = committee.node.handle_proposal(&proposal, committee.now.monotonic);
+    assert_eq!(acceptance.expect("the proposal is well-formed"), Acceptance::Accepted(hash));
+    committee.node.core.add_payload(&hash, &block.payload).expect("the payload matches");
+    committee.run_node();
+    block
+}
+
+fn build_claim(parent: &Block, standby: ValidatorIndex) -> Block {
+    let mut block = build_block(Some(parent), parent.header.round.next());
+    (block.header.proposer, block.header.next_leader) = (standby, standby);
+    block
+}
+
+/// Polls the node in each of the next `duration_ms` milliseconds, and returns its leader.
+fn advance_time(committee: &mut Committee, duration_ms: u64) -> Option<ValidatorIndex> {
+    for _ in 0..duration_ms {
+        committee.now.monotonic += Duration::from_millis(1);
+        committee.run_node();
+    }
+    committee.node.get_leader()
+}
+
+#[test]
+fn a_voter_follows_only_a_named_standby_and_only_after_the_leaders_silence() {
+    for (claimant, expected_leader) in [(STANDBY, STANDBY), (2, 0)] {
+        let mut committee = Committee::new();
+        let claim = build_claim(&deliver_leader_block(&mut committee, None, &[STANDBY]), claimant);
+        assert!(!committee.request_vote(&claim, None));
+        assert_eq!(advance_time(&mut committee, ANNOUNCED_GAP_MS.into()), Some(0));
+        assert_eq!(advance_time(&mut committee, 25), Some(expected_leader));
+        assert_eq!(committee.request_vote(&claim, None), claimant == STANDBY);
+    }
+}
+
+#[test]
+fn a_standby_whose_claim_was_refuted_gets_no_second_one() {
+    let mut committee = Committee::new();
+    let first = deliver_leader_block(&mut committee, None, &[STANDBY]);
+    assert!(!committee.request_vote(&build_claim(&first, STANDBY), None));
+    let second = deliver_leader_block(&mut committee, Some(&first), &[STANDBY]);
+    assert!(!committee.request_vote(&build_claim(&second, STANDBY), None));
+    assert_eq!(advance_time(&mut committee, 100), Some(0));
+}
+
+#[test]
+fn a_voter_returns_to_the_leader_only_for_a_certificate_beyond_the_takeover() {
+    let mut committee = Committee::new();
+    let first = deliver_leader_block(&mut committee, None, &[STANDBY]);
+    let claim = build_claim(&first, STANDBY);
+    committee.request_vote(&claim, None);
+    advance_time(&mut committee, 50);
+    assert!(committee.request_vote(&claim, None));
+    committee.deliver_certificate(VoteKind::Prepare, &first);
+    assert_eq!(advance_time(&mut committee, 1), Some(STANDBY));
+
+    let second = build_block(Some(&first), build_round(1, 1));
+    committee.deliver_certificate(VoteKind::Prepare, &second);
+    assert!(committee.node.add_missing_block(&second, committee.now.monotonic).unwrap());
+    assert_eq!(advance_time(&mut committee, 1), Some(0));
+    assert!(committee.request_vote(&build_block(Some(&second), build_round(1, 2)), None));
+}
+
+#[test]
+fn standbys_continue_the_term_in_the_order_of_their_ranks() {
+    for (standbys, expected_ms) in [([OWN_INDEX, STANDBY], 50), ([STANDBY, OWN_INDEX], 100)] {
+        let mut committee = Committee::new();
+        let first = deliver_leader_block(&mut committee, None, &standbys);
+        assert_eq!(advance_time(&mut committee, expected_ms - 1), Some(0));
+        assert_eq!(advance_time(&mut committee, 1), Some(OWN_INDEX));
+        let proposal = committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now);
+        assert_eq!(proposal.header.round, build_round(1, 1));
+        assert_eq!(proposal.header.get_parent_hash(), first.header.compute_hash());
+    }
+}
+
+#[test]
+fn a_standby_that_was_stalled_reads_its_messages_before_it_takes_over() {
+    let mut committee = Committee::new();
+    let first = deliver_leader_block(&mut committee, None, &[OWN_INDEX]);
+    committee.now.monotonic += Duration::from_millis(200);
+    assert_eq!(advance_time(&mut committee, 5), Some(0));
+    deliver_leader_block(&mut committee, Some(&first), &[OWN_INDEX]);
+    assert_eq!(advance_time(&mut committee, 25), Some(0));
+}

@@ -1,0 +1,135 @@
+//! A standby continues the term of a silent leader, and a view change needs few messages.
+
+use std::collections::BTreeSet;
+
+use handoff_consensus::Routing;
+use handoff_engine::Message;
+use handoff_types::{Channel, encode};
+
+use crate::*;
+
+const VALIDATOR_COUNT: usize = 20;
+/// A view change alone takes longer than this, with the commit that follows it.
+const MAX_LATENCY: Duration = Duration::from_millis(700);
+
+fn count_changes(simulation: &Simulation, node: NodeIndex) -> (u64, u64) {
+    let status = simulation.get_status(node).unwrap();
+    (status.takeover_count, status.timeout_count)
+}
+
+/// Runs a network of five regions until `stage`, and returns the leader's routing there.
+fn start_until_stage(seed: u64, stage: Stage) -> Result<(Simulation, Routing), Violation> {
+    let mut config = Config::with_default_parameters(seed, vec![1; VALIDATOR_COUNT]);
+    (config.regions, config.chain.epoch_duration_ms) = (Some(Regions::load_benchmark()), 6000);
+    let mut simulation = start_configured_network(config)?;
+    let routing = filter_with_state(&mut simulation, |routing: &mut Routing, packet| {
+        if let Content::Consensus(Message::Proposal { proposal, .. }) = packet.content {
+            routing.clone_from(&proposal.routing);
+        }
+        Verdict::Deliver
+    });
+    wait_for_phase(&mut simulation, 0, stage)?;
+    Ok((simulation, routing.take()))
+}
+
+/// Pauses the nodes that `select_nodes` returns, and counts the takeovers and the timeouts.
+fn pause_nodes(
+    stage: Stage,
+    max_latency: Duration,
+    select_nodes: impl Fn(&Simulation, &Routing) -> Vec<NodeIndex>,
+) -> Result<(u64, u64), Violation> {
+    let (mut simulation, routing) = start_until_stage(1, stage)?;
+    let (paused_nodes, mut nodes) = (select_nodes(&simulation, &routing), list_nodes(&simulation));
+    nodes.retain(|node| !paused_nodes.contains(node));
+    let initial_counts = count_changes(&simulation, nodes[0]);
+    simulation.inject_fault(&paused_nodes, Fault::Pause, INDEFINITELY)?;
+    simulation.check_latency(&nodes, 3 * SECOND, max_latency)?;
+    let counts = count_changes(&simulation, nodes[0]);
+    assert_eq!(get_phase(&simulation).0, 1);
+    simulation.finish().map(|_| (counts.0 - initial_counts.0, counts.1 - initial_counts.1))
+}
+
+fn list_leaders(
+    simulation: &Simulation,
+    routing: &Routing,
+    standby_count: usize,
+) -> Vec<NodeIndex> {
+    let standbys =
+        routing.standbys[..standby_count].iter().map(|index| simulation.find_node(*index));
+    standbys.chain([simulation.find_leader()]).map(Option::unwrap).collect()
+}
+
+#[test]
+fn a_leader_that_pauses_in_any_phase_of_a_handoff_is_replaced_without_a_timeout() -> Outcome {
+    for stage in [Stage::Frozen, Stage::KeyCommitted, Stage::Switching] {
+        let (takeover_count, timeout_count) =
+            pause_nodes(stage, MAX_LATENCY, |simulation, routing| {
+                list_leaders(simulation, routing, 0)
+            })?;
+        assert!(takeover_count > 0 && timeout_count == 0, "{timeout_count} timeouts in {stage:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_second_standby_takes_over_if_the_first_pauses_with_the_leader() -> Outcome {
+    let (takeover_count, timeout_count) =
+        pause_nodes(Stage::Frozen, MAX_LATENCY, |simulation, routing| {
+            list_leaders(simulation, routing, 1)
+        })?;
+    assert!(takeover_count > 0 && timeout_count == 0, "{timeout_count} timeouts");
+    Ok(())
+}
+
+#[test]
+fn one_paused_aggregator_in_each_region_changes_no_leader() -> Outcome {
+    let select_aggregators = |simulation: &Simulation, routing: &Routing| {
+        let indices =
+            routing.groups.iter().zip(0..).map(|(group, rank)| group.aggregators[rank % 2]);
+        indices.map(|index| simulation.find_node(index).unwrap()).collect()
+    };
+    assert_eq!(pause_nodes(Stage::Frozen, Duration::from_millis(530), select_aggregators)?, (0, 0));
+    Ok(())
+}
+
+#[test]
+fn only_the_candidates_send_to_everyone_in_a_view_change() -> Outcome {
+    let (mut simulation, routing) = start_until_stage(2, Stage::Frozen)?;
+    let (paused_nodes, mut nodes) =
+        (list_leaders(&simulation, &routing, 2), list_nodes(&simulation));
+    nodes.retain(|node| !paused_nodes.contains(node));
+    let links = filter_with_state(&mut simulation, |links: &mut BTreeSet<_>, packet| {
+        let message = packet.content.get_consensus_message();
+        if let Some(ConsensusMessage::Complaint(_) | ConsensusMessage::Timeout(_)) = message {
+            links.insert((packet.sender, packet.recipient));
+        }
+        Verdict::Deliver
+    });
+    let (_, initial_timeout_count) = count_changes(&simulation, nodes[0]);
+    simulation.inject_fault(&paused_nodes, Fault::Pause, INDEFINITELY)?;
+    simulation.check_latency(&nodes, 2 * SECOND, Duration::from_millis(1200))?;
+    assert_eq!(count_changes(&simulation, nodes[0]).1, initial_timeout_count + 1);
+    // There are at most eight candidates, and the leader is told too.
+    let count_links = |node| links.borrow().iter().filter(|(sender, _)| *sender == node).count();
+    let broadcaster_count = nodes.iter().filter(|node| count_links(**node) > 9).count();
+    assert!((1..=8).contains(&broadcaster_count), "{broadcaster_count} nodes sent to everyone");
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn false_abstentions_shorten_one_term() -> Outcome {
+    let mut simulation = start_default_network(3, vec![1; 4])?;
+    let get_term = |simulation: &Simulation| simulation.get_status(1).unwrap().round.get_term();
+    let initial_term = get_term(&simulation);
+    for _ in 0..300 {
+        let abstention =
+            ConsensusMessage::Abstention { epoch: Epoch(0), term: get_term(&simulation) };
+        let bytes = encode(&Message::Consensus(abstention));
+        (1..4)
+            .for_each(|node| simulation.inject_message(0, node, Channel::Consensus, bytes.clone()));
+        simulation.run_for(SECOND / 10)?;
+    }
+    let term_count = get_term(&simulation).0 - initial_term.0;
+    assert!(term_count <= 4, "expected at most 4 terms in 30 s, found {term_count}");
+    Ok(())
+}
