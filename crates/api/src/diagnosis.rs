@@ -20,6 +20,8 @@ pub enum AbsenceReason {
     CatchingUp,
     /// Its disk or its replica makes no progress.
     Stalled,
+    /// It reports that it signs no votes, or it reports nothing and is in no recent certificate.
+    NotVoting,
     /// It is connected, but has not done the step that a late handoff waits for.
     StepPending,
 }
@@ -34,6 +36,7 @@ impl AbsenceReason {
             Self::AwaitingNonce => "awaiting_nonce",
             Self::CatchingUp => "catching_up",
             Self::Stalled => "stalled",
+            Self::NotVoting => "not_voting",
             Self::StepPending => "step_pending",
         }
     }

@@ -51,6 +51,10 @@ pub struct Status {
     /// The chain stops when this reaches a third of `total_stake`.
     #[serde(default)]
     pub missing_stake: Amount,
+    /// The validators that claim to vote, but are in no certificate of the last 3 s. A certificate
+    /// closes at a quorum, so each is either slower than a quorum or withholds its votes.
+    #[serde(default)]
+    pub unconfirmed_validators: Vec<AccountId>,
     #[serde(default)]
     pub total_stake: Amount,
     pub late_handoff: Option<LateHandoff>,

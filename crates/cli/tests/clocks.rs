@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use handoff_client::api::{ErrorCode, Status};
+use handoff_client::api::{AbsenceReason, ErrorCode, Status};
 use handoff_client::{Client, NodeClient, get_unix_time_ms};
 use handoff_devnet::{CONFIG_FILE, KeySource, LocalCluster, NetworkSpec};
 use handoff_node::files::Config;
@@ -96,6 +96,13 @@ async fn a_short_jump_leaves_chain_time_alone_and_a_lasting_one_is_named() -> Re
     let error = node.submit_transaction(&sign_transfer(get_unix_time_ms() + 60_000)).await.err();
     assert_eq!(error.and_then(|error| error.get_code()), Some(ErrorCode::Expired));
     node.submit_transaction(&sign_transfer(status.timestamp_ms + 60_000)).await?;
+    // Node 3 refuses blocks from its future, so its peers name it although it is connected.
+    wait_for_status(node, |status| {
+        let missing = status.missing_validators.iter();
+        let expected = [(nodes[3].node.account, AbsenceReason::NotVoting)];
+        missing.map(|validator| (validator.account, validator.reason)).eq(expected)
+    })
+    .await?;
 
     // The runbook's procedure: with every clock set right, commits and receipts continue.
     offset_ms.store(0, Ordering::Relaxed);

@@ -15,7 +15,7 @@ use handoff_storage::StorageError;
 use handoff_sync::{Archives, SyncStatus};
 use handoff_types::{
     AccountId, Amount, ChainHead, Epoch, EpochState, Genesis, Hash, Height, PublicKey, Randomness,
-    Round, SignedCheckpoint, Time, TransactionId, Transport, ValidatorIndex,
+    Round, SignedCheckpoint, Signers, Time, TransactionId, Transport, ValidatorIndex, ValidatorSet,
 };
 
 use crate::{
@@ -83,6 +83,10 @@ pub enum Notification {
     ReplicaStatus(ReplicaStatus),
     /// The progress of a safety record that is durable.
     VoteCounter((Epoch, Round)),
+    /// The safety record of a new prepare vote is durable.
+    VoteRecorded,
+    /// The signers of the verified certificate of a new commit.
+    CommitSigners(Arc<ValidatorSet>, Signers),
     DkgStatus(DkgStatus),
     SyncStatus(SyncStatus),
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use handoff_storage::{Journal, JournalRecord};
-use handoff_types::{Epoch, Round};
+use handoff_types::{Epoch, Hash, Round};
 
 use crate::{Actor, EngineError, Host, JournalInput, Notification, ReplicaInput, SnapshotsInput};
 
@@ -12,11 +12,20 @@ pub(crate) struct JournalWriter {
     requested_sync_id: Option<u64>,
     /// The progress of the newest safety record that may not be durable yet.
     unsynced_progress: Option<(Epoch, Round)>,
+    /// The blocks of the last prepare votes in the newest safety record, and in the durable one.
+    voted_hashes: [Hash; 2],
+    synced_voted_hashes: [Hash; 2],
 }
 
 impl JournalWriter {
     pub fn new(journal: Journal) -> Self {
-        Self { journal, requested_sync_id: None, unsynced_progress: None }
+        Self {
+            journal,
+            requested_sync_id: None,
+            unsynced_progress: None,
+            voted_hashes: Default::default(),
+            synced_voted_hashes: Default::default(),
+        }
     }
 }
 
@@ -35,6 +44,8 @@ impl Actor for JournalWriter {
                     self.journal.append(record)?;
                     if let JournalRecord::Safety(record) = record {
                         self.unsynced_progress = Some(record.get_progress());
+                        self.voted_hashes =
+                            record.epochs.each_ref().map(|epoch| epoch.last_voted_hash);
                     }
                 }
             }
@@ -54,6 +65,11 @@ impl Actor for JournalWriter {
                 host.post(ReplicaInput::Synced { sync_id });
                 if let Some(progress) = self.unsynced_progress.take() {
                     host.notify(Notification::VoteCounter(progress));
+                }
+                if std::mem::replace(&mut self.synced_voted_hashes, self.voted_hashes)
+                    != self.voted_hashes
+                {
+                    host.notify(Notification::VoteRecorded);
                 }
             }
             None => self.journal.flush()?,

@@ -19,6 +19,8 @@ const MIN_BACKOFF: Duration = Duration::from_millis(25);
 /// would only add load when leavers stop, just after a switch.
 const MIN_REFUSED_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// Limits the wait for the probe of this node's own address, which a firewall may leave unanswered.
+const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// Further addresses of one name are not tried.
 const MAX_ADDRESSES: usize = 8;
 const MAX_REFUSAL_CHARACTERS: usize = 300;
@@ -39,8 +41,8 @@ async fn resolve_address(mesh: &Mesh, address: &str) -> io::Result<Vec<SocketAdd
 }
 
 /// Tries each address of a name, each with its own timeout. Returns `None` if all of them lead to
-/// this process. Among errors, a refusal takes precedence.
-async fn dial_addresses(
+/// a process with this node's keys. Among errors, a refusal takes precedence.
+pub(crate) async fn dial_addresses(
     mesh: &Mesh,
     address: &str,
     expected_identity: Option<PublicKey>,
@@ -92,7 +94,8 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
     let mut backoff = MIN_BACKOFF;
     let mut last_refusal = String::new();
     let refusal = Refusal { mesh: &mesh, identity: expected_identity };
-    loop {
+    timeout(MAX_PROBE_DELAY, mesh.has_probed.cancelled()).await.ok();
+    while mesh.is_enabled() {
         let started_at = Instant::now();
         if identity.and_then(|identity| mesh.find_connection(&identity)).is_none() {
             // The handshake's state is large and short-lived, so it stays out of this task's.

@@ -23,7 +23,7 @@ use crate::mesh::Mesh;
 use crate::tls::export_channel_binding;
 
 /// Covers the framing and every message of every channel.
-const WIRE_VERSION: u16 = 4;
+const WIRE_VERSION: u16 = 5;
 /// The kernel takes little more than it can send, so priorities apply until shortly before that.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
@@ -94,6 +94,21 @@ pub(crate) struct Session {
     pub(crate) keyring: Arc<Keyring>,
 }
 
+impl Session {
+    async fn exclude_own_keys(mut self, mesh: &Mesh) -> io::Result<Option<Self>> {
+        if self.instance_id == mesh.instance_id {
+            return Ok(None);
+        }
+        match self.peer.get_identities().iter().find(|identity| self.keyring.has_identity(identity))
+        {
+            Some(identity) => {
+                mesh.compare_priorities(&mut self.stream, *identity).await.map(|()| None)
+            }
+            None => Ok(Some(self)),
+        }
+    }
+}
+
 /// An error that an operator can act on, unlike an unreachable peer.
 fn refuse(cause: String) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, cause)
@@ -121,12 +136,17 @@ fn export_binding(mesh: &Mesh, stream: &TlsStream<TcpStream>) -> io::Result<Bind
     Ok(Binding { chain_id: mesh.settings.chain_id, exported_secret, is_dialer })
 }
 
-async fn write_message(stream: &mut TlsStream<TcpStream>, body: Vec<u8>) -> io::Result<()> {
+pub(crate) async fn write_message(
+    stream: &mut TlsStream<TcpStream>,
+    body: Vec<u8>,
+) -> io::Result<()> {
     stream.write_all(&[encode(&(WIRE_VERSION, body.len() as u16)), body].concat()).await?;
     stream.flush().await
 }
 
-async fn read_message<T: BorshDeserialize>(stream: &mut TlsStream<TcpStream>) -> io::Result<T> {
+pub(crate) async fn read_message<T: BorshDeserialize>(
+    stream: &mut TlsStream<TcpStream>,
+) -> io::Result<T> {
     let version = stream.read_u16_le().await?;
     if version != WIRE_VERSION {
         return Err(refuse(format!("expected wire version {WIRE_VERSION}, got {version}")));
@@ -166,7 +186,7 @@ impl Hello {
     }
 }
 
-/// Returns `None` if `address` leads to this process.
+/// Returns `None` if `address` leads to this process, or to another with its keys.
 pub(crate) async fn dial(
     mesh: &Mesh,
     address: SocketAddr,
@@ -189,10 +209,10 @@ pub(crate) async fn dial(
     }
     let rank = (hello.instance_id, hello.dial_number);
     let session = Session { stream, binding, peer, instance_id, rank, round_trip, keyring };
-    Ok((instance_id != mesh.instance_id).then_some(session))
+    session.exclude_own_keys(mesh).await
 }
 
-/// Returns `None` if this process dialed itself.
+/// Returns `None` if the dialer is this process, or another with its keys.
 pub(crate) async fn accept(mesh: &Mesh, socket: TcpStream) -> io::Result<Option<Session>> {
     configure_socket(mesh, &socket)?;
     let source = socket.peer_addr()?.ip().into();
@@ -205,7 +225,11 @@ pub(crate) async fn accept(mesh: &Mesh, socket: TcpStream) -> io::Result<Option<
         if let Some(identity) = hello.expected_identity.filter(|key| !keyring.has_identity(key)) {
             return Err(refuse(format!("the key file lacks identity {identity}")));
         }
-        if hello.instance_id != mesh.instance_id && !mesh.is_admissible(&peer, source) {
+        let is_own = peer.get_identities().iter().any(|identity| keyring.has_identity(identity));
+        if !is_own && !mesh.is_enabled() {
+            return Err(refuse("another process runs this node's keys".into()));
+        }
+        if !is_own && !mesh.is_admissible(&peer, source) {
             return Err(refuse(format!(
                 "max_observers ({}) reached",
                 mesh.get_limits().max_observers
@@ -221,7 +245,7 @@ pub(crate) async fn accept(mesh: &Mesh, socket: TcpStream) -> io::Result<Option<
     let (peer, instance_id, dial_number) = admission?;
     let rank = (instance_id, dial_number);
     let session = Session { stream, binding, peer, instance_id, rank, round_trip, keyring };
-    Ok((instance_id != mesh.instance_id).then_some(session))
+    session.exclude_own_keys(mesh).await
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ mod budget;
 mod connection;
 mod descriptors;
 mod dialer;
+mod duplicates;
 mod framing;
 mod handshake;
 mod inbound;
@@ -37,6 +38,7 @@ use tokio::sync::mpsc;
 
 use crate::budget::Budget;
 pub use crate::budget::Permit;
+pub use crate::duplicates::DuplicateProcess;
 use crate::framing::Stream;
 pub use crate::listener::bind_listener;
 use crate::mesh::{Command, Mesh};
@@ -165,6 +167,13 @@ impl Network {
     /// Every direct peer learns `activity` within a tenth of a heartbeat interval.
     pub fn set_activity(&self, activity: Activity) {
         *self.mesh.activity.lock() = Some(activity);
+        self.mesh.duplicates.lock().priority.has_recovered |=
+            matches!(activity, Activity::Committing | Activity::Waiting);
+    }
+
+    /// Returns another process that runs one of this node's identity keys.
+    pub fn find_duplicate_process(&self) -> Option<DuplicateProcess> {
+        self.mesh.duplicates.lock().find_duplicate()
     }
 
     pub fn get_presence(&self, identity: &PublicKey) -> Presence {

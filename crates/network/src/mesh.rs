@@ -18,11 +18,13 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_util::sync::CancellationToken;
 
 use crate::budget::Permit;
 use crate::connection::Connection;
 use crate::descriptors::ConnectionLimits;
 use crate::dialer::{Target, maintain_connection};
+use crate::duplicates::DuplicateState;
 use crate::framing::Stream;
 use crate::handshake::Session;
 use crate::inbound::{Quota, SharedBudgets};
@@ -120,6 +122,9 @@ pub(crate) struct Mesh {
     pub(crate) activity: Mutex<Option<Activity>>,
     /// Why the last handshake failed, for each identity that is being dialed.
     pub(crate) refusals: Mutex<HashMap<PublicKey, String>>,
+    pub(crate) duplicates: Mutex<DuplicateState>,
+    /// Cancelled once this node has probed its own address, or knows that it has none.
+    pub(crate) has_probed: CancellationToken,
     table: Mutex<Table>,
 }
 
@@ -130,11 +135,12 @@ impl Mesh {
         handle_event: Box<dyn Fn(Event) + Send + Sync>,
     ) -> io::Result<Self> {
         let (connector, acceptor) = tls::create_endpoints()?;
+        let instance_id = u128::from_le_bytes(Randomness::from_os().sample_bytes());
         Ok(Self {
             // Moved out, so that keys are erased once they leave the keyring.
             keyring: ArcSwap::from_pointee(Keyring(std::mem::take(&mut settings.keyring.0))),
             settings,
-            instance_id: u128::from_le_bytes(Randomness::from_os().sample_bytes()),
+            instance_id,
             dial_count: AtomicU64::new(0),
             connector,
             acceptor,
@@ -146,6 +152,8 @@ impl Mesh {
             handle_event,
             activity: Mutex::default(),
             refusals: Mutex::default(),
+            duplicates: Mutex::new(DuplicateState::new(instance_id)),
+            has_probed: CancellationToken::new(),
             table: Mutex::default(),
         })
     }
@@ -239,6 +247,9 @@ impl Mesh {
     }
 
     pub(crate) fn add_session(self: &Arc<Self>, session: Session) {
+        if !self.is_enabled() {
+            return;
+        }
         let (keyring, proven_keyring) = (self.keyring.load_full(), session.keyring.clone());
         let connection = Connection::new(session);
         if !Arc::ptr_eq(&keyring, &proven_keyring) {
@@ -370,7 +381,7 @@ impl Mesh {
     fn set_peers(
         self: &Arc<Self>,
         peers: Vec<(PublicKey, String)>,
-        dialers: &mut HashMap<Target, JoinHandle<()>>,
+        dialers: &mut HashMap<(Target, bool), JoinHandle<()>>,
     ) {
         self.update_table(|table| table.listed_addresses = peers.iter().cloned().collect());
         self.relay.post_input(RelayInput::Members(peers.iter().map(|peer| peer.0).collect()));
@@ -380,13 +391,19 @@ impl Mesh {
         }
         let keyring = self.keyring.load();
         let mut obsolete_dialers = std::mem::take(dialers);
-        for (identity, address) in peers.into_iter().filter(|p| !keyring.has_identity(&p.0)) {
-            dialers.entry(Target { address, identity: Some(identity) }).or_insert_with_key(
-                |target| {
-                    let start = || tokio::spawn(maintain_connection(self.clone(), target.clone()));
-                    obsolete_dialers.remove(target).unwrap_or_else(start)
-                },
-            );
+        if !peers.iter().any(|(identity, _)| keyring.has_identity(identity)) {
+            self.has_probed.cancel();
+        }
+        for (identity, address) in peers {
+            let key =
+                (Target { address, identity: Some(identity) }, keyring.has_identity(&identity));
+            dialers.entry(key).or_insert_with_key(|key @ (target, is_own)| {
+                let start = || match is_own {
+                    true => tokio::spawn(self.clone().probe_own_address(target.clone())),
+                    false => tokio::spawn(maintain_connection(self.clone(), target.clone())),
+                };
+                obsolete_dialers.remove(key).unwrap_or_else(start)
+            });
         }
         obsolete_dialers.values().for_each(JoinHandle::abort);
     }

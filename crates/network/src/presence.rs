@@ -14,6 +14,8 @@ pub enum Activity {
     CatchingUp,
     /// Its disk or its replica makes no progress.
     Stalled,
+    /// It is a validator that has recovered, but signs no prepare votes.
+    NotVoting,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

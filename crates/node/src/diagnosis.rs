@@ -1,7 +1,7 @@
 //! Whether the chain has stopped or the handoff is late, and which validators are missing.
 //!
-//! The inputs are the connections, the [`Activity`] that each peer reports, and local state. None
-//! needs a commit, so the diagnosis works on a stopped chain. Nothing in consensus depends on it.
+//! The inputs are the connections, the [`Activity`] that each peer reports, the evidence of votes
+//! and local state. The diagnosis also works on a stopped chain. Nothing in consensus depends on it.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use handoff_api::{AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingValidator};
 use handoff_engine::{RecoveryState, ReplicaStatus};
-use handoff_network::{Activity, Presence};
+use handoff_network::{Activity, DuplicateProcess, Presence};
+use handoff_remote_signer::RemoteSigner;
 use handoff_sync::SyncStatus;
 use handoff_types::{AccountId, Amount, PublicKey, Threshold, Time, Validator, ValidatorSet};
 
@@ -34,6 +35,7 @@ pub(crate) struct Diagnosis {
     pub chain_stopped_for_ms: Option<u64>,
     pub missing_validators: Vec<MissingValidator>,
     pub missing_stake: Amount,
+    pub unconfirmed_validators: Vec<AccountId>,
     pub total_stake: Amount,
     pub late_handoff: Option<LateHandoff>,
     pub disk: Option<DiskUsage>,
@@ -48,6 +50,8 @@ enum WarningKind {
     FillingDisk,
     SuspendedPruning,
     PermanentGap,
+    NoOwnVotes,
+    DuplicateProcess,
 }
 
 /// Whether a peer advertises blocks that do not arrive by themselves.
@@ -55,9 +59,10 @@ pub(crate) fn is_catching_up(replica: &ReplicaStatus) -> bool {
     replica.peer_height > replica.head.height.next().next()
 }
 
-fn get_own_activity(node: &Node, replica: &ReplicaStatus) -> Activity {
+fn get_own_activity(node: &Node, replica: &ReplicaStatus, lacks_votes: bool) -> Activity {
     match replica.recovery {
         _ if node.latest.findings.borrow().stalled_component.is_some() => Activity::Stalled,
+        RecoveryState::Recovered if lacks_votes => Activity::NotVoting,
         _ if replica.is_current => Activity::Committing,
         _ if is_catching_up(replica) => Activity::CatchingUp,
         RecoveryState::AwaitingNonceOrQuorum => Activity::Recovering,
@@ -76,6 +81,7 @@ fn find_absence_reason(presence: Presence) -> Option<AbsenceReason> {
             Activity::AwaitingNonce => Some(AbsenceReason::AwaitingNonce),
             Activity::CatchingUp => Some(AbsenceReason::CatchingUp),
             Activity::Stalled => Some(AbsenceReason::Stalled),
+            Activity::NotVoting => Some(AbsenceReason::NotVoting),
         },
     }
 }
@@ -163,6 +169,26 @@ fn list_warnings(diagnosis: &Diagnosis) -> Vec<(WarningKind, String)> {
     }
     let filling_disk = diagnosis.disk.as_ref().filter(|usage| is_disk_filling(usage));
     warnings.extend(filling_disk.map(|usage| (WarningKind::FillingDisk, describe_disk(usage))));
+    warnings
+}
+
+fn list_signing_warnings(node: &Node, own_activity: Activity) -> Vec<(WarningKind, String)> {
+    let mut warnings = Vec::new();
+    if let Some(DuplicateProcess { identity_key, ip_address, has_priority }) =
+        node.network.find_duplicate_process()
+    {
+        let disabled = if has_priority { "this one" } else { "that one" };
+        let message = format!(
+            "another process, at {ip_address}, runs the same identity key {identity_key}, so \
+             {disabled} signs nothing: stop it"
+        );
+        warnings.push((WarningKind::DuplicateProcess, message));
+    }
+    if own_activity == Activity::NotVoting {
+        let message = "this validator signs no votes: unless it restarted during the leader's \
+                       term, check its signer, its clock and its disk";
+        warnings.push((WarningKind::NoOwnVotes, message.into()));
+    }
     warnings
 }
 
@@ -278,6 +304,8 @@ pub(crate) struct DiagnosisMonitor {
     disk: DiskMonitor,
     /// The monotonic time at which each absent identity was first observed to be absent.
     missing_since: HashMap<PublicKey, Duration>,
+    /// The monotonic time from which this node has been a current validator.
+    voter_since: Option<Duration>,
     logged_kinds: Vec<WarningKind>,
     logged_at: Duration,
     next_update_at: Duration,
@@ -288,15 +316,38 @@ impl DiagnosisMonitor {
         Self {
             disk: DiskMonitor::new(data_directory),
             missing_since: HashMap::new(),
+            voter_since: None,
             logged_kinds: Vec::new(),
             logged_at: Duration::ZERO,
             next_update_at: Duration::ZERO,
         }
     }
 
+    /// Whether this node is a validator that does not vote, or could not if the chain needed it.
+    fn detect_missing_votes(
+        &mut self,
+        node: &Node,
+        replica: &ReplicaStatus,
+        now: Duration,
+    ) -> bool {
+        let is_voter = replica.is_current && replica.own_index.is_some();
+        self.voter_since = is_voter.then(|| self.voter_since.unwrap_or(now));
+        let signer = node.signer.as_ref().map(RemoteSigner::get_status);
+        if signer.as_ref().is_some_and(|signer| !signer.is_connected) {
+            return replica.own_index.is_some();
+        }
+        let started_at = node.clock.started_at;
+        let signed_at = signer.map(|signer| signer.signed_at.unwrap_or(started_at) - started_at);
+        self.voter_since.zip(replica.last_commit_at).is_some_and(|(start, end)| {
+            node.latest.vote_times.borrow().lacks_own_votes(start..end, signed_at)
+        })
+    }
+
     /// Publishes this node's activity to its peers, and the diagnosis to the HTTP layer.
     pub(crate) fn update_diagnosis(&mut self, node: &Node, replica: &ReplicaStatus) {
-        let (now, own_activity) = (node.get_time(), get_own_activity(node, replica));
+        let now = node.get_time();
+        let lacks_votes = self.detect_missing_votes(node, replica, now.monotonic);
+        let own_activity = get_own_activity(node, replica, lacks_votes);
         node.network.set_activity(own_activity);
         let is_quiet = own_activity == Activity::Committing && self.logged_kinds.is_empty();
         if is_quiet && now.monotonic < self.next_update_at {
@@ -313,8 +364,23 @@ impl DiagnosisMonitor {
                 false => (identity, node.network.get_presence(&identity)),
             };
         let sets = [set].into_iter().chain(state.get_next_validators());
-        let presences: HashMap<_, _> =
+        let mut presences: HashMap<_, _> =
             sets.flat_map(|set| set.iter_identities()).map(get_presence).collect();
+        let (votes, mut unconfirmed_validators) =
+            (node.latest.vote_times.borrow().clone(), Vec::new());
+        let expects_votes = replica.is_current && now.monotonic >= MIN_STOP_DURATION;
+        for member in set.get_members().iter().filter(|_| expects_votes) {
+            let identity = member.keys.identity_key;
+            match presences[&identity] {
+                _ if votes.is_certified(&member.account, now.monotonic) => {}
+                // A relayed peer reports no activity, so only a certificate can show that it votes.
+                Presence::Connected(None) => {
+                    presences.insert(identity, Presence::Connected(Some(Activity::NotVoting)));
+                }
+                presence if find_absence_reason(presence).is_some() => {}
+                _ => unconfirmed_validators.push(member.account),
+            }
+        }
         let absent = presences.iter().filter(|(_, it)| find_absence_reason(**it).is_some());
         self.missing_since = absent
             .map(|(key, _)| (*key, self.missing_since.get(key).copied().unwrap_or(now.monotonic)))
@@ -329,16 +395,19 @@ impl DiagnosisMonitor {
             chain_stopped_for_ms: observation.measure_chain_stop_ms(),
             missing_stake: sum_stake(&missing_validators),
             missing_validators,
+            unconfirmed_validators,
             total_stake: Amount(set.get_total_stake()),
             late_handoff: observation.find_late_handoff(),
             disk: self.disk.measure_usage(now.monotonic),
         };
         // A node that has just started is still connecting, and one that lags has an old set.
-        let is_informed =
-            own_activity != Activity::CatchingUp && now.monotonic >= MIN_STOP_DURATION;
+        let is_informed = own_activity != Activity::CatchingUp
+            && now.monotonic >= MIN_STOP_DURATION
+            && node.network.find_duplicate_process().is_none_or(|other| !other.has_priority);
         let mut warnings = list_warnings(&diagnosis);
         warnings.retain(|(kind, _)| is_informed || *kind == WarningKind::FillingDisk);
         warnings.extend(list_history_warnings(&node.latest.sync_status.borrow()));
+        warnings.extend(list_signing_warnings(node, own_activity));
         self.log_warnings(&warnings, &diagnosis, now.monotonic);
         diagnosis.warnings = warnings.into_iter().map(|(_, message)| message).collect();
         node.latest.diagnosis.send_replace(diagnosis);

@@ -26,6 +26,7 @@ use crate::health::Findings;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::submissions::{Submission, Submissions};
+use crate::votes::VoteTimes;
 
 pub const MAX_WAITING_READS: usize = 16_384;
 
@@ -55,6 +56,7 @@ pub struct Latest {
     pub vote_counter: watch::Sender<(Epoch, Round)>,
     pub dkg_status: watch::Sender<DkgStatus>,
     pub sync_status: watch::Sender<SyncStatus>,
+    pub(crate) vote_times: watch::Sender<VoteTimes>,
     pub(crate) findings: watch::Sender<Findings>,
     pub(crate) diagnosis: watch::Sender<Diagnosis>,
 }

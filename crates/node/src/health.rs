@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use handoff_engine::ReplicaStatus;
+use handoff_network::DuplicateProcess;
 use handoff_storage::StorageError;
 use handoff_types::{AccountId, ClockFault, PublicKey, Transport, Validator};
 
@@ -30,6 +31,12 @@ pub enum HealthFault {
          {identity_key} is neither in the key file nor on a connected peer"
     )]
     MissingKey { account: AccountId, identity_key: PublicKey },
+    #[error(
+        "another process, at {}, runs the same identity key {}, so this one signs nothing and has \
+         disconnected from its peers: stop it, or stop the other and restart it",
+        .0.ip_address, .0.identity_key
+    )]
+    DuplicateProcess(DuplicateProcess),
     #[error("this validator cannot decrypt its shares of the current group key")]
     InvalidShares,
     #[error("{0} has made no progress for {STALL_TIMEOUT:?}: check the disk and the CPU")]
@@ -92,8 +99,9 @@ impl Node {
         let Findings { key_file_error, account, stalled_component } =
             self.latest.findings.borrow().clone();
         let has_invalid_shares = self.latest.dkg_status.borrow().has_valid_shares == Some(false);
-        key_file_error
-            .map(HealthFault::KeyFile)
+        let duplicate = self.network.find_duplicate_process().filter(|other| other.has_priority);
+        (duplicate.map(HealthFault::DuplicateProcess))
+            .or(key_file_error.map(HealthFault::KeyFile))
             .or_else(|| self.signer.as_ref()?.get_status().fault.map(HealthFault::Signer))
             .or_else(|| self.find_missing_key(replica, account?))
             .or(has_invalid_shares.then_some(HealthFault::InvalidShares))

@@ -191,6 +191,16 @@ impl Host for NodeHost {
                 latest.replica_status.send_replace(Some(status));
             }
             Notification::VoteCounter(counter) => _ = latest.vote_counter.send_replace(counter),
+            Notification::VoteRecorded => {
+                let now = node.get_time().monotonic;
+                latest.vote_times.send_modify(|times| times.recorded_at = now);
+            }
+            Notification::CommitSigners(validators, signers) => {
+                let now = node.get_time().monotonic;
+                latest
+                    .vote_times
+                    .send_modify(|times| times.record_signers(validators, &signers, now));
+            }
             Notification::DkgStatus(status) => _ = latest.dkg_status.send_replace(status),
             Notification::SyncStatus(status) => _ = latest.sync_status.send_replace(status),
         }

@@ -20,6 +20,7 @@ mod signer_process;
 mod spiller;
 mod stages;
 mod submissions;
+mod votes;
 
 pub use clock::GetClockOffset;
 pub use handle::NodeHandle;

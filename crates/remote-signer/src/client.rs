@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use handoff_signer::{Keyring, PendingVote, VoteOutcome};
 use handoff_types::{Epoch, EpochState, SignedHandoff};
@@ -43,6 +43,8 @@ pub struct LinkStatus {
     /// Why the signer is unusable or needs attention.
     pub fault: Option<String>,
     pub refusal_count: u64,
+    /// When the signer last signed a vote.
+    pub signed_at: Option<Instant>,
 }
 
 /// Dropping it without an outcome fails the vote.

@@ -214,6 +214,7 @@ impl<'a> Session<'a> {
         match (waiter, response) {
             (Waiter::Vote(reply), Response::Signature(signature)) => {
                 reply.vote.get_or_init(|| VoteOutcome::Signed(signature));
+                self.link.status.lock().signed_at = Some(Instant::now());
                 reply.node.get().inspect(|node| node.record_vote_latency(latency));
                 (state.refused_vote_count, state.vote_refusal) = (0, None);
             }

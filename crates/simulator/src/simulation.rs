@@ -699,7 +699,9 @@ impl Simulation {
                 state.options.vote_counter = state.options.vote_counter.max(counter);
                 state.highest_vote_counter = state.highest_vote_counter.max(counter);
             }
-            Notification::Archived { .. } => {}
+            Notification::Archived { .. }
+            | Notification::VoteRecorded
+            | Notification::CommitSigners(..) => {}
         }
         Ok(())
     }

@@ -81,6 +81,13 @@ impl Replica {
         self.unposted_records.push(JournalRecord::Commit { height, block_hash, proof });
         self.progress.record_commit(is_live, now.monotonic);
         self.recovery.clear_answers();
+        if is_live {
+            let signers = committed.proof.get_commit().0.quorum.votes.signers;
+            host.notify(Notification::CommitSigners(
+                self.get_state().get_validators().clone(),
+                signers,
+            ));
+        }
         self.observers.feed_subscribers(&committed, host);
 
         let (mut last_read_id, mut executed_blocks) = (None, Vec::new());

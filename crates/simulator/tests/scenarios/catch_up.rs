@@ -143,6 +143,31 @@ fn the_history_survives_the_removal_of_every_genesis_validator() -> Outcome {
 }
 
 #[test]
+fn entries_that_only_wiped_disks_held_are_reported_as_a_permanent_gap() -> Outcome {
+    let config = Config::new(1, vec![1; 4]);
+    let mut simulation = Simulation::new(Config {
+        retained_log_entries: Some(20),
+        snapshot_interval: 200,
+        ..config
+    })?;
+    wait_for_handoffs(&mut simulation, 3)?;
+    // No log page arrives, so each wiped node votes again before it has backfilled.
+    simulation.set_filter(|packet| match packet.content {
+        Content::Sync(Message::Response { response: Response::LogPage(_), .. }) => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    for node in [0, 1, 3] {
+        simulation.inject_fault(&[node], Fault::WipeDisk, Duration::from_millis(100))?;
+        wait_for_handoffs(&mut simulation, 2)?;
+    }
+    simulation.set_filter(|_| Verdict::Deliver);
+    simulation.run_until(TIMEOUT, |simulation| {
+        simulation.get_sync_status(0).is_some_and(|status| status.count_lost_entries() > 0)
+    })?;
+    simulation.finish().map(drop)
+}
+
+#[test]
 fn blocks_voted_for_before_an_installed_snapshot_is_written_survive_a_crash() -> Outcome {
     for block_count in [1, 4, 12] {
         let mut simulation = start_network(block_count, vec![1; 4])?;

@@ -109,6 +109,7 @@ impl Api {
             chain_stopped_for_ms: diagnosis.chain_stopped_for_ms,
             missing_validators: diagnosis.missing_validators,
             missing_stake: diagnosis.missing_stake,
+            unconfirmed_validators: diagnosis.unconfirmed_validators,
             total_stake: diagnosis.total_stake,
             late_handoff: diagnosis.late_handoff,
             disk: diagnosis.disk,

@@ -1,0 +1,76 @@
+//! What the nodes report when a validator runs but does not vote, or runs twice.
+
+use anyhow::{Context, Result};
+use handoff_client::NodeClient;
+use handoff_client::api::AbsenceReason;
+use handoff_devnet::{CONFIG_FILE, PortAllocator, Signal};
+use handoff_node::files::{Config, WriteMode};
+use handoff_types::Amount;
+
+use crate::cluster::{Cluster, LONG_EPOCH_MS, TIMEOUT};
+use crate::command::build_command;
+use crate::health::{has_warning, wait_for_status};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_node_names_a_validator_whose_signer_is_down() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let signer = cluster.local.add_signer(&cluster.nodes[0])?;
+    cluster.local.start_nodes(TIMEOUT).await?;
+    signer.take_process().context("the signer is stopped")?.send_signal(Signal::KILL)?;
+    let expected = [(cluster.nodes[0].node.account, AbsenceReason::NotVoting)];
+    for index in 0..4 {
+        let status = wait_for_status(cluster.get_node(index), |status| {
+            let missing = status.missing_validators.iter();
+            missing.map(|validator| (validator.account, validator.reason)).eq(expected)
+                && has_warning(status, "25.0% of the stake")
+                && status.unconfirmed_validators.is_empty()
+        })
+        .await?;
+        assert_eq!(status.missing_stake, Amount(1000));
+        assert_eq!(has_warning(&status, "this validator signs no votes"), index == 0);
+    }
+    signer.start_process().await?;
+    wait_for_status(cluster.get_node(1), |status| status.missing_validators.is_empty())
+        .await
+        .map(drop)
+}
+
+async fn assert_second_process_is_disabled(cluster: Cluster) -> Result<()> {
+    const CAUSE: &str = "runs the same identity key";
+    cluster.local.start_nodes(TIMEOUT).await?;
+    let (directory, mut ports) = (tempfile::tempdir()?, PortAllocator::default());
+    let config = Config {
+        listen_address: ports.allocate_address()?,
+        api_address: ports.allocate_address()?,
+        data_directory: "data".into(),
+        vote_counter_file: Some("counter".into()),
+        ..Config::read(&cluster.nodes[0].directory.join(CONFIG_FILE))?
+    };
+    config.write(&directory.path().join(CONFIG_FILE), WriteMode::CreateNew)?;
+    let mut process = build_command(directory.path(), "node").kill_on_drop(true).spawn()?;
+    let (first, second) =
+        (cluster.get_node(0), NodeClient::new(&format!("http://{}", config.api_address))?);
+    wait_for_status(first, |status| status.is_ready && has_warning(status, CAUSE)).await?;
+    wait_for_status(&second, |status| has_warning(status, CAUSE)).await?;
+
+    // Without validator 3, every commit needs the votes of the first process.
+    cluster.send_signal(&[3], Signal::KILL)?;
+    cluster.commit_transfers(0..10).await?;
+    let status = second.get_status().await?;
+    assert!(status.not_ready_reason.is_some_and(|reason| reason.contains(CAUSE)));
+    assert_eq!((status.peer_count, status.log_size), (0, 0));
+    process.kill().await?;
+    wait_for_status(first, |status| !has_warning(status, CAUSE)).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_process_with_the_key_file_of_a_validator_is_disabled() -> Result<()> {
+    assert_second_process_is_disabled(Cluster::create(LONG_EPOCH_MS, |_| {})?).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_process_with_the_signer_of_a_validator_is_disabled() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    cluster.local.add_signer(&cluster.nodes[0])?;
+    assert_second_process_is_disabled(cluster).await
+}

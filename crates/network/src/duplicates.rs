@@ -1,0 +1,111 @@
+//! Detects a second process with one of this node's identity keys, and lets only one of them run.
+//!
+//! A validator dials its own listed address before any peer, and again periodically. That address
+//! leads to at most one of two processes, so the other meets it there. Each proves the key in the
+//! handshake, so no third party can stop a validator with a false report. They then exchange their
+//! [`Priority`], and the lower one disconnects from every peer until it restarts.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_types::{PublicKey, encode};
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+use tokio_rustls::TlsStream;
+
+use crate::dialer::{Target, dial_addresses};
+use crate::handshake::{read_message, write_message};
+use crate::mesh::Mesh;
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// The process that keeps running reports the other until it has missed this many probes.
+const MAX_MISSED_PROBES: u32 = 3;
+
+/// The fields are compared in order, and the process with the higher value keeps running.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Priority {
+    pub is_enabled: bool,
+    /// Whether the process has finished a recovery, and so may have signed.
+    pub has_recovered: bool,
+    is_at_listed_address: bool,
+    instance_id: u128,
+}
+
+/// Another process that has proved one of this node's identity keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DuplicateProcess {
+    pub identity_key: PublicKey,
+    pub ip_address: std::net::IpAddr,
+    /// Whether it keeps running, in which case this process has disconnected from its peers.
+    pub has_priority: bool,
+}
+
+pub(crate) struct DuplicateState {
+    pub priority: Priority,
+    last_duplicate: Option<(DuplicateProcess, Instant)>,
+}
+
+impl DuplicateState {
+    pub(crate) fn new(instance_id: u128) -> Self {
+        let priority = Priority {
+            is_enabled: true,
+            has_recovered: false,
+            is_at_listed_address: false,
+            instance_id,
+        };
+        Self { priority, last_duplicate: None }
+    }
+
+    pub(crate) fn find_duplicate(&self) -> Option<DuplicateProcess> {
+        let (duplicate, met_at) = self.last_duplicate?;
+        (duplicate.has_priority || met_at.elapsed() < MAX_MISSED_PROBES * PROBE_INTERVAL)
+            .then_some(duplicate)
+    }
+}
+
+impl Mesh {
+    pub(crate) fn is_enabled(&self) -> bool {
+        self.duplicates.lock().priority.is_enabled
+    }
+
+    /// Dials the address at which a validator set lists one of this node's identities.
+    pub(crate) async fn probe_own_address(self: Arc<Self>, target: Target) {
+        loop {
+            // `None` is a process with this node's key. Another one has been recorded by now.
+            if let Ok(None) =
+                Box::pin(dial_addresses(&self, &target.address, target.identity)).await
+            {
+                let state = &mut self.duplicates.lock();
+                state.priority.is_at_listed_address |= state.last_duplicate.is_none();
+            }
+            self.has_probed.cancel();
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    /// Both ends call this after a handshake in which both have proved `identity_key`.
+    pub(crate) async fn compare_priorities(
+        &self,
+        stream: &mut TlsStream<TcpStream>,
+        identity_key: PublicKey,
+    ) -> io::Result<()> {
+        let ip_address = stream.get_ref().0.peer_addr()?.ip();
+        let own_priority = self.duplicates.lock().priority;
+        write_message(stream, encode(&own_priority)).await?;
+        let other_priority: Priority = read_message(stream).await?;
+        let mut state = self.duplicates.lock();
+        state.priority.is_enabled &= own_priority > other_priority;
+        let has_priority = !state.priority.is_enabled;
+        let duplicate = DuplicateProcess { identity_key, ip_address, has_priority };
+        state.last_duplicate = Some((duplicate, Instant::now()));
+        drop(state);
+        if has_priority {
+            for connection in self.routes.load().by_identity.values() {
+                connection.close("another process runs this node's keys");
+            }
+        }
+        Ok(())
+    }
+}
