@@ -8,7 +8,7 @@ use std::ops::Range;
 use handoff_devnet::{
     EventKind, Network, Percentiles, Submission, SubmissionKind, Timeline, convert_to_ms,
 };
-use handoff_types::{AccountId, Epoch, Outcome, get_encoded_size};
+use handoff_types::{AccountId, Epoch, Outcome, Validator, get_encoded_size};
 use serde::{Deserialize, Serialize};
 
 use crate::check::Violation;
@@ -104,6 +104,9 @@ pub struct HandoffReport {
     pub validators: usize,
     pub joined: usize,
     pub left: usize,
+    /// The share of the ten largest outgoing validators in the outgoing and in the incoming set.
+    #[serde(default)]
+    pub ten_largest_stake_fractions: [f64; 2],
     #[serde(default)]
     pub p99_ms: Option<f64>,
     #[serde(default)]
@@ -123,6 +126,17 @@ impl HandoffReport {
             incoming.validators.iter().filter(|member| !is_outgoing(member.account)).count();
         self.left = outgoing.validators.len() + self.joined - self.validators;
         self.transcript_bytes = get_encoded_size(&incoming.transcript);
+        let mut largest = Vec::from_iter(outgoing.validators.iter());
+        largest.sort_by_key(|member| std::cmp::Reverse(member.stake));
+        largest.truncate(10);
+        let is_largest =
+            |member: &&Validator| largest.iter().any(|large| large.account == member.account);
+        let get_stake = |member: &Validator| member.stake.0 as f64;
+        self.ten_largest_stake_fractions =
+            [outgoing, incoming].map(|EpochRecord { validators, .. }| {
+                validators.iter().filter(is_largest).map(get_stake).sum::<f64>()
+                    / validators.iter().map(get_stake).sum::<f64>()
+            });
         self.dealers = incoming.transcript.get_dealers().len();
     }
 }
