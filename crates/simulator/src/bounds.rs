@@ -39,7 +39,7 @@ pub struct WorkLimit {
 }
 
 impl WorkLimit {
-    fn allows_work(self, work: VerificationWork) -> bool {
+    pub fn allows_work(self, work: VerificationWork) -> bool {
         work.signature_count <= self.signature_count && work.pairing_count <= self.pairing_count
     }
 }

@@ -6,7 +6,7 @@ use handoff_engine::{ActorId, Input, KeysInput, ReplicaInput, SyncInput};
 
 use crate::memory::MemoryMeter;
 use crate::violation::require;
-use crate::{NodeIndex, Simulation, Violation};
+use crate::{MAX_REPLICA_STEP_WORK, NodeIndex, Simulation, Violation};
 
 /// No process may retain more, whatever its peers send.
 pub const MAX_RETAINED_BYTES: usize = 200 << 20;
@@ -50,6 +50,9 @@ impl ResourceMeter {
         });
         self.usage.work = self.usage.work + work;
         if actor_id == ActorId::Replica {
+            if !MAX_REPLICA_STEP_WORK.allows_work(work) {
+                tracing::info!(?work, "a step of the replica exceeds MAX_REPLICA_STEP_WORK");
+            }
             let peak = &mut self.usage.peak_replica_step_work;
             peak.signature_count = peak.signature_count.max(work.signature_count);
             peak.pairing_count = peak.pairing_count.max(work.pairing_count);
