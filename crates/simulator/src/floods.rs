@@ -36,6 +36,8 @@ pub enum Flood {
     UnfundedTransfers,
     /// Sends certificates for later rounds with invalid signatures.
     InvalidCertificates,
+    /// Sends such certificates for the next epoch. Nodes hold them until that epoch begins.
+    NextEpochCertificates,
     /// Appeals with invalid transactions, and with barriers that it never forwarded.
     InvalidAppeals,
     /// Appeals with such barriers alone, which no node can tell from valid ones.
@@ -55,11 +57,12 @@ pub enum Flood {
 }
 
 impl Flood {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::OversizedAddresses,
         Self::InvalidTransactions,
         Self::UnfundedTransfers,
         Self::InvalidCertificates,
+        Self::NextEpochCertificates,
         Self::InvalidAppeals,
         Self::BarrierAppeals,
         Self::InvalidVotes,
@@ -168,10 +171,12 @@ impl Simulation {
                 };
                 (0..SMALL_MESSAGE_COUNT).map(create_message).collect()
             }
-            Flood::InvalidCertificates => {
+            Flood::InvalidCertificates | Flood::NextEpochCertificates => {
                 let Some(mut certificate) = self.checker.newest_certificate.clone() else {
                     return Vec::new();
                 };
+                certificate.quorum.target.epoch.0 +=
+                    u64::from(flood == Flood::NextEpochCertificates);
                 let create_message = |_| {
                     certificate.quorum.target.round.0 += 1;
                     Message::Consensus(ConsensusMessage::Certificate(certificate.clone()))

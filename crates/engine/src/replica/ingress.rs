@@ -37,7 +37,9 @@ impl Replica {
             }
             for (sender, message) in self.limits.take_early_messages() {
                 has_retried = true;
-                self.handle_message(sender, message, host);
+                if !self.limits.is_penalized(&sender, host.get_time().monotonic) {
+                    self.handle_message(sender, message, host);
+                }
             }
         }
     }

@@ -3,14 +3,14 @@
 //! The work that a flood causes is the difference between a run with it and one without it.
 
 use handoff_simulator::{
-    Flood, FloodSource, MAX_PEER_WORK_PER_SECOND, MAX_REPLICA_STEP_WORK, Misbehavior, StakeChange,
-    Usage,
+    Flood, FloodSource, MAX_PEER_WORK_PER_SECOND, MAX_REPLICA_STEP_WORK, Misbehavior, Stage,
+    StakeChange, Usage,
 };
 use handoff_types::{Action, Amount, Transaction};
 
 use crate::{
     Config, Duration, Fault, NodeIndex, Outcome, SECOND, Simulation, Violation,
-    start_configured_network, start_default_network,
+    start_configured_network, start_default_network, start_network, wait_for_phase,
 };
 
 const FLOOD_SECONDS: u32 = 4;
@@ -87,6 +87,22 @@ fn forwarded_transfers_of_unfunded_senders_stay_out_of_the_log() -> Outcome {
 #[test]
 fn invalid_certificates_cost_bounded_work() -> Outcome {
     check_flood(Flood::InvalidCertificates)
+}
+
+#[test]
+fn invalid_certificates_for_the_next_epoch_cost_bounded_work() -> Outcome {
+    let mut simulation = start_network(1, vec![1; 4])?;
+    wait_for_phase(&mut simulation, 0, Stage::Frozen)?;
+    let (flood, source) = (Flood::NextEpochCertificates, FloodSource::Node(3));
+    simulation.inject_fault(
+        &[0],
+        Fault::Flood { flood, source, interval: VOLLEY_INTERVAL },
+        SECOND,
+    )?;
+    wait_for_phase(&mut simulation, 1, Stage::Frozen)?;
+    let step_work = simulation.take_usage(0).unwrap().peak_replica_step_work;
+    assert!(MAX_REPLICA_STEP_WORK.allows_work(step_work), "{step_work:?}");
+    Ok(())
 }
 
 #[test]
