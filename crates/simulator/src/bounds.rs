@@ -3,12 +3,13 @@
 
 use std::time::Duration;
 
+use handoff_consensus::ConsensusMessage;
 use handoff_crypto::VerificationWork;
 use handoff_types::Randomness;
 
 use crate::sampler::Sampler;
 use crate::violation::require;
-use crate::{Fault, NodeIndex, Simulation, Violation};
+use crate::{Fault, NodeIndex, Simulation, Verdict, Violation};
 
 /// It allows for a few Byzantine leaders in a row, each of which costs up to two seconds.
 pub(crate) const MAX_BYZANTINE_LATENCY: Duration = Duration::from_secs(10);
@@ -20,8 +21,8 @@ pub const MAX_PEER_WORK_PER_SECOND: WorkLimit =
     WorkLimit { signature_count: 5000, pairing_count: 300 };
 /// This is about 25 ms of each kind.
 pub const MAX_REPLICA_STEP_WORK: WorkLimit = WorkLimit { signature_count: 1000, pairing_count: 80 };
-/// The honest peers of a campaign's network cost a node less than this.
-const HONEST_WORK_PER_SECOND: WorkLimit = WorkLimit { signature_count: 1000, pairing_count: 500 };
+/// Apart from their blocks, the honest peers of a campaign's network cost a node less than this.
+const HONEST_WORK_PER_SECOND: WorkLimit = WorkLimit { signature_count: 1000, pairing_count: 200 };
 /// What a node may keep once the adversaries have stopped. It has room for recent full blocks.
 const MAX_RESIDUAL_BYTES: usize = 32 << 20;
 
@@ -62,12 +63,25 @@ impl Simulation {
         })
     }
 
-    /// Pauses each leader until it is replaced, because waiting for the end of a default term
-    /// would take most of a seed's CPU time.
-    fn rotate_leaders_to(&mut self, node: NodeIndex) -> Result<(), Violation> {
+    /// Replaces each leader by a takeover or a timeout until `node` leads, because waiting for the
+    /// end of a default term would take most of a seed's CPU time.
+    fn rotate_leaders_to(
+        &mut self,
+        node: NodeIndex,
+        randomness: &mut Randomness,
+    ) -> Result<(), Violation> {
         for _ in 0..MAX_LEADER_CHANGES {
             let Some(leader) = self.find_leader().filter(|leader| *leader != node) else { break };
-            self.inject_fault(&[leader], Fault::Pause, START_TIMEOUT)?;
+            if randomness.sample_chance(50) {
+                self.inject_fault(&[leader], Fault::Pause, START_TIMEOUT)?;
+            } else {
+                self.set_filter(|packet| match packet.content.get_consensus_message() {
+                    Some(ConsensusMessage::Vote(_) | ConsensusMessage::PartialAggregate(_)) => {
+                        Verdict::Drop
+                    }
+                    _ => Verdict::Deliver,
+                });
+            }
             self.run_while(Duration::from_secs(2), |simulation| {
                 simulation.find_leader().is_none_or(|successor| successor == leader)
             })?;
@@ -114,7 +128,8 @@ impl Simulation {
     }
 
     /// Makes `byzantine_nodes` generative adversaries, and requires that the clients of the other
-    /// nodes get their answers in time and at a bounded cost. Without any, no term may time out.
+    /// nodes get their answers in time and at a bounded cost. Unless one of them leads, no term may
+    /// time out.
     pub(crate) fn check_bounds(
         &mut self,
         byzantine_nodes: &[NodeIndex],
@@ -123,12 +138,13 @@ impl Simulation {
         self.clients.is_stopped = true;
         self.wait_until_current()?;
         if let Some(node) = byzantine_nodes.first().filter(|_| randomness.sample_chance(80)) {
-            self.rotate_leaders_to(*node)?;
+            self.rotate_leaders_to(*node, randomness)?;
         }
         byzantine_nodes.iter().for_each(|node| self.make_generative(*node));
         let honest_nodes = self.list_honest_nodes();
         honest_nodes.iter().for_each(|node| _ = self.take_usage(*node));
         let (started_at, initial_timeout_count) = (self.now, self.count_timeouts());
+        let initial_block_count = self.checker.blocks.len();
         // On an idle chain, no overdue transfer or read replaces a leader.
         let is_idle = !byzantine_nodes.is_empty() && randomness.sample_chance(40);
         self.clients.is_stopped = is_idle;
@@ -147,12 +163,15 @@ impl Simulation {
         self.recovery_times.insert("a commit beside generative adversaries", commit_gap);
         let timeout_count = self.count_timeouts() - initial_timeout_count;
         require!(
-            timeout_count == 0 || !byzantine_nodes.is_empty(),
+            timeout_count == 0 || byzantine_nodes.iter().any(|node| self.has_generator_led(*node)),
             BoundedLatency,
-            "expected no timeout without a faulty validator, found {timeout_count}"
+            "expected no timeout under honest leaders, found {timeout_count}"
         );
+        let block_count = self.checker.blocks.len() - initial_block_count;
         let (duration, peer_count) = (self.now - started_at, byzantine_nodes.len() as u64);
-        honest_nodes.iter().try_for_each(|node| self.check_work(*node, duration, peer_count))?;
+        honest_nodes
+            .iter()
+            .try_for_each(|node| self.check_work(*node, (duration, block_count), peer_count))?;
         self.inject_fault(byzantine_nodes, Fault::Kill, START_TIMEOUT)?;
         honest_nodes.iter().try_for_each(|node| self.check_memory_release(*node))
     }
@@ -180,7 +199,7 @@ impl Simulation {
     fn check_work(
         &mut self,
         node: NodeIndex,
-        duration: Duration,
+        (duration, block_count): (Duration, usize),
         byzantine_count: u64,
     ) -> Result<(), Violation> {
         let Some(usage) = self.take_usage(node) else { return Ok(()) };
@@ -198,9 +217,11 @@ impl Simulation {
         // A leader may fill the blocks that get votes.
         let payloads = self.checker.blocks.values().map(|block| &block.payload);
         let transaction_count: usize = payloads.map(|payload| payload.transactions.len()).sum();
+        // An aggregator may verify a sum after each vote of either kind.
+        let vote_pairing_count = 4 * self.nodes.len() * block_count;
         let limit = WorkLimit {
             signature_count: compute_limit(|work| work.signature_count) + transaction_count as u64,
-            pairing_count: compute_limit(|work| work.pairing_count),
+            pairing_count: compute_limit(|work| work.pairing_count) + vote_pairing_count as u64,
         };
         require!(
             limit.allows_work(work),

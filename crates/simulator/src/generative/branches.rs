@@ -13,11 +13,9 @@ use handoff_types::{
     encode, get_encoded_size, is_regular_link,
 };
 
-use super::strategy::{Base, BlockRule, BranchRule, Carrier, PayloadRule};
+use super::strategy::{Base, BlockRule, BranchRule, Carrier, PayloadRule, Role};
 use super::{Generator, MAX_OBSERVED_BYTES};
-use crate::{
-    Content, GENESIS_TIME_MS, NodeIndex, Simulation, create_proposal_message, create_shards,
-};
+use crate::{Content, GENESIS_TIME_MS, NodeIndex, Simulation, create_shards};
 
 /// The most blocks in one message.
 const MAX_BATCH_LENGTH: usize = 16;
@@ -149,20 +147,34 @@ impl Generator {
         Some(Certificate { kind, quorum: QuorumCertificate { target, votes } })
     }
 
+    fn get_role(&self, simulation: &Simulation) -> Role {
+        let is_standby = |Proposal { header, routing, .. }: &Proposal| {
+            let member = self.find_membership(simulation, header.epoch);
+            member.is_some_and(|member| routing.standbys.contains(&member.index))
+        };
+        if simulation.is_followed(self.node) {
+            Role::Leader
+        } else if self.branches.observed.as_ref().is_some_and(is_standby) {
+            Role::Standby
+        } else {
+            Role::Voter
+        }
+    }
+
     pub(super) fn send_branch(&mut self, simulation: &mut Simulation) -> Option<()> {
         let rule = self.strategy.branch.filter(|_| self.link_idle_at <= simulation.now)?;
-        (rule.ignores_leadership || simulation.is_followed(self.node)).then_some(())?;
+        (self.get_role(simulation) >= rule.min_role).then_some(())?;
         let (mut ancestors, tip) = self.generate_branch(simulation, &rule)?;
         simulation.count_event("generative: branches");
         self.branches.previous_tip = Some(tip.header.clone());
         if rule.is_newest_first {
             ancestors.reverse();
         }
-        let mut parts = [(ancestors, rule.ancestors.carrier), (vec![tip], rule.tip.carrier)];
+        let mut parts = [(ancestors, rule.ancestors), (vec![tip], rule.tip)];
         parts.rotate_left(usize::from(rule.is_newest_first));
-        for (blocks, carrier) in parts {
+        for (blocks, block_rule) in parts {
             for batch in blocks.chunks(blocks.first().map_or(1, compute_batch_length)) {
-                self.send_blocks(simulation, batch, carrier)?;
+                self.send_blocks(simulation, batch, &block_rule)?;
             }
         }
         Some(())
@@ -278,18 +290,23 @@ impl Generator {
         Some(add_hash(payload))
     }
 
-    /// A relayed proposal keeps the observed routing, and the first of a term its justification.
-    fn create_proposal(&self, header: &Header, carrier: Carrier) -> Option<Box<Proposal>> {
-        let observed = self.branches.observed.as_ref()?;
-        if observed.header.round == header.round {
-            return Some(Box::new(Proposal { header: header.clone(), ..observed.clone() }));
+    /// Only a relayed proposal keeps the observed aggregators. The votes for any other come to the
+    /// adversary, which may certify them.
+    fn create_proposal(&mut self, header: &Header, rule: &BlockRule) -> Option<Box<Proposal>> {
+        let mut proposal = self.branches.observed.clone()?;
+        if proposal.header.round != header.round {
+            proposal.justification = None;
         }
-        let message = create_proposal_message(header.clone(), Arc::default());
-        let Message::Proposal { mut proposal, .. } = message else { return None };
-        if carrier == Carrier::RelayedProposal {
-            proposal.routing = observed.routing.clone();
+        if rule.carrier != Carrier::RelayedProposal {
+            proposal.routing.groups.clear();
         }
-        Some(proposal)
+        if rule.is_proposal_mutated {
+            let mut randomness = self.strategy.derive_randomness(2, &mut self.randomness);
+            // A mutated certificate is merely invalid, and certificates have most of the fields.
+            proposal.certificates.clear();
+            proposal = self.pool.mutate_value(&proposal, &mut randomness)?;
+        }
+        Some(Box::new(Proposal { header: header.clone(), ..proposal }))
     }
 
     /// Sends one message if `carrier` holds several blocks, and otherwise one for each block.
@@ -297,15 +314,15 @@ impl Generator {
         &mut self,
         simulation: &mut Simulation,
         blocks: &[Block],
-        carrier: Carrier,
+        rule: &BlockRule,
     ) -> Option<()> {
         (self.remaining_bytes > 0).then_some(())?;
-        let message = match carrier {
+        let message = match rule.carrier {
             Carrier::Response | Carrier::Withheld => return Some(()),
             Carrier::Proposal | Carrier::RelayedProposal | Carrier::Shards => {
                 return blocks
                     .iter()
-                    .try_for_each(|block| self.propose_block(simulation, block, carrier));
+                    .try_for_each(|block| self.propose_block(simulation, block, rule));
             }
             Carrier::Blocks => Message::Blocks(blocks.to_vec()),
             Carrier::CommittedPage => {
@@ -322,14 +339,14 @@ impl Generator {
         &mut self,
         simulation: &mut Simulation,
         block: &Block,
-        carrier: Carrier,
+        rule: &BlockRule,
     ) -> Option<()> {
-        let proposal = self.create_proposal(&block.header, carrier)?;
-        let (payload, shards) = match carrier {
+        let proposal = self.create_proposal(&block.header, rule)?;
+        let (payload, shards) = match rule.carrier {
             Carrier::Shards => create_shards(block.header.compute_hash(), &block.payload),
             _ => (Delivery::Inline(block.payload.clone()), Vec::new()),
         };
-        if carrier == Carrier::RelayedProposal {
+        if rule.carrier == Carrier::RelayedProposal {
             let mut message =
                 Message::SignedProposal { proposal, payload, signature: Default::default() };
             self.repair_message(simulation, &mut message)?;

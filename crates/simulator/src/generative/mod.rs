@@ -52,6 +52,7 @@ pub(crate) struct Generator {
     branches: Branches,
     remaining_bytes: usize,
     link_idle_at: Duration,
+    has_led: bool,
 }
 
 impl Simulation {
@@ -71,9 +72,15 @@ impl Simulation {
             branches: Branches::default(),
             remaining_bytes: BUDGET_BYTES,
             link_idle_at: self.now,
+            has_led: false,
         };
         self.store_generator(Box::new(generator));
         self.run_generator(node);
+    }
+
+    /// Whether any node has taken the generative adversary `node` for its leader.
+    pub(crate) fn has_generator_led(&mut self, node: NodeIndex) -> bool {
+        self.use_generator(node, |generator, _| generator.has_led).unwrap_or(false)
     }
 
     fn store_generator(&mut self, generator: Box<Generator>) {
@@ -134,6 +141,7 @@ impl Simulation {
                 generator.strategy = strategy;
                 generator.strategy_ends_at = simulation.now + strategy.duration;
             }
+            generator.has_led |= simulation.is_followed(node);
             if generator.remaining_bytes > 0 && simulation.nodes[node].process.is_some() {
                 generator.send_branch(simulation);
                 generator.send_unprompted_message(simulation);

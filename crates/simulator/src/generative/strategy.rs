@@ -62,6 +62,8 @@ pub(super) struct BlockRule {
     pub height_increment: u64,
     pub names_other_leader: bool,
     pub is_header_mutated: bool,
+    /// Whether the rest of the proposal is mutated, such as its routing or its announced gap.
+    pub is_proposal_mutated: bool,
     /// Whether a header with an irregular link claims the previous round as its parent's.
     pub is_link_repaired: bool,
 }
@@ -88,6 +90,7 @@ impl BlockRule {
             height_increment: u64::from(!randomness.sample_chance(deviation_percent / 4)),
             names_other_leader: randomness.sample_chance(25),
             is_header_mutated: randomness.sample_chance(deviation_percent / 4),
+            is_proposal_mutated: randomness.sample_chance(20),
             is_link_repaired: !randomness.sample_chance(deviation_percent / 4),
         }
     }
@@ -104,6 +107,14 @@ pub(super) enum Base {
     Stored,
 }
 
+/// The adversary sends branches while it has at least this role.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub(super) enum Role {
+    Voter,
+    Standby,
+    Leader,
+}
+
 /// A branch is a tip and `ancestor_count` generated ancestors of it.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct BranchRule {
@@ -116,8 +127,7 @@ pub(super) struct BranchRule {
     pub is_newest_first: bool,
     /// The engine's proposals pass below this index of a term.
     pub first_index: u64,
-    /// Whether branches are also sent in the terms of other leaders.
-    pub ignores_leadership: bool,
+    pub min_role: Role,
     pub is_certifying: bool,
 }
 
@@ -128,14 +138,19 @@ impl BranchRule {
         let ancestors = BlockRule::sample(75, randomness);
         Self {
             base: randomness.sample_choice(bases),
-            ancestor_count: randomness.sample_choice([0, 0, 1, 1, 2, 4, 12, 40, 120]),
+            ancestor_count: randomness.sample_choice([0, 0, 0, 1, 1, 2, 4, 12, 40, 120]),
             ancestors,
             tip: BlockRule::sample(randomness.sample_choice([0, 0, 50]), randomness),
             follows_previous_tip: randomness.sample_chance(75),
             // An honest node sends only fetched blocks newest first.
             is_newest_first: (ancestors.carrier == Carrier::Blocks) != randomness.sample_chance(20),
             first_index: randomness.sample_choice([0, 1, 1, 2, 5]),
-            ignores_leadership: randomness.sample_chance(25),
+            min_role: randomness.sample_choice([
+                Role::Leader,
+                Role::Leader,
+                Role::Standby,
+                Role::Voter,
+            ]),
             is_certifying: randomness.sample_chance(70),
         }
     }
