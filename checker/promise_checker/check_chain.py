@@ -49,6 +49,7 @@ def check_epoch(epoch: Json, replay: Replay, findings: Findings) -> None:
         findings.require_equal("P4", "freeze_position", freeze_position, epoch["freeze_position"])
         duration_ms = epoch["freeze_timestamp_ms"] - epoch["start_timestamp_ms"]
         is_due = duration_ms >= replay.governance.get_parameters(number)["epoch_duration_ms"]
+        is_due |= number in replay.governance.freeze_request_times_ms
         findings.require("P4", is_due, f"froze after only {duration_ms} ms")
 
 

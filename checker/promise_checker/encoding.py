@@ -9,8 +9,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 Json = dict[str, Any]
 
 ACTION_TYPES = ["transfer", "join", "leave", "set_stake", "rotate_keys", "set_address"]
-ACTION_TYPES += ["withdraw", "set_owner", "vote", "retract_vote"]
-PROPOSAL_TYPES = ["drop", "remove", "admit", "set_parameters"]
+ACTION_TYPES += ["withdraw", "set_owner", "vote", "retract_vote", "accept_ownership"]
+PROPOSAL_TYPES = ["drop", "remove", "admit", "set_parameters", "freeze_now"]
 REJECTION_REASONS = [
     "insufficient_balance",
     "already_validator",
@@ -28,6 +28,8 @@ REJECTION_REASONS = [
     "invalid_parameters",
     "owner_in_use",
     "owner_changed_recently",
+    "no_ownership_offer",
+    "displacement_pending",
 ]
 PARAMETER_SIZES = {
     "epoch_duration_ms": 8,
@@ -125,6 +127,8 @@ def encode_proposal(proposal: Json) -> bytes:
                 value = proposal["changes"].get(name)
                 data += b"\x00" if value is None else b"\x01" + encode_integer(value, size)
         return data
+    if proposal["type"] == "freeze_now":
+        return data + encode_integer(proposal["epoch"])
     if proposal["type"] == "drop":
         data += encode_integer(proposal["epoch"])
     return data + encode_integer(len(proposal["accounts"]), 4) + bytes.fromhex("".join(proposal["accounts"]))
@@ -148,6 +152,8 @@ def encode_body(body: Json) -> bytes:
         data += encode_integer(action["epoch"])
     if "owner" in action:
         data += bytes.fromhex(action["owner"])
+    if "account" in action:
+        data += bytes.fromhex(action["account"])
     if "proposal" in action:
         data += encode_proposal(action["proposal"])
     return data

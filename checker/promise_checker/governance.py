@@ -1,4 +1,4 @@
-"""The votes, admissions and parameter changes of docs/ledger.md."""
+"""The votes, admissions, owner changes and parameter changes of docs/governance.md."""
 
 from .encoding import DEFAULT_EXTENSION, Json
 
@@ -11,6 +11,11 @@ class Governance:
         self.parameters_by_epoch = {0: DEFAULT_EXTENSION | parameters}
         self.admissions: dict[str, int] = {}
         self.owner_lock_ends_ms: dict[str, int] = {}
+        self.ownership_offers: dict[str, str] = {}
+        # The effective epoch, the old owner and the new owner of each owner change, oldest first.
+        self.owner_changes: list[tuple[int, str, str]] = []
+        # The timestamp of the vote that passed each epoch's `freeze_now` proposal.
+        self.freeze_request_times_ms: dict[int, int] = {}
         # The owner, the proposal and the timestamp of each vote, oldest first.
         self.votes: list[tuple[str, Json, int]] = []
 
@@ -19,6 +24,20 @@ class Governance:
 
     def change_parameters(self, epoch: int, changes: Json) -> None:
         self.parameters_by_epoch[epoch] = self.get_parameters(epoch) | changes
+
+    def get_owner(self, epoch: int, account: str) -> str:
+        """Returns the present owner of the member that the set of `epoch` names `account`."""
+        for effective_epoch, old_owner, new_owner in self.owner_changes:
+            if effective_epoch > epoch and account == old_owner:
+                account = new_owner
+        return account
+
+    def change_owner(self, old_owner: str, effective_epoch: int, timestamp_ms: int) -> None:
+        new_owner = self.ownership_offers.pop(old_owner)
+        self.owner_changes.append((effective_epoch, old_owner, new_owner))
+        self.owner_lock_ends_ms.pop(old_owner, None)
+        self.owner_lock_ends_ms[new_owner] = timestamp_ms + VOTE_LIFETIME_MS
+        self.votes = [vote for vote in self.votes if vote[0] != old_owner]
 
     def remove_vote(self, owner: str, proposal: Json) -> bool:
         """Returns whether `owner` had voted for `proposal`."""
@@ -30,7 +49,7 @@ class Governance:
         """Returns whether the vote in `entry` passes its proposal in `validators`."""
         body, timestamp_ms = entry["transaction"]["body"], entry["timestamp_ms"]
         owner, proposal = body["sender"], body["action"]["proposal"]
-        stakes = {validator["account"]: int(validator["stake"]) for validator in validators}
+        stakes = {self.get_owner(entry["epoch"], member["account"]): int(member["stake"]) for member in validators}
         self.remove_vote(owner, proposal)
         self.votes = [
             (voter, subject, cast_at_ms)

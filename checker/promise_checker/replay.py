@@ -19,7 +19,7 @@ from .encoding import (
     encode_leaf,
     format_id,
 )
-from .governance import VOTE_LIFETIME_MS, Governance
+from .governance import Governance
 from .proofs import MerkleTree, hash_leaf, verify_ed25519_signature, verify_key_proofs
 from .record import Findings, Run
 
@@ -57,6 +57,8 @@ class Replay:
         self.pending_hash = compute_set_hash(self.sets[0])
         # The last log size at which each superseded pending set was current.
         self.superseded_at: dict[str, int] = {}
+        # The effective epoch of each join that displaced a member, and the stake of that member.
+        self.displacements: dict[str, tuple[int, int]] = {}
         self.start_positions = [0]
         self.freeze_positions: list[int] = []
         self.positions: dict[str, int] = {}
@@ -96,8 +98,7 @@ class Replay:
             if epoch != previous[0]:
                 self.parameters = self.governance.get_parameters(epoch)
             previous = epoch, timestamp_ms
-            start_ms = self.run.epochs[epoch]["start_timestamp_ms"] or 0
-            is_frozen = timestamp_ms >= start_ms + self.parameters["epoch_duration_ms"]
+            is_frozen = self.is_frozen(entry)
             self.handoff_entry_count += is_frozen
             if len(self.freeze_positions) < epoch + is_frozen or len(self.start_positions) <= epoch:
                 self.advance_phase(epoch, is_frozen, position)
@@ -110,6 +111,15 @@ class Replay:
         self.advance_phase(last["epoch"], last["phase"] != "active", size)
         self.tree = MerkleTree(self.leaf_hashes)
         findings.require_equal("SUPPLY", "supply", supply, self.compute_supply())
+
+    def is_frozen(self, entry: Json) -> bool:
+        epoch, timestamp_ms = self.run.epochs[entry["epoch"]], int(entry["timestamp_ms"])
+        requested_at_ms = self.governance.freeze_request_times_ms.get(entry["epoch"])
+        if requested_at_ms is None:
+            return bool(timestamp_ms >= (epoch["start_timestamp_ms"] or 0) + self.parameters["epoch_duration_ms"])
+        # A requested freeze is in the block after its vote, which may have the same timestamp.
+        is_reported = epoch["phase"] != "active" and entry["position"] >= epoch["freeze_position"]
+        return timestamp_ms > requested_at_ms or bool(is_reported)
 
     def advance_phase(self, epoch: int, is_frozen: bool, position: int) -> None:
         while len(self.freeze_positions) < epoch + is_frozen:
@@ -155,40 +165,67 @@ class Replay:
         else:
             reason = self.find_rejection(entry)
             expected = ("rejected", reason, None) if reason else ("success", None, effective_epoch)
-            findings.require_equal("P4", "stake change outcome", expected, actual)
+            is_offer = action["type"] == "set_owner" and not reason
+            findings.require_equal("P4", "stake change outcome", SUCCESS if is_offer else expected, actual)
             if not reason:
-                displaced = self.select_displaced(entry)
-                findings.require_equal("P4", "displaced validator", displaced, entry.get("displaced"))
-                if displaced:
-                    self.apply_stake_change(displaced, {"type": "leave"}, effective_epoch, position)
-                self.apply_stake_change(sender, action, effective_epoch, position)
-                if "owner" in action:
-                    self.governance.owner_lock_ends_ms[action["owner"]] = entry["timestamp_ms"] + VOTE_LIFETIME_MS
+                self.execute_stake_change(entry, effective_epoch)
         self.outcomes.append(SUCCESS if actual == SUCCESS else actual)
 
     def is_member(self, account: str, epoch: int) -> bool:
         return any(member["account"] == account for members in self.sets[epoch : epoch + 1] for member in members)
 
+    def find_account(self, owner: str, epoch: int) -> str | None:
+        """Returns the account by which the set of `epoch` names the validator of `owner`."""
+        accounts = (member["account"] for members in self.sets[epoch : epoch + 1] for member in members)
+        return next((account for account in accounts if self.governance.get_owner(epoch, account) == owner), None)
+
+    def is_free(self, entry: Json) -> bool:
+        sender, action = entry["transaction"]["body"]["sender"], entry["transaction"]["body"]["action"]
+        if action["type"] in ("vote", "retract_vote"):
+            return self.find_account(sender, entry["epoch"]) is not None
+        if action["type"] == "withdraw" and len(self.sets) > entry["epoch"] + 1:
+            return self.find_account(sender, entry["epoch"] + 1) is not None
+        if action["type"] == "accept_ownership":
+            return bool(self.governance.ownership_offers.get(action["account"]) == sender)
+        return action["type"] in ("withdraw", "rotate_keys") and sender in self.pending
+
     def charge_fee(self, entry: Json) -> bool:
         """Returns whether the sender has paid what `entry` costs."""
-        if not (fee := int(self.parameters["transaction_fee"])):
-            return True
+        fee = 0 if self.is_free(entry) else int(self.parameters["transaction_fee"])
+        is_paid = fee == 0 or self.execute_transfer(entry["transaction"]["body"]["sender"], FEE_ACCOUNT, fee) == SUCCESS
+        # Only an entry of release 0.4.0 has a fee of null, and only such an entry may be unpaid.
+        if (reported_fee := entry.get("fee", "0")) is not None and (not is_paid or int(reported_fee) != fee):
+            self.findings.require_equal("SUPPLY", "fee and its payment", (fee, True), (int(reported_fee), is_paid))
+        return is_paid
+
+    def execute_stake_change(self, entry: Json, effective_epoch: int) -> None:
+        """Applies an accepted stake change."""
         sender, action = entry["transaction"]["body"]["sender"], entry["transaction"]["body"]["action"]
-        exempt_epoch = entry["epoch"] + (action["type"] == "withdraw")
-        if action["type"] in ("withdraw", "vote", "retract_vote") and self.is_member(sender, exempt_epoch):
-            return True
-        return self.execute_transfer(sender, FEE_ACCOUNT, fee) == SUCCESS
+        if action["type"] == "set_owner":
+            self.governance.ownership_offers.pop(sender, None)
+            if action["owner"] != sender:
+                self.governance.ownership_offers[sender] = action["owner"]
+            return
+        if action["type"] == "accept_ownership":
+            self.governance.change_owner(action["account"], effective_epoch, entry["timestamp_ms"])
+            self.displacements[sender] = self.displacements.pop(action["account"], (0, 0))
+        displaced = self.select_displaced(entry)
+        self.findings.require_equal("P4", "displaced validator", displaced, entry.get("displaced"))
+        if displaced:
+            self.displacements[sender] = effective_epoch, self.get_stake(displaced)
+            self.apply_stake_change(displaced, {"type": "leave"}, effective_epoch, entry["position"])
+        self.apply_stake_change(sender, action, effective_epoch, entry["position"])
 
     def execute_decision(self, entry: Json, effective_epoch: int) -> None:
         """Applies an accepted withdrawal, vote or retraction."""
         sender, action = entry["transaction"]["body"]["sender"], entry["transaction"]["body"]["action"]
         expected: tuple[str | None, int | None] = "recorded", None
         if action["type"] == "withdraw":
-            self.drop_members(entry, action["epoch"], [sender])
+            self.drop_members(entry, action["epoch"], [self.find_account(sender, action["epoch"]) or ""])
             expected = None, action["epoch"]
         elif action["type"] == "retract_vote":
             self.findings.require("P4", self.governance.remove_vote(sender, action["proposal"]), "no vote to retract")
-        elif not self.is_member(sender, entry["epoch"]):
+        elif not self.find_account(sender, entry["epoch"]):
             self.findings.require("P4", False, "the voter is not a current validator")
         elif self.governance.add_vote(entry, self.sets[entry["epoch"]]):
             expected = "passed", self.execute_proposal(entry, action["proposal"], effective_epoch)
@@ -202,8 +239,14 @@ class Replay:
         if proposal["type"] == "admit":
             self.governance.admissions[proposal["account"]] = int(proposal["stake"])
             return int(entry["epoch"])
-        if proposal["type"] == "remove":
-            self.remove_members(proposal["accounts"], effective_epoch, entry["position"])
+        if proposal["type"] == "freeze_now":
+            is_active = proposal["epoch"] == entry["epoch"] == effective_epoch - 1
+            self.findings.require("P4", is_active, f"froze epoch {proposal['epoch']}, which is not active")
+            self.governance.freeze_request_times_ms[entry["epoch"]] = entry["timestamp_ms"]
+        elif proposal["type"] == "remove":
+            for epoch in range(entry["epoch"], effective_epoch + 1):
+                owners = [self.governance.get_owner(epoch, account) for account in proposal["accounts"]]
+                self.remove_members(owners, effective_epoch, entry["position"])
         else:
             self.governance.change_parameters(effective_epoch, proposal["changes"])
         return effective_epoch
@@ -226,17 +269,17 @@ class Replay:
         if self.findings.require("P4", is_late and is_open and dropped, message):
             self.superseded_sets[epoch].append((self.sets[epoch], position))
             self.sets[epoch] = [member for member in self.sets[epoch] if member["account"] not in dropped]
-            self.remove_members(dropped, epoch + 1, position)
+            owners = [self.governance.get_owner(epoch, account) for account in dropped]
+            self.remove_members(owners, epoch + 1, position)
 
     def select_displaced(self, entry: Json) -> str | None:
         """Returns the member that `entry` displaces, if it is a join into a full set."""
         action = entry["transaction"]["body"]["action"]
         if action["type"] != "join" or len(self.pending) < self.parameters["max_validators"]:
             return None
-        settled = [m for m in self.get_pending_set() if all(m in members for members in self.sets[entry["epoch"] :])]
-        smallest = min((member["account"] for member in settled), key=self.get_stake, default="")
-        limit = min(int(action["stake"]) - 1, sum(map(self.get_stake, self.pending)) // len(self.pending))
-        return smallest if 0 < self.get_stake(smallest) <= limit else None
+        owners = {self.governance.get_owner(len(self.sets) - 1, member["account"]) for member in self.sets[-1]}
+        smallest = min(sorted(owners & self.pending.keys()), key=self.get_stake, default="")
+        return smallest if 0 < self.get_stake(smallest) < int(action["stake"]) else None
 
     def execute_transfer(self, sender: str, recipient: str, amount: int) -> Outcome:
         if self.balances[sender] < amount:
@@ -250,10 +293,17 @@ class Replay:
         reported_reason: str | None = entry.get("reason")
         has_limits = self.parameters["has_stake_limits"]
         is_join = action["type"] == "join"
+        if action["type"] == "accept_ownership":
+            is_offered = self.governance.ownership_offers.get(action["account"]) == sender
+            return self.find_owner_rejection(entry, action["account"], sender) if is_offered else "no_ownership_offer"
         if is_join == (sender in self.pending):
             return "already_validator" if is_join else "not_validator"
         if action["type"] == "leave" and len(self.pending) <= self.parameters["min_validators"]:
             return "too_few_validators"
+        entry_epoch, displaced_stake = self.displacements.get(sender, (0, 0))
+        is_displacement_pending = entry_epoch >= len(self.sets) and int(action.get("stake", 0)) <= displaced_stake
+        if action["type"] == "leave" and is_displacement_pending:
+            return "displacement_pending"
         if "stake" in action:
             if int(action["stake"]) < int(self.parameters["min_stake"]):
                 return "stake_too_low"
@@ -261,6 +311,8 @@ class Replay:
             min_stake = sum(int(member["stake"]) for member in current_set) // len(current_set) // 100
             if has_limits and stake < min_stake and (is_join or stake < self.get_stake(sender)):
                 return "stake_below_mean_share"
+            if is_displacement_pending:
+                return "displacement_pending"
             is_approved = stake <= self.governance.admissions.get(sender, 0)
             if is_join and self.parameters["requires_join_approval"] and not is_approved:
                 return "join_not_approved"
@@ -274,12 +326,8 @@ class Replay:
             and ("stake" in action or action["type"] == "leave")
         ):
             return reported_reason
-        if "owner" in action:
-            epochs = range(max(entry["epoch"] - 1, 0), entry["epoch"] + 2)
-            if action["owner"] in self.pending or any(self.is_member(action["owner"], epoch) for epoch in epochs):
-                return "owner_in_use"
-            if entry["timestamp_ms"] < self.governance.owner_lock_ends_ms.get(sender, 0):
-                return "owner_changed_recently"
+        if "owner" in action and not (action["owner"] == sender and sender in self.governance.ownership_offers):
+            return self.find_owner_rejection(entry, sender, action["owner"])
         if "keys" not in action:
             return None
         # The replay does not track which keys are in use, so `duplicate_key` is taken as reported.
@@ -287,14 +335,24 @@ class Replay:
             return reported_reason
         return None if verify_key_proofs(self.chain_id, sender, action["keys"]) else "invalid_key_proof"
 
+    def find_owner_rejection(self, entry: Json, old_owner: str, new_owner: str) -> str | None:
+        epochs = range(max(entry["epoch"] - 1, 0), entry["epoch"] + 2)
+        has_member = any(self.is_member(new_owner, epoch) or self.find_account(new_owner, epoch) for epoch in epochs)
+        if has_member or new_owner in self.pending:
+            return "owner_in_use"
+        is_locked = entry["timestamp_ms"] < self.governance.owner_lock_ends_ms.get(old_owner, 0)
+        return "owner_changed_recently" if is_locked else None
+
     def apply_stake_change(self, sender: str, action: Json, effective_epoch: int, position: int) -> None:
         old_stake = self.get_stake(sender)
         if action["type"] == "leave":
             del self.pending[sender]
             self.governance.owner_lock_ends_ms.pop(sender, None)
-        elif action["type"] == "set_owner":
-            self.pending[action["owner"]] = self.pending.pop(sender) | {"account": action["owner"]}
-            old_stake = 0
+            self.governance.ownership_offers.pop(sender, None)
+            self.displacements.pop(sender, None)
+        elif action["type"] == "accept_ownership":
+            self.pending[sender] = self.pending.pop(action["account"]) | {"account": sender}
+            old_stake = self.get_stake(sender)
         else:
             self.governance.admissions.pop(sender, None)
             fields: Json = {name: action[name] for name in ("stake", "address") if name in action}

@@ -163,6 +163,7 @@ class Workload:
                 {"type": "admit", "account": self.own_accounts[1], "stake": "1"},
                 {"type": "set_parameters", "changes": {"checkpoint_interval_ms": 900}},
                 {"type": "drop", "epoch": self.client.epoch + 1, "accounts": [self.own_accounts[1]]},
+                {"type": "freeze_now", "epoch": self.client.epoch},
             ]
         )
         action = {"type": self.random.choices(["vote", "retract_vote"], [9, 1])[0], "proposal": proposal}

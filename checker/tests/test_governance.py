@@ -14,8 +14,8 @@ from promise_checker.record import Findings, Run
 from promise_checker.replay import Replay
 
 VECTORS_DIRECTORY = Path(__file__).parents[2] / "vectors"
-KEYS = [Ed25519PrivateKey.from_private_bytes(bytes([index]) * 32) for index in range(4)]
-ACCOUNTS = [encoding.get_account(key) for key in KEYS]
+KEYS = [Ed25519PrivateKey.from_private_bytes(bytes([index]) * 32) for index in range(5)]
+ACCOUNTS = [encoding.get_account(key) for key in KEYS[:4]]
 FREEZE_MS, LATE_MS = 1000, 2000
 WITHDRAWAL = {"type": "withdraw", "epoch": 1}
 DROP = {"type": "vote", "proposal": {"type": "drop", "epoch": 1, "accounts": [ACCOUNTS[3]]}}
@@ -34,6 +34,7 @@ def replay_log(steps: list[tuple[int, Json, Json]], timestamp_ms: int, transcrip
     spec["validators"] = [spec["validators"][0] | {"account": account, "stake": "100"} for account in ACCOUNTS]
     spec["parameters"]["epoch_duration_ms"] = FREEZE_MS
     epoch = {"epoch": 0, "phase": "key_committed", "start_timestamp_ms": 0, "freeze_timestamp_ms": FREEZE_MS}
+    epoch["freeze_position"] = transcript_log_size
     handoff = {"message": struct.pack("<220xQ72x", transcript_log_size).hex()}
     run = SimpleNamespace(genesis=genesis, balances={}, epochs=[epoch], handoffs=[handoff])
     replay, entries = Replay(cast(Run, run), Findings(), {}), []
@@ -72,3 +73,23 @@ def test_proposal_must_pass_exactly_at_the_deciding_vote() -> None:
     for last_vote in ((1, DROP, PASSED), (2, DROP, RECORDED)):
         replay = replay_log([(0, DROP, RECORDED), (1, DROP, RECORDED), last_vote], LATE_MS, 3)
         assert "vote outcome" in replay.findings.messages[0]
+
+
+def test_only_the_new_owner_can_withdraw_after_it_accepts() -> None:
+    steps: list[tuple[int, Json, Json]] = [
+        (3, {"type": "set_owner", "owner": encoding.get_account(KEYS[4])}, {}),
+        (4, {"type": "accept_ownership", "account": ACCOUNTS[3]}, {"effective_epoch": 2}),
+    ]
+    replay = replay_log([*steps, (4, WITHDRAWAL, {"effective_epoch": 1})], LATE_MS, 3)
+    assert (replay.findings.messages, sorted(replay.pending)) == ([], sorted(ACCOUNTS[:3]))
+    replay = replay_log([*steps, (3, WITHDRAWAL, {"effective_epoch": 1})], LATE_MS, 3)
+    assert "outside a late handoff" in replay.findings.messages[0]
+    assert "stake change outcome" in replay_log(steps[1:], LATE_MS, 1).findings.messages[0]
+
+
+def test_epoch_freezes_early_only_after_its_proposal_has_passed() -> None:
+    vote = {"type": "vote", "proposal": {"type": "freeze_now", "epoch": 0}}
+    leave: tuple[int, Json, Json] = (3, {"type": "leave"}, {"effective_epoch": 2})
+    votes = [(0, vote, RECORDED), (1, vote, RECORDED), (2, vote, PASSED)]
+    assert replay_log([*votes, leave], FREEZE_MS - 1, 3).findings.messages == []
+    assert "stake change outcome" in replay_log([*votes[:2], leave], FREEZE_MS - 1, 2).findings.messages[0]

@@ -42,6 +42,8 @@ pub fn list_actions() -> Vec<(u64, Action)> {
         (3, Action::RetractVote { proposal }),
         (3, Action::Withdraw { epoch: Epoch(1) }),
         (2, Action::SetOwner { owner: derive_account(11) }),
+        (11, Action::AcceptOwnership { account: derive_account(2) }),
+        (3, Action::Vote { proposal: Box::new(Proposal::FreezeNow { epoch: Epoch(0) }) }),
         (6, build_transfer(100, 7)),
     ]
 }

@@ -30,6 +30,8 @@ const REJECTIONS = [
   "invalid_parameters",
   "owner_in_use",
   "owner_changed_recently",
+  "no_ownership_offer",
+  "displacement_pending",
 ] as const;
 
 export type Rejection = (typeof REJECTIONS)[number];
@@ -41,7 +43,12 @@ export type Outcome =
 
 export type Commit = Outcome & { id: Hex; position: number; epoch: number };
 
-export type LogEntry = Commit & { timestamp_ms: number; transaction: Transaction };
+export type LogEntry = Commit & {
+  timestamp_ms: number;
+  transaction: Transaction;
+  /** What the sender paid, unless it is 0. It is null if unknown. A receipt does not prove it. */
+  fee?: string | null;
+};
 
 function readOutcome(reader: Reader): Outcome {
   switch (reader.readVariant(OUTCOME_TYPES)) {

@@ -9,7 +9,7 @@ import {
 } from "./encoding.js";
 
 const MAX_PROPOSAL_ACCOUNTS = 32;
-const PROPOSAL_TYPES = ["drop", "remove", "admit", "set_parameters"] as const;
+const PROPOSAL_TYPES = ["drop", "remove", "admit", "set_parameters", "freeze_now"] as const;
 
 export interface ParameterChanges {
   epoch_duration_ms?: number;
@@ -45,7 +45,8 @@ export type Proposal =
   | { type: "drop"; epoch: number; accounts: Hex[] }
   | { type: "remove"; accounts: Hex[] }
   | { type: "admit"; account: Hex; stake: string }
-  | { type: "set_parameters"; changes: ParameterChanges };
+  | { type: "set_parameters"; changes: ParameterChanges }
+  | { type: "freeze_now"; epoch: number };
 
 export function checkProposalForm(proposal: Proposal): void {
   if (!("accounts" in proposal)) return;
@@ -105,6 +106,8 @@ export function encodeProposal(proposal: Proposal): Uint8Array[] {
       ];
     case "set_parameters":
       return [tag, ...encodeChanges(proposal.changes)];
+    case "freeze_now":
+      return [tag, encodeInteger("epoch", proposal.epoch, 8)];
   }
 }
 
@@ -119,5 +122,7 @@ export function readProposal(reader: Reader): Proposal {
       return { type, account: reader.readHex(32), stake: String(reader.readInteger(8)) };
     case "set_parameters":
       return { type, changes: readChanges(reader) };
+    case "freeze_now":
+      return { type, epoch: reader.readNumber() };
   }
 }

@@ -32,6 +32,7 @@ const ACTION_TYPES = [
   "set_owner",
   "vote",
   "retract_vote",
+  "accept_ownership",
 ] as const;
 
 export interface ProvenKeys {
@@ -51,6 +52,7 @@ export type Action =
   | { type: "set_address"; address: string }
   | { type: "withdraw"; epoch: number }
   | { type: "set_owner"; owner: Hex }
+  | { type: "accept_ownership"; account: Hex }
   | { type: "vote" | "retract_vote"; proposal: Proposal };
 
 export interface TransactionBody {
@@ -141,6 +143,8 @@ function encodeActionFields(action: Action): Uint8Array[] {
       return [encodeInteger("epoch", action.epoch, 8)];
     case "set_owner":
       return [decodeHex("owner", action.owner, 32)];
+    case "accept_ownership":
+      return [decodeHex("account", action.account, 32)];
     case "vote":
     case "retract_vote":
       return encodeProposal(action.proposal);
@@ -176,6 +180,8 @@ function readAction(reader: Reader): Action {
       return { type, epoch: reader.readNumber() };
     case "set_owner":
       return { type, owner: reader.readHex(32) };
+    case "accept_ownership":
+      return { type, account: reader.readHex(32) };
     case "vote":
     case "retract_vote":
       return { type, proposal: readProposal(reader) };

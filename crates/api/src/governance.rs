@@ -35,6 +35,16 @@ pub struct DropWindow {
     /// The epoch that it would begin.
     pub epoch: Epoch,
     pub late_since_ms: u64,
+    /// The chain time from which a member can withdraw. Each restart of the DKG postpones it.
+    #[serde(default)]
+    pub withdrawal_at_ms: u64,
+}
+
+/// The offer of the validator of `account`, which `new_owner` has yet to accept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OwnershipOffer {
+    pub account: AccountId,
+    pub new_owner: AccountId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -47,6 +57,8 @@ pub struct GovernanceInfo {
     /// The stake whose votes pass a proposal.
     pub required_stake: Amount,
     pub admissions: Vec<Admission>,
+    #[serde(default)]
+    pub ownership_offers: Vec<OwnershipOffer>,
     pub late_handoff: Option<DropWindow>,
     /// The least stake of a join.
     pub min_stake: Stake,

@@ -21,7 +21,7 @@ pub use balance::{AccountEntries, BalanceInfo, BalanceProofInfo, MAX_REWOUND_ENT
 pub use diagnosis::{AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingValidator};
 pub use epoch::*;
 pub use error::*;
-pub use governance::{Admission, DropWindow, GovernanceInfo, OpenProposal, ScheduledParameters};
+pub use governance::*;
 pub use heartbeat::{HEARTBEAT_INTERVAL_MS, Heartbeat};
 pub use proof::*;
 pub use schema::normalize_openapi_document;

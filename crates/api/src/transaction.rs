@@ -161,6 +161,18 @@ pub struct Entry {
     pub commit: Commit,
     pub timestamp_ms: u64,
     pub transaction: Transaction,
+    /// What the sender paid for this entry, also if it was rejected. It is omitted if it is 0, and
+    /// in a receipt, which does not prove it. It is `null` if release 0.4.0 did not record it.
+    #[serde(skip_serializing_if = "is_zero_fee")]
+    pub fee: Option<Amount>,
+}
+
+fn get_zero_fee() -> Option<Amount> {
+    Some(Amount(0))
+}
+
+fn is_zero_fee(fee: &Option<Amount>) -> bool {
+    *fee == get_zero_fee()
 }
 
 /// The fields are listed flat, because an error inside a flattened field does not name the field.
@@ -178,6 +190,8 @@ impl<'de> Deserialize<'de> for Entry {
             vote: Option<VoteResult>,
             timestamp_ms: u64,
             transaction: Transaction,
+            #[serde(default = "get_zero_fee")]
+            fee: Option<Amount>,
         }
         let Fields {
             id,
@@ -190,22 +204,28 @@ impl<'de> Deserialize<'de> for Entry {
             vote,
             timestamp_ms,
             transaction,
+            fee,
         } = Fields::deserialize(deserializer)?;
         let commit =
             Commit { id, position, epoch, outcome, effective_epoch, reason, displaced, vote };
-        Ok(Self { commit, timestamp_ms, transaction })
+        Ok(Self { commit, timestamp_ms, transaction, fee })
     }
 }
 
 impl Entry {
     pub fn new(chain_id: &ChainId, entry: LogEntry) -> Self {
         let commit = Commit::from_entry(chain_id, &entry);
-        Self { commit, timestamp_ms: entry.timestamp_ms, transaction: entry.transaction }
+        Self {
+            commit,
+            timestamp_ms: entry.timestamp_ms,
+            transaction: entry.transaction,
+            fee: get_zero_fee(),
+        }
     }
 }
 
 impl From<Entry> for LogEntry {
-    fn from(Entry { commit, timestamp_ms, transaction }: Entry) -> Self {
+    fn from(Entry { commit, timestamp_ms, transaction, .. }: Entry) -> Self {
         let Commit { position, epoch, .. } = commit;
         Self { position, epoch, timestamp_ms, transaction, outcome: commit.get_outcome() }
     }

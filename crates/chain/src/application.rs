@@ -4,7 +4,8 @@ use std::any::Any;
 
 use handoff_types::{
     AccountId, Amount, DecodeError, Epoch, EpochState, EpochSummary, Genesis, GenesisError,
-    Outcome, Parameters, Transaction, TransactionBody, Validator, ValidatorSet,
+    LogEntry, Outcome, Parameters, RulesVersion, Transaction, TransactionBody, Validator,
+    ValidatorSet,
 };
 
 use crate::snapshot::EndedEpochs;
@@ -37,7 +38,8 @@ pub trait Application: Any + Send + Sync {
     where
         Self: Sized;
 
-    /// Decides whether a node admits and proposes a transaction. It must be cheap.
+    /// Decides whether a transaction may get a log entry. A node admits, proposes and waits for
+    /// only those that pass, and execution skips the others. It must be cheap and deterministic.
     fn check_transaction(
         &self,
         context: &ExecutionContext,
@@ -50,7 +52,7 @@ pub trait Application: Any + Send + Sync {
     /// May load the state that `transactions` will use into a cache. Not all of them will execute.
     fn prefetch_state(&mut self, _transactions: &[Transaction]) {}
 
-    /// Must handle every `body`, including one that [`Application::check_transaction`] refuses.
+    /// [`Application::check_transaction`] has accepted `body`, unless an earlier release built the block.
     fn execute_transaction(
         &mut self,
         context: &ExecutionContext,
@@ -72,6 +74,16 @@ pub trait Application: Any + Send + Sync {
     /// Answers `GET /v1/state/{key}`. `key` is untrusted. It runs on a snapshot, off the commit path.
     fn query_state(&self, _key: &str) -> Option<String> {
         None
+    }
+
+    /// Returns whether `epoch` freezes in the next block, before its duration has passed.
+    fn is_freeze_requested(&self, _epoch: Epoch) -> bool {
+        false
+    }
+
+    /// Returns the fee that the sender of `entry` paid, or `None` if this state does not show it.
+    fn get_paid_fee(&self, _context: &ExecutionContext, _entry: &LogEntry) -> Option<Amount> {
+        Some(Amount(0))
     }
 
     /// Returns the members that this block's transactions dropped from the frozen set, whose DKG
@@ -109,13 +121,18 @@ pub trait Application: Any + Send + Sync {
         Self: Sized;
 }
 
-/// Why a node does not admit or propose a transaction. It does not affect execution.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+/// Why a transaction gets no log entry in the present state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("sender {0} does not exist: it has never been credited and has no stake")]
     UnknownSender(AccountId),
     #[error("the sender's balance is {balance}, below the transaction fee of {fee}")]
     UnpaidFee { balance: Amount, fee: Amount },
+    #[error(
+        "the validator has used all of its free entries, and gets the next one at chain time \
+         {retry_at_ms}"
+    )]
+    FreeEntryLimit { retry_at_ms: u64 },
 }
 
 /// The sizes of the parts of an application's state.
@@ -144,8 +161,10 @@ pub struct ExecutionContext<'a> {
     pub epoch_state: &'a EpochState,
     /// The chain time, which never decreases.
     pub timestamp_ms: u64,
-    /// Whether release 0.3.0 produced the block, which must then replay under its rules.
-    pub is_legacy: bool,
+    /// The size of the log before the block.
+    pub log_size: u64,
+    /// A block of an earlier release must replay under that release's rules.
+    pub rules_version: RulesVersion,
     pub(crate) ended_epochs: &'a EndedEpochs,
 }
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use handoff_epoch::{BlockExecutor, EpochMachine, EpochTransition};
 use handoff_types::merkle::{Frontier, hash_leaf};
 use handoff_types::{
-    AccountId, Amount, Block, ChainHead, EpochState, Genesis, Hash, LogEntry, Parameters, Position,
-    Transaction, TransactionId, ValidatorSet, encode_into,
+    AccountId, Amount, Block, ChainHead, Epoch, EpochState, Genesis, Hash, LogEntry, Parameters,
+    Position, RulesVersion, Transaction, TransactionId, ValidatorSet, encode_into,
 };
 
 use crate::application::Restorer;
@@ -78,7 +78,7 @@ impl Chain {
         let previous_interval = state.machine.head.timestamp_ms / interval_ms;
         let mut executor = Executor {
             parameters: &state.parameters,
-            is_legacy: block.header.round.is_legacy(),
+            rules_version: block.get_rules_version(),
             ended_epochs: &state.ended_epochs,
             frontier: &mut state.frontier,
             replay_buckets: &mut state.replay_buckets,
@@ -128,7 +128,7 @@ impl std::ops::Deref for Chain {
 /// Everything but the epoch machine, and the entries of the block that it is applying.
 struct Executor<'a> {
     parameters: &'a Parameters,
-    is_legacy: bool,
+    rules_version: RulesVersion,
     ended_epochs: &'a EndedEpochs,
     frontier: &'a mut Frontier,
     replay_buckets: &'a mut Buckets,
@@ -140,8 +140,8 @@ struct Executor<'a> {
 }
 
 impl Executor<'_> {
-    /// Skips the transactions that may not commit in this block. Each step runs over all of
-    /// `transactions`, so that its cache misses overlap.
+    /// Skips the transactions that may not commit in this block. Their state is loaded first, so
+    /// that the cache misses overlap.
     fn execute_batch(&mut self, context: &ExecutionContext, transactions: &[Transaction]) {
         let (timestamp_ms, epoch) = (context.timestamp_ms, context.epoch_state.get_epoch());
         let valid = transactions.iter().filter(|Transaction { body, .. }| {
@@ -151,12 +151,13 @@ impl Executor<'_> {
         let chain_id = &context.epoch_state.session.chain_id;
         let mut accepted = Vec::with_capacity(transactions.len());
         accepted.extend(valid.map(|it| (it.body.compute_id(chain_id), it)));
-        let first_position = Position(self.frontier.get_size());
-        self.replay_index.insert_new_ids(self.replay_buckets, &mut accepted, first_position);
 
         self.application.prefetch_state(transactions);
         let mut buffer = Vec::with_capacity(256);
-        for (id, transaction) in accepted {
+        self.replay_index.execute_new_items(self.replay_buckets, &accepted, |id, transaction| {
+            if context.rules_version.is_current() {
+                self.application.check_transaction(context, &transaction.body).ok()?;
+            }
             let position = Position(self.frontier.get_size());
             let outcome = self.application.execute_transaction(context, &transaction.body);
             let transaction = transaction.clone();
@@ -168,7 +169,8 @@ impl Executor<'_> {
             self.entries.push(entry);
             self.ids.push(id);
             self.leaf_hashes.push(leaf_hash);
-        }
+            Some(position)
+        });
     }
 }
 
@@ -181,6 +183,10 @@ impl BlockExecutor for Executor<'_> {
         self.application.select_next_validators()
     }
 
+    fn is_freeze_requested(&self, epoch: Epoch) -> bool {
+        self.application.is_freeze_requested(epoch)
+    }
+
     fn take_dropped_validators(&mut self) -> Vec<AccountId> {
         self.application.take_dropped_validators()
     }
@@ -191,9 +197,14 @@ impl BlockExecutor for Executor<'_> {
         timestamp_ms: u64,
         transactions: &[Transaction],
     ) {
-        let Self { parameters, is_legacy, ended_epochs, .. } = *self;
-        let context =
-            ExecutionContext { parameters, epoch_state, timestamp_ms, is_legacy, ended_epochs };
+        let context = ExecutionContext {
+            parameters: self.parameters,
+            epoch_state,
+            timestamp_ms,
+            log_size: self.frontier.get_size(),
+            rules_version: self.rules_version,
+            ended_epochs: self.ended_epochs,
+        };
         self.application.begin_block(&context);
         self.replay_index.remove_expired(self.replay_buckets, timestamp_ms);
         for batch in transactions.chunks(PREFETCH_BATCH_LENGTH) {

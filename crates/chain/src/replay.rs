@@ -100,16 +100,15 @@ impl ReplayIndex {
         index.find_position(buckets.get(&key)?, id, index.newest.compute_fingerprint(&id.0))
     }
 
-    /// Gives consecutive positions from `position` to those of `items` whose id is new, and removes
-    /// the others.
-    pub fn insert_new_ids<T>(
+    /// Calls `execute_item` for each of `items` whose id is new, in order, and records the position
+    /// that it returns. An id for which it returns `None` stays new.
+    pub fn execute_new_items<T: Copy>(
         &mut self,
         buckets: &mut Buckets,
-        items: &mut Vec<(TransactionId, T)>,
-        mut position: Position,
+        items: &[(TransactionId, T)],
+        mut execute_item: impl FnMut(TransactionId, T) -> Option<Position>,
     ) {
         let get_key = |id: &TransactionId| id.get_expiry_ms() / self.bucket_width_ms;
-        let mut are_new = Vec::with_capacity(items.len());
         for run in items.chunk_by(|first, second| get_key(&first.0) == get_key(&second.0)) {
             let key = get_key(&run[0].0);
             let bucket = Arc::make_mut(Arc::make_mut(buckets).entry(key).or_default());
@@ -120,18 +119,15 @@ impl ReplayIndex {
             let probes =
                 fingerprints.iter().filter_map(|it| index.newest.iter_candidates(*it).next());
             std::hint::black_box(probes.count());
-            for ((id, _), fingerprint) in run.iter().zip(fingerprints) {
-                let is_new = index.find_position(bucket, id, fingerprint).is_none();
-                if is_new {
+            for ((id, item), fingerprint) in run.iter().zip(fingerprints) {
+                if index.find_position(bucket, id, fingerprint).is_none()
+                    && let Some(position) = execute_item(*id, *item)
+                {
                     index.newest.insert_fingerprint(fingerprint, bucket.get_length());
                     bucket.push_id(id, position);
-                    position = position.next();
                 }
-                are_new.push(is_new);
             }
         }
-        let mut are_new = are_new.into_iter();
-        items.retain(|_| are_new.next() == Some(true));
     }
 
     /// Also compacts the index of at most one bucket.

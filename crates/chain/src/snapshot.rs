@@ -6,8 +6,8 @@ use std::sync::Arc;
 use handoff_epoch::EpochMachine;
 use handoff_types::merkle::Frontier;
 use handoff_types::{
-    ChainHead, Checkpoint, Epoch, EpochState, EpochSummary, Hash, Parameters, Transaction,
-    Validator,
+    Amount, ChainHead, Checkpoint, Epoch, EpochState, EpochSummary, Hash, LogEntry, Parameters,
+    RulesVersion, Transaction, Validator,
 };
 
 use crate::application::Restorer;
@@ -88,12 +88,18 @@ impl Snapshot {
             parameters: &self.parameters,
             epoch_state: self.get_view(),
             timestamp_ms: self.get_head().timestamp_ms,
-            is_legacy: false,
+            log_size: self.get_log_size(),
+            rules_version: RulesVersion::Current,
             ended_epochs: &self.ended_epochs,
         }
     }
 
-    /// Decides cheaply whether a node should admit and propose `transaction`.
+    /// See [`Application::get_paid_fee`].
+    pub fn get_paid_fee(&self, entry: &LogEntry) -> Option<Amount> {
+        self.application.get_paid_fee(&self.get_context(), entry)
+    }
+
+    /// Decides cheaply whether `transaction` would get a log entry in this state.
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), Refusal> {
         self.application.check_transaction(&self.get_context(), &transaction.body)
     }

@@ -52,6 +52,7 @@ impl ListEntries {
                 "sender": body.sender,
                 "recipient": recipient,
                 "amount": amount,
+                "fee": entry.fee,
                 "reference": reference,
             })
         });

@@ -1,11 +1,11 @@
 //! `handoff governance`: proposals, for which the owners of validators vote.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use handoff_client::api::parse_account;
-use handoff_node::files;
-use handoff_types::{AccountId, Action, Epoch, Proposal, Stake};
+use handoff_node::files::{self, FileError};
+use handoff_types::{AccountId, Action, Epoch, ParameterChanges, Proposal, Stake};
 
 use crate::nodes::Nodes;
 use crate::output::Output;
@@ -76,6 +76,22 @@ pub enum ProposalCommand {
         #[command(flatten)]
         sender: Sender,
     },
+    /// Freeze the current epoch at once, so that the accepted stake changes take effect in seconds
+    FreezeNow {
+        /// The current epoch
+        #[arg(long)]
+        epoch: Epoch,
+        #[command(flatten)]
+        sender: Sender,
+    },
+}
+
+fn read_parameter_changes(path: &Path) -> Result<ParameterChanges> {
+    let changes = files::read_toml(path)?;
+    if changes == ParameterChanges::default() {
+        return Err(FileError::new(path, "it lists no parameter, expected at least one").into());
+    }
+    Ok(changes)
 }
 
 impl ProposalCommand {
@@ -93,8 +109,9 @@ impl ProposalCommand {
             }
             Self::Admit { account, stake, sender } => (Proposal::Admit { account, stake }, sender),
             Self::SetParameters { parameters, sender } => {
-                (Proposal::SetParameters { changes: files::read_toml(&parameters)? }, sender)
+                (Proposal::SetParameters { changes: read_parameter_changes(&parameters)? }, sender)
             }
+            Self::FreezeNow { epoch, sender } => (Proposal::FreezeNow { epoch }, sender),
         };
         sender.send_action(build_action(proposal.into()), None, output).await
     }

@@ -10,6 +10,7 @@ mod keys;
 mod nodes;
 mod output;
 mod passphrases;
+mod preview;
 mod proofs;
 mod queries;
 mod reachability;

@@ -1,4 +1,4 @@
-//! Signing, previewing and submitting transactions.
+//! Signing and submitting transactions.
 //!
 //! A transaction's id is printed before it leaves, so an unknown outcome can be looked up.
 
@@ -10,7 +10,7 @@ use handoff_client::api::{Commit, ErrorCode, parse_account};
 use handoff_client::{DEFAULT_EXPIRY, SubmitError, get_unix_time_ms};
 use handoff_node::files::{self, FileError, OwnerKeyFile, WriteMode};
 use handoff_types::{
-    AccountId, Action, Amount, ChainId, Nonce, Randomness, Stake, Transaction, TransactionBody,
+    AccountId, Action, Amount, ChainId, Nonce, Randomness, Transaction, TransactionBody,
     TransactionId,
 };
 use serde_json::json;
@@ -20,6 +20,7 @@ use crate::genesis::read_json_files;
 use crate::nodes::Nodes;
 use crate::output::{Output, print_progress};
 use crate::passphrases::PassphrasePath;
+use crate::preview::{check_vote, preview_transaction};
 use crate::reachability::ReachabilityCheck;
 
 /// How long after its expiry a transaction's outcome is still awaited.
@@ -75,6 +76,10 @@ impl Sender {
             action,
         };
         body.check_form()?;
+        if let Action::Vote { proposal } = &body.action {
+            let is_offline = self.output.is_some() && self.chain_name.is_some();
+            check_vote(proposal, (!is_offline).then_some(&self.nodes)).await?;
+        }
         let chain_id = match self.chain_name.or(default_chain_name) {
             Some(name) => ChainId::from_name(&name),
             None => self.nodes.query(async |node| node.get_status().await).await?.chain_id,
@@ -100,22 +105,6 @@ impl Sender {
         self.reachability.check_transaction(&transaction.body, chain_id, &self.nodes).await?;
         submit_transactions(vec![transaction], &chain_id, &self.nodes, output).await
     }
-}
-
-async fn preview_transaction(body: &TransactionBody, nodes: &Nodes, output: &Output) -> Result<()> {
-    let account = nodes.query(async |node| node.get_account(&body.sender).await).await?;
-    let mut result = json!({ "transaction": body, "sender_balance": account.balance });
-    if body.action.is_stake_change() {
-        let pending = nodes.query(async |node| node.get_next_validators().await).await?.pending;
-        let member = pending.validators.iter().find(|member| member.account == body.sender);
-        result["sender_pending_stake"] = json!(member.map_or(Stake(0), |member| member.stake));
-        match body.action {
-            Action::Withdraw { epoch } => result["effective_epoch"] = json!(epoch),
-            Action::Vote { .. } | Action::RetractVote { .. } => {}
-            _ => result["effective_epoch"] = json!(pending.epoch),
-        }
-    }
-    output.print_result(&result)
 }
 
 fn report_outcome(

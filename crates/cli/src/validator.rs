@@ -10,7 +10,7 @@ use handoff_types::{
 use serde_json::json;
 
 use crate::keys::KeyProofFile;
-use crate::output::Output;
+use crate::output::{Output, print_progress};
 use crate::reachability::measure_round_trip;
 use crate::transactions::Sender;
 
@@ -85,11 +85,19 @@ pub enum Command {
         #[command(flatten)]
         sender: Sender,
     },
-    /// Move the validator and its bonded stake to another owner key. The balance does not move
+    /// Offer the validator and its bonded stake to another owner key, which must accept it
     SetOwner {
-        /// The new owner, as hex or in the checksummed form, which detects typing errors
+        /// The new owner, as hex or in the checksummed form. The present owner cancels an offer
         #[arg(long, value_name = "ACCOUNT", value_parser = parse_account)]
         new_owner: AccountId,
+        #[command(flatten)]
+        sender: Sender,
+    },
+    /// Take over a validator that was offered to this owner key. The old owner's balance does not move
+    AcceptOwnership {
+        /// The present owner, which has run `validator set-owner`
+        #[arg(long, value_name = "ACCOUNT", value_parser = parse_account)]
+        account: AccountId,
         #[command(flatten)]
         sender: Sender,
     },
@@ -122,7 +130,13 @@ impl Command {
             }
             Self::Withdraw { epoch, sender } => (sender, Action::Withdraw { epoch }, None),
             Self::SetOwner { new_owner: owner, sender } => {
+                print_progress(format_args!(
+                    "nothing moves until the key of {owner} runs `handoff validator accept-ownership`"
+                ));
                 (sender, Action::SetOwner { owner }, None)
+            }
+            Self::AcceptOwnership { account, sender } => {
+                (sender, Action::AcceptOwnership { account }, None)
             }
             Self::Leave(sender) => (sender, Action::Leave {}, None),
             Self::SetStake { stake, sender } => (sender, Action::SetStake { stake }, None),

@@ -20,6 +20,8 @@ use crate::{Actor, EngineError, Host, ReplicaInput, VerifierInput};
 
 #[derive(Debug, thiserror::Error)]
 pub enum PayloadError {
+    #[error("it names the execution rules of an earlier release")]
+    LegacyRules,
     #[error("it has {actual} {name}, above the limit of {limit}")]
     Limit { name: &'static str, actual: usize, limit: usize },
     #[error(transparent)]
@@ -106,6 +108,9 @@ impl Verifier {
         payload: &Payload,
         state: Option<&EpochState>,
     ) -> Result<(), PayloadError> {
+        if payload.is_legacy {
+            return Err(PayloadError::LegacyRules);
+        }
         let actions = payload.transactions.iter().map(|transaction| &transaction.body.action);
         let stake_change_count = actions.filter(|action| action.is_stake_change()).count();
         for (name, actual, limit) in [

@@ -3,7 +3,7 @@
 //! | Phase | Input | Result |
 //! | --- | --- | --- |
 //! | `Active` | A `Placement` command | New preferred leaders |
-//! | `Active` | A block at or after the epoch's start plus its duration | `Frozen`: the next set is fixed |
+//! | `Active` | A block at or after the epoch's start plus its duration, or after the application has requested the freeze | `Frozen`: the next set is fixed |
 //! | `Frozen` | Transactions that drop members | `Frozen`, in a new session without them |
 //! | `Frozen` | A `ReadyTranscript` command | `KeyCommitted`: the next key is fixed, and the old key may endorse it |
 //! | `KeyCommitted` | A `Switch` command | `Switching`: the next epoch and the boundary are fixed |

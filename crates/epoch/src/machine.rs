@@ -5,9 +5,9 @@ use std::sync::Arc;
 use handoff_crypto::Transcript;
 use handoff_types::merkle::Frontier;
 use handoff_types::{
-    AccountId, Block, ChainHead, EpochState, EpochSummary, Genesis, GenesisError, HandoffStatement,
-    Hash, Header, Height, KeySession, LeaderPreference, MultiSignature, Parameters, Phase,
-    Position, ReconfigurationCommand, Round, Switch, Transaction, ValidatorSet,
+    AccountId, Block, ChainHead, Epoch, EpochState, EpochSummary, Genesis, GenesisError,
+    HandoffStatement, Hash, Header, Height, KeySession, LeaderPreference, MultiSignature,
+    Parameters, Phase, Position, ReconfigurationCommand, Round, Switch, Transaction, ValidatorSet,
 };
 
 use crate::leaders::{apply_placement, select_first_leader, transfer_preference};
@@ -19,6 +19,11 @@ pub trait BlockExecutor {
 
     /// Returns the set of the next epoch. It is called once in each epoch, at the freeze.
     fn select_next_validators(&self) -> ValidatorSet;
+
+    /// Returns whether earlier transactions have asked for `epoch` to freeze at once.
+    fn is_freeze_requested(&self, _epoch: Epoch) -> bool {
+        false
+    }
 
     /// Executes a block's transactions at chain time `timestamp_ms`.
     fn execute_transactions(
@@ -111,7 +116,9 @@ impl EpochMachine {
     ) -> Option<EpochTransition> {
         let timestamp_ms = self.head.timestamp_ms;
         let age_ms = timestamp_ms.saturating_sub(self.state.summary.start_timestamp_ms);
-        let is_due = is_requested || age_ms >= parameters.epoch_duration_ms;
+        let is_due = is_requested
+            || executor.is_freeze_requested(self.state.get_epoch())
+            || age_ms >= parameters.epoch_duration_ms;
         if !matches!(self.state.phase, Phase::Active) || !is_due {
             return None;
         }

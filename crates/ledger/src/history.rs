@@ -1,9 +1,7 @@
 //! Proofs of balances, and earlier balances computed from a later one.
 
 use handoff_chain::Snapshot;
-use handoff_types::{
-    AccountId, Action, Amount, Epoch, LogEntry, Outcome, Position, Rejection, TableProof, encode,
-};
+use handoff_types::{AccountId, Action, Amount, LogEntry, Outcome, Position, TableProof, encode};
 
 use crate::FEE_ACCOUNT;
 use crate::queries::get_ledger;
@@ -25,22 +23,10 @@ pub enum RewindError {
     ReleasedStake,
     #[error("the entry at position {0} does not show how it changed the account's balance")]
     OpaqueEntry(Position),
-    #[error("the fee at position {0} is unknown, because the parameters have changed since")]
+    #[error("the fee at position {0} is unknown, because release 0.4.0 did not record it")]
     UnknownFee(Position),
     #[error("the account receives the fees, which the log does not record")]
     FeeAccount,
-}
-
-/// Returns the first epoch that is known to have had the current parameters.
-fn get_parameters_epoch(state: &Snapshot) -> Epoch {
-    let changes = &get_ledger(state).staking.value.governance.scheduled_parameters;
-    let epoch = state.get_view().get_epoch();
-    match changes.range(..=epoch).next_back() {
-        Some((first_epoch, _)) => *first_epoch,
-        None if changes.is_empty() => Epoch(0),
-        // Scheduling a change removes the record of the earlier ones.
-        None => epoch,
-    }
 }
 
 /// Returns the balance of `account` before `entries`, which are all of its entries from some
@@ -58,20 +44,11 @@ pub fn rewind_balance(
     if *account == FEE_ACCOUNT && ledger.accounts.has_account(account) {
         return Err(RewindError::FeeAccount);
     }
-    let (fee, fee_epoch) = (state.get_parameters().transaction_fee.0, get_parameters_epoch(state));
+    let context = state.get_context();
     let mut balance = ledger.accounts.get_balance(account).0;
-    for LogEntry { position, epoch, transaction, outcome, .. } in entries.iter().rev() {
+    for entry @ LogEntry { position, epoch, transaction, outcome, .. } in entries.iter().rev() {
         let is_sender = transaction.body.sender == *account;
-        if is_sender && *epoch < fee_epoch {
-            return Err(RewindError::UnknownFee(*position));
-        }
         match (&transaction.body.action, outcome) {
-            // The sender either paid the fee and kept this balance, or could not pay it.
-            (_, Outcome::Rejected(Rejection::InsufficientBalance))
-                if is_sender && balance < fee =>
-            {
-                return Err(RewindError::OpaqueEntry(*position));
-            }
             (Action::Transfer { .. }, Outcome::Rejected(_)) => {}
             (Action::Transfer { recipient, amount, .. }, _) => {
                 if recipient == account {
@@ -84,7 +61,11 @@ pub fn rewind_balance(
             _ => return Err(RewindError::OpaqueEntry(*position)),
         }
         if is_sender {
-            balance += fee;
+            // A sender that had the fee after its entry cannot have lacked it before.
+            let affordable_fee =
+                ledger.find_epoch_fee(&context, *epoch).filter(|fee| balance >= fee.0);
+            let fee = ledger.find_paid_fee(&context, entry).or(affordable_fee);
+            balance += fee.ok_or(RewindError::UnknownFee(*position))?.0;
         }
     }
     Ok(Amount(balance))

@@ -9,15 +9,12 @@ use handoff_chain::{
 };
 use handoff_types::{
     AccountId, Action, Amount, DecodeError, Epoch, EpochState, Genesis, GenesisError, Hash,
-    Outcome, Parameters, PublicKey, Transaction, TransactionBody, Validator, ValidatorSet,
+    LogEntry, Outcome, Parameters, Transaction, TransactionBody, Validator, ValidatorSet,
     hash_balances,
 };
 
 use crate::accounts::{Accounts, Balances};
 use crate::staking::{Releases, Staking, StakingValue};
-
-/// Receives the fees. Its key has small order, so nobody can spend them.
-pub const FEE_ACCOUNT: AccountId = PublicKey([0; 32]);
 
 /// Why a genesis file and its balances do not give a ledger.
 #[derive(Debug, thiserror::Error)]
@@ -41,18 +38,6 @@ pub struct Ledger {
     pub(crate) dropped_accounts: Vec<AccountId>,
 }
 
-/// A validator's votes and withdrawals are free, so that no fee can prevent a decision.
-fn get_fee(context: &ExecutionContext, body: &TransactionBody) -> Amount {
-    let state = context.epoch_state;
-    let exempt_set = match body.action {
-        Action::Vote { .. } | Action::RetractVote { .. } => Some(state.get_validators()),
-        Action::Withdraw { .. } => state.get_next_validators(),
-        _ => None,
-    };
-    let is_exempt = exempt_set.is_some_and(|set| set.find_account(&body.sender).is_some());
-    if is_exempt { Amount(0) } else { context.parameters.transaction_fee }
-}
-
 impl Application for Ledger {
     type GenesisError = LedgerError;
 
@@ -74,33 +59,25 @@ impl Application for Ledger {
         supply.ok_or(LedgerError::SupplyOverflow)?;
         let accounts = Accounts::from_rows(balances).map_err(LedgerError::DuplicateAccount)?;
         let members = validators.get_members().iter();
-        let pending_set = members.map(|it| (it.account, it.clone())).collect();
-        let value = Hashed::new(StakingValue { pending_set, governance: Default::default() });
+        let pending_set = members.map(|member| (member.account, member.clone())).collect();
+        let value = Hashed::new(StakingValue { pending_set, ..StakingValue::default() });
         let staking = Staking::new(value, Releases::default(), 0);
         Ok(Self { accounts, staking, dropped_accounts: Vec::new() })
     }
 
-    /// Refuses a sender that does not exist or cannot pay the fee.
     fn check_transaction(
         &self,
         context: &ExecutionContext,
         body: &TransactionBody,
     ) -> Result<(), Refusal> {
-        let is_known = self.accounts.has_account(&body.sender)
-            || self.staking.has_owner(&body.sender)
-            || context.epoch_state.iter_sets().any(|set| set.find_account(&body.sender).is_some());
-        if !is_known {
-            return Err(Refusal::UnknownSender(body.sender));
-        }
-        let fee = get_fee(context, body);
-        let balance = (fee.0 > 0).then(|| self.accounts.get_balance(&body.sender));
-        match balance {
-            Some(balance) if balance < fee => Err(Refusal::UnpaidFee { balance, fee }),
-            _ => Ok(()),
-        }
+        self.check_payment(context, body)
     }
 
     fn begin_block(&mut self, context: &ExecutionContext) {
+        if context.rules_version.is_current() {
+            self.migrate_state(context);
+            self.record_fee(context);
+        }
         self.release_unbonded_stake(context);
     }
 
@@ -117,14 +94,9 @@ impl Application for Ledger {
         context: &ExecutionContext,
         body: &TransactionBody,
     ) -> Outcome {
-        let fee = get_fee(context, body);
-        if fee.0 > 0 {
-            if let Err(rejection) = self.accounts.debit_account(&body.sender, fee) {
-                return Outcome::Rejected(rejection);
-            }
-            self.accounts.credit_account(&FEE_ACCOUNT, fee);
-        }
-        self.apply_action(context, &body.sender, &body.action).unwrap_or_else(Outcome::Rejected)
+        self.charge_entry(context, body)
+            .and_then(|()| self.apply_action(context, &body.sender, &body.action))
+            .unwrap_or_else(Outcome::Rejected)
     }
 
     fn end_block(&mut self) {
@@ -139,6 +111,14 @@ impl Application for Ledger {
 
     fn list_pending_validators(&self) -> Vec<&Validator> {
         self.staking.value.pending_set.values().collect()
+    }
+
+    fn is_freeze_requested(&self, epoch: Epoch) -> bool {
+        self.staking.value.extension.requested_freeze_epoch == Some(epoch)
+    }
+
+    fn get_paid_fee(&self, context: &ExecutionContext, entry: &LogEntry) -> Option<Amount> {
+        self.find_paid_fee(context, entry)
     }
 
     fn take_dropped_validators(&mut self) -> Vec<AccountId> {

@@ -1,16 +1,21 @@
 //! The application of the `handoff` node: accounts and staking. `docs/ledger.md` describes its rules.
 
 mod accounts;
+mod drops;
+mod fees;
 mod governance;
 mod history;
 mod ledger;
+mod legacy;
 mod limits;
+mod owners;
 mod queries;
 mod staking;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+pub use fees::FEE_ACCOUNT;
 pub use history::{RewindError, prove_balance, rewind_balance};
-pub use ledger::{FEE_ACCOUNT, Ledger, LedgerError};
+pub use ledger::{Ledger, LedgerError};
 pub use queries::{Account, GovernanceSummary, LedgerQueries, OpenProposal};
 pub use staking::Unbonding;

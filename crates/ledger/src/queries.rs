@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use handoff_chain::Snapshot;
 use handoff_types::{AccountId, Amount, Epoch, Parameters, Proposal, Stake, Validator, encode};
 
-use crate::governance::get_late_time_ms;
+use crate::drops::get_late_time_ms;
 use crate::limits::compute_min_stake;
 use crate::{Ledger, Unbonding};
 
@@ -42,6 +42,10 @@ pub struct GovernanceSummary {
     pub inactive_validators: Vec<AccountId>,
     /// The chain time from which members can be dropped, while the phase is `Frozen`.
     pub late_at_ms: Option<u64>,
+    /// The chain time from which a member can withdraw, which each restart of the DKG postpones.
+    pub withdrawal_at_ms: Option<u64>,
+    /// Each owner that has offered its validator, with the account that may accept it.
+    pub ownership_offers: Vec<(AccountId, AccountId)>,
 }
 
 /// The getters of a state whose application is [`Ledger`]. They panic on any other state.
@@ -109,30 +113,34 @@ impl LedgerQueries for Snapshot {
 
     fn summarize_governance(&self) -> GovernanceSummary {
         let (staking, state) = (&get_ledger(self).staking, self.get_view());
-        let governance = &staking.value.governance;
+        let (governance, context) = (&staking.value.governance, self.get_context());
         let mut proposals = BTreeMap::new();
-        for (voter, stake, vote) in governance.iter_votes(self.get_context()) {
+        for (voter, stake, vote) in staking.value.iter_votes(context) {
             let open = proposals.entry(encode(&vote.proposal)).or_insert_with(|| OpenProposal {
                 proposal: vote.proposal.clone(),
                 voters: Vec::new(),
                 stake: Amount(0),
                 expires_at_ms: u64::MAX,
             });
-            open.voters.push(*voter);
+            open.voters.push(voter);
             open.stake.0 += u128::from(stake.0);
             open.expires_at_ms = open.expires_at_ms.min(vote.expires_at_ms);
         }
         let scheduled = governance.scheduled_parameters.range(state.get_epoch().next()..);
-        let unproven = self.iter_pending_set().map(|it| staking.compute_unproven_stake(state, it));
-        let accounts = state.get_validators().get_members().iter().map(|member| member.account);
+        let unproven = (self.iter_pending_set())
+            .map(|member| staking.compute_unproven_stake(&context, (member.account, member)));
+        let members = state.get_validators().get_members().iter();
+        let inactive = members.filter(|member| staking.is_inactive(state, member));
         GovernanceSummary {
             proposals: proposals.into_values().collect(),
             admissions: governance.admissions.clone().into_iter().collect(),
             scheduled_parameters: scheduled.map(|(epoch, it)| (*epoch, it.clone())).collect(),
-            min_stake: compute_min_stake(&self.get_context()),
+            min_stake: compute_min_stake(&context),
             unproven_stake: Amount(unproven.sum()),
-            inactive_validators: accounts.filter(|it| staking.is_inactive(it)).collect(),
-            late_at_ms: get_late_time_ms(state, self.get_parameters()),
+            inactive_validators: inactive.map(|member| member.account).collect(),
+            late_at_ms: get_late_time_ms(&context),
+            withdrawal_at_ms: get_ledger(self).get_withdrawal_time_ms(&context),
+            ownership_offers: staking.get_owners().offers.clone().into_iter().collect(),
         }
     }
 

@@ -1,25 +1,27 @@
 //! Stake changes, and the return of unbonded stake.
 //!
 //! The pending set is the result of every accepted change, and is always a valid set. A freeze
-//! copies it, so an accepted change takes effect unless `governance` drops its validator. An
+//! copies it, so an accepted change takes effect unless `drops` removes its validator. An
 //! increase leaves the balance at once. A decrease joins a queue that is ordered by effective
 //! epoch, and so by release time.
 //!
 //! Invariant: balances, pending stakes and the unreleased queue sum to the genesis supply.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed, MerkleVector};
 use handoff_types::{
-    AccountId, Action, Amount, Epoch, Outcome, ProvenKeys, Rejection, Stake, Validator,
+    AccountId, Action, Amount, Epoch, EpochState, Outcome, ProvenKeys, Rejection, Stake, Validator,
 };
 
 use crate::Ledger;
-use crate::governance::{Governance, VOTE_LIFETIME_MS};
+use crate::drops::SessionRestart;
+use crate::fees::Fees;
+use crate::governance::Governance;
 use crate::limits::compute_min_stake;
+use crate::owners::{EpochSet, Owners};
 
 /// Bounds the work of one block. The rest is released by the following blocks.
 const MAX_RELEASES_PER_BLOCK: usize = 256;
@@ -27,28 +29,27 @@ const MAX_RELEASES_PER_BLOCK: usize = 256;
 pub const RELEASES_PER_PAGE: usize = 32;
 pub type Releases = MerkleVector<Release, RELEASES_PER_PAGE>;
 
-/// The encoding omits an empty `governance`, so a state of release 0.3.0 keeps its bytes. Decoding
-/// therefore reads to the end of the input.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+/// The ledger's state besides the balances and the releases. `legacy` has its encoding.
+#[derive(Clone, Default)]
 pub struct StakingValue {
     pub pending_set: BTreeMap<AccountId, Validator>,
-    #[borsh(serialize_with = "write_unless_empty", deserialize_with = "read_unless_ended")]
     pub governance: Governance,
+    /// The chain time before which a pending validator cannot change its owner again.
+    pub owner_lock_ends_ms: BTreeMap<AccountId, u64>,
+    pub extension: StakingExtension,
 }
 
-pub fn write_unless_empty<T: BorshSerialize + Default + PartialEq>(
-    value: &T,
-    writer: &mut impl Write,
-) -> io::Result<()> {
-    if *value == T::default() { Ok(()) } else { value.serialize(writer) }
-}
-
-pub fn read_unless_ended<T: BorshDeserialize + Default>(reader: &mut impl Read) -> io::Result<T> {
-    let mut remaining_bytes = Vec::new();
-    match reader.read_to_end(&mut remaining_bytes)? {
-        0 => Ok(T::default()),
-        _ => borsh::from_slice(&remaining_bytes),
-    }
+/// The fields that release 0.4.0 lacks. Its blocks leave them at their defaults.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StakingExtension {
+    pub owners: Owners,
+    pub fees: Fees,
+    /// For each pending validator whose join displaced a member: the effective epoch of that join,
+    /// and the stake of that member.
+    pub displacements: BTreeMap<AccountId, (Epoch, Stake)>,
+    pub session_restart: Option<SessionRestart>,
+    /// The latest epoch for which a `freeze_now` proposal has passed.
+    pub requested_freeze_epoch: Option<Epoch>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -98,9 +99,23 @@ impl Staking {
         Self { value, releases, released_count, unbonding_owners: Arc::new(owners) }
     }
 
-    /// Whether `account` has pending stake, or unbonding stake and no balance.
-    pub fn has_owner(&self, account: &AccountId) -> bool {
-        self.value.pending_set.contains_key(account) || self.unbonding_owners.contains(account)
+    pub fn get_owners(&self) -> &Owners {
+        &self.value.extension.owners
+    }
+
+    /// Whether `account` names or owns a member of the previous, current or frozen set.
+    pub fn is_in_epoch_set(&self, state: &EpochState, account: &AccountId) -> bool {
+        EpochSet::iter_sets(state).any(|set| {
+            set.validators.find_account(account).is_some()
+                || self.get_owners().find_member(set, account).is_some()
+        })
+    }
+
+    /// Whether `account` has a validator in any set, or unbonding stake and no balance.
+    pub fn has_owner(&self, state: &EpochState, account: &AccountId) -> bool {
+        self.value.pending_set.contains_key(account)
+            || self.unbonding_owners.contains(account)
+            || self.is_in_epoch_set(state, account)
     }
 
     pub fn iter_unreleased(&self) -> impl Iterator<Item = &Release> {
@@ -113,7 +128,7 @@ pub fn require(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
 }
 
 impl Ledger {
-    /// Changes nothing if it returns an error.
+    /// Changes nothing if it returns an error. [`Ledger::charge_entry`] has authorized `sender`.
     pub(crate) fn apply_action(
         &mut self,
         context: &ExecutionContext,
@@ -140,7 +155,8 @@ impl Ledger {
                 let member_count = self.staking.value.pending_set.len();
                 let has_surplus = member_count > context.parameters.min_validators.into();
                 require(has_surplus, Rejection::TooFewValidators)?;
-                self.staking.check_unproven_stake(context, Some(&member), None)?;
+                self.staking.check_displacement(context.epoch_state, sender, Stake(0))?;
+                self.staking.check_pending_change(context, Some(&member), None)?;
                 None
             }
             Action::SetStake { stake } => {
@@ -148,9 +164,10 @@ impl Ledger {
                 require(*stake >= context.parameters.min_stake, Rejection::StakeTooLow)?;
                 let is_meaningful = *stake >= compute_min_stake(context).min(old.stake);
                 require(is_meaningful, Rejection::StakeBelowMeanShare)?;
+                self.staking.check_displacement(context.epoch_state, sender, *stake)?;
                 self.check_balance(sender, stake.0.saturating_sub(old.stake.0))?;
                 let member = Validator { stake: *stake, ..old.clone() };
-                self.staking.check_unproven_stake(context, Some(&old), Some(&member))?;
+                self.staking.check_pending_change(context, Some(&old), Some(&member))?;
                 Some(member)
             }
             Action::RotateKeys { keys } => {
@@ -161,8 +178,11 @@ impl Ledger {
             Action::SetAddress { address } => {
                 Some(Validator { address: address.clone(), ..get_member()? })
             }
-            Action::SetOwner { owner } => return self.set_owner(context, get_member()?, *owner),
-            Action::Withdraw { epoch } => return self.withdraw_member(context, *sender, *epoch),
+            Action::SetOwner { owner } => return self.offer_ownership(context, *sender, *owner),
+            Action::AcceptOwnership { account } => {
+                return self.accept_ownership(context, account, *sender);
+            }
+            Action::Withdraw { epoch } => return self.withdraw_member(context, sender, *epoch),
             Action::Vote { proposal } => return self.cast_vote(context, *sender, proposal),
             Action::RetractVote { proposal } => {
                 return self.retract_vote(context, *sender, proposal);
@@ -182,7 +202,7 @@ impl Ledger {
         member: Validator,
         keys: &ProvenKeys,
     ) -> Result<Outcome, Rejection> {
-        let StakingValue { pending_set, governance } = &**self.staking.value;
+        let StakingValue { pending_set, governance, .. } = &**self.staking.value;
         let (account, stake, parameters) = (member.account, member.stake, context.parameters);
         require(!pending_set.contains_key(&account), Rejection::AlreadyValidator)?;
         require(stake >= parameters.min_stake, Rejection::StakeTooLow)?;
@@ -191,50 +211,32 @@ impl Ledger {
         require(is_approved || !parameters.requires_join_approval, Rejection::JoinNotApproved)?;
         let mut displaced = None;
         if pending_set.len() >= parameters.max_validators.into() {
-            displaced = self.staking.select_displaced_member(context.epoch_state, stake);
-            require(displaced.is_some() && !context.is_legacy, Rejection::TooManyValidators)?;
+            displaced = self.staking.select_displaced_member(context, stake);
+            require(displaced.is_some(), Rejection::TooManyValidators)?;
         }
         self.check_balance(&account, stake.0)?;
         if !is_approved {
-            self.staking.check_unproven_stake(context, displaced, Some(&member))?;
+            self.staking.check_pending_change(context, displaced, Some(&member))?;
         }
         self.check_keys(context, &account, keys)?;
 
-        let displaced = displaced.map(|member| member.account);
+        let displaced = displaced.map(|member| (member.account, member.stake));
         self.insert_member(context, member);
-        let governance = &mut Hashed::make_mut(&mut self.staking.value).governance;
+        let StakingValue { governance, extension, .. } = Hashed::make_mut(&mut self.staking.value);
         governance.admissions.remove(&account);
-        if context.epoch_state.get_validators().find_account(&account).is_none() {
+        let current_set = EpochSet::get_current(context.epoch_state);
+        if extension.owners.find_member(current_set, &account).is_none() {
             governance.unreachable_counts.remove(&account);
         }
         let effective_epoch = context.epoch_state.get_effective_epoch();
-        let Some(account) = displaced else { return Ok(Outcome::StakeChanged { effective_epoch }) };
-        self.remove_member(context, account);
-        Ok(Outcome::Displaced { effective_epoch, account })
-    }
-
-    /// The stake stays bonded, and `owner` controls it from this transaction on. A `remove`
-    /// proposal names an account, so that stays fixed for the lifetime of a vote.
-    fn set_owner(
-        &mut self,
-        context: &ExecutionContext,
-        member: Validator,
-        owner: AccountId,
-    ) -> Result<Outcome, Rejection> {
-        let is_in_use = self.staking.value.pending_set.contains_key(&owner)
-            || context.epoch_state.iter_sets().any(|set| set.find_account(&owner).is_some());
-        require(!is_in_use, Rejection::OwnerInUse)?;
-        let lock_end_ms = self.staking.value.governance.owner_lock_ends_ms.get(&member.account);
-        let is_unlocked = lock_end_ms.is_none_or(|end_ms| context.timestamp_ms >= *end_ms);
-        require(is_unlocked, Rejection::OwnerChangedRecently)?;
-        let StakingValue { pending_set, governance } = Hashed::make_mut(&mut self.staking.value);
-        governance
-            .owner_lock_ends_ms
-            .insert(owner, context.timestamp_ms.saturating_add(VOTE_LIFETIME_MS));
-        pending_set.remove(&member.account);
-        governance.owner_lock_ends_ms.remove(&member.account);
-        pending_set.insert(owner, Validator { account: owner, ..member });
-        Ok(Outcome::StakeChanged { effective_epoch: context.epoch_state.get_effective_epoch() })
+        let Some((displaced_account, displaced_stake)) = displaced else {
+            return Ok(Outcome::StakeChanged { effective_epoch });
+        };
+        if context.rules_version.is_current() {
+            extension.displacements.insert(account, (effective_epoch, displaced_stake));
+        }
+        self.remove_member(context, displaced_account);
+        Ok(Outcome::Displaced { effective_epoch, account: displaced_account })
     }
 
     fn check_balance(&self, account: &AccountId, increase: u64) -> Result<(), Rejection> {
@@ -251,12 +253,12 @@ impl Ledger {
         proven: &ProvenKeys,
     ) -> Result<(), Rejection> {
         let (view, keys) = (context.epoch_state, &proven.keys);
-        let sets = [&view.session.dealers, view.get_validators()].into_iter();
-        let is_duplicate = (sets.chain(view.get_next_validators()))
-            .flat_map(|set| set.get_members())
-            .chain(self.staking.value.pending_set.values())
-            .filter(|other| other.account != *account)
-            .any(|other| {
+        let pending = self.staking.value.pending_set.iter().map(|(owner, member)| (*owner, member));
+        let is_duplicate = EpochSet::iter_sets(view)
+            .flat_map(|set| self.staking.get_owners().iter_members(set))
+            .chain(pending)
+            .filter(|(owner, _)| owner != account)
+            .any(|(_, other)| {
                 other.keys.identity_key == keys.identity_key
                     || other.keys.consensus_key == keys.consensus_key
                     || other.keys.encryption_key == keys.encryption_key
@@ -280,9 +282,11 @@ impl Ledger {
 
     /// Does nothing if `account` is not in the pending set.
     pub(crate) fn remove_member(&mut self, context: &ExecutionContext, account: AccountId) {
-        let StakingValue { pending_set, governance } = Hashed::make_mut(&mut self.staking.value);
-        governance.owner_lock_ends_ms.remove(&account);
-        if let Some(old) = pending_set.remove(&account) {
+        let value = Hashed::make_mut(&mut self.staking.value);
+        value.owner_lock_ends_ms.remove(&account);
+        value.extension.owners.offers.remove(&account);
+        value.extension.displacements.remove(&account);
+        if let Some(old) = value.pending_set.remove(&account) {
             self.unbond_stake(context, account, old.stake);
         }
     }

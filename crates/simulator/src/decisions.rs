@@ -66,6 +66,16 @@ impl Simulation {
         owners.into_iter().map(|owner| self.submit_action(owner, vote.clone())).collect()
     }
 
+    /// In every second epoch, the owners also vote to freeze at once, which races with `proposal`.
+    fn submit_urgent_votes(&mut self, proposal: &Proposal) -> Vec<TransactionId> {
+        let (mut ids, epoch) = (self.submit_votes(proposal), self.get_model().get_epoch());
+        if epoch.0.is_multiple_of(2) {
+            self.count_event("requests to freeze now");
+            ids.extend(self.submit_votes(&Proposal::FreezeNow { epoch }));
+        }
+        ids
+    }
+
     /// Asks to drop `node` from the frozen set, by its owner's withdrawal or by a vote.
     pub fn request_drop(&mut self, node: NodeIndex, is_withdrawal: bool) -> Vec<TransactionId> {
         self.count_event("requests to drop a member");
@@ -102,7 +112,7 @@ impl Simulation {
                 transaction_fee: randomness.sample_choice([None, Some(Amount(3))]),
                 ..ParameterChanges::default()
             };
-            let ids = self.submit_votes(&Proposal::SetParameters { changes });
+            let ids = self.submit_urgent_votes(&Proposal::SetParameters { changes });
             return Ok(Decision { ids, sets: Vec::new() });
         }
         if kind > 1 {
@@ -120,7 +130,7 @@ impl Simulation {
             return Ok(Decision::default());
         }
         let ids = match kind {
-            1 => self.submit_votes(&Proposal::Remove { accounts: vec![account] }),
+            1 => self.submit_urgent_votes(&Proposal::Remove { accounts: vec![account] }),
             _ if model.get_stage() == Stage::Active => Vec::new(),
             _ => self.request_drop(node, kind.is_multiple_of(2)),
         };

@@ -6,11 +6,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{Hash, define_bytes};
 
-use crate::limited::{read_command, read_list};
-use crate::limits::{
-    MAX_BARRIERS_PER_BLOCK, MAX_PAYLOAD_BYTES, MAX_PLACEMENT_BYTES, MAX_SWITCH_BYTES,
-    MAX_TRANSACTIONS_PER_BLOCK,
-};
+use crate::limited::read_command;
+use crate::limits::{MAX_PAYLOAD_BYTES, MAX_PLACEMENT_BYTES, MAX_SWITCH_BYTES};
 use crate::{
     CertifiedTranscript, Domain, Epoch, Height, Placement, QuorumCertificate, ReadyTranscript,
     Round, Switch, Transaction, ValidatorIndex, VoteTarget,
@@ -98,13 +95,13 @@ pub enum ReconfigurationCommand {
     Freeze,
 }
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Payload {
-    #[borsh(deserialize_with = "read_list::<_, MAX_TRANSACTIONS_PER_BLOCK>")]
     pub transactions: Vec<Transaction>,
-    #[borsh(deserialize_with = "read_list::<_, MAX_BARRIERS_PER_BLOCK>")]
     pub barriers: Vec<Barrier>,
     pub command: Option<ReconfigurationCommand>,
+    /// Whether release 0.4.0 or 0.3.0 built it. It then replays under their rules, and gets no vote.
+    pub is_legacy: bool,
 }
 
 impl Payload {

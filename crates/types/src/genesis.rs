@@ -19,6 +19,8 @@ pub const GENESIS_FORMAT_VERSION: u32 = 1;
 const OMITTED_BLOCK_INTERVAL_MS: u64 = 30;
 const OMITTED_LEADER_TERM_ROUNDS: u64 = 64;
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+const MAX_UNBONDING_PERIOD_MS: u64 = 3650 * DAY_MS;
+const MAX_ROUND_TIMEOUT_MS: u64 = 60_000;
 
 /// The rules that all nodes of a chain share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +158,8 @@ pub enum GenesisError {
     Version(u32),
     #[error("{name} is {actual}, but must be from {min} to {max}")]
     Range { name: &'static str, actual: u64, min: u64, max: u64 },
+    #[error("{name} is {actual}, but the pending set has {validator_count} members")]
+    ValidatorCount { name: &'static str, actual: u16, validator_count: usize },
     #[error("this genesis is for {actual}, but this program runs {expected}")]
     Application { expected: String, actual: String },
     #[error(transparent)]
@@ -172,8 +176,20 @@ fn check_range(name: &'static str, actual: u64, min: u64, max: u64) -> Result<()
 }
 
 impl Parameters {
+    /// Returns values that leave each parameter its widest range.
+    pub(crate) fn build_least_restrictive() -> Self {
+        Self {
+            unbonding_period_ms: MAX_UNBONDING_PERIOD_MS,
+            trusting_period_ms: MAX_UNBONDING_PERIOD_MS - 1,
+            max_validators: MAX_VALIDATORS as u16,
+            block_interval_ms: 1,
+            min_round_timeout_ms: MAX_ROUND_TIMEOUT_MS,
+            ..Self::default()
+        }
+    }
+
     pub fn validate(&self) -> Result<(), GenesisError> {
-        check_range("unbonding_period_ms", self.unbonding_period_ms, 2, 3650 * DAY_MS)?;
+        check_range("unbonding_period_ms", self.unbonding_period_ms, 2, MAX_UNBONDING_PERIOD_MS)?;
         check_range(
             "trusting_period_ms",
             self.trusting_period_ms,
@@ -187,7 +203,7 @@ impl Parameters {
         check_range("max_validators", self.max_validators.into(), 1, MAX_VALIDATORS as u64)?;
         check_range("min_validators", self.min_validators.into(), 1, self.max_validators.into())?;
         check_range("leader_term_rounds", self.leader_term_rounds, 1, 1 << 20)?;
-        check_range("min_round_timeout_ms", self.min_round_timeout_ms, 50, 60_000)?;
+        check_range("min_round_timeout_ms", self.min_round_timeout_ms, 50, MAX_ROUND_TIMEOUT_MS)?;
         check_range("block_interval_ms", self.block_interval_ms, 1, self.min_round_timeout_ms / 2)
     }
 }

@@ -17,6 +17,7 @@ pub mod merkle;
 mod numbers;
 mod placement;
 mod proposal;
+mod rules;
 mod safety_record;
 mod source;
 mod statement;
@@ -43,6 +44,7 @@ pub use placement::{
     LeaderPreference, Placement, PlacementError, RoundTripReport, UNKNOWN_ROUND_TRIP_MS,
 };
 pub use proposal::{ParameterChanges, Proposal};
+pub use rules::RulesVersion;
 pub use safety_record::*;
 pub use source::{PeerSource, select_evicted_index};
 pub use statement::*;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limited::read_list;
 use crate::limits::MAX_PROPOSAL_ACCOUNTS;
-use crate::{AccountId, Amount, Epoch, Parameters, Stake, TransactionError};
+use crate::{AccountId, Amount, Epoch, GenesisError, Parameters, Stake, TransactionError};
 
 /// A proposal is identified by its content, and its first vote opens it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub enum Proposal {
     Admit { account: AccountId, stake: Stake },
     /// Changes parameters at a handoff.
     SetParameters { changes: ParameterChanges },
+    /// Freezes `epoch`, the current one, in the block after the deciding vote.
+    FreezeNow { epoch: Epoch },
 }
 
 impl Proposal {
@@ -63,6 +65,31 @@ macro_rules! define_parameter_changes {
             }
         }
     };
+}
+
+impl ParameterChanges {
+    /// Checks the ranges that hold whatever the other parameters of a chain are.
+    pub fn check_ranges(&self) -> Result<(), GenesisError> {
+        self.apply_to(&Parameters::build_least_restrictive()).validate()
+    }
+
+    /// Checks `parameters` with these changes. A changed limit on the number of validators must
+    /// hold for the `validator_count` members of the pending set.
+    pub fn check_changes(
+        &self,
+        parameters: &Parameters,
+        validator_count: usize,
+    ) -> Result<(), GenesisError> {
+        self.apply_to(parameters).validate()?;
+        let min_count = self.min_validators.filter(|count| usize::from(*count) > validator_count);
+        let max_count = self.max_validators.filter(|count| usize::from(*count) < validator_count);
+        let (name, actual) = match (min_count, max_count) {
+            (Some(actual), _) => ("min_validators", actual),
+            (_, Some(actual)) => ("max_validators", actual),
+            _ => return Ok(()),
+        };
+        Err(GenesisError::ValidatorCount { name, actual, validator_count })
+    }
 }
 
 define_parameter_changes!(

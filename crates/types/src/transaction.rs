@@ -67,7 +67,8 @@ pub enum Action {
     Withdraw {
         epoch: Epoch,
     },
-    /// Moves the sender's validator and its bonded stake to the account `owner`.
+    /// Offers the sender's validator and its bonded stake to the account `owner`. It replaces an
+    /// earlier offer, and an offer to the sender itself only cancels that.
     SetOwner {
         owner: AccountId,
     },
@@ -77,12 +78,29 @@ pub enum Action {
     RetractVote {
         proposal: Box<Proposal>,
     },
+    /// Moves the validator of `account`, which has offered it, to the sender.
+    AcceptOwnership {
+        account: AccountId,
+    },
 }
 
 impl Action {
     /// Votes count too: they share the priority and the per-block limit of stake changes.
     pub fn is_stake_change(&self) -> bool {
         !matches!(self, Self::Transfer { .. })
+    }
+
+    /// Whether a validator's owner pays no fee for this action, so that no fee and no empty balance
+    /// can prevent a decision or the replacement of a key.
+    pub fn is_free_for_validators(&self) -> bool {
+        matches!(
+            self,
+            Self::Vote { .. }
+                | Self::RetractVote { .. }
+                | Self::Withdraw { .. }
+                | Self::RotateKeys { .. }
+                | Self::AcceptOwnership { .. }
+        )
     }
 }
 
@@ -307,10 +325,7 @@ pub enum Rejection {
     NotValidator,
     #[error("the stake is below min_stake")]
     StakeTooLow,
-    #[error(
-        "the set has max_validators members; join with more stake than its smallest member, \
-         once that member has no pending change"
-    )]
+    #[error("the set has max_validators members; join with more stake than its smallest member")]
     TooManyValidators,
     #[error("the set would have fewer than min_validators members")]
     TooFewValidators,
@@ -335,8 +350,8 @@ pub enum Rejection {
     )]
     JoinNotApproved,
     #[error(
-        "the handoff to that epoch is not late, or its transcript has committed; check \
-         late_handoff in `handoff governance show`, or use a leave or a `remove` proposal"
+        "the handoff to that epoch is not late, has just restarted, or its transcript has \
+         committed; check late_handoff in `handoff governance show`, or use a leave or a proposal"
     )]
     HandoffNotLate,
     #[error("it would change nothing; the proposal may have passed (`handoff governance show`)")]
@@ -349,10 +364,21 @@ pub enum Rejection {
     OwnerInUse,
     #[error("this validator changed its owner less than 7 days ago; it can still leave")]
     OwnerChangedRecently,
+    #[error(
+        "that account has not offered its validator to the sender; its owner first runs \
+         `handoff validator set-owner`"
+    )]
+    NoOwnershipOffer,
+    #[error(
+        "this validator's join displaced a member, so it must keep more stake than that member \
+         had until a freeze includes it"
+    )]
+    DisplacementPending,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Outcome {
+    /// A success without a further result: that of a transfer, or of an offer of ownership.
     Transferred,
     StakeChanged {
         effective_epoch: Epoch,

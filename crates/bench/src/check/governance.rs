@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use handoff_types::{AccountId, Epoch, LogEntry, Parameters, Proposal, Stake, Validator};
 
-pub(super) const VOTE_LIFETIME_MS: u64 = 7 * 24 * 60 * 60 * 1000;
+const VOTE_LIFETIME_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 const MAX_VOTES_PER_OWNER: usize = 8;
 
 pub(super) struct GovernanceModel {
@@ -14,6 +14,12 @@ pub(super) struct GovernanceModel {
     votes: Vec<(AccountId, Proposal, u64)>,
     pub admissions: BTreeMap<AccountId, Stake>,
     pub owner_lock_ends_ms: BTreeMap<AccountId, u64>,
+    /// The account to which each owner has offered its validator.
+    pub ownership_offers: BTreeMap<AccountId, AccountId>,
+    /// The effective epoch, the old owner and the new owner of each owner change, oldest first.
+    owner_changes: Vec<(Epoch, AccountId, AccountId)>,
+    /// The epoch and the timestamp of the latest vote that passed a `freeze_now` proposal.
+    pub freeze_request: Option<(Epoch, u64)>,
 }
 
 impl GovernanceModel {
@@ -24,6 +30,9 @@ impl GovernanceModel {
             votes: Vec::new(),
             admissions: BTreeMap::new(),
             owner_lock_ends_ms: BTreeMap::new(),
+            ownership_offers: BTreeMap::new(),
+            owner_changes: Vec::new(),
+            freeze_request: None,
         }
     }
 
@@ -31,9 +40,29 @@ impl GovernanceModel {
         self.parameters.range(..=epoch).next_back().expect("epoch 0 has parameters").1
     }
 
-    pub fn is_owner_locked(&self, entry: &LogEntry) -> bool {
-        let end_ms = self.owner_lock_ends_ms.get(&entry.transaction.body.sender);
-        end_ms.is_some_and(|end_ms| entry.timestamp_ms < *end_ms)
+    pub fn is_owner_locked(&self, owner: &AccountId, entry: &LogEntry) -> bool {
+        self.owner_lock_ends_ms.get(owner).is_some_and(|end_ms| entry.timestamp_ms < *end_ms)
+    }
+
+    /// Returns the present owner of the member that the set of `epoch` names `account`.
+    pub fn get_owner(&self, epoch: Epoch, account: AccountId) -> AccountId {
+        let changes = self.owner_changes.iter().filter(|change| change.0 > epoch);
+        changes.fold(account, |owner, (_, old, new)| if owner == *old { *new } else { owner })
+    }
+
+    /// Fails unless `old_owner` has offered its validator to the sender of `entry`.
+    pub fn change_owner(
+        &mut self,
+        entry: &LogEntry,
+        old_owner: AccountId,
+        effective_epoch: Epoch,
+    ) -> Option<()> {
+        let new_owner = entry.transaction.body.sender;
+        self.ownership_offers.remove(&old_owner).filter(|offered| *offered == new_owner)?;
+        self.owner_lock_ends_ms.insert(new_owner, entry.timestamp_ms + VOTE_LIFETIME_MS);
+        self.owner_changes.push((effective_epoch, old_owner, new_owner));
+        self.votes.retain(|vote| vote.0 != old_owner);
+        Some(())
     }
 
     pub fn schedule_parameters(&mut self, epoch: Epoch, parameters: Parameters) {
@@ -53,9 +82,10 @@ impl GovernanceModel {
         validators: &[Validator],
     ) -> bool {
         let owner = entry.transaction.body.sender;
-        let find_stake = |account: &AccountId| {
-            validators.iter().find(|it| it.account == *account).map(|it| u128::from(it.stake.0))
-        };
+        let stakes: BTreeMap<_, _> = (validators.iter())
+            .map(|member| (self.get_owner(entry.epoch, member.account), u128::from(member.stake.0)))
+            .collect();
+        let find_stake = |owner: &AccountId| stakes.get(owner);
         self.remove_vote(&owner, proposal);
         self.votes.retain(|(voter, proposal, timestamp_ms)| {
             find_stake(voter).is_some()
@@ -70,7 +100,7 @@ impl GovernanceModel {
         self.votes.push((owner, proposal.clone(), entry.timestamp_ms));
         let votes = self.votes.iter().filter(|vote| vote.1 == *proposal);
         let stake: u128 = votes.filter_map(|vote| find_stake(&vote.0)).sum();
-        let total_stake: u128 = validators.iter().map(|it| u128::from(it.stake.0)).sum();
+        let total_stake: u128 = stakes.values().sum();
         let has_passed = 3 * stake > 2 * total_stake;
         self.votes.retain(|vote| !has_passed || vote.1 != *proposal);
         has_passed

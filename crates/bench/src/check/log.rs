@@ -136,16 +136,21 @@ impl<'a> LogChecker<'a> {
 
     fn apply_entry(&mut self, entry: &LogEntry, fee: Amount, findings: &mut Findings) {
         let sender = entry.transaction.body.sender;
+        let is_transfer = !entry.transaction.body.action.is_stake_change();
         let is_paid = fee.0 == 0 || self.charge_fee(sender, fee);
+        require!(
+            findings,
+            P2,
+            is_paid || !is_transfer || self.owners.contains(&sender),
+            "the sender of position {} could not pay the fee of {fee}",
+            entry.position
+        );
         let Action::Transfer { recipient, amount, .. } = entry.transaction.body.action else {
             self.owners.insert(sender);
-            if let Action::SetOwner { owner } = entry.transaction.body.action {
-                self.owners.insert(owner);
-            }
             return;
         };
         let balance = self.balances.entry(sender).or_default();
-        let expected = match is_paid && *balance >= amount.0 {
+        let expected = match *balance >= amount.0 {
             true => Outcome::Transferred,
             false => Outcome::Rejected(Rejection::InsufficientBalance),
         };

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use handoff_types::{
     AccountId, Action, Amount, Epoch, Genesis, GenesisSpec, LogEntry, Outcome, Parameters,
-    Proposal, Registration, Rejection, SignedHandoff, Validator,
+    Proposal, Registration, Rejection, SignedHandoff, Stake, Validator,
 };
 
 use super::epochs::find_epoch;
-use super::governance::{GovernanceModel, VOTE_LIFETIME_MS};
+use super::governance::GovernanceModel;
 use super::{Findings, Promise, require};
 use crate::history::{EpochRecord, History};
 
@@ -25,6 +25,8 @@ pub(super) struct StakingChecker<'a> {
     members: Members,
     /// From a freeze to the next epoch's start: the frozen set without its dropped members.
     frozen_members: Option<Members>,
+    /// The stake that each joiner has displaced since the latest freeze.
+    displaced_stakes: BTreeMap<AccountId, Stake>,
     /// The epochs whose successor's set has not been compared with the model.
     unchecked_epochs: &'a [EpochRecord],
     governance: GovernanceModel,
@@ -42,6 +44,7 @@ impl<'a> StakingChecker<'a> {
             handoffs: &history.handoffs,
             members: members.collect(),
             frozen_members: None,
+            displaced_stakes: BTreeMap::new(),
             unchecked_epochs: &history.epochs,
             governance: GovernanceModel::new(genesis.spec.parameters.clone()),
         }
@@ -52,7 +55,10 @@ impl<'a> StakingChecker<'a> {
         while let [outgoing, later @ ..] = self.unchecked_epochs
             && outgoing.freeze_position.is_some_and(|position| position.0 <= log_size)
         {
-            let expected = self.frozen_members.get_or_insert_with(|| self.members.clone());
+            let expected = self.frozen_members.get_or_insert_with(|| {
+                self.displaced_stakes.clear();
+                self.members.clone()
+            });
             let Some(incoming) = later.first().filter(|it| it.start_position.0 <= log_size) else {
                 return;
             };
@@ -79,8 +85,11 @@ impl<'a> StakingChecker<'a> {
                 self.find_current(entry.epoch, &body.sender).is_some()
             }
             Action::Withdraw { .. } => {
-                !matches!(entry.outcome, Outcome::Rejected(_))
-                    || self.frozen_members.as_ref().is_some_and(|it| it.contains_key(&body.sender))
+                !matches!(entry.outcome, Outcome::Rejected(_)) || self.can_withdraw(entry)
+            }
+            Action::RotateKeys { .. } => self.members.contains_key(&body.sender),
+            Action::AcceptOwnership { .. } => {
+                entry.outcome != Outcome::Rejected(Rejection::NoOwnershipOffer)
             }
             _ => false,
         };
@@ -91,8 +100,24 @@ impl<'a> StakingChecker<'a> {
         }
     }
 
-    fn find_current(&self, epoch: Epoch, account: &AccountId) -> Option<&'a Validator> {
-        find_epoch(self.epochs, epoch)?.validators.iter().find(|it| it.account == *account)
+    fn find_current(&self, epoch: Epoch, owner: &AccountId) -> Option<&'a Validator> {
+        let mut members = find_epoch(self.epochs, epoch)?.validators.iter();
+        members.find(|member| self.governance.get_owner(epoch, member.account) == *owner)
+    }
+
+    /// Returns the account by which the frozen set that follows `epoch` names the validator of `owner`.
+    fn find_frozen_account(&self, epoch: Epoch, owner: &AccountId) -> Option<AccountId> {
+        let mut accounts = self.frozen_members.as_ref()?.keys().copied();
+        accounts.find(|account| self.governance.get_owner(epoch.next(), *account) == *owner)
+    }
+
+    /// Whether the sender of `entry` has a validator in the next epoch's set, frozen or not.
+    fn can_withdraw(&self, entry: &LogEntry) -> bool {
+        let sender = &entry.transaction.body.sender;
+        match self.frozen_members {
+            Some(_) => self.find_frozen_account(entry.epoch, sender).is_some(),
+            None => self.members.contains_key(sender),
+        }
     }
 
     pub fn check_entry(&mut self, entry: &LogEntry, findings: &mut Findings) {
@@ -108,11 +133,14 @@ impl<'a> StakingChecker<'a> {
         };
         let is_frozen = record.freeze_position.is_some_and(|freeze| freeze <= position);
         let duration_ms = self.governance.get_parameters(epoch).epoch_duration_ms;
-        let due_ms = record.start_timestamp_ms.saturating_add(duration_ms);
+        // A requested freeze is in the block after its vote, which may have the same timestamp.
+        let request = self.governance.freeze_request.filter(|request| request.0 == epoch);
+        let scheduled_ms = record.start_timestamp_ms.saturating_add(duration_ms);
+        let due_ms = request.map_or(scheduled_ms, |(_, requested_at_ms)| requested_at_ms);
         require!(
             findings,
             P4,
-            is_frozen == (timestamp_ms >= due_ms),
+            is_frozen == (timestamp_ms >= due_ms) || request.is_some() && timestamp_ms == due_ms,
             "position {position} has timestamp {timestamp_ms} and the freeze was due at {due_ms}, \
              but the freeze position is {:?}",
             record.freeze_position
@@ -131,7 +159,10 @@ impl<'a> StakingChecker<'a> {
         }
         let effective_epoch = if is_frozen { epoch.next().next() } else { epoch.next() };
         let is_late = timestamp_ms >= due_ms.saturating_add(duration_ms.min(LATE_HANDOFF_AGE_MS));
-        match self.apply_action(entry, record, effective_epoch, is_late) {
+        let expected = self.apply_action(entry, record, effective_epoch, is_late);
+        self.governance.ownership_offers.retain(|owner, _| self.members.contains_key(owner));
+        self.displaced_stakes.retain(|owner, _| self.members.contains_key(owner));
+        match expected {
             Some(expected) => require!(
                 findings,
                 P4,
@@ -154,12 +185,10 @@ impl<'a> StakingChecker<'a> {
         match (rejection, action) {
             (Rejection::AlreadyValidator, Action::Join { .. }) => is_member,
             (Rejection::NotValidator, Action::Join { .. }) => false,
-            (Rejection::NotValidator, Action::Vote { .. }) => {
+            (Rejection::NotValidator, Action::Vote { .. } | Action::RetractVote { .. }) => {
                 self.find_current(entry.epoch, sender).is_none()
             }
-            (Rejection::NotValidator, Action::Withdraw { .. }) => {
-                self.frozen_members.as_ref().is_some_and(|it| !it.contains_key(sender))
-            }
+            (Rejection::NotValidator, Action::Withdraw { .. }) => !self.can_withdraw(entry),
             (Rejection::NotValidator, _) => !is_member,
             (Rejection::TooManyValidators, Action::Join { .. }) => {
                 member_count >= max_validators.into()
@@ -193,17 +222,29 @@ impl<'a> StakingChecker<'a> {
             // The model has neither owners' balances nor the keys of former validators.
             (Rejection::InsufficientBalance, Action::Join { .. } | Action::SetStake { .. })
             | (Rejection::DuplicateKey, Action::Join { .. } | Action::RotateKeys { .. }) => true,
-            (Rejection::InsufficientBalance, _) => self.get_fee(entry).0 > 0,
+            (Rejection::DisplacementPending, _) => self.is_displacement_pending(entry),
+            (Rejection::NoOwnershipOffer, Action::AcceptOwnership { account }) => {
+                self.governance.ownership_offers.get(account) != Some(sender)
+            }
             (Rejection::OwnerChangedRecently, Action::SetOwner { .. }) => {
-                self.governance.is_owner_locked(entry)
+                self.governance.is_owner_locked(sender, entry)
             }
             // A rejection of these loses no accepted change, so the model takes it as reported.
-            (Rejection::OwnerInUse, Action::SetOwner { .. })
+            (Rejection::OwnerInUse, Action::SetOwner { .. } | Action::AcceptOwnership { .. })
             | (_, Action::Withdraw { .. } | Action::Vote { .. } | Action::RetractVote { .. }) => {
                 true
             }
             _ => false,
         }
+    }
+
+    /// Whether `entry` would keep a joiner from entering with more stake than it has displaced.
+    fn is_displacement_pending(&self, entry: &LogEntry) -> bool {
+        let displaced_stake = self.displaced_stakes.get(&entry.transaction.body.sender);
+        displaced_stake.is_some_and(|displaced_stake| match &entry.transaction.body.action {
+            Action::SetStake { stake } => stake <= displaced_stake,
+            action => matches!(action, Action::Leave {}),
+        })
     }
 
     /// Returns the outcome of an accepted action, or `None` if it must not be accepted.
@@ -216,6 +257,7 @@ impl<'a> StakingChecker<'a> {
     ) -> Option<Outcome> {
         let account = entry.transaction.body.sender;
         match entry.transaction.body.action.clone() {
+            _ if self.is_displacement_pending(entry) => return None,
             Action::Join { stake, keys, address } => {
                 let member = Validator { account, stake, keys: keys.keys, address };
                 return self.apply_join(entry, member, effective_epoch);
@@ -224,15 +266,26 @@ impl<'a> StakingChecker<'a> {
             Action::SetStake { stake } => self.members.get_mut(&account)?.stake = stake,
             Action::RotateKeys { keys } => self.members.get_mut(&account)?.keys = keys.keys,
             Action::SetAddress { address } => self.members.get_mut(&account)?.address = address,
-            Action::SetOwner { .. } if self.governance.is_owner_locked(entry) => return None,
+            Action::SetOwner { .. } if self.governance.is_owner_locked(&account, entry) => {
+                return None;
+            }
             Action::SetOwner { owner } => {
+                self.members.get(&account)?;
+                self.governance.ownership_offers.insert(account, owner);
                 self.governance
-                    .owner_lock_ends_ms
-                    .insert(owner, entry.timestamp_ms + VOTE_LIFETIME_MS);
-                let member = Validator { account: owner, ..self.members.remove(&account)? };
-                self.members.insert(owner, member).is_none().then_some(())?;
+                    .ownership_offers
+                    .retain(|old_owner, new_owner| old_owner != new_owner);
+                return Some(Outcome::Transferred);
+            }
+            Action::AcceptOwnership { account: old_owner } => {
+                self.governance.change_owner(entry, old_owner, effective_epoch)?;
+                let displaced_stake = self.displaced_stakes.remove(&old_owner);
+                self.displaced_stakes.extend(displaced_stake.map(|stake| (account, stake)));
+                let member = Validator { account, ..self.members.remove(&old_owner)? };
+                self.members.insert(account, member).is_none().then_some(())?;
             }
             Action::Withdraw { epoch } => {
+                let account = self.find_frozen_account(entry.epoch, &account)?;
                 self.drop_members(entry, epoch, &[account]).filter(|()| is_late)?;
                 return Some(Outcome::StakeChanged { effective_epoch: epoch });
             }
@@ -269,12 +322,15 @@ impl<'a> StakingChecker<'a> {
             approved_stake >= Some(member.stake) || !parameters.requires_join_approval;
         let mut outcome = Outcome::StakeChanged { effective_epoch };
         if self.members.len() >= parameters.max_validators.into() {
-            let is_settled = |other: &&Validator| {
-                self.find_current(entry.epoch, &other.account) == Some(other)
-                    && self.frozen_members.iter().all(|it| it.get(&other.account) == Some(other))
+            let has_entered = |other: &&Validator| match self.frozen_members {
+                Some(_) => self.find_frozen_account(entry.epoch, &other.account).is_some(),
+                None => self.find_current(entry.epoch, &other.account).is_some(),
             };
-            let smallest = self.members.values().filter(is_settled).min_by_key(|it| it.stake);
-            let account = smallest.filter(|it| it.stake < member.stake)?.account;
+            let smallest =
+                self.members.values().filter(has_entered).min_by_key(|other| other.stake);
+            let &Validator { account, stake, .. } =
+                smallest.filter(|other| other.stake < member.stake)?;
+            self.displaced_stakes.insert(member.account, stake);
             self.members.remove(&account);
             outcome = Outcome::Displaced { effective_epoch, account };
         }
@@ -296,7 +352,17 @@ impl<'a> StakingChecker<'a> {
                     .filter(|()| is_late)
                     .map(|()| epoch);
             }
-            Proposal::Remove { accounts } => self.members.retain(|it, _| !accounts.contains(it)),
+            Proposal::Remove { accounts } => {
+                for account in accounts {
+                    for epoch in [entry.epoch, entry.epoch.next(), effective_epoch] {
+                        self.members.remove(&self.governance.get_owner(epoch, account));
+                    }
+                }
+            }
+            Proposal::FreezeNow { epoch } => {
+                (epoch == entry.epoch && self.frozen_members.is_none()).then_some(())?;
+                self.governance.freeze_request = Some((epoch, entry.timestamp_ms));
+            }
             Proposal::Admit { account, stake } => {
                 self.governance.admissions.insert(account, stake);
                 return Some(entry.epoch);
@@ -320,7 +386,9 @@ impl<'a> StakingChecker<'a> {
         let is_too_late = statements.any(|it| it.epoch == epoch && it.log_size <= entry.position.0);
         let frozen_members = self.frozen_members.as_mut()?;
         let dropped: Vec<_> = accounts.iter().filter_map(|it| frozen_members.remove(it)).collect();
-        dropped.iter().for_each(|member| drop(self.members.remove(&member.account)));
+        for member in &dropped {
+            self.members.remove(&self.governance.get_owner(epoch, member.account));
+        }
         (epoch == entry.epoch.next() && !is_too_late && !dropped.is_empty()).then_some(())
     }
 }

@@ -103,21 +103,39 @@ impl Cluster {
 
     /// Writes the files of [`Cluster::start_with_config`], and starts no node.
     pub fn create(epoch_duration_ms: u64, change_config: impl FnOnce(&mut Config)) -> Result<Self> {
+        let parameters =
+            Parameters { epoch_duration_ms, checkpoint_interval_ms: 200, ..Default::default() };
+        Self::create_with_parameters(parameters, true, change_config)
+    }
+
+    /// Starts nodes with the default configuration, so without `shared_cores`.
+    pub async fn start_with_parameters(parameters: Parameters) -> Result<Self> {
+        let cluster = Self::create_with_parameters(parameters, false, |_| {})?;
+        cluster.local.start_nodes(TIMEOUT).await?;
+        Ok(cluster)
+    }
+
+    fn create_with_parameters(
+        parameters: Parameters,
+        has_shared_cores: bool,
+        change_config: impl FnOnce(&mut Config),
+    ) -> Result<Self> {
         let spec = NetworkSpec {
             application: None,
             chain_name: CHAIN_NAME.into(),
             keys: KEYS,
-            parameters: Parameters {
-                epoch_duration_ms,
-                checkpoint_interval_ms: 200,
-                ..Default::default()
-            },
+            parameters,
             stakes: vec![Stake(1000); 4],
             load_account_count: 2,
         };
         let directory = tempfile::tempdir()?;
         let program = Path::new(env!("CARGO_BIN_EXE_handoff"));
-        let local = LocalCluster::create(spec, directory.path(), &[program.into()])?;
+        let local = LocalCluster::create_with_shared_cores(
+            spec,
+            directory.path(),
+            &[program.into()],
+            has_shared_cores,
+        )?;
         let nodes = local.list_nodes();
         let config_path = nodes[0].directory.join(CONFIG_FILE);
         let mut config = Config::read(&config_path)?;

@@ -2,14 +2,15 @@
 
 use anyhow::Result;
 use handoff_devnet::{OWNER_KEY_FILE, Signal};
-use handoff_types::{Amount, Epoch};
+use handoff_types::{Action, Amount, Epoch, ParameterChanges, Parameters, Proposal};
 use serde_json::Value;
 
-use crate::cluster::{Cluster, SHORT_EPOCH_MS, retry_request, wait_until};
+use crate::cluster::{Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, retry_request, wait_until};
 use crate::command::{assert_failure, run_command};
+use crate::fees::sign_action;
 
 /// Runs `arguments` in the directory of node `index`, with its owner key, against node 1.
-async fn run_as_owner(cluster: &Cluster, index: usize, arguments: &str) -> Result<Value> {
+pub async fn run_as_owner(cluster: &Cluster, index: usize, arguments: &str) -> Result<Value> {
     let url = cluster.get_node(1).get_url();
     let arguments = format!("{arguments} --owner-key {OWNER_KEY_FILE} --node {url}");
     run_command(&cluster.nodes[index].directory, &arguments, 0).await
@@ -22,7 +23,7 @@ async fn assert_rejected_leave(cluster: &Cluster, index: usize, reason: &str) ->
 }
 
 /// Returns the effective epoch.
-async fn pass_proposal(cluster: &Cluster, proposal: &str) -> Result<Epoch> {
+pub async fn pass_proposal(cluster: &Cluster, proposal: &str) -> Result<Epoch> {
     let mut result = Value::Null;
     for (index, expected) in [(1, "recorded"), (2, "recorded"), (3, "passed")] {
         result = run_as_owner(cluster, index, &format!("governance vote {proposal}")).await?;
@@ -127,10 +128,79 @@ async fn parameters_and_an_owner_key_change_at_a_handoff() -> Result<()> {
 
     let mut owner = run_command(path, "keys generate-owner --output new.key", 0).await?;
     let owner: handoff_types::AccountId = serde_json::from_value(owner["account"].take())?;
-    let mut change =
-        run_as_owner(&cluster, 0, &format!("validator set-owner --new-owner {owner}")).await?;
+    run_as_owner(&cluster, 0, &format!("validator set-owner --new-owner {owner}")).await?;
+    let (account, url) = (cluster.nodes[0].node.account, node.get_url());
+    let offers = retry_request(async || node.get_governance().await).await?.ownership_offers;
+    assert_eq!((offers[0].account, offers[0].new_owner), (account, owner));
+    let accept = format!("validator accept-ownership --account {account} --owner-key new.key");
+    let mut change = run_command(path, &format!("{accept} --node {url}"), 0).await?;
     let epoch: Epoch = serde_json::from_value(change["effective_epoch"].take())?;
     cluster.wait_for_epoch(epoch.next()).await?;
     assert_eq!(cluster.get_node(0).get_status().await?.validator, Some(owner));
     assert_rejected_leave(&cluster, 0, "not a validator").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_validator_is_out_of_the_set_after_a_vote_to_freeze_now() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let removal = format!("remove --account {}", cluster.nodes[0].node.account);
+    assert_eq!(pass_proposal(&cluster, &removal).await?, Epoch(1));
+    assert_eq!(pass_proposal(&cluster, "freeze-now --epoch 0").await?, Epoch(1));
+    assert_eq!(wait_for_validator_count(&cluster, Epoch(1)).await?, 3);
+    assert_eq!(cluster.commit_transfers(0..1).await?[0].epoch, Epoch(1));
+    let audit = format!("audit --genesis genesis.json --node {}", cluster.get_node(1).get_url());
+    run_command(cluster.directory.path(), &audit, 0).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invalid_parameter_is_named_before_anything_is_signed() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (path, url) = (&cluster.nodes[0].directory, cluster.get_node(0).get_url());
+    let vote = format!(
+        "governance vote set-parameters --parameters changes.toml --owner-key {OWNER_KEY_FILE} \
+         --node {url}"
+    );
+    let modes = ["", " --dry-run", " --output vote.json", " --output vote.json --chain-name test"];
+    for (changes, modes, exit_code, message) in [
+        ("", &modes[..], 3, "lists no parameter"),
+        ("checkpoint_interval_ms = 5", &modes, 5, "checkpoint_interval_ms is 5, but must be from"),
+        ("block_interval_ms = 126", &modes[..3], 5, "block_interval_ms is 126, but must be from"),
+        ("max_validators = 3", &modes[..3], 5, "max_validators is 3, but the pending set has 4"),
+    ] {
+        std::fs::write(path.join("changes.toml"), changes)?;
+        for mode in modes {
+            assert_failure(path, &format!("{vote}{mode}"), exit_code, message).await?;
+        }
+    }
+    assert!(!path.join("vote.json").exists());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owners_can_revert_the_slowest_valid_timing() -> Result<()> {
+    let initial = Parameters { epoch_duration_ms: 3000, ..Default::default() };
+    let cluster = Cluster::start_with_parameters(initial.clone()).await?;
+    let changes = "min_round_timeout_ms = 60000\nblock_interval_ms = 30000\n";
+    std::fs::write(cluster.directory.path().join("changes.toml"), changes)?;
+    let epoch = pass_proposal(&cluster, "set-parameters --parameters ../../changes.toml").await?;
+    let node = cluster.get_node(0);
+    wait_until(async || node.get_status().await.is_ok_and(|status| status.local_epoch >= epoch))
+        .await?;
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+
+    let changes = ParameterChanges {
+        epoch_duration_ms: Some(3001),
+        block_interval_ms: Some(initial.block_interval_ms),
+        min_round_timeout_ms: Some(initial.min_round_timeout_ms),
+        ..Default::default()
+    };
+    let action = Action::Vote { proposal: Proposal::SetParameters { changes }.into() };
+    let votes = [0, 1, 2].map(|index| sign_action(&KEYS.derive_owner_key(index), 0, &action));
+    wait_until(async || {
+        for (index, vote) in votes.iter().enumerate() {
+            cluster.get_node(index).enqueue_transaction(vote).await.ok();
+        }
+        node.get_status().await.is_ok_and(|status| status.epoch_duration_ms == 3001)
+    })
+    .await
 }

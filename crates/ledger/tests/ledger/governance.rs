@@ -1,13 +1,11 @@
 use std::convert::Infallible;
 
-use handoff_chain::{Chain, Refusal};
-use handoff_ledger::testing::{
-    GENESIS_BALANCE, TestChain, build_parameters, build_transfer, derive_account,
-};
-use handoff_ledger::{FEE_ACCOUNT, Ledger, LedgerQueries};
+use handoff_chain::Chain;
+use handoff_ledger::testing::{START_TIME_MS, TestChain, build_parameters, derive_account};
+use handoff_ledger::{Ledger, LedgerQueries};
 use handoff_types::{
-    Action, Amount, Epoch, Outcome, ParameterChanges, Parameters, Phase, Proposal, Rejection,
-    Stake, Term, TransactionError, ValidatorSet, decode, encode,
+    Action, Amount, Epoch, Outcome, ParameterChanges, Parameters, Phase, Position, Proposal,
+    Rejection, Stake, Term, TransactionError, ValidatorSet, decode, encode,
 };
 
 use crate::staking::build_join;
@@ -27,7 +25,7 @@ pub fn expect_change(epoch: u64) -> Outcome {
     Outcome::StakeChanged { effective_epoch: Epoch(epoch) }
 }
 
-fn expect_pass(epoch: u64) -> Outcome {
+pub fn expect_pass(epoch: u64) -> Outcome {
     Outcome::ProposalPassed { effective_epoch: Epoch(epoch) }
 }
 
@@ -36,7 +34,7 @@ pub fn list_seeds(set: &ValidatorSet) -> Vec<u64> {
 }
 
 /// Continues from a decoded snapshot, so that each vote also tests the stored form.
-fn commit_vote(chain: &mut TestChain, voter: u64, proposal: &Proposal) -> Outcome {
+pub fn commit_vote(chain: &mut TestChain, voter: u64, proposal: &Proposal) -> Outcome {
     let outcome = chain.commit_action(voter, Action::Vote { proposal: proposal.clone().into() });
     let chunks = chain.ledger.encode_chunks().map(Ok::<_, Infallible>);
     chain.ledger = Chain::from_chunks::<Ledger>(chunks).unwrap();
@@ -67,7 +65,7 @@ fn propose_drop(seeds: &[u64]) -> Proposal {
     Proposal::Drop { epoch: Epoch(1), accounts }
 }
 
-fn propose_removal(seed: u64) -> Proposal {
+pub fn propose_removal(seed: u64) -> Proposal {
     Proposal::Remove { accounts: vec![derive_account(seed)] }
 }
 
@@ -213,70 +211,43 @@ fn parameters_change_at_the_handoff_that_a_stake_change_would() {
 }
 
 #[test]
-fn every_entry_but_a_validators_vote_pays_the_fee() {
-    let fee = Amount(600_000);
-    let mut chain = start_chain(Parameters { transaction_fee: fee, ..build_parameters() });
-    let supply = chain.ledger.compute_supply();
-    let insufficient = Outcome::Rejected(Rejection::InsufficientBalance);
-    assert_eq!(chain.commit_action(0, build_transfer(9, 400_000)), Outcome::Transferred);
-    assert_eq!(chain.commit_action(5, build_transfer(9, 400_001)), insufficient);
-    let transfer = chain.build_transaction(5, build_transfer(9, 1));
-    let refusal = Refusal::UnpaidFee { balance: Amount(400_000), fee };
-    assert_eq!(chain.ledger.check_transaction(&transfer), Err(refusal));
-    assert_eq!(chain.commit_block(vec![transfer], None).entries[0].outcome, insufficient);
-    assert_eq!(commit_vote(&mut chain, 0, &propose_removal(1)), Outcome::VoteRecorded);
-    commit_vote(&mut chain, 6, &propose_removal(1));
-    assert_eq!(chain.ledger.get_balance(&FEE_ACCOUNT), Amount(3 * fee.0));
-    assert_eq!(chain.ledger.compute_supply(), supply);
-}
-
-#[test]
-fn new_owner_controls_the_validator_at_once_and_receives_its_stake() {
+fn limits_on_the_validator_count_must_hold_for_the_pending_set() {
     let mut chain = start_chain(build_parameters());
-    let set_owner = |seed| Action::SetOwner { owner: derive_account(seed) };
-    assert_eq!(chain.commit_action(0, set_owner(1)), Outcome::Rejected(Rejection::OwnerInUse));
-    assert_eq!(chain.commit_action(0, set_owner(7)), expect_change(1));
-    assert_eq!(
-        chain.commit_action(0, Action::Leave {}),
-        Outcome::Rejected(Rejection::NotValidator)
-    );
-    assert_eq!(
-        chain.commit_action(0, build_join(0, 0, 50)),
-        Outcome::Rejected(Rejection::DuplicateKey)
-    );
-    assert_eq!(chain.ledger.summarize_governance().unproven_stake, Amount(0));
-    chain.finish_epoch();
-    assert_eq!(list_seeds(chain.ledger.get_view().get_validators()), [1, 2, 3, 7]);
-    assert_eq!(chain.commit_action(7, Action::Leave {}), expect_change(2));
-    let [old, new] = [0, 7].map(|seed| chain.ledger.get_account(&derive_account(seed)));
-    assert_eq!((old.balance, old.unbondings.len()), (GENESIS_BALANCE, 0));
-    assert_eq!(new.unbondings[0].amount, Amount(100));
-}
-
-#[test]
-fn a_thief_cannot_change_the_owner_again_within_the_lifetime_of_a_vote() {
-    let mut chain = start_chain(build_parameters());
-    let set_owner = |seed| Action::SetOwner { owner: derive_account(seed) };
-    let too_recent = Outcome::Rejected(Rejection::OwnerChangedRecently);
-    assert_eq!(chain.commit_action(0, set_owner(7)), expect_change(1));
-    let changed_at_ms = chain.time_ms;
-    let proposal = Proposal::Remove { accounts: vec![derive_account(7)] };
-    for voter in [1, 2] {
-        assert_eq!(commit_vote(&mut chain, voter, &proposal), Outcome::VoteRecorded);
-        assert_eq!(chain.commit_action(7, set_owner(8)), too_recent);
-        chain.finish_epoch();
+    let invalid = Outcome::Rejected(Rejection::InvalidParameters);
+    for (min_validators, max_validators, expected) in [
+        (None, Some(3), invalid),
+        (Some(5), None, invalid),
+        (Some(4), Some(4), Outcome::VoteRecorded),
+    ] {
+        let changes = ParameterChanges { min_validators, max_validators, ..Default::default() };
+        assert_eq!(commit_vote(&mut chain, 0, &Proposal::SetParameters { changes }), expected);
     }
-    assert_eq!(commit_vote(&mut chain, 3, &proposal), expect_pass(3));
-    assert_eq!(chain.commit_action(1, set_owner(9)), expect_change(3));
-    chain.finish_epoch();
-    assert_eq!(list_seeds(chain.ledger.get_view().get_validators()), [2, 3, 9]);
+}
 
-    let week_ms = 7 * 24 * 60 * 60 * 1000;
-    let later_ms = chain.time_ms + week_ms;
-    chain.time_ms = changed_at_ms + week_ms - 1000;
-    assert_eq!(chain.commit_action(9, set_owner(8)), too_recent);
-    chain.time_ms = later_ms;
-    assert_eq!(chain.commit_action(9, set_owner(8)), expect_change(5));
+#[test]
+fn freeze_now_freezes_in_the_next_block_and_the_dkg_gates_the_handoff() {
+    let mut chain = start_chain(build_parameters());
+    let propose = |epoch| Proposal::FreezeNow { epoch: Epoch(epoch) };
+    assert_eq!(pass_proposal(&mut chain, propose_removal(0)), expect_pass(1));
+    assert_eq!(commit_vote(&mut chain, 1, &propose(1)), NO_EFFECT);
+    let vote = Action::Vote { proposal: propose(0).into() };
+    let mut transactions: Vec<_> =
+        (0..4).map(|voter| chain.build_transaction(voter, vote.clone())).collect();
+    transactions.push(chain.build_transaction(5, build_join(5, 5, 20)));
+    let entries = chain.commit_block(transactions, None).entries;
+    let outcomes: Vec<_> = entries.iter().map(|entry| entry.outcome).collect();
+    assert_eq!(outcomes[1..], [Outcome::VoteRecorded, expect_pass(1), NO_EFFECT, expect_change(1)]);
+    let freeze_position = Position(chain.ledger.get_log_size());
+    assert_eq!(chain.commit_action(6, build_join(6, 6, 20)), expect_change(2));
+    assert_eq!(commit_vote(&mut chain, 1, &propose(0)), NO_EFFECT);
+    assert!(matches!(chain.ledger.get_view().phase, Phase::Frozen { .. }));
+    assert_eq!(chain.ledger.get_view().summary.freeze_position, Some(freeze_position));
+
+    chain.finish_epoch();
+    chain.commit_block(Vec::new(), None);
+    assert!(chain.time_ms < START_TIME_MS + 100);
+    assert!(matches!(chain.ledger.get_view().phase, Phase::Active));
+    assert_eq!(list_seeds(chain.ledger.get_view().get_validators()), [1, 2, 3, 5]);
 }
 
 #[test]

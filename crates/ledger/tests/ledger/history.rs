@@ -1,12 +1,16 @@
 //! An earlier balance is exact or refused.
 
-use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
+use handoff_ledger::testing::{
+    GENESIS_BALANCE, TestChain, build_parameters, build_transfer, derive_account,
+};
 use handoff_ledger::{LedgerQueries, RewindError, rewind_balance};
 use handoff_types::{
     Action, Amount, LogEntry, ParameterChanges, Parameters, Position, Proposal, Stake,
 };
 
-use crate::governance::{pass_proposal, start_chain};
+use crate::fees::start_chain_with_fee;
+use crate::governance::pass_proposal;
+use crate::upgrade::start_legacy_chain;
 
 fn rewind_to(chain: &TestChain, seed: u64, log_size: u64) -> Result<Amount, RewindError> {
     let account = derive_account(seed);
@@ -23,10 +27,6 @@ fn every_earlier_balance_equals_the_one_that_the_ledger_had() {
     for fee in [0, 3] {
         assert_exact_balances(Amount(fee));
     }
-}
-
-fn start_chain_with_fee(transaction_fee: Amount) -> TestChain {
-    start_chain(Parameters { transaction_fee, ..build_parameters() })
 }
 
 fn assert_exact_balances(fee: Amount) {
@@ -58,22 +58,32 @@ fn a_stake_change_or_a_release_is_refused() {
 }
 
 #[test]
-fn a_rejection_that_may_not_have_paid_its_fee_is_refused() {
-    let mut chain = start_chain_with_fee(Amount(600_000));
+fn a_rejection_of_release_0_4_0_that_may_not_have_paid_its_fee_is_refused() {
+    let mut chain =
+        start_legacy_chain(Parameters { transaction_fee: Amount(600_000), ..build_parameters() });
     chain.commit_action(8, build_transfer(9, u128::MAX));
-    assert_eq!(rewind_to(&chain, 8, 0), Err(RewindError::OpaqueEntry(Position(0))));
+    chain.has_legacy_payloads = false;
+    chain.commit_action(7, build_transfer(9, u128::MAX));
+    assert_eq!(rewind_to(&chain, 7, 0), Ok(GENESIS_BALANCE));
+    assert_eq!(rewind_to(&chain, 8, 0), Err(RewindError::UnknownFee(Position(0))));
     assert_eq!(rewind_to(&chain, 9, 0), Ok(chain.ledger.get_balance(&derive_account(9))));
 }
 
 #[test]
-fn an_entry_sent_before_a_change_of_the_fee_is_refused() {
-    let mut chain = start_chain_with_fee(Amount(3));
-    chain.commit_action(8, build_transfer(9, 1));
-    let changes = ParameterChanges { transaction_fee: Some(Amount(4)), ..Default::default() };
-    pass_proposal(&mut chain, Proposal::SetParameters { changes });
-    chain.finish_epoch();
-    let expected = chain.ledger.get_balance(&derive_account(8));
-    chain.commit_action(8, build_transfer(9, 1));
-    assert_eq!(rewind_to(&chain, 8, 1), Ok(expected));
-    assert_eq!(rewind_to(&chain, 8, 0), Err(RewindError::UnknownFee(Position(0))));
+fn a_balance_before_a_change_of_the_fee_is_known_unless_release_0_4_0_changed_it() {
+    let transaction_fee = Amount(3);
+    let legacy_chain = start_legacy_chain(Parameters { transaction_fee, ..build_parameters() });
+    for (mut chain, expected_first_balance) in [
+        (start_chain_with_fee(transaction_fee), Ok(GENESIS_BALANCE)),
+        (legacy_chain, Err(RewindError::UnknownFee(Position(0)))),
+    ] {
+        chain.commit_action(8, build_transfer(9, 1));
+        let changes = ParameterChanges { transaction_fee: Some(Amount(4)), ..Default::default() };
+        pass_proposal(&mut chain, Proposal::SetParameters { changes });
+        chain.finish_epoch();
+        let expected = chain.ledger.get_balance(&derive_account(8));
+        chain.commit_action(8, build_transfer(9, 1));
+        assert_eq!(rewind_to(&chain, 8, 1), Ok(expected));
+        assert_eq!(rewind_to(&chain, 8, 0), expected_first_balance);
+    }
 }

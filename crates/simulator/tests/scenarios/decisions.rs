@@ -146,3 +146,18 @@ fn consensus_follows_a_changed_leader_term() -> Outcome {
     assert!(highest_indices[0] < 4 && highest_indices[1] > 8, "{highest_indices:?}");
     simulation.finish().map(drop)
 }
+
+#[test]
+fn vote_to_freeze_now_ends_a_long_epoch_only_through_the_dkg() -> Outcome {
+    let mut simulation = start_network(6, 7_200_000)?;
+    let removal = Proposal::Remove { accounts: vec![simulation.get_account(0)] };
+    let ids = simulation.submit_votes(&removal);
+    wait_for_commits(&mut simulation, ids)?;
+    simulation.submit_votes(&Proposal::FreezeNow { epoch: Epoch(0) });
+    simulation.delay_handoff(TIMEOUT)?;
+    assert_eq!((get_phase(&simulation), count_validators(&simulation)), ((0, Stage::Frozen), 4));
+    wait_for_handoffs(&mut simulation, 1)?;
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!((get_phase(&simulation), count_validators(&simulation)), ((1, Stage::Active), 3));
+    Ok(())
+}

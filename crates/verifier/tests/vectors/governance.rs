@@ -51,6 +51,13 @@ pub fn generate_governance(mut genesis: Genesis) -> GovernanceVectors {
         (vote(Proposal::SetParameters { changes }), Outcome::ProposalPassed { effective_epoch }),
         (join.clone(), Outcome::Displaced { effective_epoch, account }),
         (join, Outcome::Rejected(Rejection::TooMuchUnprovenStake)),
+        (Action::SetOwner { owner: account }, Outcome::Transferred),
+        (Action::AcceptOwnership { account }, Outcome::Rejected(Rejection::NoOwnershipOffer)),
+        (Action::Leave {}, Outcome::Rejected(Rejection::DisplacementPending)),
+        (
+            vote(Proposal::FreezeNow { epoch: Epoch(0) }),
+            Outcome::ProposalPassed { effective_epoch },
+        ),
     ];
     let create_entry = |((action, outcome), index): ((Action, Outcome), u64)| {
         let transaction = sign_body(&chain_id, create_body(index, action));

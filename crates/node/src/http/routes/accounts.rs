@@ -6,9 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
-use handoff_api::{
-    AccountEntries, BalanceInfo, BalanceProofInfo, Entry, ErrorCode, MAX_REWOUND_ENTRIES,
-};
+use handoff_api::{AccountEntries, BalanceInfo, BalanceProofInfo, ErrorCode, MAX_REWOUND_ENTRIES};
 use handoff_chain::Snapshot;
 use handoff_ledger::{LedgerQueries, prove_balance, rewind_balance};
 use handoff_storage::AccountPage;
@@ -117,9 +115,10 @@ pub async fn get_account_entries(
         api.wait_for_history(api.read_present_state().await?.get_log_size()).await?;
         page = api.read_account_page(account, page.next_position.0, limit).await?;
     }
+    let state = api.read_fee_state(&page.entries).await?;
     api.run_blocking(move |api| {
         let AccountPage { entries, next_position } = page;
-        let entries = entries.into_iter().map(|it| Entry::new(&api.node.chain_id, it)).collect();
+        let entries = entries.into_iter().map(|entry| api.describe_entry(&state, entry)).collect();
         api.encode_large_response(&AccountEntries { entries, next_position })
     })
     .await

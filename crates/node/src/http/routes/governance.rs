@@ -2,7 +2,9 @@
 
 use axum::extract::State;
 use axum::response::Response;
-use handoff_api::{Admission, DropWindow, GovernanceInfo, OpenProposal, ScheduledParameters};
+use handoff_api::{
+    Admission, DropWindow, GovernanceInfo, OpenProposal, OwnershipOffer, ScheduledParameters,
+};
 use handoff_chain::Snapshot;
 use handoff_ledger::LedgerQueries;
 use handoff_types::{Amount, Threshold};
@@ -27,8 +29,16 @@ fn describe_governance(state: &Snapshot) -> GovernanceInfo {
         admissions: (summary.admissions.into_iter())
             .map(|(account, stake)| Admission { account, stake })
             .collect(),
-        late_handoff: late_since_ms
-            .map(|late_since_ms| DropWindow { epoch: view.get_epoch().next(), late_since_ms }),
+        ownership_offers: (summary.ownership_offers.into_iter())
+            .map(|(account, new_owner)| OwnershipOffer { account, new_owner })
+            .collect(),
+        late_handoff: late_since_ms.zip(summary.withdrawal_at_ms).map(
+            |(late_since_ms, withdrawal_at_ms)| DropWindow {
+                epoch: view.get_epoch().next(),
+                late_since_ms,
+                withdrawal_at_ms,
+            },
+        ),
         min_stake: summary.min_stake,
         pending_stake: Amount(state.iter_pending_set().map(|it| u128::from(it.stake.0)).sum()),
         unproven_stake: summary.unproven_stake,

@@ -9,8 +9,9 @@ use handoff_api::{
     AccountInfo, CheckpointInfo, ConsistencyProof, Entry, ErrorCode, LogPage, ReceiptInfo,
     Unbonding,
 };
+use handoff_chain::Snapshot;
 use handoff_ledger::LedgerQueries;
-use handoff_types::{AccountId, Position, Receipt, SignedCheckpoint};
+use handoff_types::{AccountId, LogEntry, Position, Receipt, SignedCheckpoint};
 
 use crate::http::reads::wait_until;
 use crate::http::request::{PathParameter, Query, describe_invalid_input};
@@ -34,6 +35,20 @@ impl Api {
             Error::new(ErrorCode::HistoryUnavailable, message)
         })
     }
+
+    /// Returns a state that shows the fees up to the last of `entries`. The state of the latest
+    /// checkpoint does, except just after a handoff.
+    pub(super) async fn read_fee_state(&self, entries: &[LogEntry]) -> Result<Snapshot> {
+        let state = self.node.get_snapshot();
+        let is_sufficient = entries.last().is_none_or(|entry| {
+            entry.position.0 < state.get_log_size() || state.get_paid_fee(entry).is_some()
+        });
+        if is_sufficient { Ok(state) } else { self.read_present_state().await }
+    }
+
+    pub(super) fn describe_entry(&self, state: &Snapshot, entry: LogEntry) -> Entry {
+        Entry { fee: state.get_paid_fee(&entry), ..Entry::new(&self.node.chain_id, entry) }
+    }
 }
 
 /// Returns consecutive log entries.
@@ -55,18 +70,20 @@ pub async fn get_log(State(api): ApiState, query: Query) -> Result<Response> {
     let mut log_size = api.node.latest.archived_log_size.subscribe();
     api.run_long_poll(&query, log_size.wait_for(|size| *size > from.0)).await?;
     let has_entries = api.locate_position(from).await?;
-    api.run_blocking(move |api| {
-        let (history, chain_id) = (&api.node.storage.history, &api.node.chain_id);
-        let entries = if has_entries {
-            history.read_entries(from, query.get_page_size())?
-        } else {
-            Vec::new()
-        };
-        if has_entries && entries.is_empty() {
+    let mut entries = Vec::new();
+    if has_entries {
+        let page_size = query.get_page_size();
+        entries = api
+            .run_blocking(move |api| Ok(api.node.storage.history.read_entries(from, page_size)?))
+            .await?;
+        if entries.is_empty() {
             return Err(handoff_storage::ReadError::Gap { position: from }.into());
         }
+    }
+    let state = api.read_fee_state(&entries).await?;
+    api.run_blocking(move |api| {
         let next_position = entries.last().map_or(from, |entry| entry.position.next());
-        let entries = entries.into_iter().map(|entry| Entry::new(chain_id, entry)).collect();
+        let entries = entries.into_iter().map(|entry| api.describe_entry(&state, entry)).collect();
         api.encode_large_response(&LogPage { entries, next_position })
     })
     .await
@@ -83,7 +100,9 @@ pub async fn get_entry(
     State(api): ApiState,
     PathParameter(position): PathParameter<Position>,
 ) -> Result<Json<Entry>> {
-    Ok(Json(Entry::new(&api.node.chain_id, api.read_entry(position).await?)))
+    let entry = api.read_entry(position).await?;
+    let state = api.read_fee_state(std::slice::from_ref(&entry)).await?;
+    Ok(Json(api.describe_entry(&state, entry)))
 }
 
 /// Returns an entry with its inclusion proof against this node's newest checkpoint.

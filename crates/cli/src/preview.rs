@@ -1,0 +1,76 @@
+//! What the command line checks about a transaction before it is signed.
+
+use anyhow::Result;
+use handoff_types::{Action, Amount, Proposal, TransactionBody};
+use serde_json::json;
+
+use crate::exit::Exit;
+use crate::nodes::Nodes;
+use crate::output::Output;
+
+/// Names a parameter for which the ledger would reject a vote. Without `nodes`, it checks only the
+/// limits that hold on every chain.
+pub async fn check_vote(proposal: &Proposal, nodes: Option<&Nodes>) -> Result<()> {
+    let Proposal::SetParameters { changes } = proposal else { return Ok(()) };
+    let result = match nodes {
+        None => changes.check_ranges(),
+        Some(nodes) => {
+            let governance = nodes.query(async |node| node.get_governance().await).await?;
+            let next = nodes.query(async |node| node.get_next_validators().await).await?;
+            let scheduled = governance.scheduled_parameters.last();
+            let parameters = scheduled.map_or(&governance.parameters, |last| &last.parameters);
+            changes.check_changes(parameters, next.pending.validators.len())
+        }
+    };
+    result.map_err(|error| Exit::Rejected.create_error(format!("{error}; nothing was signed")))
+}
+
+/// Prints what `body` would cost, and fails if its sender's balance does not cover that.
+pub async fn preview_transaction(
+    body: &TransactionBody,
+    nodes: &Nodes,
+    output: &Output,
+) -> Result<()> {
+    let account = nodes.query(async |node| node.get_account(&body.sender).await).await?;
+    let governance = nodes.query(async |node| node.get_governance().await).await?;
+    let mut offers = governance.ownership_offers.iter();
+    let is_owner = match &body.action {
+        Action::AcceptOwnership { account } => {
+            offers.any(|offer| (offer.account, offer.new_owner) == (*account, body.sender))
+        }
+        // A validator that has left remains a member until its unbonding starts.
+        _ => {
+            account.bonded_stake.0 > 0
+                || account.unbondings.iter().any(|unbonding| unbonding.release_at_ms.is_none())
+        }
+    };
+    let is_free = is_owner && body.action.is_free_for_validators();
+    let fee = if is_free { Amount(0) } else { governance.parameters.transaction_fee };
+    let amount = match body.action {
+        Action::Transfer { amount, .. } => amount,
+        Action::Join { stake, .. } | Action::SetStake { stake } => {
+            Amount(stake.0.saturating_sub(account.bonded_stake.0).into())
+        }
+        _ => Amount(0),
+    };
+    let balance = account.balance;
+    if amount.0.checked_add(fee.0).is_none_or(|cost| cost > balance.0) {
+        return Err(Exit::Rejected.create_error(format!(
+            "the sender's balance is {balance}, below the amount of {amount} plus the transaction \
+             fee of {fee}; nothing was signed"
+        )));
+    }
+    let mut result = json!({ "transaction": body, "sender_balance": balance, "fee": fee });
+    if body.action.is_stake_change() {
+        result["sender_pending_stake"] = json!(account.bonded_stake);
+        match body.action {
+            Action::Withdraw { epoch } => result["effective_epoch"] = json!(epoch),
+            Action::Vote { .. } | Action::RetractVote { .. } | Action::SetOwner { .. } => {}
+            _ => {
+                let next = nodes.query(async |node| node.get_next_validators().await).await?;
+                result["effective_epoch"] = json!(next.pending.epoch);
+            }
+        }
+    }
+    output.print_result(&result)
+}

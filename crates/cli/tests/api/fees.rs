@@ -1,0 +1,93 @@
+//! A chain with a fee: every entry is paid for, and previews and the history show the fee.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use handoff_client::get_unix_time_ms;
+use handoff_crypto::SigningKey;
+use handoff_devnet::OWNER_KEY_FILE;
+use handoff_types::{
+    AccountId, Action, Amount, ChainId, Nonce, Parameters, Position, Transaction, TransactionBody,
+};
+use tokio::task::JoinSet;
+
+use crate::cluster::{CHAIN_NAME, Cluster, KEYS, retry_request};
+use crate::command::assert_failure;
+use crate::governance::{pass_proposal, run_as_owner};
+
+const FEE: Amount = Amount(1000);
+
+async fn start_cluster() -> Result<Cluster> {
+    Cluster::start_with_parameters(Parameters { transaction_fee: FEE, ..Default::default() }).await
+}
+
+pub fn sign_action(key: &SigningKey, nonce: u64, action: &Action) -> Transaction {
+    let (sender, expires_at_ms) = (key.get_public_key(), get_unix_time_ms() + 280_000);
+    let body =
+        TransactionBody { sender, nonce: Nonce(nonce), expires_at_ms, action: action.clone() };
+    body.sign(&ChainId::from_name(CHAIN_NAME), key)
+}
+
+fn build_transfer(recipient: &SigningKey, amount: Amount) -> Action {
+    Action::Transfer { recipient: recipient.get_public_key(), amount, reference: String::new() }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ten_thousand_transfers_of_an_account_with_one_fee_get_one_entry() -> Result<()> {
+    let cluster = start_cluster().await?;
+    let (key, funded_key) = (SigningKey::from_seed(&[7; 32]), KEYS.derive_load_key(0));
+    cluster
+        .client
+        .submit_transaction(&sign_action(&funded_key, 0, &build_transfer(&key, FEE)))
+        .await?;
+    let action = build_transfer(&funded_key, Amount(1));
+    let transfers: Vec<_> = (0..10_000).map(|nonce| sign_action(&key, nonce, &action)).collect();
+    let mut submissions = JoinSet::new();
+    for batch in transfers.chunks(1000) {
+        for node in cluster.client.get_nodes() {
+            let (node, batch) = (node.clone(), batch.to_vec());
+            submissions.spawn(async move { node.submit_batch(batch).await.is_ok() });
+        }
+    }
+    submissions.join_all().await;
+    let node = cluster.get_node(0);
+    let fee_account = retry_request(async || node.get_account(&AccountId::default()).await).await?;
+    assert_eq!((fee_account.log_size, fee_account.balance.0), (2, 2 * FEE.0));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn previews_and_entries_show_the_fee_across_its_change() -> Result<()> {
+    let cluster = start_cluster().await?;
+    let (node, account) = (cluster.get_node(1), cluster.nodes[1].node.account);
+    let get_balance = async |log_size| {
+        anyhow::Ok(
+            retry_request(async || node.get_balance(&account, log_size).await).await?.balance.0,
+        )
+    };
+    let assert_failed_preview = async |arguments: &str| {
+        let url = node.get_url();
+        let arguments = format!("{arguments} --dry-run --owner-key {OWNER_KEY_FILE} --node {url}");
+        assert_failure(&cluster.nodes[1].directory, &arguments, 5, "plus the transaction fee of")
+            .await
+    };
+    let opening_balance = get_balance(None).await?;
+    let transfer = format!("transfer --recipient {} --amount", cluster.nodes[0].node.account);
+    assert_failed_preview(&format!("{transfer} {opening_balance}")).await?;
+    assert_eq!(run_as_owner(&cluster, 1, &format!("{transfer} 1 --dry-run")).await?["fee"], "1000");
+    run_as_owner(&cluster, 1, &format!("{transfer} 1")).await?;
+
+    std::fs::write(cluster.directory.path().join("changes.toml"), "transaction_fee = \"7\"")?;
+    pass_proposal(&cluster, "set-parameters --parameters ../../changes.toml").await?;
+    cluster.wait_for_epoch(pass_proposal(&cluster, "freeze-now --epoch 0").await?).await?;
+    run_as_owner(&cluster, 1, &format!("{transfer} {}", get_balance(None).await? - 7)).await?;
+    assert_failed_preview("validator leave").await?;
+
+    let read_page =
+        async || node.get_account_entries(&account, Position(0), 10, Duration::ZERO).await;
+    let fees: Vec<_> =
+        retry_request(read_page).await?.entries.iter().map(|entry| entry.fee).collect();
+    assert_eq!(fees, [1000, 0, 0, 7].map(|fee| Some(Amount(fee))));
+    assert_eq!((get_balance(Some(0)).await?, get_balance(None).await?), (opening_balance, 0));
+    Ok(())
+}

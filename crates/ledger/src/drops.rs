@@ -1,0 +1,134 @@
+//! The exits from a late handoff: a member's withdrawal, and a vote to drop members.
+//!
+//! Either restarts the DKG. A withdrawal needs nobody's consent, so each restart doubles the time
+//! that the next session gets before another one. Members therefore cannot take turns to keep a
+//! handoff from completing, however long its DKG takes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_chain::{ExecutionContext, Hashed};
+use handoff_types::{AccountId, Epoch, Outcome, Phase, Rejection};
+
+use crate::Ledger;
+use crate::owners::EpochSet;
+use crate::staking::require;
+
+/// A handoff is late this long after its freeze, or after `epoch_duration_ms` if that is shorter.
+const LATE_HANDOFF_AGE_MS: u64 = 5000;
+
+/// The latest restart of a DKG.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SessionRestart {
+    /// The epoch that the handoff would begin.
+    epoch: Epoch,
+    timestamp_ms: u64,
+    /// No member can withdraw for this long after the restart.
+    backoff_ms: u64,
+}
+
+fn get_late_age_ms(context: &ExecutionContext) -> u64 {
+    LATE_HANDOFF_AGE_MS.min(context.parameters.epoch_duration_ms)
+}
+
+/// Returns the chain time from which a vote can drop members from the frozen set.
+/// There is none before the freeze, or once the transcript has committed.
+pub fn get_late_time_ms(context: &ExecutionContext) -> Option<u64> {
+    let freeze_ms = context.epoch_state.summary.freeze_timestamp_ms?;
+    let is_frozen = matches!(context.epoch_state.phase, Phase::Frozen { .. });
+    is_frozen.then_some(freeze_ms.saturating_add(get_late_age_ms(context)))
+}
+
+/// Returns the frozen set of `epoch`, from `late_time_ms` on.
+fn get_late_set<'a>(
+    context: &ExecutionContext<'a>,
+    epoch: Epoch,
+    late_time_ms: Option<u64>,
+) -> Result<EpochSet<'a>, Rejection> {
+    let is_late = late_time_ms.is_some_and(|time_ms| context.timestamp_ms >= time_ms);
+    let frozen_set = EpochSet::get_frozen(context.epoch_state);
+    frozen_set.filter(|set| is_late && set.epoch == epoch).ok_or(Rejection::HandoffNotLate)
+}
+
+impl Ledger {
+    fn get_restart(&self, context: &ExecutionContext) -> Option<SessionRestart> {
+        let epoch = context.epoch_state.get_epoch().next();
+        self.staking.value.extension.session_restart.filter(|restart| restart.epoch == epoch)
+    }
+
+    /// Returns the chain time from which a member can withdraw. The withdrawals of one block share
+    /// one restart.
+    pub(crate) fn get_withdrawal_time_ms(&self, context: &ExecutionContext) -> Option<u64> {
+        let late_time_ms = get_late_time_ms(context)?;
+        let restart = self.get_restart(context).filter(|_| self.dropped_accounts.is_empty());
+        let get_end_ms =
+            |restart: SessionRestart| restart.timestamp_ms.saturating_add(restart.backoff_ms);
+        Some(restart.map_or(late_time_ms, get_end_ms))
+    }
+
+    /// The stake limits apply to both sets that the member leaves.
+    pub(crate) fn withdraw_member(
+        &mut self,
+        context: &ExecutionContext,
+        owner: &AccountId,
+        epoch: Epoch,
+    ) -> Result<Outcome, Rejection> {
+        let frozen_set = get_late_set(context, epoch, self.get_withdrawal_time_ms(context))?;
+        let (staking, owners) = (&self.staking, self.staking.get_owners());
+        let member = owners.find_member(frozen_set, owner).ok_or(Rejection::NotValidator)?;
+        let min_count = context.parameters.min_validators.into();
+        let accounts = self.select_dropped(context, epoch, &[member.account], min_count)?;
+        require(!accounts.is_empty(), Rejection::NotValidator)?;
+        if context.rules_version.is_current() {
+            staking.check_pending_change(context, staking.value.pending_set.get(owner), None)?;
+            let members = (owners.iter_members(frozen_set))
+                .filter(|(_, member)| !self.dropped_accounts.contains(&member.account));
+            staking.check_unproven_stake(context, members, Some((*owner, member)), None)?;
+        }
+        self.drop_members(context, accounts);
+        Ok(Outcome::StakeChanged { effective_epoch: epoch })
+    }
+
+    /// Returns those of `accounts` that are still in the late set of `epoch`. Without them, that
+    /// set and the pending set must keep `min_count` members.
+    pub(crate) fn select_dropped(
+        &self,
+        context: &ExecutionContext,
+        epoch: Epoch,
+        accounts: &[AccountId],
+        min_count: usize,
+    ) -> Result<Vec<AccountId>, Rejection> {
+        let frozen_set = get_late_set(context, epoch, get_late_time_ms(context))?;
+        let is_member = |account: &AccountId| {
+            frozen_set.validators.find_account(account).is_some()
+                && !self.dropped_accounts.contains(account)
+        };
+        let selected: Vec<_> = accounts.iter().copied().filter(is_member).collect();
+        let dropped_count = self.dropped_accounts.len() + selected.len();
+        let frozen_count = frozen_set.validators.get_members().len() - dropped_count;
+        let (pending_set, owners) = (&self.staking.value.pending_set, self.staking.get_owners());
+        let is_pending = |account: &&AccountId| {
+            pending_set.contains_key(&owners.get_owner(frozen_set, **account))
+        };
+        let pending_count = pending_set.len() - selected.iter().filter(is_pending).count();
+        let has_surplus = frozen_count.min(pending_count) >= min_count;
+        require(selected.is_empty() || has_surplus, Rejection::TooFewValidators)?;
+        Ok(selected)
+    }
+
+    /// The epoch machine restarts the DKG after this block's transactions.
+    pub(crate) fn drop_members(&mut self, context: &ExecutionContext, accounts: Vec<AccountId>) {
+        let frozen_set = EpochSet::get_frozen(context.epoch_state).expect("the handoff is late");
+        if context.rules_version.is_current() && self.dropped_accounts.is_empty() {
+            let previous = self.get_restart(context).map(|restart| restart.backoff_ms);
+            let restart = SessionRestart {
+                epoch: frozen_set.epoch,
+                timestamp_ms: context.timestamp_ms,
+                backoff_ms: previous.unwrap_or(get_late_age_ms(context)).saturating_mul(2),
+            };
+            Hashed::make_mut(&mut self.staking.value).extension.session_restart = Some(restart);
+        }
+        for account in &accounts {
+            self.remove_member(context, self.staking.get_owners().get_owner(frozen_set, *account));
+        }
+        self.dropped_accounts.extend(accounts);
+    }
+}

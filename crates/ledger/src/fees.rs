@@ -1,0 +1,168 @@
+//! What each log entry costs.
+//!
+//! While the chain has a fee, every entry is paid for: from its sender's balance, or from a
+//! validator's allowance of free entries. A transaction that can be paid by neither gets no entry.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_chain::{ExecutionContext, Hashed, Refusal};
+use handoff_types::{
+    AccountId, Action, Amount, Epoch, LogEntry, Outcome, Position, PublicKey, Rejection,
+    TransactionBody,
+};
+
+use crate::owners::EpochSet;
+use crate::staking::require;
+use crate::{Ledger, legacy};
+
+/// Receives the fees. Its key has small order, so nobody can spend them.
+pub const FEE_ACCOUNT: AccountId = PublicKey([0; 32]);
+/// A validator's allowance gains one free entry in each interval, up to the maximum.
+const FREE_ENTRY_INTERVAL_MS: u64 = 60_000;
+const MAX_FREE_ENTRY_COUNT: u64 = 64;
+
+fn is_free_entry(entry: &LogEntry) -> bool {
+    let is_unauthorized = matches!(
+        entry.outcome,
+        Outcome::Rejected(Rejection::NotValidator | Rejection::NoOwnershipOffer)
+    );
+    entry.transaction.body.action.is_free_for_validators() && !is_unauthorized
+}
+
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fees {
+    /// The fee from each epoch on.
+    pub history: BTreeMap<Epoch, Amount>,
+    /// The position of the first entry under the current rules, once they have executed a block.
+    pub first_position: Option<Position>,
+    /// The chain time at which each owner's allowance is full again.
+    pub refill_times_ms: BTreeMap<AccountId, u64>,
+}
+
+impl Fees {
+    fn find_recorded_fee(&self, epoch: Epoch) -> Option<Amount> {
+        self.history.range(..=epoch).next_back().map(|(_, fee)| *fee)
+    }
+}
+
+impl Ledger {
+    pub(crate) fn find_epoch_fee(
+        &self,
+        context: &ExecutionContext,
+        epoch: Epoch,
+    ) -> Option<Amount> {
+        match epoch.cmp(&context.epoch_state.get_epoch()) {
+            Ordering::Less => self.get_fees(context).find_recorded_fee(epoch),
+            Ordering::Equal => Some(context.parameters.transaction_fee),
+            Ordering::Greater => None,
+        }
+    }
+
+    /// `entry` may be later than this state.
+    pub(crate) fn find_paid_fee(
+        &self,
+        context: &ExecutionContext,
+        entry: &LogEntry,
+    ) -> Option<Amount> {
+        let fee = self.find_epoch_fee(context, entry.epoch)?;
+        match self.staking.value.extension.fees.first_position {
+            _ if fee.0 == 0 => Some(fee),
+            Some(first_position) if entry.position >= first_position => {
+                Some(if is_free_entry(entry) { Amount(0) } else { fee })
+            }
+            _ if entry.position.0 < context.log_size => legacy::find_paid_fee(entry, fee),
+            _ => None,
+        }
+    }
+
+    /// Returns the owner whose allowance covers `body`, or `None` if the action is never free.
+    /// It fails if the action is free for validators, and the sender may not act for one.
+    fn authorize_free_action(
+        &self,
+        context: &ExecutionContext,
+        TransactionBody { sender, action, .. }: &TransactionBody,
+    ) -> Result<Option<AccountId>, Rejection> {
+        if !action.is_free_for_validators() {
+            return Ok(None);
+        }
+        let (state, owners) = (context.epoch_state, self.staking.get_owners());
+        let is_owner = match (action, EpochSet::get_frozen(state)) {
+            (Action::AcceptOwnership { account }, _) => {
+                require(owners.offers.get(account) == Some(sender), Rejection::NoOwnershipOffer)?;
+                return Ok(Some(*account));
+            }
+            (Action::Vote { .. } | Action::RetractVote { .. }, _) => {
+                owners.find_member(EpochSet::get_current(state), sender).is_some()
+            }
+            (Action::Withdraw { .. }, Some(frozen_set)) => (owners.find_member(frozen_set, sender))
+                .is_some_and(|member| !self.dropped_accounts.contains(&member.account)),
+            _ => self.staking.value.pending_set.contains_key(sender),
+        };
+        require(is_owner, Rejection::NotValidator).map(|()| Some(*sender))
+    }
+
+    /// Checks that the sender exists, and that its balance or an allowance covers the entry.
+    pub(crate) fn check_payment(
+        &self,
+        context: &ExecutionContext,
+        body: &TransactionBody,
+    ) -> Result<(), Refusal> {
+        let fee = context.parameters.transaction_fee;
+        if let Ok(Some(owner)) = self.authorize_free_action(context, body) {
+            let refill_time_ms = self.staking.value.extension.fees.refill_times_ms.get(&owner);
+            let burst_ms = (MAX_FREE_ENTRY_COUNT - 1) * FREE_ENTRY_INTERVAL_MS;
+            let retry_at_ms = refill_time_ms.map_or(0, |time_ms| time_ms.saturating_sub(burst_ms));
+            let is_covered = fee.0 == 0 || context.timestamp_ms >= retry_at_ms;
+            return if is_covered { Ok(()) } else { Err(Refusal::FreeEntryLimit { retry_at_ms }) };
+        }
+        let balance = match self.accounts.find_account(&body.sender) {
+            Some((_, balance)) => balance,
+            None if self.staking.has_owner(context.epoch_state, &body.sender) => Amount(0),
+            None => return Err(Refusal::UnknownSender(body.sender)),
+        };
+        if balance < fee { Err(Refusal::UnpaidFee { balance, fee }) } else { Ok(()) }
+    }
+
+    /// Charges for the entry of `body`. A sender that may not send its action pays too.
+    pub(crate) fn charge_entry(
+        &mut self,
+        context: &ExecutionContext,
+        body: &TransactionBody,
+    ) -> Result<(), Rejection> {
+        if !context.rules_version.is_current() {
+            return self.collect_fee(&body.sender, legacy::get_fee(context, body));
+        }
+        let fee = context.parameters.transaction_fee;
+        let authorization = self.authorize_free_action(context, body);
+        match authorization {
+            Ok(Some(owner)) if fee.0 > 0 => self.consume_allowance(owner, context.timestamp_ms),
+            _ => self.collect_fee(&body.sender, fee).expect("the payment was checked"),
+        }
+        authorization.map(drop)
+    }
+
+    fn collect_fee(&mut self, sender: &AccountId, fee: Amount) -> Result<(), Rejection> {
+        if fee.0 > 0 {
+            self.accounts.debit_account(sender, fee)?;
+            self.accounts.credit_account(&FEE_ACCOUNT, fee);
+        }
+        Ok(())
+    }
+
+    fn consume_allowance(&mut self, owner: AccountId, timestamp_ms: u64) {
+        let fees = &mut Hashed::make_mut(&mut self.staking.value).extension.fees;
+        fees.refill_times_ms.retain(|_, refill_time_ms| *refill_time_ms > timestamp_ms);
+        let refill_time_ms = fees.refill_times_ms.entry(owner).or_insert(timestamp_ms);
+        *refill_time_ms = refill_time_ms.saturating_add(FREE_ENTRY_INTERVAL_MS);
+    }
+
+    /// Adds the current epoch's fee to the history if it has changed.
+    pub(crate) fn record_fee(&mut self, context: &ExecutionContext) {
+        let (epoch, fee) = (context.epoch_state.get_epoch(), context.parameters.transaction_fee);
+        if self.staking.value.extension.fees.find_recorded_fee(epoch) != Some(fee) {
+            Hashed::make_mut(&mut self.staking.value).extension.fees.history.insert(epoch, fee);
+        }
+    }
+}

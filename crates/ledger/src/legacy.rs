@@ -1,0 +1,149 @@
+//! The rules by which blocks of releases 0.3.0 and 0.4.0 replay, the encoding that keeps their state
+//! roots, and the migration of their state. None of this may change.
+
+use std::borrow::Cow;
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_chain::{ExecutionContext, Hashed};
+use handoff_types::{
+    Action, Amount, Epoch, EpochState, LogEntry, Outcome, Position, Rejection, RulesVersion,
+    TransactionBody, Validator, ValidatorSet,
+};
+
+use crate::fees::Fees;
+use crate::owners::{EpochSet, move_value};
+use crate::staking::{Staking, StakingValue};
+use crate::{FEE_ACCOUNT, Ledger};
+
+/// Each release added fields at the end. The encoding omits trailing fields that have their defaults.
+impl BorshSerialize for StakingValue {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { pending_set, governance, owner_lock_ends_ms, extension } = self;
+        pending_set.serialize(writer)?;
+        if *extension != Default::default() {
+            (governance, owner_lock_ends_ms, extension).serialize(writer)
+        } else if !owner_lock_ends_ms.is_empty() {
+            (governance, owner_lock_ends_ms).serialize(writer)
+        } else if *governance != Default::default() {
+            governance.serialize(writer)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// It reads to the end of the input.
+impl BorshDeserialize for StakingValue {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self {
+            pending_set: BorshDeserialize::deserialize_reader(reader)?,
+            governance: read_unless_ended(reader)?,
+            owner_lock_ends_ms: read_unless_ended(reader)?,
+            extension: read_unless_ended(reader)?,
+        })
+    }
+}
+
+fn read_unless_ended<T: BorshDeserialize + Default>(reader: &mut impl Read) -> io::Result<T> {
+    let mut first_byte = [0];
+    match reader.read(&mut first_byte)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first_byte.as_slice().chain(reader)),
+    }
+}
+
+/// Votes and withdrawals were free without a limit for the accounts that the sets name.
+pub fn get_fee(context: &ExecutionContext, body: &TransactionBody) -> Amount {
+    let state = context.epoch_state;
+    let exempt_set = match body.action {
+        Action::Vote { .. } | Action::RetractVote { .. } => Some(state.get_validators()),
+        Action::Withdraw { .. } => state.get_next_validators(),
+        _ => None,
+    };
+    let is_exempt = exempt_set.is_some_and(|set| set.find_account(&body.sender).is_some());
+    if is_exempt { Amount(0) } else { context.parameters.transaction_fee }
+}
+
+/// Returns what `entry` paid in an epoch with `fee`. A sender that lacked the fee got an entry for
+/// nothing, and a rejected vote does not always show whether its sender was exempt.
+pub fn find_paid_fee(entry: &LogEntry, fee: Amount) -> Option<Amount> {
+    match (&entry.transaction.body.action, entry.outcome) {
+        (_, Outcome::Rejected(Rejection::InsufficientBalance)) => None,
+        (Action::Vote { .. } | Action::RetractVote { .. } | Action::Withdraw { .. }, outcome) => {
+            (!matches!(outcome, Outcome::Rejected(_))).then_some(Amount(0))
+        }
+        _ => Some(fee),
+    }
+}
+
+/// Finds the pending validator `member` by its account, or else by its identity key.
+pub fn find_member<'a>(validators: &'a ValidatorSet, member: &Validator) -> Option<&'a Validator> {
+    let index = (validators.find_account(&member.account))
+        .or_else(|| validators.find_identity(&member.keys.identity_key))?;
+    Some(&validators[index])
+}
+
+/// Returns the smallest member without a pending change, if its stake is at most the mean.
+pub fn find_displaceable_member<'a>(
+    staking: &'a Staking,
+    context: &ExecutionContext,
+) -> Option<&'a Validator> {
+    let (pending_set, state) = (&staking.value.pending_set, context.epoch_state);
+    let total_stake: u128 = pending_set.values().map(|member| u128::from(member.stake.0)).sum();
+    let is_settled = |member: &&Validator| {
+        state.iter_sets().skip(1).all(|set| {
+            set.find_account(&member.account).is_some_and(|index| set[index] == **member)
+        })
+    };
+    let smallest = pending_set.values().filter(is_settled).min_by_key(|member| member.stake)?;
+    let is_small = u128::from(smallest.stake.0) * pending_set.len() as u128 <= total_stake;
+    (is_small && context.rules_version != RulesVersion::Release030).then_some(smallest)
+}
+
+/// Release 0.4.0 did not record changes of owners, so the identity keys reveal them.
+fn migrate_owners(value: &mut StakingValue, state: &EpochState) {
+    for set in EpochSet::iter_sets(state) {
+        for (owner, pending) in &value.pending_set {
+            let index = set.validators.find_identity(&pending.keys.identity_key);
+            let account = index.map(|index| set.validators[index].account);
+            let Some(account) = account.filter(|account| account != owner) else { continue };
+            value.extension.owners.changed_owners.insert((set.epoch, account), *owner);
+            if set.epoch == state.get_epoch() {
+                move_value(&mut value.governance.unreachable_counts, &account, *owner);
+            }
+        }
+    }
+}
+
+impl Ledger {
+    /// Returns the record of the fees, which a state of an earlier release lacks.
+    pub(crate) fn get_fees(&self, context: &ExecutionContext) -> Cow<'_, Fees> {
+        let StakingValue { governance, extension, .. } = &**self.staking.value;
+        if extension.fees.first_position.is_some() {
+            return Cow::Borrowed(&extension.fees);
+        }
+        let (changes, epoch) = (&governance.scheduled_parameters, context.epoch_state.get_epoch());
+        let first_epoch = match changes.range(..=epoch).next_back() {
+            Some((first_epoch, _)) => *first_epoch,
+            None if changes.is_empty() => Epoch(0),
+            // Scheduling a change removes the record of the earlier ones.
+            None => epoch,
+        };
+        let mut fees = Fees { first_position: Some(Position(context.log_size)), ..Fees::default() };
+        if !self.accounts.has_account(&FEE_ACCOUNT) {
+            fees.history.insert(Epoch(0), Amount(0));
+        }
+        fees.history.insert(first_epoch, context.parameters.transaction_fee);
+        Cow::Owned(fees)
+    }
+
+    /// It runs before each block with the current rules, and changes the state only before the first.
+    pub(crate) fn migrate_state(&mut self, context: &ExecutionContext) {
+        if let Cow::Owned(fees) = self.get_fees(context) {
+            let value = Hashed::make_mut(&mut self.staking.value);
+            value.extension.fees = fees;
+            migrate_owners(value, context.epoch_state);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! The identity of a validator across changes of its owner.
+//!
+//! A validator is identified by its present *owner*, which is its key in the pending set. A set that
+//! was frozen before a change of the owner still names the former account, which may even register
+//! another validator. So every rule finds a validator in such a set through [`Owners`].
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_chain::{ExecutionContext, Hashed};
+use handoff_types::{AccountId, Epoch, EpochState, Outcome, Rejection, Validator, ValidatorSet};
+
+use crate::Ledger;
+use crate::governance::VOTE_LIFETIME_MS;
+use crate::staking::require;
+
+/// The validator set of `epoch`.
+#[derive(Clone, Copy)]
+pub struct EpochSet<'a> {
+    pub epoch: Epoch,
+    pub validators: &'a ValidatorSet,
+}
+
+impl<'a> EpochSet<'a> {
+    /// Epoch 0 is its own predecessor.
+    pub fn get_previous(state: &'a EpochState) -> Self {
+        let epoch = Epoch(state.get_epoch().0.saturating_sub(1));
+        Self { epoch, validators: &state.session.dealers }
+    }
+
+    pub fn get_current(state: &'a EpochState) -> Self {
+        Self { epoch: state.get_epoch(), validators: state.get_validators() }
+    }
+
+    pub fn get_frozen(state: &'a EpochState) -> Option<Self> {
+        Some(Self { epoch: state.get_epoch().next(), validators: state.get_next_validators()? })
+    }
+
+    pub fn iter_sets(state: &'a EpochState) -> impl Iterator<Item = Self> {
+        let sets = [Self::get_previous(state), Self::get_current(state)];
+        sets.into_iter().chain(Self::get_frozen(state))
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Owners {
+    /// The present owner of each member whose owner has changed, by its set's epoch and its account
+    /// there. It covers three sets at most.
+    pub changed_owners: BTreeMap<(Epoch, AccountId), AccountId>,
+    /// The account to which each owner has offered its pending validator.
+    pub offers: BTreeMap<AccountId, AccountId>,
+}
+
+impl Owners {
+    /// Returns the present owner of the member that `set` names `account`.
+    pub fn get_owner(&self, set: EpochSet, account: AccountId) -> AccountId {
+        self.changed_owners.get(&(set.epoch, account)).copied().unwrap_or(account)
+    }
+
+    /// Returns the members of `set`, each after its present owner.
+    pub fn iter_members<'a>(
+        &'a self,
+        set: EpochSet<'a>,
+    ) -> impl Iterator<Item = (AccountId, &'a Validator)> {
+        let members = set.validators.get_members().iter();
+        members.map(move |member| (self.get_owner(set, member.account), member))
+    }
+
+    /// Returns the member of `set` that belongs to `owner` now.
+    pub fn find_member<'a>(&self, set: EpochSet<'a>, owner: &AccountId) -> Option<&'a Validator> {
+        let changes = self.changed_owners.iter().filter(|(_, new_owner)| *new_owner == owner);
+        let mut accounts = changes.map(|((_, account), _)| account).chain([owner]);
+        let account = accounts.find(|account| self.get_owner(set, **account) == *owner)?;
+        Some(&set.validators[set.validators.find_account(account)?])
+    }
+
+    fn record_change(&mut self, state: &EpochState, old_owner: &AccountId, new_owner: AccountId) {
+        self.changed_owners.retain(|(epoch, _), _| *epoch >= EpochSet::get_previous(state).epoch);
+        for set in EpochSet::iter_sets(state) {
+            if let Some(member) = self.find_member(set, old_owner) {
+                self.changed_owners.insert((set.epoch, member.account), new_owner);
+            }
+        }
+        self.offers.remove(old_owner);
+    }
+}
+
+/// Moves the value of `old_owner`, if it has one, to `new_owner`.
+pub fn move_value<T>(
+    values: &mut BTreeMap<AccountId, T>,
+    old_owner: &AccountId,
+    new_owner: AccountId,
+) {
+    if let Some(value) = values.remove(old_owner) {
+        values.insert(new_owner, value);
+    }
+}
+
+impl Ledger {
+    /// Nothing moves until `new_owner` accepts, so a mistyped account loses no stake.
+    pub(crate) fn offer_ownership(
+        &mut self,
+        context: &ExecutionContext,
+        owner: AccountId,
+        new_owner: AccountId,
+    ) -> Result<Outcome, Rejection> {
+        let value = &self.staking.value;
+        if new_owner == owner && value.extension.owners.offers.contains_key(&owner) {
+            Hashed::make_mut(&mut self.staking.value).extension.owners.offers.remove(&owner);
+            return Ok(Outcome::Transferred);
+        }
+        self.check_owner_change(context, &owner, &new_owner)?;
+        if !context.rules_version.is_current() {
+            return Ok(self.move_pending_member(context, &owner, new_owner));
+        }
+        Hashed::make_mut(&mut self.staking.value).extension.owners.offers.insert(owner, new_owner);
+        Ok(Outcome::Transferred)
+    }
+
+    /// The stake stays bonded, and only `new_owner` controls the validator from this transaction on.
+    /// The votes of the old key end, because a thief may have cast them.
+    pub(crate) fn accept_ownership(
+        &mut self,
+        context: &ExecutionContext,
+        old_owner: &AccountId,
+        new_owner: AccountId,
+    ) -> Result<Outcome, Rejection> {
+        self.check_owner_change(context, old_owner, &new_owner)?;
+        let value = Hashed::make_mut(&mut self.staking.value);
+        value.extension.owners.record_change(context.epoch_state, old_owner, new_owner);
+        move_value(&mut value.extension.displacements, old_owner, new_owner);
+        move_value(&mut value.governance.unreachable_counts, old_owner, new_owner);
+        value.governance.votes.remove(old_owner);
+        Ok(self.move_pending_member(context, old_owner, new_owner))
+    }
+
+    /// A `remove` proposal names an account, so a new owner stays for the lifetime of a vote.
+    fn check_owner_change(
+        &self,
+        context: &ExecutionContext,
+        old_owner: &AccountId,
+        new_owner: &AccountId,
+    ) -> Result<(), Rejection> {
+        let value = &self.staking.value;
+        require(value.pending_set.contains_key(old_owner), Rejection::NotValidator)?;
+        let is_in_use = value.pending_set.contains_key(new_owner)
+            || self.staking.is_in_epoch_set(context.epoch_state, new_owner);
+        require(!is_in_use, Rejection::OwnerInUse)?;
+        let lock_end_ms = value.owner_lock_ends_ms.get(old_owner);
+        let is_unlocked = lock_end_ms.is_none_or(|end_ms| context.timestamp_ms >= *end_ms);
+        require(is_unlocked, Rejection::OwnerChangedRecently)
+    }
+
+    fn move_pending_member(
+        &mut self,
+        context: &ExecutionContext,
+        old_owner: &AccountId,
+        new_owner: AccountId,
+    ) -> Outcome {
+        let value = Hashed::make_mut(&mut self.staking.value);
+        let member = value.pending_set.remove(old_owner).expect("the owner change was checked");
+        value.pending_set.insert(new_owner, Validator { account: new_owner, ..member });
+        value.owner_lock_ends_ms.remove(old_owner);
+        let lock_end_ms = context.timestamp_ms.saturating_add(VOTE_LIFETIME_MS);
+        value.owner_lock_ends_ms.insert(new_owner, lock_end_ms);
+        Outcome::StakeChanged { effective_epoch: context.epoch_state.get_effective_epoch() }
+    }
+}
