@@ -49,7 +49,7 @@ pub fn rewind_balance(
     for entry @ LogEntry { position, epoch, transaction, outcome, .. } in entries.iter().rev() {
         let is_sender = transaction.body.sender == *account;
         match (&transaction.body.action, outcome) {
-            (Action::Transfer { .. }, Outcome::Rejected(_)) => {}
+            (_, Outcome::Rejected(_)) => {}
             (Action::Transfer { recipient, amount, .. }, _) => {
                 if recipient == account {
                     balance -= amount.0;
@@ -58,12 +58,14 @@ pub fn rewind_balance(
                     balance += amount.0;
                 }
             }
-            _ => return Err(RewindError::OpaqueEntry(*position)),
+            (Action::Join { .. } | Action::SetStake { .. }, _) => return Err(RewindError::OpaqueEntry(*position)),
+            _ => {}
         }
         if is_sender {
-            // A sender that had the fee after its entry cannot have lacked it before.
+            // A sender that had the fee after its transfer cannot have lacked it before.
+            let is_transfer = !transaction.body.action.is_stake_change();
             let affordable_fee =
-                ledger.find_epoch_fee(&context, *epoch).filter(|fee| balance >= fee.0);
+                ledger.find_epoch_fee(&context, *epoch).filter(|fee| is_transfer && balance >= fee.0);
             let fee = ledger.find_paid_fee(&context, entry).or(affordable_fee);
             balance += fee.ok_or(RewindError::UnknownFee(*position))?.0;
         }
