@@ -58,14 +58,17 @@ pub fn rewind_balance(
                     balance += amount.0;
                 }
             }
-            (Action::Join { .. } | Action::SetStake { .. }, _) => return Err(RewindError::OpaqueEntry(*position)),
+            (Action::Join { .. } | Action::SetStake { .. }, _) => {
+                return Err(RewindError::OpaqueEntry(*position));
+            }
             _ => {}
         }
         if is_sender {
             // A sender that had the fee after its transfer cannot have lacked it before.
             let is_transfer = !transaction.body.action.is_stake_change();
-            let affordable_fee =
-                ledger.find_epoch_fee(&context, *epoch).filter(|fee| is_transfer && balance >= fee.0);
+            let affordable_fee = ledger
+                .find_epoch_fee(&context, *epoch)
+                .filter(|fee| is_transfer && balance >= fee.0);
             let fee = ledger.find_paid_fee(&context, entry).or(affordable_fee);
             balance += fee.ok_or(RewindError::UnknownFee(*position))?.0;
         }

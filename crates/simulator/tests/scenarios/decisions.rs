@@ -138,7 +138,10 @@ fn consensus_follows_a_changed_leader_term() -> Outcome {
         let head = simulation.get_status(0).map(|it| (it.view.get_epoch().0, it.head.round));
         let Some((epoch @ 0..2, round)) = head else { return true };
         let (highest, index) = (&mut highest_indices[epoch as usize], round.get_index());
-        if index < 1000 {
+        // The tail after a switch extends its leader's term by 16 blocks.
+        let is_tail =
+            simulation.get_status(0).is_some_and(|status| status.view.get_next_epoch().is_some());
+        if index < 1000 && !is_tail {
             *highest = index.max(*highest);
         }
         false
