@@ -1,7 +1,8 @@
 //! Which command each phase accepts, and what a voter verifies about it.
 
 use handoff_types::{
-    CertificateError, EpochState, Phase, PlacementError, ReconfigurationCommand, SignedHandoff,
+    CertificateError, EpochState, Landmarks, Phase, PlacementError, ReconfigurationCommand,
+    SignedHandoff,
 };
 
 /// Why a command is not valid in the current phase.
@@ -26,7 +27,7 @@ pub fn match_command(
 ) -> Result<(), CommandError> {
     let is_match = match (&state.phase, command) {
         (Phase::Active, ReconfigurationCommand::Placement(placement)) => {
-            return Ok(placement.check_form(state)?);
+            return Ok(placement.check_form(state, &Landmarks::for_next_placement(state))?);
         }
         (Phase::Frozen { session }, ReconfigurationCommand::ReadyTranscript(ready)) => {
             ready.certified.session_id == session.session_id

@@ -1,87 +1,18 @@
-//! Selecting the preferred leaders and the first leader of an epoch.
+//! The preferred leaders and the first leader of a new epoch.
 //!
 //! No rule here breaks a tie by index, account or key, so choosing those gains nothing.
 
-use std::cmp::Reverse;
-
 use handoff_types::{
-    Domain, EpochState, Hash, Header, LeaderPreference, Placement, PublicKey, Switch, Threshold,
+    Domain, EpochState, Hash, Header, LeaderPreference, PublicKey, Switch, Threshold,
     UNKNOWN_ROUND_TRIP_MS, Validator, ValidatorIndex, ValidatorSet,
 };
 
-/// A validator whose score is within this of a selected one's is selected too.
-const SCORE_TOLERANCE_MS: u16 = 5;
-
-fn iter_indices(validators: &ValidatorSet) -> std::ops::Range<ValidatorIndex> {
-    0..validators.get_members().len() as ValidatorIndex
-}
-
-/// Returns the value of the first item at which the items so far hold more than 1/3 of stake.
-fn find_value_at_one_third(
-    validators: &ValidatorSet,
-    items: impl IntoIterator<Item = (u16, ValidatorIndex)>,
-) -> Option<u16> {
-    let (required, mut stake) = (validators.get_required_stake(Threshold::OneThird), 0);
-    items.into_iter().find_map(|(value, index)| {
-        stake += validators.sum_stake([index]);
-        (stake >= required).then_some(value)
-    })
-}
-
-/// Returns the highest round trip that more than 1/3 of stake reaches or exceeds. If all validators
-/// are listed, the others are a quorum, so this is the round trip to a quorum.
-fn find_quorum_round_trip(
-    validators: &ValidatorSet,
-    round_trips: impl Iterator<Item = (u16, ValidatorIndex)>,
-) -> u16 {
-    let mut round_trips: Vec<_> = round_trips.collect();
-    round_trips.sort_unstable_by_key(|(round_trip_ms, _)| Reverse(*round_trip_ms));
-    find_value_at_one_third(validators, round_trips).unwrap_or(0)
-}
-
-/// Returns the round trip between `candidate` and a quorum, as the other validators report it.
-///
-/// The reporters hold more than 2/3 of stake, so more than 1/3 is on each side of the result, which
-/// therefore lies between two honest values. That needs the candidate's stake too, which counts at
-/// its own round trip to a quorum. Its report can thus raise its score, but never lower it.
-fn compute_score(
-    validators: &ValidatorSet,
-    placement: &Placement,
-    candidate: ValidatorIndex,
-) -> u16 {
-    let round_trips = placement.reports.iter().map(|report| {
-        let get_round_trip = |index| report.get_round_trip_ms(validators, index);
-        if report.reporter != candidate {
-            return (get_round_trip(candidate), report.reporter);
-        }
-        let others = iter_indices(validators).filter(|index| *index != candidate);
-        (find_quorum_round_trip(validators, others.map(|it| (get_round_trip(it), it))), candidate)
-    });
-    find_quorum_round_trip(validators, round_trips)
-}
-
-/// Returns the highest score that a preferred leader may have.
-fn compute_score_limit(validators: &ValidatorSet, scores_ms: &[u16]) -> u16 {
-    let mut scores: Vec<_> = scores_ms.iter().copied().zip(0..).collect();
-    scores.sort_unstable();
-    let score_ms = find_value_at_one_third(validators, scores).unwrap_or(UNKNOWN_ROUND_TRIP_MS);
-    score_ms.saturating_add(SCORE_TOLERANCE_MS)
-}
-
-/// Scores the validators by `placement`, which [`crate::match_command`] has accepted.
-pub fn apply_placement(validators: &ValidatorSet, placement: &Placement) -> LeaderPreference {
-    let scores_ms: Vec<_> =
-        iter_indices(validators).map(|index| compute_score(validators, placement, index)).collect();
-    let limit_ms = compute_score_limit(validators, &scores_ms);
-    let is_preferred = |index: &ValidatorIndex| scores_ms[usize::from(*index)] <= limit_ms;
-    let leaders = iter_indices(validators).filter(is_preferred).collect();
-    LeaderPreference { sequence: placement.sequence + 1, scores_ms, leaders }
-}
+use crate::placement::{iter_indices, select_best_scores};
 
 /// Maps the preference of `outgoing` to `incoming` by account.
 ///
 /// If every validator was preferred, so are the joiners. If the remaining leaders hold 1/3 of stake
-/// or less, the next best scores are added.
+/// or less, the best scores of `incoming` replace them.
 pub fn transfer_preference(
     preference: &LeaderPreference,
     outgoing: &ValidatorSet,
@@ -102,10 +33,7 @@ pub fn transfer_preference(
     if incoming.sum_stake(leaders.iter().copied())
         < incoming.get_required_stake(Threshold::OneThird)
     {
-        // The remaining leaders have the best scores, so the limit includes them.
-        let limit_ms = compute_score_limit(incoming, &scores_ms);
-        let is_preferred = |index: &ValidatorIndex| scores_ms[usize::from(*index)] <= limit_ms;
-        leaders = iter_indices(incoming).filter(is_preferred).collect();
+        leaders = select_best_scores(incoming, &scores_ms);
     }
     LeaderPreference { sequence: 0, scores_ms, leaders }
 }

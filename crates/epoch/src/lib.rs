@@ -16,6 +16,7 @@
 mod commands;
 mod leaders;
 mod machine;
+mod placement;
 mod trust;
 
 pub use commands::{CommandError, match_command, verify_command};

@@ -7,11 +7,13 @@ use handoff_types::merkle::Frontier;
 use handoff_types::{
     AccountId, Block, ChainHead, Epoch, EpochState, EpochSummary, Genesis, GenesisError,
     HandoffStatement, Hash, Header, Height, KeySession, LeaderPreference, MultiSignature,
-    Parameters, Phase, Position, ReconfigurationCommand, Round, Switch, Transaction, ValidatorSet,
+    Parameters, Phase, Placement, Position, ReconfigurationCommand, Round, RulesVersion, Switch,
+    Transaction, ValidatorSet,
 };
 
-use crate::leaders::{apply_placement, select_first_leader, transfer_preference};
+use crate::leaders::{select_first_leader, transfer_preference};
 use crate::match_command;
+use crate::placement::compute_preference;
 
 /// The log and the application, as the state machine uses them.
 pub trait BlockExecutor {
@@ -82,7 +84,7 @@ impl EpochMachine {
     /// Applies the committed block for which [`EpochState::is_next_block`] holds.
     pub fn apply_block(
         &mut self,
-        Block { header, payload }: &Block,
+        block @ Block { header, payload }: &Block,
         parameters: &Parameters,
         executor: &mut impl BlockExecutor,
     ) -> EpochTransition {
@@ -98,8 +100,12 @@ impl EpochMachine {
         let freeze = self.freeze_if_due(is_requested, parameters, executor);
         executor.execute_transactions(&self.state, timestamp_ms, &payload.transactions);
         let restart = self.restart_session(&executor.take_dropped_validators());
-        let command = payload.command.as_ref();
-        let applied = command.and_then(|it| self.apply_command(header, it, executor.get_log()));
+        let applied = payload.command.as_ref().and_then(|command| match command {
+            ReconfigurationCommand::Placement(placement) => {
+                self.apply_placement(placement, block.get_rules_version())
+            }
+            _ => self.apply_command(header, command, executor.get_log()),
+        });
         let entry = self.enter_epoch_if_due(executor.get_log());
         entry.or(applied).or(restart).or(freeze).unwrap_or(EpochTransition::None)
     }
@@ -153,6 +159,16 @@ impl EpochMachine {
         Some(EpochTransition::SessionRestarted)
     }
 
+    fn apply_placement(
+        &mut self,
+        placement: &Placement,
+        rules_version: RulesVersion,
+    ) -> Option<EpochTransition> {
+        let preference = compute_preference(&self.state, placement, rules_version)?;
+        self.make_state_mut().leader_preference = preference;
+        Some(EpochTransition::LeadersSelected)
+    }
+
     fn apply_command(
         &mut self,
         header: &Header,
@@ -161,11 +177,6 @@ impl EpochMachine {
     ) -> Option<EpochTransition> {
         match_command(&self.state, command).ok()?;
         Some(match (self.state.phase.clone(), command) {
-            (Phase::Active, ReconfigurationCommand::Placement(placement)) => {
-                let preference = apply_placement(self.state.get_validators(), placement);
-                self.make_state_mut().leader_preference = preference;
-                EpochTransition::LeadersSelected
-            }
             (Phase::Frozen { session }, ReconfigurationCommand::ReadyTranscript(ready)) => {
                 let (transcript, readiness) =
                     (ready.certified.transcript.clone(), ready.readiness.clone());

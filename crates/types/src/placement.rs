@@ -1,14 +1,12 @@
 //! Round-trip reports, and the preferred leaders that they determine.
 //!
 //! A report stores a table of distinct round trips and one table index for each validator. The
-//! index has fewer bits in a large set, so that reports from all validators fit 512 KiB.
+//! index has fewer bits in a large set. Only [`Landmarks`] report.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{Hash, Signature};
 
-use crate::{
-    CertificateError, Domain, EpochState, Threshold, ValidatorIndex, ValidatorSet, check_stake,
-};
+use crate::{CertificateError, Domain, EpochState, Landmarks, ValidatorIndex, ValidatorSet};
 
 /// The round trip to a validator that did not answer, and the score of one without reports.
 pub const UNKNOWN_ROUND_TRIP_MS: u16 = u16::MAX;
@@ -134,6 +132,8 @@ pub enum PlacementError {
     Order,
     #[error("the reporter index is {reporter}, expected less than {validator_count}")]
     Reporter { reporter: ValidatorIndex, validator_count: usize },
+    #[error("validator {reporter} is not a landmark of this placement")]
+    Landmark { reporter: ValidatorIndex },
     #[error("the report of validator {reporter} does not list {validator_count} round trips")]
     Length { reporter: ValidatorIndex, validator_count: usize },
     #[error("the report of validator {reporter} is not signed for this epoch and sequence number")]
@@ -142,7 +142,7 @@ pub enum PlacementError {
     Stake(#[from] CertificateError),
 }
 
-/// The command that selects the preferred leaders: reports from more than 2/3 of stake.
+/// The command that selects the preferred leaders: reports from enough of the [`Landmarks`].
 ///
 /// More reports give better scores, so a proposer should include all that it has.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -164,7 +164,11 @@ impl Placement {
     }
 
     /// Checks everything but the signatures.
-    pub fn check_form(&self, state: &EpochState) -> Result<(), PlacementError> {
+    pub fn check_form(
+        &self,
+        state: &EpochState,
+        landmarks: &Landmarks,
+    ) -> Result<(), PlacementError> {
         let (expected, actual) = (state.start_block_hash, self.start_block_hash);
         if actual != expected {
             return Err(PlacementError::StartBlock { expected, actual });
@@ -179,7 +183,10 @@ impl Placement {
         let validators = state.get_validators();
         self.reports.iter().try_for_each(|report| report.check_form(validators))?;
         let reporters = self.reports.iter().map(|report| report.reporter);
-        Ok(check_stake(validators, reporters, Threshold::TwoThirds)?)
+        if let Some(reporter) = reporters.clone().find(|index| landmarks.get_weight(*index) == 0) {
+            return Err(PlacementError::Landmark { reporter });
+        }
+        Ok(landmarks.check_reporters(reporters)?)
     }
 }
 

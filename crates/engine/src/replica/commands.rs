@@ -9,8 +9,8 @@ use std::time::Duration;
 use handoff_epoch::match_command;
 use handoff_mempool::{BlockArrivals, InclusionBound, InclusionTimer, Lateness};
 use handoff_types::{
-    Epoch, EpochState, Phase, Placement, PlacementError, PublicKey, ReconfigurationCommand,
-    RoundTripReport, Threshold, ValidatorIndex, check_stake, compute_transfer_time,
+    Epoch, EpochState, Landmarks, Phase, Placement, PlacementError, PublicKey,
+    ReconfigurationCommand, RoundTripReport, ValidatorIndex, compute_transfer_time,
     get_encoded_size,
 };
 
@@ -19,7 +19,7 @@ use handoff_types::{
 const FIRST_PLACEMENT_AGE_MS: u64 = 2000;
 const MAX_PLACEMENT_INTERVAL_MS: u64 = 10 * 60 * 1000;
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
-/// Once a quorum has reported, the leader waits this long for the others.
+/// Once enough landmarks have reported, the leader waits this long for the others.
 const REPORT_GRACE_PERIOD: Duration = Duration::from_millis(400);
 /// In one locality, reports start once some validator has been unreachable for this long.
 const MIN_REPORTED_ABSENCE: Duration = Duration::from_secs(30);
@@ -156,7 +156,7 @@ impl CommandPool {
         is_due
     }
 
-    /// Verifies the first report of each validator for the next placement of `state`.
+    /// Verifies the first report of each landmark for the next placement of `state`.
     pub fn add_report(
         &mut self,
         state: &EpochState,
@@ -164,15 +164,13 @@ impl CommandPool {
         now: Duration,
     ) -> Result<(), PlacementError> {
         if let Entry::Vacant(entry) = self.reports.entry(report.reporter) {
+            let landmarks = Landmarks::for_next_placement(state);
+            if landmarks.get_weight(report.reporter) == 0 {
+                return Err(PlacementError::Landmark { reporter: report.reporter });
+            }
             report.verify(state)?;
             entry.insert(report);
-            if check_stake(
-                state.get_validators(),
-                self.reports.keys().copied(),
-                Threshold::TwoThirds,
-            )
-            .is_ok()
-            {
+            if landmarks.check_reporters(self.reports.keys().copied()).is_ok() {
                 self.placement_due_at.get_or_insert(now + REPORT_GRACE_PERIOD);
             }
         }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use handoff_types::{Threshold, UNKNOWN_ROUND_TRIP_MS, ValidatorIndex};
+use handoff_types::{Landmarks, Threshold, UNKNOWN_ROUND_TRIP_MS, ValidatorIndex};
 
 use super::Replica;
 use crate::{Host, Message};
@@ -69,7 +69,9 @@ impl Replica {
         else {
             return;
         };
-        if !self.commands.start_report(&live.state, self.chain.get_head().timestamp_ms, now) {
+        if !self.commands.start_report(&live.state, self.chain.get_head().timestamp_ms, now)
+            || Landmarks::for_next_placement(&live.state).get_weight(voter.membership.index) == 0
+        {
             return;
         }
         let convert_to_ms =

@@ -9,9 +9,10 @@ use handoff_ledger::testing::{
 use handoff_signer::Signer;
 use handoff_types::merkle::Frontier;
 use handoff_types::{
-    Block, CertifiedTranscript, EpochState, Genesis, Header, LeaderPreference, MultiSignature,
-    Payload, Phase, Placement, ReadyTranscript, ReconfigurationCommand, RoundTripReport,
-    SignedHandoff, Stake, Switch, Term, Transaction, Validator, ValidatorIndex, ValidatorSet,
+    Block, CertifiedTranscript, EpochState, Genesis, Header, Landmarks, LeaderPreference,
+    MultiSignature, Payload, Phase, Placement, ReadyTranscript, ReconfigurationCommand,
+    RoundTripReport, SignedHandoff, Stake, Switch, Term, Transaction, Validator, ValidatorIndex,
+    ValidatorSet,
 };
 
 pub static GENESIS: LazyLock<Genesis> =
@@ -56,6 +57,7 @@ pub struct Fixture {
     pub term: Term,
     pub timestamp_ms: u64,
     pub proposer: ValidatorIndex,
+    pub is_legacy: bool,
 }
 
 impl Fixture {
@@ -66,8 +68,14 @@ impl Fixture {
         state.leader_preference = LeaderPreference::for_whole_set(&validators);
         state.session.recipients = Arc::new(validators.clone());
         let executor = Executor { log: Frontier::default(), next_validators: validators };
-        let mut fixture =
-            Self { machine, executor, term: Term::FIRST, timestamp_ms: START_TIME_MS, proposer: 0 };
+        let mut fixture = Self {
+            machine,
+            executor,
+            term: Term::FIRST,
+            timestamp_ms: START_TIME_MS,
+            proposer: 0,
+            is_legacy: false,
+        };
         fixture.apply_block(None);
         fixture
     }
@@ -82,7 +90,10 @@ impl Fixture {
             proposer: self.proposer,
             ..Header::default()
         };
-        let block = Block { header, payload: Arc::new(Payload { command, ..Payload::default() }) };
+        let block = Block {
+            header,
+            payload: Arc::new(Payload { command, is_legacy: self.is_legacy, ..Payload::default() }),
+        };
         self.machine.apply_block(&block, &GENESIS.spec.parameters, &mut self.executor)
     }
 
@@ -120,12 +131,17 @@ impl Fixture {
         while !matches!(self.advance_phase(), EpochTransition::EpochEntered { .. }) {}
     }
 
-    /// Returns signed reports of all validators. `get_round_trip_ms` takes the seeds of the reporter
+    /// Returns signed reports of all landmarks. `get_round_trip_ms` takes the seeds of the reporter
     /// and of the target.
     pub fn build_placement(&self, get_round_trip_ms: impl Fn(u64, u64) -> u16) -> Placement {
         let state = &self.machine.state;
         let seeds: Vec<_> = state.get_validators().get_members().iter().map(get_seed).collect();
-        let reports = seeds.iter().zip(0..).map(|(&reporter, index)| {
+        let landmarks = Landmarks::for_next_placement(state);
+        let reporters = seeds
+            .iter()
+            .zip(0..)
+            .filter(|(_, index)| self.is_legacy || landmarks.get_weight(*index) > 0);
+        let reports = reporters.map(|(&reporter, index)| {
             let row_ms: Vec<_> = seeds.iter().map(|&it| get_round_trip_ms(reporter, it)).collect();
             RoundTripReport::new(state, index, &row_ms, |it| {
                 derive_keys(reporter).expose_identity_key().sign(it)

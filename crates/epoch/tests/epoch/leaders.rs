@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use handoff_epoch::{EpochTransition, select_first_leader, verify_command};
-use handoff_types::limits::{MAX_PLACEMENT_BYTES, MAX_VALIDATORS};
+use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
     Hash, Header, Placement, ReconfigurationCommand, RoundTripReport, Switch, Term,
     UNKNOWN_ROUND_TRIP_MS, ValidatorSet, decode, encode,
@@ -119,11 +119,13 @@ fn reports_of_the_largest_sets_fit_the_limit_and_select_the_same_regions() {
         let noisy =
             fixture.build_placement(|first, second| ((first * 31 + second * 17) % 997) as u16);
         let bytes = encode(&ReconfigurationCommand::Placement(Arc::new(noisy)));
-        assert!(bytes.len() <= MAX_PLACEMENT_BYTES, "{count} validators: {} bytes", bytes.len());
+        assert!(bytes.len() <= 110_000, "{count} validators: {} bytes", bytes.len());
         decode::<ReconfigurationCommand>(&bytes).unwrap();
-        fixture.apply_placement(fixture.build_placement(get_wan_round_trip_ms));
-        let expected: Vec<_> = (0..count).filter(|seed| seed % 5 < 2).collect();
-        assert_eq!(fixture.list_preferred_seeds(), expected, "{count} validators");
+        for _ in 0..5 {
+            fixture.apply_placement(fixture.build_placement(get_wan_round_trip_ms));
+            let expected: Vec<_> = (0..count).filter(|seed| seed % 5 < 2).collect();
+            assert_eq!(fixture.list_preferred_seeds(), expected, "{count} validators");
+        }
     }
 }
 
@@ -195,4 +197,74 @@ fn sampled_first_leader_is_preferred_and_depends_only_on_the_group_key() {
     assert_eq!(counts[1] + counts[2], 4000);
     let expected = 4000 * incoming.sum_stake([1]) / incoming.sum_stake([1, 2]);
     assert!(counts[1].abs_diff(expected) < 120, "{counts:?}, expected {expected} at index 1");
+}
+
+/// Returns the percentage of the preferred leaders' stake that liars with 30% of the stake hold. They
+/// report 0 ms to each other and `extra_ms` too much to the others, and answer `delay_ms` late.
+fn compute_liar_percent(fixture: &mut Fixture, extra_ms: u16, delay_ms: u16) -> usize {
+    let is_liar = |seed: u64| seed / 5 % 10 < 3;
+    fixture.apply_placement(fixture.build_placement(|reporter, target| {
+        let round_trip_ms = get_wan_round_trip_ms(reporter, target);
+        match (is_liar(reporter), is_liar(target)) {
+            (true, true) => 0,
+            (true, false) => round_trip_ms + extra_ms,
+            (false, true) => round_trip_ms + delay_ms,
+            (false, false) => round_trip_ms,
+        }
+    }));
+    let seeds = fixture.list_preferred_seeds();
+    100 * seeds.iter().filter(|seed| is_liar(**seed)).count() / seeds.len()
+}
+
+#[test]
+fn false_round_trips_give_liars_no_more_than_their_share_of_the_terms() {
+    for count in [50, 150, 500] {
+        let mut fixture = Fixture::new(build_equal_set(0..count));
+        for (extra_ms, delay_ms) in [(0, 0), (20, 0), (1000, 0), (1000, 15)] {
+            let [legacy_percent, percent] = [true, false].map(|is_legacy| {
+                fixture.is_legacy = is_legacy;
+                compute_liar_percent(&mut fixture, extra_ms, delay_ms)
+            });
+            assert!(
+                percent <= 30 && legacy_percent > 45,
+                "{count} validators, {extra_ms} ms, {delay_ms} ms: {percent}%, and {legacy_percent}% in release 0.4.0"
+            );
+        }
+    }
+}
+
+#[test]
+fn only_a_block_of_release_0_4_0_may_have_reports_from_all_of_a_large_set() {
+    let mut fixture = Fixture::new(build_equal_set(0..200));
+    fixture.is_legacy = true;
+    let placement = fixture.build_placement(get_wan_round_trip_ms);
+    let command = ReconfigurationCommand::Placement(Arc::new(placement.clone()));
+    let error = verify_command(&fixture.machine.state, &command).unwrap_err();
+    assert!(error.to_string().contains("is not a landmark"), "{error}");
+    for (is_legacy, expected) in
+        [(false, EpochTransition::None), (true, EpochTransition::LeadersSelected)]
+    {
+        fixture.is_legacy = is_legacy;
+        assert_eq!(fixture.apply_placement(placement.clone()), expected);
+    }
+}
+
+#[test]
+fn a_third_of_a_large_set_can_neither_block_a_placement_nor_make_others_unreachable() {
+    let mut fixture = Fixture::new(build_equal_set(0..301));
+    let validators = fixture.machine.state.get_validators().clone();
+    // Validators 0 to 99 are faulty, and validator 0 has stopped.
+    for is_silent in [true, false].repeat(10) {
+        let mut placement = fixture.build_placement(|reporter, target| {
+            if reporter < 100 || target == 0 { UNKNOWN_ROUND_TRIP_MS } else { 1 }
+        });
+        placement
+            .reports
+            .retain(|report| !is_silent || get_seed(&validators[report.reporter]) >= 100);
+        assert_eq!(fixture.apply_placement(placement), EpochTransition::LeadersSelected);
+        let scores_ms = &fixture.machine.state.leader_preference.scores_ms;
+        for (member, score_ms) in validators.get_members().iter().zip(scores_ms) {
+            assert_eq!(*score_ms == UNKNOWN_ROUND_TRIP_MS, get_seed(member) == 0);
+        }
+    }
 }
