@@ -68,3 +68,38 @@ proposer leaves the set. Blocks of 0.3.0 keep the old rule, because the first le
 
 The proposer chooses which reports to include, and so can move each score within the honest values. A joiner has no score
 until the first placement of its epoch.
+
+## False reports, and landmarks (0.5.0)
+
+"Only between honest values" was too weak. Liars with 30% of stake report 0 ms to each other and 1 s to the rest. Their own scores fall to
+the honest median and all others rise to the honest maximum, so they are nearly all of the best third.
+
+No rule can tell a distant region from a group that lies. But liars cannot separate two validators in one location, since the honest
+majority sees both at the same distance. So the selection now adds every validator that at most a threshold of stake reports as farther
+than some preferred one. A model of 100 validators, 30 of them liars, ran 60 networks of each kind. The liars took the best of eight strategies:
+with or without the 1 s, 15 ms of delay in their own answers, and a proposer that omits 33 honest reports. Each cell has the liars' mean share of
+the preferred terms, and in parentheses the preferred leaders' mean round trip to a quorum in ms when nobody lies.
+
+| Rule | Five regions | 5 to 12 random regions | No clusters |
+| --- | --- | --- | --- |
+| Everyone leads | 30% (181) | 30% (116) | 30% (124) |
+| Scores only, as in 0.4.0 | 68% (136) | 76% (95) | 83% (100) |
+| One round of additions, threshold 1/3 | 35% (136) | 33% (96) | 49% (101) |
+| Until none is left, 1/3 | 32% (136) | 32% (96) | 38% (101) |
+| **Until none is left, 40%** | 32% (136) | 31% (97) | 32% (102) |
+
+I expected the repetition to spread over a network without clusters, and it costs 2 ms. Two ideas failed on paper. Widening when the two
+reports of a pair disagree misses liars that agree with each other. Comparing distances in both directions lets liars escape by answering late.
+
+Stake that really is in the best location still leads more than its share of the whole set: six of the eight US validators of a set of 20 get
+75% of the terms without lying. Only preferring everyone prevents that, for 45 ms.
+
+For the size, landmarks could be the targets or the reporters. As targets, every validator would state its own location, inactivity would go
+unseen, and 1,000 signatures alone are 74 KB. So above 160 validators, 160 draws by stake report on everyone. 30% of stake exceeds a third of
+independent draws in 17% of samples and 40% in 0.3%, which is the second reason for that threshold.
+
+**A wrong first version** drew independently. Asia and South America hold just over a third of the stake, one sample gave them less, and Europe
+became preferred. The draws are now stratified by the previous scores. The first placement of a chain has no scores, and keeps that noise.
+
+At 1,000 validators a placement has 70 KB instead of 464 KB. On a loaded machine it took 7 ms to verify, and 7 to 11 ms to apply. The pairwise
+comparison took 44 ms with 128-bit weights, until 16-bit shares let it vectorize.
