@@ -46,6 +46,7 @@ async fn values_persist_through_handoffs_a_catch_up_and_a_restart() -> Result<()
     assert_eq!(error.get_code(), Some(ErrorCode::UnknownAccount));
     let outcome = commit_action(0, Action::SetStake { stake: Stake(1) }).await?;
     assert_eq!(outcome, Outcome::Rejected(Rejection::NoEffect));
+    assert!(!Rejection::NoEffect.to_string().contains("governance"));
     let account_path = format!("/v1/accounts/{}", nodes[0].node.account);
     let ledger_paths = ["", "/balance", "/proof"].map(|suffix| format!("{account_path}{suffix}"));
     for path in ledger_paths.iter().map(String::as_str).chain(["/v1/governance"]) {

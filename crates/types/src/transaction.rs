@@ -354,7 +354,10 @@ pub enum Rejection {
          committed; check late_handoff in `handoff governance show`, or use a leave or a proposal"
     )]
     HandoffNotLate,
-    #[error("it would change nothing; the proposal may have passed (`handoff governance show`)")]
+    #[error(
+        "it would change nothing: the application lacks the action, or the proposal has passed \
+         or does not apply to the current epoch"
+    )]
     NoEffect,
     #[error("the changed parameters would be out of range; docs/operations.md lists the ranges")]
     InvalidParameters,

@@ -126,7 +126,10 @@ impl Api {
             Resolution::UnknownAccount => {
                 let message = match self.node.get_snapshot().get_parameters().transaction_fee.0 {
                     0 => "the sender has never been credited and has no stake".into(),
-                    fee => format!("the sender's balance is below the transaction fee of {fee}"),
+                    fee => format!(
+                        "the sender's balance is below the transaction fee of {fee}, or its \
+                         validator must wait a minute for another free entry"
+                    ),
                 };
                 Err(Error::new(ErrorCode::UnknownAccount, message))
             }
