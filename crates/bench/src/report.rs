@@ -45,6 +45,7 @@ pub struct Report {
     pub max_gate_ms: Option<f64>,
     pub term_timeout_count: u64,
     pub takeover_count: u64,
+    pub requests_per_transfer: Option<f64>,
     pub transcript_bytes: usize,
     pub cpu_seconds: f64,
     pub max_rss_mib: f64,
@@ -218,9 +219,22 @@ impl Report {
         self.refusal_latency =
             Percentiles::compute(refused.map(|s| s.finished_us.saturating_sub(s.scheduled_us)));
         self.refused = self.refusal_latency.count;
+        self.requests_per_transfer = self.compute_requests_per_transfer(submissions);
         self.load_start_time_ms = convert_to_ms(load_us.start);
         self.load_seconds = convert_to_ms(load_us.end - load_us.start) / 1000.0;
         self.latency_series = latencies.build_series(load_us);
+    }
+
+    /// Each other submission counts as one request, so its retries make the result slightly too high.
+    fn compute_requests_per_transfer(&self, submissions: &[Submission]) -> Option<f64> {
+        let is_valid = |submission: &&Submission| {
+            matches!(submission.kind, SubmissionKind::Transfer | SubmissionKind::Refused)
+        };
+        let valid_count = submissions.iter().filter(is_valid).count();
+        let other_count = (submissions.len() - valid_count) as u64;
+        let request_count: u64 = self.drivers.iter().map(|driver| driver.request_count).sum();
+        (valid_count > 0)
+            .then(|| request_count.saturating_sub(other_count) as f64 / valid_count as f64)
     }
 
     fn add_stages(&mut self, scraper: &Scraper, windows_us: &[Range<u64>], latencies: &Latencies) {

@@ -44,6 +44,9 @@ pub struct RunIdentity {
 pub struct DriverReport {
     pub index: u16,
     pub submissions: usize,
+    /// How often it put a transaction in an HTTP request, with hedges and retries.
+    #[serde(default)]
+    pub request_count: u64,
     pub cpu_seconds: f64,
     pub send_delay: Percentiles,
     /// The most by which this driver's times are off on the first driver's clock.

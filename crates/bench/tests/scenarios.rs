@@ -284,6 +284,7 @@ async fn three_drivers_share_the_load_and_one_history() {
     let submission_count: u64 = counts.iter().sum();
     assert_eq!(report["checked"]["acknowledgements"], submission_count);
     assert_eq!(report["checked"]["log_entries"], submission_count);
+    assert!(report["requests_per_transfer"].as_f64().unwrap() >= 1.0);
 }
 
 #[tokio::test]
