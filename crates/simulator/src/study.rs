@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use handoff_engine::ReplicaStatus;
 use handoff_types::{Epoch, ReconfigurationCommand};
 
 use crate::machine::parse_positive_number;
@@ -114,7 +115,7 @@ pub fn run_study(
     let nodes = Vec::from_iter(0..simulation.get_node_count());
     simulation.start_probes(&nodes, SECOND.div_f64(study.rate));
     simulation.probes.has_failover = true;
-    let initial_timeout_count = simulation.count_term_timeouts();
+    let initial_counts = simulation.count_failed_terms();
     simulation.run_for(SECOND)?;
     let timeline = Timeline { start: simulation.now, ..Timeline::default() };
     let mut run = StudyRun { simulation, timeline, nodes, study, regions };
@@ -130,10 +131,14 @@ pub fn run_study(
 
     let StudyRun { mut simulation, timeline, .. } = run;
     let summary = simulation.finish_probes(MAX_LATENCY)?;
+    let final_counts = simulation.count_failed_terms();
+    let [timeout_count, takeover_count] =
+        [0, 1].map(|index| final_counts[index].saturating_sub(initial_counts[index]));
     let report = StudyReport {
         fault,
         summary,
-        timeout_count: simulation.count_term_timeouts().saturating_sub(initial_timeout_count),
+        timeout_count,
+        takeover_count,
         transfers: std::mem::take(&mut simulation.probes.answered_transfers),
         timeline,
         phases,
@@ -164,12 +169,16 @@ impl Simulation {
         Ok(())
     }
 
-    /// Returns the count of the median node, which ignores the timeouts of the faulty ones.
-    fn count_term_timeouts(&self) -> u64 {
-        let get_count = |node| self.get_status(node).map_or(0, |status| status.timeout_count);
-        let mut counts: Vec<_> = (0..self.get_node_count()).map(get_count).collect();
-        counts.sort_unstable();
-        counts[counts.len() / 2]
+    /// Returns the timeouts and the takeovers of the median node, which ignores the faulty ones.
+    fn count_failed_terms(&self) -> [u64; 2] {
+        let counters: [fn(&ReplicaStatus) -> u64; 2] =
+            [|status| status.timeout_count, |status| status.takeover_count];
+        counters.map(|counter| {
+            let get_count = |node| self.get_status(node).map_or(0, counter);
+            let mut counts: Vec<_> = (0..self.get_node_count()).map(get_count).collect();
+            counts.sort_unstable();
+            counts[counts.len() / 2]
+        })
     }
 
     fn is_switch_proposed(&self) -> bool {

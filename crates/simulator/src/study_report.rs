@@ -61,6 +61,7 @@ pub struct StudyReport {
     pub summary: LatencySummary,
     /// The number of terms that timed out under load.
     pub timeout_count: u64,
+    pub takeover_count: u64,
     /// From the submission to the answer of each transfer, in the order of the answers.
     pub(crate) transfers: Vec<Range<Duration>>,
     pub(crate) timeline: Timeline,
@@ -117,7 +118,8 @@ impl StudyReport {
 
 impl fmt::Display for StudyReport {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self { fault, summary, timeout_count, timeline, phases: [steady, handoff], .. } = self;
+        let Self { fault, summary, timeout_count, takeover_count, timeline, .. } = self;
+        let [steady, handoff] = &self.phases;
         let (frozen_at, gap) = (self.get_freeze_time(), self.find_longest_gap());
         let get_offset_ms = |time: Duration| time.as_millis() as i64 - frozen_at.as_millis() as i64;
         let Percentiles { p50, p99, .. } = self.summarize_steady_state();
@@ -142,7 +144,8 @@ impl fmt::Display for StudyReport {
             formatter,
             "{summary}\n  \
              {fault:?}: steady p50 {p50}, p99 {p99}; handoff p99 {handoff_p99}; worst window p99 \
-             {worst_p99}; gap {gap_ms}; gate {gate_ms}; {timeout_count} timeouts\n  \
+             {worst_p99}; gap {gap_ms}; gate {gate_ms}; {timeout_count} timeouts, \
+             {takeover_count} takeovers\n  \
              ms after the freeze: transcript {transcript}, switch {switch}, boundary {boundary}, \
              gap {gap_start}; leaders {leaders}\n  \
              p99 of each {SERIES_STEP:?} from 1 s before the freeze: {series:?}\n  \
