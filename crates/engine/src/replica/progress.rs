@@ -151,7 +151,9 @@ impl Replica {
 
     pub(super) fn update_sync_status(&mut self, host: &mut dyn Host) {
         let (max_age, now) = (STALE_AFTER + 2 * self.get_base_timeout(), host.get_time().monotonic);
+        // A nonce in the tail recovers only the epoch that is ending, which makes no node current.
         let is_current = super::recovery::has_recovered(&self.epochs.current, &self.safety)
+            && self.safety.has_recovered_any_key()
             && self.progress.last_live_commit_at.is_some_and(|at| now < at + max_age);
         if std::mem::replace(&mut self.progress.is_current, is_current) != is_current {
             tracing::info!(is_current, height = %self.chain.get_head().height, "the sync status changed");

@@ -1,7 +1,7 @@
 //! Keys that move between machines, and disks that are older than they seem.
 
 use handoff_consensus::ConsensusMessage;
-use handoff_engine::{Message, RecoveryState};
+use handoff_engine::{Message, RecoveryState, ReplicaStatus};
 use handoff_types::Epoch;
 
 use crate::{
@@ -180,4 +180,36 @@ fn the_wait_for_an_absent_validator_is_not_repeated_in_the_next_epoch() -> Outco
     let duration = measure_restart_in_handoff(&[2])?;
     assert!((30 * SECOND..38 * SECOND).contains(&duration), "{duration:?}");
     Ok(())
+}
+
+/// An operator who sees such a node as current may stop another validator, and with it the next epoch.
+#[test]
+fn a_node_whose_nonce_committed_in_the_tail_is_not_current_before_its_next_nonce() -> Outcome {
+    let mut config = Config::with_default_parameters(9, vec![1; 4]);
+    config.chain.epoch_duration_ms = 3000;
+    let mut simulation = start_configured_network(config)?;
+    let node = (simulation.find_leader().unwrap() + 1) % 4;
+    simulation.inject_fault(&[node], Fault::Kill, Duration::from_millis(10))?;
+    simulation.set_filter(move |packet| {
+        drop_if(packet.sender == node && matches!(packet.content, Content::Consensus(_)))
+    });
+    wait_for_phase(&mut simulation, 0, Stage::KeyCommitted)?;
+    // Without votes, the leader proposes the switch and then the tail, which takes the nonce.
+    for (muted_node, duration_ms) in [(Some(node), 60), (None, 1000)] {
+        simulation.set_filter(move |packet| {
+            let is_vote = matches!(packet.content, Content::Consensus(Message::Consensus(_)));
+            drop_if(is_vote || Some(packet.sender) == muted_node)
+        });
+        simulation.run_for(Duration::from_millis(duration_ms))?;
+    }
+    simulation.set_filter(|_| drop_if(false));
+
+    let wait_for_status = |simulation: &mut Simulation, is_match: fn(&ReplicaStatus) -> bool| {
+        simulation
+            .run_until(TIMEOUT, |simulation| simulation.get_status(node).is_some_and(is_match))
+    };
+    wait_for_status(&mut simulation, |status| status.is_current)?;
+    wait_for_status(&mut simulation, |status| status.view.get_epoch() == Epoch(1))?;
+    assert_eq!(simulation.get_status(node).unwrap().recovery, RecoveryState::Recovered);
+    simulation.finish().map(drop)
 }
