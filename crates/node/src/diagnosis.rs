@@ -122,21 +122,27 @@ fn describe_disk(usage: &DiskUsage) -> String {
 impl Diagnosis {
     pub(crate) fn describe_chain_stop(&self) -> Option<String> {
         let duration = format_duration(self.chain_stopped_for_ms?);
+        let (restarted, absent): (Vec<_>, Vec<_>) = (self.missing_validators.iter().cloned())
+            .partition(|validator| validator.reason == AbsenceReason::Recovering);
+        let (absent_stake, total_stake) = (sum_stake(&absent).0, self.total_stake.0);
         // The validators that this node does not hear may be a quorum by themselves.
-        let is_isolated = self.missing_stake.0 * 3 > self.total_stake.0 * 2;
+        let is_isolated = absent_stake * 3 > total_stake * 2;
         let alternative = if is_isolated { ", or this node is cut off from it" } else { "" };
-        let absence = describe_absence(&self.missing_validators, self.total_stake);
-        let validators = self.missing_validators.iter();
-        let awaiting_stake =
-            sum_stake(validators.filter(|it| it.reason == AbsenceReason::AwaitingNonce));
-        let advice = match awaiting_stake.0 * 3 >= self.total_stake.0 {
-            true => {
-                ". A third or more awaits a nonce, so no restart helps: \
-                     see \"Recover a stopped chain\" in the runbook"
-            }
-            false => "",
-        };
-        Some(format!("the chain has been stopped for {duration}{alternative}: {absence}{advice}"))
+        let absence = describe_absence(&absent, self.total_stake);
+        let mut text = format!("the chain has been stopped for {duration}{alternative}: {absence}");
+        let awaiting =
+            absent.iter().filter(|validator| validator.reason == AbsenceReason::AwaitingNonce);
+        if sum_stake(awaiting).0 * 3 >= total_stake {
+            text += ". A third or more awaits a nonce, so no restart helps: \
+                     see \"Recover a stopped chain\" in the runbook";
+        } else if !restarted.is_empty() && absent_stake * 3 < total_stake {
+            let percent = 100.0 * sum_stake(&restarted).0 as f64 / total_stake as f64;
+            text += &format!(
+                ". The validators that have restarted hold {percent:.1}%, and resume after \
+                 waiting up to 30 s for the others"
+            );
+        }
+        Some(text)
     }
 }
 
@@ -436,7 +442,9 @@ impl DiagnosisMonitor {
                 _ => &[][..],
             };
             tracing::warn!("{message}");
-            for it in validators.iter().take(MAX_LOGGED_VALIDATORS) {
+            // At a launch, the other validators are still starting.
+            let max_count = if now < LOG_INTERVAL { 0 } else { MAX_LOGGED_VALIDATORS };
+            for it in validators.iter().take(max_count) {
                 let (account, stake, reason) = (it.account, it.stake.0, it.reason.get_name());
                 tracing::warn!(%account, stake, address = it.address, reason, "missing validator");
             }

@@ -109,7 +109,9 @@ impl Node {
     }
 
     pub(crate) fn is_ready(&self, replica: &ReplicaStatus) -> bool {
-        replica.is_current && self.find_health_fault(replica).is_none()
+        // The diagnosis follows the replica by one check, and no status may contradict itself.
+        let has_stopped = self.latest.diagnosis.borrow().chain_stopped_for_ms.is_some();
+        replica.is_current && !has_stopped && self.find_health_fault(replica).is_none()
     }
 }
 

@@ -517,3 +517,32 @@ async fn a_lossy_recovery_retires_the_key_and_light_clients_refuse_the_other_log
     assert_eq!((status.local_epoch, status.freeze_timestamp_ms), (Epoch(1), None));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_launch_that_waits_for_one_validator_calls_only_that_one_missing() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let (nodes, node) = (&cluster.nodes, cluster.get_node(0));
+    start_nodes(&nodes[..3]).await?;
+    let expected = "1 validator is missing, with 25.0% of the stake (1000 of 4000). \
+                    The validators that have restarted hold 75.0%";
+    wait_until(async || {
+        node.check_readiness().await.is_err_and(|error| error.to_string().contains(expected))
+    })
+    .await?;
+
+    nodes[3].start_process().await?;
+    let deadline = Instant::now() + TIMEOUT;
+    let mut status = node.get_status().await?;
+    while !status.is_ready && Instant::now() < deadline {
+        status = node.get_status().await?;
+    }
+    assert_eq!(
+        (status.is_ready, status.chain_stopped_for_ms),
+        (true, None),
+        "{:?}",
+        status.warnings
+    );
+    let log = std::fs::read_to_string(nodes[0].get_log_path())?;
+    assert!(!log.contains("missing validator"), "{log}");
+    Ok(())
+}
