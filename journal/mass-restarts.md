@@ -54,3 +54,21 @@ The clients' backoff probably sets the tail.
 
 `4a8be64` with 81 of 150 nodes killed and then paused, seeds 8401 to 8403, beside five busy cores. The longest gaps were 237, 535 and 466 ms,
 the worst p99 of any 3 s was 440, 3,031 and 1,025 ms, and the slowest node served again after 3.7, 7.3 and 3.7 s. The second run was not traced. Release 0.3.0 was not run beside these.
+
+## The wait of 30 s after a power loss
+
+With a fifth of the stake rolled back, the rest is below 90%, and waited 30 s although every node was running. If the switch then committed, the wait could
+repeat: a joiner cannot resume before its epoch, and its timer started at the last commit.
+
+The wait only lets absent validators deliver certificates that expose an unnoticed rollback. In the [model](model-check.md), intact records are safe without
+any wait, and no wait makes an unnoticed rollback safe.
+
+| Option | Result |
+| --- | --- |
+| Count answers without a record toward the 90% | Rejected. A node would skip the wait with fewer records heard than it might have had |
+| Count the 30 s from the start of the process | Rejected. A node that had spent them catching up would resume on the first quorum |
+| **Skip the wait once every validator has answered, and sum the stalls** | Chosen. No further answer could have come |
+
+Ten processes were killed during a handoff, and 20% of the stake was rolled back. All were ready in the next epoch after 30.4, 30.4 and 30.2 s with
+0.4.0, and after 2.2, 2.1 and 2.1 s with this rule, in alternating runs on a busy machine. Those runs had no joiner. The second wait
+reproduced only in the simulator, with a joiner that the next quorum needs.

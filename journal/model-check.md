@@ -72,9 +72,47 @@ No counterexample to the corrected rules. The 41 default tests took 21 s on two 
 | One transcript, legacy switch | 0 | 1 | 87,584 | default |
 | Competing transcripts, a dropped member | 2 | 2 | 57,305,686 | ignored |
 
-Each of 26 weakened rules has a counterexample of 4 to 21 steps, which `--nocapture` prints. The two `Rule` enums list them.
+Each of the first 26 weakened rules has a counterexample of 4 to 21 steps, which `--nocapture` prints. The two `Rule` enums list them.
 Seventeen are forks, one delays progress, and eight violate an invariant of the switch. Two of the forks show that each
 half of the rollback condition is necessary, even if the validator adopts every honest peer's lock and abandoned term.
+
+## Takeover, the certified term and the operators' plan
+
+Two designs let a standby replace a silent leader without a view change: it proposes the term's last round (block H), also from the
+epoch's root, or it continues the term at the next round. The product does the second.
+
+I expected to add steps for both. None was needed: blocks have no proposer here, and a term's first block could already be its last. Every
+state count above stayed the same. What the model lacked was evidence that it reaches those executions, so each check now requires that either of two
+blocks of one round can commit, and with handovers, that H from the root can win against the leader's block and lose against it.
+
+The operators' plan had only a proof on paper. It is now a step, and every check has the invariant that a plan from two intact records covers
+all signatures and commits. The switch model got a takeover block, which may replace the switch or any block of the tail.
+
+| New check | Terms, blocks in a term, blocks | Distinct states | Run |
+| --- | --- | --- | --- |
+| Two lost records, then a plan | 4, 1, 2 | 421,950 | default |
+| | 4, 1, 3 | 10,326,704 | ignored |
+| All restart, one has a detected rollback, and the others resume without a wait | 2, 2, 2 | 386,528 | default |
+| | 2, 2, 3 | 10,363,956 | ignored |
+| | 3, 1, 2 | 8,502,132 | ignored |
+| Switch with a takeover and one restart | | 9,736,874 | default |
+| With two restarts | | 22,475,720 | ignored |
+| With one restart and competing transcripts | | 188,398,448 | ignored, 613 s |
+
+All hold, and so do the earlier ignored checks with the plan's invariant. Nine more weakened rules have counterexamples:
+
+| Weakened rule | Result | Steps |
+| --- | --- | --- |
+| A voter follows a takeover that branches below its last vote but not below its lock | Fork | 8 |
+| A voter returns to the leader's branch after a vote for H | Fork | 10 |
+| A validator signs a timeout one term early, to end a split vote sooner | Fork with one lost disk | 18 |
+| The live epochs share one certified term | Fork with one lost disk | 18 |
+| A vote raises the certified term | The plan misses a signature | 4 |
+| The plan abandons no term beyond the records; or has no lock | Fork | 11; 15 |
+| The next epoch starts from a takeover of the tail; or that takeover ends the tail | Two roots; two logs | 15; 17 |
+
+The early timeout was part of the first design. A nonce in term t abandons only t, so a lost timeout of t + 1 can join a
+certificate after its signer has committed a block of t + 1. A complaint promises nothing, and may be sent early.
 
 ## Wrong guesses
 
@@ -83,7 +121,7 @@ half of the rollback condition is necessary, even if the validator adopts every 
 - I expected a fork if a term hands over after an unmarked block. There was none in two terms of four blocks, and the
   proof without recovery does not use the mark.
 - The refusal of a last vote in an abandoned term as an anchor is not needed either. The model omits it.
-- The limit of one term ahead is not a safety rule. Without it, the checker refutes only the bound on progress.
+- The limit of one term ahead prevents no fork that the checker found. Without it, the bound on progress and the plan's coverage fail.
 - The switch model with competing keys and two restarts did not finish in 30 s. The default tests vary one at a time.
 
 ## Limits
