@@ -17,6 +17,7 @@ use tracing::{debug, warn};
 
 use crate::attestation::Attester;
 use crate::context::Context;
+use crate::dealing::Dealer;
 use crate::handoff::Session;
 use crate::proposal::Proposal;
 use crate::schedule::{Backoff, double, get_aggregator_delay, get_sum_delay, is_small};
@@ -35,6 +36,8 @@ pub(crate) struct Aggregation {
     examined_dealers: BTreeSet<ValidatorIndex>,
     held_dealers: BTreeSet<ValidatorIndex>,
     request_backoff: Backoff,
+    /// When the first request is sent early, because the dealings have stopped arriving.
+    early_request_at: Option<Duration>,
     /// The total stake of the small dealers.
     small_stake: u128,
     /// When the held dealings, which reach the threshold, are summed.
@@ -53,6 +56,7 @@ impl Aggregation {
             examined_dealers: BTreeSet::new(),
             held_dealers: BTreeSet::new(),
             request_backoff: Backoff { deadline, attempt_count: 0 },
+            early_request_at: None,
             small_stake: dealers.sum_stake(small),
             sum_at: None,
             proposal: None,
@@ -83,12 +87,10 @@ impl Aggregation {
         // While dealings keep arriving, more dealers would only compete with them for CPU.
         let (now, step_timeout) = (context.now, context.local.step_timeout);
         let is_first_wave = self.request_backoff.attempt_count == 0;
-        self.request_backoff.deadline =
-            if is_first_wave && self.can_silent_dealers_be_faulty(session, context) {
-                now + step_timeout / 5
-            } else {
-                self.request_backoff.deadline.max(now + step_timeout / 2)
-            };
+        self.request_backoff.deadline = self.request_backoff.deadline.max(now + step_timeout / 2);
+        if is_first_wave && self.can_silent_dealers_be_faulty(session, context) {
+            self.early_request_at = Some(now + context.get_quiet_period());
+        }
     }
 
     /// A small dealer is useful only while small dealers can supply the missing stake.
@@ -130,14 +132,14 @@ impl Aggregation {
 
     /// When the dealings are summed, or more are requested. It may be in the past.
     pub fn get_deadline(&self) -> Option<Duration> {
-        let has_dealings = self.proposal.is_none() && !self.held_dealers.is_empty();
-        has_dealings.then(|| self.sum_at.unwrap_or(self.request_backoff.deadline))
+        self.sum_at.or(self.early_request_at)
     }
 
     /// Takes the next step that is due. Returns whether another may follow at once.
     pub fn advance(
         &mut self,
         session: &Session,
+        dealer: &mut Dealer,
         attester: &mut Attester,
         context: &mut Context,
     ) -> bool {
@@ -150,7 +152,8 @@ impl Aggregation {
         let (rank, step_timeout) = (session.get_rank(index, context), context.local.step_timeout);
         let hold_until = attester.first_received_at.map(|at| at + HOLD_STEP_COUNT * step_timeout);
         let delay = get_aggregator_delay(rank, context.local);
-        if context.now < hold_until.unwrap_or(session.started_at) + delay {
+        let is_first = hold_until.is_none() && delay.is_zero();
+        if !is_first && !context.has_expired(hold_until.unwrap_or(session.started_at) + delay) {
             return false;
         }
         if let Some(verified) = attester.get_first_candidate() {
@@ -162,6 +165,12 @@ impl Aggregation {
             return true;
         }
         if !self.aggregator.has_required_stake() {
+            // The time that its own dealing takes tells this node whether the others are late.
+            if context.has_expired(self.request_backoff.deadline)
+                && dealer.create_dealing(session, context)
+            {
+                return true;
+            }
             self.request_dealings(session, context);
             return false;
         }
@@ -183,7 +192,7 @@ impl Aggregation {
                 dealers
                     .into_iter()
                     .for_each(|dealer| self.exclude_dealer(session, dealer, context));
-                self.request_backoff.deadline = Duration::ZERO;
+                self.early_request_at = Some(context.now);
             }
             Err(cause) => {
                 warn!(epoch, %cause, "the sum of valid dealings is unusable");
@@ -193,8 +202,11 @@ impl Aggregation {
     }
 
     fn request_dealings(&mut self, session: &Session, context: &mut Context) {
+        if self.early_request_at.take_if(|at| context.now >= *at).is_some() {
+            self.request_backoff.deadline = Duration::ZERO;
+        }
         let interval = context.local.step_timeout;
-        let Some(attempt) = self.request_backoff.start_attempt(context.now, interval) else {
+        let Some(attempt) = self.request_backoff.start_attempt(context, interval) else {
             return;
         };
         let dealers = &session.key_session.dealers;

@@ -214,12 +214,13 @@ impl Attester {
     pub fn verify_candidate(&mut self, session: &Session, context: &mut Context) -> bool {
         let (now, step_timeout) = (context.now, context.local.step_timeout);
         // For one step timeout, a valid candidate makes those of later aggregators unnecessary.
-        let is_recent = self.first_received_at.is_some_and(|at| now < at + step_timeout);
+        let is_recent =
+            self.first_received_at.is_some_and(|at| !context.has_expired(at + step_timeout));
         let position_limit = self.earliest_position.filter(|_| is_recent).unwrap_or(usize::MAX);
         let mut aggregators = session.collector_order.iter().enumerate().take(position_limit);
         let next = aggregators.find_map(|(position, aggregator)| {
             let slot = self.slots.get_mut(aggregator).filter(|slot| slot.pending.is_some())?;
-            slot.backoff.start_attempt(now, 2 * step_timeout)?;
+            slot.backoff.start_attempt(context, 2 * step_timeout)?;
             Some((position, *aggregator, slot.pending.take()?))
         });
         let Some((position, aggregator, (hash, transcript))) = next else { return false };

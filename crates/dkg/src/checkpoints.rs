@@ -221,7 +221,7 @@ impl Checkpoints {
         let Some(Unsigned { height, checkpoint, part, backoff }) = &mut self.unsigned else {
             return;
         };
-        let Some(attempt) = backoff.start_attempt(context.now, context.local.step_timeout) else {
+        let Some(attempt) = backoff.start_attempt(context, context.local.step_timeout) else {
             return;
         };
         // If a remote signer fails, each attempt asks it again.

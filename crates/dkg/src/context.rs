@@ -10,15 +10,20 @@ use handoff_types::{
 };
 use tracing::warn;
 
-use crate::{Envelope, Event, Message};
+use crate::lag::LagEstimator;
+use crate::{DkgProfile, Envelope, Event, Message};
+
+/// An answer follows up to this many heavy steps of other nodes, such as a dealing and two sums.
+const LAGS_PER_TIMEOUT: u32 = 3;
 
 /// The state that the roles share and that outlives every epoch.
 pub(crate) struct Local {
     pub keyring: Keyring,
     pub randomness: Randomness,
     pub is_replica_ready: bool,
-    pub has_shared_cores: bool,
+    pub profile: DkgProfile,
     pub step_timeout: Duration,
+    pub lag_estimator: LagEstimator,
     /// Validators that sent something invalid in this epoch. Their messages are dropped.
     pub excluded_identities: BTreeSet<PublicKey>,
     pub events: Vec<Event>,
@@ -34,6 +39,24 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
+    fn get_lag(&self) -> Duration {
+        self.local.lag_estimator.get_lag(self.now)
+    }
+
+    /// Returns the time by which this node's lag extends every timeout.
+    pub fn get_timeout_extension(&self) -> Duration {
+        LAGS_PER_TIMEOUT * self.get_lag()
+    }
+
+    /// Returns the time without a further answer after which the first answers count as complete.
+    pub fn get_quiet_period(&self) -> Duration {
+        (self.local.step_timeout + self.get_lag()) / 5
+    }
+
+    pub fn has_expired(&self, deadline: Duration) -> bool {
+        self.now.saturating_sub(self.get_timeout_extension()) >= deadline
+    }
+
     pub fn find_own_index(&self, validators: &ValidatorSet) -> Option<ValidatorIndex> {
         self.local.keyring.find_membership(validators).map(|membership| membership.index)
     }

@@ -20,17 +20,28 @@ pub(crate) struct Dealer {
     has_started: bool,
     /// The aggregators that wait for the dealing.
     recipients: BTreeSet<ValidatorIndex>,
-    /// When each aggregator's next request is answered: a response is far larger than a request.
-    next_response_at: BTreeMap<ValidatorIndex, Duration>,
+    /// When each aggregator was last sent the dealing.
+    sent_at: BTreeMap<ValidatorIndex, Duration>,
 }
 
 impl Dealer {
+    /// Ignores a request that may have crossed the dealing, which is far larger.
     pub fn handle_request(&mut self, aggregator: ValidatorIndex, context: &Context) {
-        let next_response_at = self.next_response_at.entry(aggregator).or_default();
-        if context.now >= *next_response_at {
-            *next_response_at = context.now + context.local.step_timeout / 2;
+        let interval = context.local.step_timeout / 2;
+        if self.sent_at.get(&aggregator).is_none_or(|at| context.has_expired(*at + interval)) {
             self.recipients.insert(aggregator);
         }
+    }
+
+    /// Creates this node's dealing unless it exists. Returns whether it did any work.
+    pub fn create_dealing(&mut self, session: &Session, context: &mut Context) -> bool {
+        let member = context.local.keyring.find_membership(&session.key_session.dealers);
+        let Some(member) = member.filter(|_| self.dealing.is_none()) else { return false };
+        let randomness = &mut context.local.randomness;
+        self.dealing =
+            Some(member.keys.create_dealing(&session.dkg_session, member.index, randomness));
+        debug!(epoch = session.key_session.epoch.0, "dealt");
+        true
     }
 
     /// Deals if an aggregator needs it. Returns whether it did any work.
@@ -51,14 +62,10 @@ impl Dealer {
         if self.recipients.is_empty() {
             return false;
         }
-        let dealing = self.dealing.get_or_insert_with(|| {
-            let randomness = &mut context.local.randomness;
-            let dealing =
-                member.keys.create_dealing(&session.dkg_session, member.index, randomness);
-            debug!(epoch = session.key_session.epoch.0, "dealt");
-            dealing
-        });
+        self.create_dealing(session, context);
+        let Some(dealing) = &self.dealing else { return false };
         let message = Message::Dealing { session_id: session.get_id(), dealing: dealing.clone() };
+        self.sent_at.extend(self.recipients.iter().map(|recipient| (*recipient, context.now)));
         context.send(dealers, std::mem::take(&mut self.recipients), message);
         true
     }

@@ -18,8 +18,7 @@ use crate::context::Context;
 use crate::dealing::Dealer;
 use crate::key::CommittedKey;
 use crate::schedule::{
-    GATE_FANOUT, double, get_aggregator_delay, get_first_dealers_percent, get_verification_delay,
-    order_gate_collectors,
+    GATE_FANOUT, double, get_aggregator_delay, get_verification_delay, order_gate_collectors,
 };
 use crate::switch::SwitchPreparation;
 use crate::{DkgStatus, Message, Progress};
@@ -62,9 +61,8 @@ impl Session {
 
     pub fn select_first_dealers(&self, context: &Context) -> &[ValidatorIndex] {
         let dealers = &self.key_session.dealers;
-        let percent = get_first_dealers_percent(context.local);
+        let percent = context.local.profile.first_dealers_percent;
         let stake = (dealers.get_total_stake() * percent).div_ceil(100);
-        let stake = stake.max(dealers.get_required_stake(Threshold::OneHalf));
         context.select_prefix(dealers, &self.stake_order, stake)
     }
 
@@ -336,7 +334,7 @@ impl TranscriptRoles {
         let has_candidate = attester.get_first_candidate().is_some();
         let has_work = certifier.advance(session, attester, context)
             || attester.verify_candidate(session, context)
-            || aggregation.advance(session, attester, context)
+            || aggregation.advance(session, dealer, attester, context)
             || dealer.send_dealing(session, has_candidate, context);
         attester.send_readiness(session, context);
         has_work

@@ -12,9 +12,11 @@ mod dealing;
 mod early;
 mod handoff;
 mod key;
+mod lag;
 mod message;
 mod partials;
 mod participant;
+mod profile;
 mod proposal;
 mod schedule;
 mod signatures;
@@ -23,5 +25,6 @@ mod switch;
 
 pub use message::{Envelope, MESSAGE_FORMAT_VERSION, Message, Progress};
 pub use participant::{Event, Participant};
+pub use profile::DkgProfile;
 pub use schedule::order_gate_collectors;
 pub use status::{DkgPhase, DkgStatus};

@@ -21,11 +21,9 @@ use crate::context::{Context, Local};
 use crate::early::{EarlyMessages, ReceivedMessage};
 use crate::handoff::Handoff;
 use crate::key::CommittedKey;
-use crate::schedule::{
-    CHECKPOINT_STAGGER, FIRST_CHECKPOINT_STAGGER, MIN_STEP_TIMEOUT, estimate_step_timeout,
-    get_stagger_delay,
-};
-use crate::{DkgPhase, DkgStatus, Envelope, MESSAGE_FORMAT_VERSION, Message};
+use crate::lag::LagEstimator;
+use crate::schedule::{MIN_STEP_TIMEOUT, estimate_step_timeout, get_stagger_delay};
+use crate::{DkgPhase, DkgProfile, DkgStatus, Envelope, MESSAGE_FORMAT_VERSION, Message};
 
 /// During a handoff, how often timers and connections are examined.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -85,14 +83,15 @@ fn get_message_phase(view: &EpochState) -> DkgPhase {
 }
 
 impl Participant {
-    /// `has_shared_cores` spreads the validators' work over time, which lengthens the gate but keeps
-    /// the latency of transfers low when they run on one machine (`journal/one-machine-latency.md`).
-    pub fn new(keyring: Keyring, randomness: Randomness, has_shared_cores: bool) -> Self {
+    /// # Panics
+    /// If a number in `profile` is out of range.
+    pub fn new(keyring: Keyring, randomness: Randomness, profile: DkgProfile) -> Self {
         let local = Local {
             keyring,
             randomness,
             is_replica_ready: false,
-            has_shared_cores,
+            profile: profile.assert_valid(),
+            lag_estimator: LagEstimator::default(),
             step_timeout: MIN_STEP_TIMEOUT,
             excluded_identities: BTreeSet::new(),
             events: Vec::new(),
@@ -102,13 +101,13 @@ impl Participant {
     }
 
     /// Replaces the keyring, and decrypts the shares again with it.
-    pub fn set_keyring(&mut self, keyring: Keyring) {
+    pub fn set_keyring(&mut self, keyring: Keyring, now: Time) {
         self.local.keyring = keyring;
         if let Some(state) = &mut self.state {
             state.key.erase_shares();
             state.handoff.iter_mut().for_each(Handoff::erase_shares);
         }
-        self.deadline = Some(Duration::ZERO);
+        self.schedule_call(now.monotonic);
     }
 
     /// Moves to a committed view. Views may be skipped, and one that is not newer is ignored.
@@ -137,13 +136,13 @@ impl Participant {
         }
         state.deliver_loopback(context);
         self.state = Some(state);
-        self.deadline = Some(now);
+        self.schedule_call(now);
     }
 
     /// Tells whether the replica has recovered and is near the head, as `Ready` requires.
     pub fn set_ready(&mut self, is_ready: bool, now: Time, _transport: &mut dyn Transport) {
         self.local.is_replica_ready = is_ready;
-        self.deadline = Some(now.monotonic);
+        self.schedule_call(now.monotonic);
     }
 
     /// How long after its commit this node should compute a checkpoint and sign it.
@@ -151,7 +150,12 @@ impl Participant {
         self.state.as_ref().map_or(Duration::ZERO, |state| {
             let next_epoch = state.view.get_next_epoch().map(|(next, _)| next);
             let is_first = next_epoch.is_some() || !state.checkpoints.has_signed();
-            let interval = if is_first { FIRST_CHECKPOINT_STAGGER } else { CHECKPOINT_STAGGER };
+            let profile = &self.local.profile;
+            let interval = if is_first {
+                profile.first_checkpoint_stagger
+            } else {
+                profile.checkpoint_stagger
+            };
             let validators = next_epoch.unwrap_or(&state.view).get_validators();
             get_stagger_delay(validators, interval, &self.local)
         })
@@ -169,7 +173,7 @@ impl Participant {
             self.local.step_timeout = estimate_step_timeout(state.view.get_validators(), transport);
         }
         self.checkpoint_queue.push(checkpoint);
-        self.deadline = Some(now.monotonic);
+        self.schedule_call(now.monotonic);
     }
 
     /// Accepts any bytes. Its cost is linear in their length.
@@ -193,12 +197,20 @@ impl Participant {
         let message = ReceivedMessage { peer: peer.clone(), envelope, size_bytes: bytes.len() };
         state.route_message(message, context);
         state.deliver_loopback(context);
-        self.deadline = Some(now);
+        self.schedule_call(now);
+    }
+
+    /// Keeps a deadline that has passed, because the next call measures the lag from it.
+    fn schedule_call(&mut self, now: Duration) {
+        self.deadline = Some(self.deadline.map_or(now, |deadline| deadline.min(now)));
     }
 
     /// Does what is due, including at most one expensive item. If more is due, the deadline is `now`.
     pub fn handle_timeout(&mut self, now: Time, transport: &mut dyn Transport) {
-        self.deadline = None;
+        if let Some(deadline) = self.deadline.take() {
+            let lag = now.monotonic.saturating_sub(deadline);
+            self.local.lag_estimator.record_lag(lag, now.monotonic);
+        }
         let Some(state) = &mut self.state else { return };
         let (now, epoch, local) = (now.monotonic, state.view.get_epoch(), &mut self.local);
         let context = &mut Context { now, epoch, local, transport };
@@ -218,7 +230,10 @@ impl Participant {
                 poll_at,
                 handoff_at,
                 state.key.get_deferral(now),
-                state.checkpoints.get_deadline(),
+                state
+                    .checkpoints
+                    .get_deadline()
+                    .map(|at| now.max(at + context.get_timeout_extension())),
             ];
             deadlines.into_iter().flatten().min()
         };

@@ -4,6 +4,7 @@
 //! transcript if it lacks it, so a handoff that waits for an absent validator costs little traffic.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use handoff_crypto::Transcript;
 use handoff_types::{Hash, KeySession, Peer, PublicKey, Threshold, ValidatorIndex, ValidatorSet};
@@ -15,8 +16,8 @@ use crate::context::Context;
 use crate::handoff::Session;
 use crate::schedule::Backoff;
 
-/// Among validators that share cores, this much responsive incoming stake gets the candidate first.
-const FIRST_RECIPIENTS_PERCENT: u128 = 72;
+/// From this transmission on, all validators get the candidate, even if few of the first answered.
+const FIRST_BROADCAST_ATTEMPT: u32 = 3;
 
 pub(crate) struct Proposal {
     transcript: Transcript,
@@ -25,12 +26,15 @@ pub(crate) struct Proposal {
     is_adopted: bool,
     /// Dealers whose dealings were expected and had not arrived when the candidate was made.
     silent_dealers: BTreeSet<PublicKey>,
-    /// The validators that were sent the transcript.
+    /// The validators that were sent the transcript, or an offer of an adopted one.
     informed: BTreeSet<PublicKey>,
     /// The validators that may request the transcript, once for each offer.
     offered: BTreeSet<PublicKey>,
-    /// The stake that had signed `Ready` when the first resend was last postponed.
+    /// The stake that had signed `Ready` at the last call.
     ready_stake: u128,
+    /// When the validators beyond the first verifiers get the candidate, unless another one answers.
+    broadcast_at: Option<Duration>,
+    is_broadcast: bool,
     backoff: Backoff,
 }
 
@@ -56,6 +60,8 @@ impl Proposal {
             informed: BTreeSet::new(),
             offered: BTreeSet::new(),
             ready_stake: 0,
+            broadcast_at: None,
+            is_broadcast: false,
             backoff: Backoff::default(),
         }
     }
@@ -75,42 +81,34 @@ impl Proposal {
     ) {
         let is_certified = certifier.has_command();
         let signatures = certifier.get_or_insert_signatures(session, self.hash, context);
+        let KeySession { dealers, recipients, .. } = &session.key_session;
+        // Further verifiers compete with the first for CPU time. They are needed only if the answers
+        // stop after enough of them to show that the silent validators are not merely slow.
         let ready_stake = signatures.readiness.get_stake();
-        self.postpone_first_resend(&session.key_session.recipients, ready_stake, context);
-        let Some(attempt) = self.backoff.start_attempt(context.now, context.local.step_timeout)
-        else {
+        if ready_stake > std::mem::replace(&mut self.ready_stake, ready_stake)
+            && ready_stake >= recipients.get_required_stake(Threshold::OneThird)
+        {
+            self.broadcast_at = Some(context.now + context.get_quiet_period());
+        }
+        if !is_certified && self.broadcast_at.take_if(|at| context.now >= *at).is_some() {
+            self.is_broadcast = true;
+            let mut signers = self.select_signers(session, signatures, context);
+            signers.retain(|identity| !self.informed.contains(identity));
+            self.send_candidate(session, signers, context);
+        }
+        let Some(attempt) = self.backoff.start_attempt(context, context.local.step_timeout) else {
             return;
         };
+        self.is_broadcast |= attempt >= FIRST_BROADCAST_ATTEMPT;
         // The next aggregators get the candidate so that they hold back.
         let attesters = signatures.attestations.get_signers();
         let mut collectors = session.select_collectors(attempt + 1, context);
         collectors.retain(|index| !attesters.contains(*index));
-        let mut recipients: Vec<_> =
-            iter_identities(&session.key_session.dealers, collectors).collect();
+        let mut identities: Vec<_> = iter_identities(dealers, collectors).collect();
         if !is_certified {
-            recipients.extend(self.select_signers(session, signatures, attempt, context));
+            identities.extend(self.select_signers(session, signatures, context));
         }
-        self.send_candidate(session, recipients, context);
-    }
-
-    /// On shared cores, further recipients would compete for CPU time with those that still verify.
-    /// So the first resend waits for a pause in the answers, and for a longer one before a majority.
-    fn postpone_first_resend(
-        &mut self,
-        recipients: &ValidatorSet,
-        ready_stake: u128,
-        context: &Context,
-    ) {
-        if context.local.has_shared_cores
-            && self.backoff.attempt_count == 1
-            && ready_stake > self.ready_stake
-        {
-            self.ready_stake = ready_stake;
-            let has_majority = ready_stake >= recipients.get_required_stake(Threshold::OneHalf);
-            let step_timeout = context.local.step_timeout;
-            self.backoff.deadline =
-                context.now + if has_majority { step_timeout / 2 } else { step_timeout };
-        }
+        self.send_candidate(session, identities, context);
     }
 
     fn build_candidate(&self, session: &Session) -> Message {
@@ -129,7 +127,7 @@ impl Proposal {
             if !visited.insert(identity) || context.local.excluded_identities.contains(&identity) {
                 continue;
             }
-            if !self.is_adopted && self.informed.insert(identity) {
+            if self.informed.insert(identity) && !self.is_adopted {
                 full_recipients.push(identity);
             } else {
                 offer_recipients.push(identity);
@@ -146,30 +144,28 @@ impl Proposal {
         context.send_to_identities(offer_recipients, offer);
     }
 
-    /// Returns the recipients of one transmission, the most urgent first. It may repeat some.
+    /// Returns the verifiers whose signatures are missing, the most urgent first. It may repeat some.
     fn select_signers(
         &self,
         session: &Session,
         signatures: &CandidateSignatures,
-        attempt: u32,
         context: &Context,
     ) -> Vec<PublicKey> {
         let KeySession { dealers, recipients, .. } = &session.key_session;
-        let mut outgoing = signatures.attestations.list_missing();
-        let mut incoming = signatures.readiness.list_missing();
-        if attempt == 0 && context.local.has_shared_cores {
-            // The transcript's dealers have just responded, and hold more stake than is required.
-            let transcript_dealers = self.transcript.get_dealers();
-            outgoing.retain(|index| transcript_dealers.contains(index));
-            let mut responsive = incoming.clone();
-            responsive.retain(|index| {
-                !self.silent_dealers.contains(&recipients[*index].keys.identity_key)
-            });
-            let stake = recipients.get_total_stake() * FIRST_RECIPIENTS_PERCENT / 100;
-            let excess =
-                responsive.get(context.select_prefix(recipients, &responsive, stake).len());
-            incoming = incoming.into_iter().take_while(|index| Some(index) != excess).collect();
+        let percent = context.local.profile.first_verifiers_percent;
+        let mut signers = Vec::new();
+        for (set, pool) in
+            [(recipients, &signatures.readiness), (dealers, &signatures.attestations)]
+        {
+            let mut responsive = set.order_by_stake();
+            responsive
+                .retain(|index| !self.silent_dealers.contains(&set[*index].keys.identity_key));
+            let stake = (set.get_total_stake() * percent).div_ceil(100);
+            let first_count = context.select_prefix(set, &responsive, stake).len();
+            let end = responsive.get(first_count).filter(|_| !self.is_broadcast);
+            let verifiers = set.order_by_stake().into_iter().take_while(|index| Some(index) != end);
+            signers.extend(iter_identities(set, verifiers.filter(|index| pool.is_missing(*index))));
         }
-        iter_identities(recipients, incoming).chain(iter_identities(dealers, outgoing)).collect()
+        signers
     }
 }

@@ -22,12 +22,6 @@ pub(crate) const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(250);
 /// Limits how far slow peers can raise the step timeout.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(2);
-/// Between two validators' verifications of the committed transcript.
-const VERIFICATION_STAGGER: Duration = Duration::from_millis(25);
-/// Between two validators' computations of a state root.
-pub(crate) const CHECKPOINT_STAGGER: Duration = Duration::from_millis(4);
-/// The same for an epoch's first checkpoint, which ends the gate.
-pub(crate) const FIRST_CHECKPOINT_STAGGER: Duration = Duration::from_millis(1);
 /// How many aggregators start at the freeze.
 const FIRST_AGGREGATOR_COUNT: u32 = 3;
 /// How many of the first collectors are chosen for their location. Faulty validators can bias that
@@ -110,12 +104,6 @@ pub(crate) fn is_small(validators: &ValidatorSet, index: ValidatorIndex) -> bool
     validators.sum_stake([index]) * SMALL_STAKE_DIVISOR < validators.get_total_stake()
 }
 
-/// The reachable stake that deals unprompted. Validators that share cores add only a margin to the
-/// dealer threshold. Others add the 1/3 that may be faulty.
-pub(crate) fn get_first_dealers_percent(local: &Local) -> u128 {
-    if local.has_shared_cores { 53 } else { 84 }
-}
-
 /// When, after the freeze, the aggregator with `rank` reachable predecessors starts.
 ///
 /// Several start at once, so that a silent one costs no timeout. The delay is quadratic so that few
@@ -123,31 +111,27 @@ pub(crate) fn get_first_dealers_percent(local: &Local) -> u128 {
 /// many freeze blocks can make the first twenty ranks faulty.
 pub(crate) fn get_aggregator_delay(rank: usize, local: &Local) -> Duration {
     let rank = rank as u32;
-    let steps_per_rank = if local.has_shared_cores { 2 } else { 1 };
-    let linear_step_count = steps_per_rank * (rank + 1).saturating_sub(FIRST_AGGREGATOR_COUNT);
+    let linear_step_count =
+        local.profile.steps_per_rank * (rank + 1).saturating_sub(FIRST_AGGREGATOR_COUNT);
     local.step_timeout * (linear_step_count + rank * rank / 16)
 }
 
 /// How long an aggregator with enough dealings waits for a predecessor's candidate before it sums
-/// them. Only validators that share cores wait, since each further candidate takes their CPU time.
+/// them.
 pub(crate) fn get_sum_delay(rank: usize, local: &Local) -> Duration {
-    let rank = if local.has_shared_cores { (rank as u32).min(FIRST_AGGREGATOR_COUNT) } else { 0 };
-    local.step_timeout * rank / 3
+    let predecessor_count = (rank as u32).min(FIRST_AGGREGATOR_COUNT);
+    local.step_timeout * predecessor_count * local.profile.sum_delay_percent / 100
 }
 
 /// How long this node defers work that all of `validators` must do at the same point of the log.
 ///
-/// Validators that share cores would slow the rounds if they all worked at once. So they
-/// start by descending stake, `interval` apart, which reaches a threshold with the least work.
+/// They start by descending stake, `interval` apart, which reaches a threshold with the least work.
 /// Observers come last. `journal/one-machine-latency.md` has the gain, and the cost to the gate.
 pub(crate) fn get_stagger_delay(
     validators: &ValidatorSet,
     interval: Duration,
     local: &Local,
 ) -> Duration {
-    if !local.has_shared_cores {
-        return Duration::ZERO;
-    }
     let (order, member) = (validators.order_by_stake(), local.keyring.find_membership(validators));
     let rank = member.and_then(|member| order.iter().position(|index| *index == member.index));
     let step_count = order.len().min(MAX_STAGGER_STEPS);
@@ -161,8 +145,8 @@ pub(crate) fn get_verification_delay(validators: &ValidatorSet, local: &Local) -
     let member_count = validators.get_members().len();
     let quorum_count = count_largest(validators, Threshold::TwoThirds);
     let skipped_count = quorum_count * member_count.min(MAX_STAGGER_STEPS) / member_count;
-    get_stagger_delay(validators, VERIFICATION_STAGGER, local)
-        .saturating_sub(VERIFICATION_STAGGER * skipped_count as u32)
+    get_stagger_delay(validators, local.profile.verification_stagger, local)
+        .saturating_sub(local.profile.verification_stagger * skipped_count as u32)
 }
 
 /// A resend timer whose interval doubles up to [`MAX_RESEND_INTERVAL`]. It is due at first.
@@ -174,8 +158,9 @@ pub(crate) struct Backoff {
 
 impl Backoff {
     /// If the timer is due, restarts it and returns the number of earlier attempts.
-    pub fn start_attempt(&mut self, now: Duration, first_interval: Duration) -> Option<u32> {
-        if now < self.deadline {
+    pub fn start_attempt(&mut self, context: &Context, first_interval: Duration) -> Option<u32> {
+        let now = context.now;
+        if !context.has_expired(self.deadline) {
             return None;
         }
         let attempt = self.attempt_count;
@@ -197,7 +182,7 @@ impl PendingCommand {
     }
 
     pub fn emit_if_due(&mut self, context: &mut Context) {
-        if self.backoff.start_attempt(context.now, 2 * context.local.step_timeout).is_some() {
+        if self.backoff.start_attempt(context, 2 * context.local.step_timeout).is_some() {
             context.local.events.push(Event::Step(self.command.clone()));
         }
     }

@@ -66,10 +66,9 @@ impl SignaturePool {
         self.result.as_ref()
     }
 
-    /// The validators whose signatures could still complete the result, by descending stake.
-    pub fn list_missing(&self) -> Vec<ValidatorIndex> {
-        let is_missing = |index: &_| self.result.is_none() && !self.signatures.contains_key(index);
-        self.validators.order_by_stake().into_iter().filter(is_missing).collect()
+    /// Whether a signature of `signer` could still complete the result.
+    pub fn is_missing(&self, signer: ValidatorIndex) -> bool {
+        self.result.is_none() && !self.signatures.contains_key(&signer)
     }
 
     /// Verifies one sum if the signatures reach the threshold. Returns whether it did.

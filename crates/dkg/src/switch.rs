@@ -88,7 +88,7 @@ impl SwitchPreparation {
     ) -> bool {
         let interval = 2 * context.local.step_timeout;
         let Some(shares) = key.get_signing_shares() else { return false };
-        let Some(attempt) = self.endorsement_backoff.start_attempt(context.now, interval) else {
+        let Some(attempt) = self.endorsement_backoff.start_attempt(context, interval) else {
             return false;
         };
         if self.own_endorsement.is_none() {

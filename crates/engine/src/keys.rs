@@ -75,7 +75,7 @@ impl Actor for KeyManager {
                 self.next_status_at = now.monotonic;
             }
             KeysInput::Ready(is_ready) => self.participant.set_ready(is_ready, now, host),
-            KeysInput::Keyring(keyring) => self.participant.set_keyring(keyring),
+            KeysInput::Keyring(keyring) => self.participant.set_keyring(keyring, now),
             KeysInput::Snapshot(snapshot) => self.unsigned = Some(*snapshot),
         }
         Ok(())

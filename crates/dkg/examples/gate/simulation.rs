@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_crypto::hash_parts;
-use handoff_dkg::{Event, Participant, ceremony};
+use handoff_dkg::{DkgProfile, Event, Participant, ceremony};
 use handoff_epoch::{match_command, verify_command};
 use handoff_signer::{Keyring, OnlineKeys};
 use handoff_types::*;
@@ -229,8 +229,11 @@ pub fn measure_gate(scenario: &Scenario, seed: u64) -> Measurement {
     let mut links = Links { nodes, regions, sender: 0, outbox: Vec::new() };
     let create_node = |keys: Arc<OnlineKeys>| {
         let peer = Peer::new([keys.public.identity_key]);
-        let mut participant =
-            Participant::new(Keyring(vec![keys]), randomness.fork(), scenario.shared_cores);
+        let mut participant = Participant::new(
+            Keyring(vec![keys]),
+            randomness.fork(),
+            DkgProfile::for_host(scenario.shared_cores),
+        );
         participant.set_ready(true, Time::default(), &mut links);
         let (inbox, job, uplink_idle_at, downlink_idle_at) = Default::default();
         Node { participant, peer, inbox, job, uplink_idle_at, downlink_idle_at }

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_crypto::hash_parts;
+use handoff_crypto::{hash_parts, measure_verification_work};
 use handoff_dkg::{
-    DkgStatus, Envelope, Event, Message, Participant, ceremony, order_gate_collectors,
+    DkgProfile, DkgStatus, Envelope, Event, Message, Participant, ceremony, order_gate_collectors,
 };
 use handoff_epoch::{match_command, verify_command};
 use handoff_signer::{Keyring, OnlineKeys};
@@ -42,6 +42,7 @@ pub struct Node {
     /// How long after the others this node learns of a commit.
     pub commit_lag: Duration,
     pub signed: Option<Checkpoint>,
+    busy_until: Duration,
 }
 
 struct Outbox {
@@ -80,7 +81,9 @@ pub struct Cluster {
     pub is_committing: bool,
     /// While true, an epoch's tail lasts until [`Self::end_tail`].
     pub is_tail_extended: bool,
-    has_shared_cores: bool,
+    profile: DkgProfile,
+    /// The virtual time of one curve addition, in which all other cryptography is counted.
+    pub addition_duration: Duration,
     pub checkpoint: Checkpoint,
     pub randomness: Randomness,
     seed: u64,
@@ -90,7 +93,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts the genesis validators `0..stakes.len()` and observers up to `node_count`.
-    pub fn new(seed: u64, stakes: &[u64], node_count: usize) -> Self {
+    pub fn new(profile: DkgProfile, seed: u64, stakes: &[u64], node_count: usize) -> Self {
         println!("seed {seed}");
         let (spec, mut randomness) = (create_spec(stakes), Randomness::from_seed(seed));
         let keys: Vec<_> = (0..node_count).map(create_keys).collect();
@@ -104,6 +107,7 @@ impl Cluster {
             is_ready: true,
             commit_lag: Duration::ZERO,
             signed: None,
+            busy_until: Duration::ZERO,
         };
         let mut cluster = Self {
             now: Duration::ZERO,
@@ -116,7 +120,8 @@ impl Cluster {
             history: Vec::new(),
             is_committing: true,
             is_tail_extended: false,
-            has_shared_cores: true,
+            profile,
+            addition_duration: Duration::ZERO,
             randomness,
             seed,
             queue: BTreeMap::new(),
@@ -132,18 +137,12 @@ impl Cluster {
         *participant = Some(Participant::new(
             Keyring(vec![keys.clone()]),
             self.randomness.fork(),
-            self.has_shared_cores,
+            self.profile,
         ));
         *signed = None;
         self.set_ready(node, self.nodes[node].is_ready);
         self.schedule(Duration::ZERO, node, Input::View(self.view.clone()));
         self.schedule(Duration::ZERO, node, Input::Checkpoint(self.checkpoint.clone()));
-    }
-
-    /// Restarts all nodes with the schedule for separate machines.
-    pub fn use_separate_cores(&mut self) {
-        self.has_shared_cores = false;
-        (0..self.nodes.len()).for_each(|node| self.start_node(node));
     }
 
     pub fn stop_node(&mut self, node: usize) {
@@ -236,10 +235,13 @@ impl Cluster {
         let peers = peers.map(|peer| self.get_identity(peer)).collect();
         let mut outbox = Outbox { peers, round_trip: 2 * self.link_delay, sent: Vec::new() };
         let Some(participant) = &mut self.nodes[node].participant else { return };
-        call(participant, Time { monotonic: self.now, wall_ms: 0 }, &mut outbox);
+        let now = Time { monotonic: self.now, wall_ms: 0 };
+        let ((), work) = measure_verification_work(|| call(participant, now, &mut outbox));
         for event in participant.take_events() {
             self.handle_event(node, event);
         }
+        let cpu_time = self.addition_duration * work.addition_count as u32;
+        self.nodes[node].busy_until = self.now + cpu_time;
         for (identity, bytes) in outbox.sent {
             let recipient = (0..self.nodes.len()).find(|peer| self.get_identity(*peer) == identity);
             let (sender, recipient) = (node, recipient.expect("the recipient is connected"));
@@ -247,7 +249,8 @@ impl Cluster {
             let mut packet = Packet { sender, recipient, envelope: envelope.clone() };
             self.history.push(Packet { sender, recipient, envelope });
             if (self.filter)(&mut packet) {
-                self.send_bytes(sender, recipient, encode(&packet.envelope));
+                let input = Input::Message { sender, bytes: encode(&packet.envelope) };
+                self.schedule(cpu_time + self.link_delay, recipient, input);
             }
         }
     }
@@ -289,7 +292,10 @@ impl Cluster {
     /// Processes the next input or deadline up to `end`. Returns whether there was one.
     fn run_next(&mut self, end: Duration) -> bool {
         let deadlines = self.nodes.iter().enumerate().filter_map(|(node, state)| {
-            Some((state.participant.as_ref()?.get_deadline()?.max(self.now), Some(node)))
+            Some((
+                state.participant.as_ref()?.get_deadline()?.max(self.now).max(state.busy_until),
+                Some(node),
+            ))
         });
         let input_time = self.queue.first_key_value().map(|((time, _), _)| (*time, None));
         let next = deadlines.chain(input_time).min().filter(|(time, _)| *time <= end);
@@ -301,6 +307,10 @@ impl Cluster {
         } else if next.is_some()
             && let Some((_, (node, input))) = self.queue.pop_first()
         {
+            if self.nodes[node].busy_until > self.now {
+                self.schedule(self.nodes[node].busy_until - self.now, node, input);
+                return true;
+            }
             let identities: Vec<_> = (0..self.nodes.len()).map(|n| self.get_identity(n)).collect();
             self.call_node(node, |participant, now, outbox| match input {
                 Input::Message { sender, bytes } => {

@@ -1,11 +1,21 @@
 //! Runs participants with real cryptography over a simulated network and an ideal log.
 
+#![allow(clippy::duplicate_mod, reason = "the same tests run with each profile")]
+
 mod ceremony;
-mod checkpoints;
 mod cluster;
-mod faults;
 mod fixtures;
-mod handoffs;
 mod pauses;
-mod readiness;
-mod small_validators;
+mod profiles;
+
+#[path = "."]
+mod dedicated_cores {
+    const PROFILE: handoff_dkg::DkgProfile = handoff_dkg::DkgProfile::DEDICATED_CORES;
+    pub mod any_profile;
+}
+
+#[path = "."]
+mod shared_cores {
+    const PROFILE: handoff_dkg::DkgProfile = handoff_dkg::DkgProfile::SHARED_CORES;
+    pub mod any_profile;
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_dkg::{Message, order_gate_collectors};
+use handoff_dkg::{DkgProfile, Message, order_gate_collectors};
 use handoff_types::{Epoch, Hash};
 
 use crate::cluster::Cluster;
@@ -16,9 +16,8 @@ const LINK_DELAY: Duration = Duration::from_millis(100);
 const MIN_GATE: Duration = Duration::from_millis(3 * 50 + 5 * 100);
 
 fn start_cluster(seed: u64) -> Cluster {
-    let mut cluster = Cluster::new(seed, &STAKES, STAKES.len());
+    let mut cluster = Cluster::new(DkgProfile::DEDICATED_CORES, seed, &STAKES, STAKES.len());
     cluster.link_delay = LINK_DELAY;
-    cluster.use_separate_cores();
     cluster.run_until_signed();
     cluster
 }
@@ -34,7 +33,9 @@ fn measure_gate(cluster: &mut Cluster, paused_nodes: &[usize]) -> Duration {
 
 #[test]
 fn the_first_two_collectors_are_preferred_leaders_and_not_large() {
-    let mut view = Arc::unwrap_or_clone(Cluster::new(0, &STAKES, STAKES.len()).view);
+    let mut view = Arc::unwrap_or_clone(
+        Cluster::new(DkgProfile::DEDICATED_CORES, 0, &STAKES, STAKES.len()).view,
+    );
     view.leader_preference.leaders = (0..8).collect();
     for seed in 0..=u8::MAX {
         let mut order = order_gate_collectors(&view, Hash([seed; 32]));
@@ -71,4 +72,16 @@ fn an_aggregator_that_pauses_after_sending_its_candidate_costs_no_time() {
         !is_paused || ![packet.sender, packet.recipient].contains(&paused_node)
     });
     assert_eq!(measure_gate(&mut cluster, &[paused_node]), MIN_GATE);
+}
+
+#[test]
+fn on_a_wan_two_silent_aggregators_and_a_silent_dealer_cost_no_request() {
+    let mut cluster = Cluster::new(DkgProfile::DEDICATED_CORES, 5, &[10; 10], 10);
+    cluster.link_delay = Duration::from_millis(100);
+    let (_, aggregators) = cluster.freeze(&[10; 10]);
+    let silent = [aggregators[0], aggregators[1], aggregators[9]];
+    cluster.filter = Box::new(move |packet| !silent.contains(&packet.sender));
+    let duration = cluster.run_until(|cluster| cluster.view.phase.get_name() != "frozen");
+    // The freeze commit, then dealing, candidate and attestation.
+    assert_eq!(duration, Duration::from_millis(50) + 3 * cluster.link_delay);
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use handoff_dkg::{DkgPhase, Message};
 use handoff_types::{Amount, Epoch, Phase, Randomness};
 
+use super::PROFILE;
 use crate::cluster::{Cluster, Packet};
 use crate::fixtures::get_account;
 
@@ -19,7 +20,7 @@ pub const NODE_COUNT: usize = 13;
 pub const NO_RESEND_TIME: Duration = Duration::from_millis(250);
 
 pub fn start_cluster(seed: u64) -> Cluster {
-    let mut cluster = Cluster::new(seed, &STAKES, NODE_COUNT);
+    let mut cluster = Cluster::new(PROFILE, seed, &STAKES, NODE_COUNT);
     cluster.run_until_signed();
     cluster.history.clear();
     cluster
@@ -30,22 +31,6 @@ pub fn count_candidates(cluster: &Cluster) -> usize {
         Message::Candidate { transcript, .. } => Some(transcript.get_hash()),
         _ => None,
     })
-}
-
-fn get_dealer(packet: &Packet) -> Option<usize> {
-    matches!(packet.envelope.message, Message::Dealing { .. }).then_some(packet.sender)
-}
-
-#[test]
-fn a_handoff_without_faults_needs_one_candidate_and_only_the_largest_dealers() {
-    let mut cluster = start_cluster(1);
-    cluster.freeze(&NEXT_STAKES);
-    assert!(cluster.run_until_signed() < NO_RESEND_TIME);
-    assert_eq!(cluster.view.get_epoch(), Epoch(1));
-    assert_eq!((count_candidates(&cluster), cluster.count_distinct(get_dealer)), (1, 4));
-    let (leaver, joiner) = (cluster.get_status(1), cluster.get_status(10));
-    assert_eq!((leaver.share_count, leaver.has_valid_shares), (0, None));
-    assert_eq!((joiner.share_count > 0, joiner.has_valid_shares), (true, Some(true)));
 }
 
 #[test]
@@ -61,7 +46,7 @@ fn a_finished_handoff_leaves_no_timer_and_no_traffic() {
 
 #[test]
 fn single_validators_and_complete_turnovers_hand_off() {
-    let mut cluster = Cluster::new(2, &[1], 4);
+    let mut cluster = Cluster::new(PROFILE, 2, &[1], 4);
     for next_stakes in [&[1][..], &[0, u64::MAX, u64::MAX, 1], &[5], &[1, 1]] {
         cluster.freeze(next_stakes);
         cluster.run_until_signed();
@@ -82,7 +67,7 @@ fn messages_that_precede_the_local_view_are_not_lost() {
 
 #[test]
 fn stopped_aggregators_cost_no_timeout() {
-    let mut cluster = Cluster::new(4, &[10; 10], 10);
+    let mut cluster = Cluster::new(PROFILE, 4, &[10; 10], 10);
     let (_, aggregators) = cluster.freeze(&[10; 10]);
     aggregators[..3].iter().for_each(|node| cluster.stop_node(*node));
     assert!(cluster.run_until_signed() < NO_RESEND_TIME);
@@ -90,7 +75,7 @@ fn stopped_aggregators_cost_no_timeout() {
 
 #[test]
 fn silent_aggregators_are_replaced() {
-    let mut cluster = Cluster::new(5, &[10; 10], 10);
+    let mut cluster = Cluster::new(PROFILE, 5, &[10; 10], 10);
     let (_, aggregators) = cluster.freeze(&[10; 10]);
     cluster.filter = Box::new(move |packet| !aggregators[..3].contains(&packet.sender));
     cluster.run_until_signed();
@@ -105,30 +90,6 @@ fn silent_large_dealers_are_replaced_by_smaller_ones() {
         cluster.freeze(&NEXT_STAKES[..2].iter().chain(&[30; 8]).copied().collect::<Vec<_>>());
         assert!(cluster.run_until_signed() < Duration::from_millis(1500));
     }
-}
-
-#[test]
-fn on_a_wan_two_silent_aggregators_and_a_silent_dealer_cost_no_request() {
-    let mut cluster = Cluster::new(5, &[10; 10], 10);
-    cluster.use_separate_cores();
-    cluster.link_delay = Duration::from_millis(100);
-    let (_, aggregators) = cluster.freeze(&[10; 10]);
-    let silent = [aggregators[0], aggregators[1], aggregators[9]];
-    cluster.filter = Box::new(move |packet| !silent.contains(&packet.sender));
-    let duration = cluster.run_until(|cluster| cluster.view.phase.get_name() != "frozen");
-    // The freeze commit, then dealing, candidate and attestation.
-    assert_eq!(duration, Duration::from_millis(50) + 3 * cluster.link_delay);
-}
-
-#[test]
-fn an_aggregator_that_has_received_nothing_repeats_its_request_before_it_adds_dealers() {
-    let mut cluster = start_cluster(1);
-    cluster.filter = Box::new(|packet| get_dealer(packet).is_none());
-    cluster.freeze(&NEXT_STAKES);
-    cluster.run_for(Duration::from_millis(1000));
-    assert_eq!(cluster.count_distinct(get_dealer), 4);
-    cluster.run_for(Duration::from_millis(1000));
-    assert!(cluster.count_distinct(get_dealer) > 4);
 }
 
 #[test]
@@ -240,7 +201,7 @@ fn the_switch_waits_for_absent_incoming_members_and_every_node_names_them() {
 
 #[test]
 fn a_member_that_missed_the_whole_dkg_signs_after_it_returns() {
-    let mut cluster = Cluster::new(11, &[10; 4], 5);
+    let mut cluster = Cluster::new(PROFILE, 11, &[10; 4], 5);
     cluster.stop_node(4);
     cluster.freeze(&[10, 10, 10, 0, 10]);
     cluster.run_until_signed();

@@ -3,9 +3,10 @@ use std::time::Duration;
 use handoff_dkg::Message;
 use handoff_types::{Height, SignedCheckpoint};
 
+use super::PROFILE;
+use super::handoffs::{NEXT_STAKES, NO_RESEND_TIME, NODE_COUNT, start_cluster};
 use crate::cluster::{Cluster, Packet};
 use crate::fixtures::create_checkpoint;
-use crate::handoffs::{NEXT_STAKES, NO_RESEND_TIME, NODE_COUNT, start_cluster};
 
 fn get_collector(packet: &Packet) -> Option<usize> {
     matches!(packet.envelope.message, Message::Checkpoint(_)).then_some(packet.sender)
@@ -37,7 +38,7 @@ fn checkpoints_are_signed_despite_silent_collectors() {
 #[test]
 fn the_first_checkpoint_of_an_epoch_does_not_wait_for_silent_collectors() {
     for seed in 0..4 {
-        let mut cluster = Cluster::new(seed, &[10; 10], 10);
+        let mut cluster = Cluster::new(PROFILE, seed, &[10; 10], 10);
         cluster.freeze(&[10; 10]);
         cluster.filter = Box::new(|packet| packet.envelope.epoch.0 == 0 || packet.sender > 2);
         assert!(cluster.run_until_signed() < NO_RESEND_TIME);
@@ -84,16 +85,4 @@ fn a_signature_for_another_checkpoint_is_rejected() {
     cluster.commit_checkpoint();
     cluster.run_until_signed();
     assert!(cluster.nodes.iter().all(|node| node.signed.as_ref().unwrap().height == Height(2)));
-}
-
-#[test]
-fn validators_that_deferred_their_verification_replace_ready_signers_that_fail_at_the_switch() {
-    let mut cluster = Cluster::new(6, &[10; 60], 60);
-    cluster.freeze(&[10; 60]);
-    cluster.run_until(|cluster| cluster.view.get_epoch().0 == 1);
-    let has_shares = |node: &usize| cluster.get_status(*node).has_valid_next_shares.is_some();
-    let prepared_nodes: Vec<_> = (0..60).filter(has_shares).collect();
-    assert!(prepared_nodes.len() < 55, "{} nodes have shares", prepared_nodes.len());
-    prepared_nodes[..19].iter().for_each(|node| cluster.stop_node(*node));
-    assert!(cluster.run_until_signed() < Duration::from_secs(2));
 }

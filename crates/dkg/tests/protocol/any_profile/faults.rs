@@ -8,9 +8,10 @@ use handoff_crypto::{Aggregator, Transcript};
 use handoff_dkg::Message;
 use handoff_types::{Epoch, KeySession, Randomness, encode};
 
+use super::PROFILE;
+use super::handoffs::{NEXT_STAKES, NO_RESEND_TIME, NODE_COUNT, start_cluster};
 use crate::cluster::{Cluster, Packet};
 use crate::fixtures::create_keys;
-use crate::handoffs::{NEXT_STAKES, NO_RESEND_TIME, NODE_COUNT, start_cluster};
 
 pub fn create_transcript(session: &KeySession, randomness: &mut Randomness) -> Transcript {
     let dkg_session = session.build_dkg_session();
@@ -49,7 +50,7 @@ fn replace_dealings(
 #[test]
 fn invalid_dealings_stay_out_of_the_transcript() {
     for (seed, fault) in (0..).zip(DealingFault::ALL) {
-        let mut cluster = Cluster::new(seed, &[10; 10], 10);
+        let mut cluster = Cluster::new(PROFILE, seed, &[10; 10], 10);
         let (session, aggregators) = cluster.freeze(&[10; 10]);
         let dealers: Vec<_> = (0..4).filter(|node| *node != aggregators[0]).take(3).collect();
         replace_dealings(&mut cluster, &session, dealers.clone(), Some(fault));
@@ -70,7 +71,7 @@ fn conflicting_dealings_cost_no_time() {
 #[test]
 fn invalid_dealings_of_tiny_validators_are_not_examined() {
     let stakes = [[1000; 4].as_slice(), &[1; 12]].concat();
-    let mut cluster = Cluster::new(2, &stakes, stakes.len());
+    let mut cluster = Cluster::new(PROFILE, 2, &stakes, stakes.len());
     let (session, _) = cluster.freeze(&stakes);
     let (session_id, dkg_session) = (session.session_id, session.build_dkg_session());
     for dealer in 4..stakes.len() {
@@ -125,7 +126,7 @@ fn an_aggregator_that_splits_valid_candidates_and_withholds_the_result_is_replac
 
 #[test]
 fn verifications_of_one_aggregators_candidates_are_rate_limited() {
-    let mut cluster = Cluster::new(4, &[10; 4], 4);
+    let mut cluster = Cluster::new(PROFILE, 4, &[10; 4], 4);
     cluster.is_committing = false;
     let (session, aggregators) = cluster.freeze(&[10; 4]);
     cluster.run_for(Duration::from_millis(100));
@@ -152,7 +153,7 @@ fn verifications_of_one_aggregators_candidates_are_rate_limited() {
 
 #[test]
 fn invalid_signatures_and_partial_signatures_are_excluded() {
-    let mut cluster = Cluster::new(5, &[10; 10], 10);
+    let mut cluster = Cluster::new(PROFILE, 5, &[10; 10], 10);
     cluster.run_until_signed();
     // Each Byzantine node replays its signature on the first checkpoint in place of every other.
     let mut partials = HashMap::new();
@@ -183,7 +184,7 @@ fn invalid_signatures_and_partial_signatures_are_excluded() {
 
 #[test]
 fn messages_of_an_earlier_session_have_no_effect() {
-    let mut cluster = Cluster::new(6, &[10; 4], 4);
+    let mut cluster = Cluster::new(PROFILE, 6, &[10; 4], 4);
     cluster.freeze(&[10; 4]);
     cluster.run_until_signed();
     let recorded = std::mem::take(&mut cluster.history);

@@ -9,10 +9,10 @@ use handoff_types::{
     ReconfigurationCommand,
 };
 
-use crate::cluster::{Cluster, Packet};
-use crate::faults::create_transcript;
+use super::faults::create_transcript;
+use super::handoffs::{NEXT_STAKES, NO_RESEND_TIME, count_candidates, start_cluster};
+use crate::cluster::Packet;
 use crate::fixtures::{apply_step, get_account};
-use crate::handoffs::{NEXT_STAKES, NO_RESEND_TIME, count_candidates, start_cluster};
 
 /// Node 10 joins with 55% of the stake.
 const MAJORITY_JOINER_STAKES: [u64; 11] = [9, 9, 9, 9, 9, 0, 0, 0, 0, 0, 55];
@@ -112,19 +112,4 @@ fn the_tail_has_no_resends_and_ends_with_every_incoming_validator_prepared() {
     cluster.end_tail();
     // The commit, the parts and the signed checkpoint.
     assert_eq!(cluster.run_until_signed(), Duration::from_millis(50) + 2 * cluster.link_delay);
-}
-
-#[test]
-fn separate_machines_defer_nothing_on_a_network_without_delay() {
-    let mut cluster = Cluster::new(6, &[10; 30], 30);
-    cluster.use_separate_cores();
-    cluster.link_delay = Duration::ZERO;
-    cluster.run_until_signed();
-    cluster.freeze(&[10; 30]);
-    // Three commits.
-    assert_eq!(cluster.run_until_signed(), Duration::from_millis(150));
-    for (node, state) in cluster.nodes.iter().enumerate() {
-        assert_eq!(state.participant.as_ref().unwrap().get_checkpoint_delay(), Duration::ZERO);
-        assert_eq!(cluster.get_status(node).has_valid_shares, Some(true), "node {node}");
-    }
 }

@@ -6,6 +6,7 @@ use handoff_crypto::adversary::{DealingFault, deal_invalid};
 use handoff_dkg::{Envelope, Message};
 use handoff_types::{Height, SignedCheckpoint, encode};
 
+use super::PROFILE;
 use crate::cluster::{Cluster, Packet};
 use crate::fixtures::{create_checkpoint, create_keys};
 
@@ -14,8 +15,7 @@ const NODE_COUNT: usize = 35;
 
 fn start_cluster(seed: u64) -> (Cluster, Vec<u64>) {
     let stakes = [[100_000; LARGE_COUNT].as_slice(), &[1; NODE_COUNT - LARGE_COUNT]].concat();
-    let mut cluster = Cluster::new(seed, &stakes, NODE_COUNT);
-    cluster.use_separate_cores();
+    let mut cluster = Cluster::new(PROFILE, seed, &stakes, NODE_COUNT);
     cluster.run_until_signed();
     (cluster, stakes)
 }
@@ -64,7 +64,7 @@ fn invalid_signatures_of_small_validators_are_not_examined() {
 #[test]
 fn small_validators_count_when_their_stake_is_needed() {
     let stakes = [100_000, 100_000, 100_000, 1, 1, 1];
-    let mut cluster = Cluster::new(2, &stakes, stakes.len());
+    let mut cluster = Cluster::new(PROFILE, 2, &stakes, stakes.len());
     cluster.stop_node(2);
     cluster.freeze(&stakes);
     cluster.run_until(|cluster| cluster.view.phase.get_name() == "key_committed");

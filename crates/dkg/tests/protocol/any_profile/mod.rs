@@ -1,0 +1,10 @@
+//! The tests that must pass with any profile.
+
+use super::PROFILE;
+
+mod checkpoints;
+mod cpu_shortage;
+pub mod faults;
+pub mod handoffs;
+mod readiness;
+mod small_validators;
