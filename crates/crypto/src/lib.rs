@@ -36,9 +36,7 @@ pub use multisig::{
 pub use partial::{KeyShares, PartialSignature};
 #[cfg(any(test, feature = "adversary"))]
 pub use pvss::adversary;
-#[cfg(feature = "experiment")]
-pub use pvss::experiment;
-pub use pvss::{Aggregator, Dealing, DkgSession, Transcript, VerifiedTranscript};
+pub use pvss::{Aggregator, Dealing, DkgSession, PartialSum, Transcript, VerifiedTranscript};
 pub use randomness::Randomness;
 pub use threshold::{
     GroupKey, THRESHOLD_CIPHERSUITE, ThresholdBatchItem, ThresholdSignature, get_base_message,

@@ -7,37 +7,44 @@
 //! Dealings count only from a prefix of the dealers by descending stake, which grows while stake is
 //! missing, and from small validators only while theirs can complete the threshold. Many small
 //! validators therefore cannot force a search through their invalid dealings.
+//!
+//! In a large set most dealings arrive in partial sums. If two requests to the relays leave too little
+//! stake, the prefix grows into their groups, so no relay is needed for liveness.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use handoff_crypto::{Aggregator, CryptoError, Dealing};
+use handoff_crypto::{Aggregator, CryptoError, Dealing, PartialSum};
 use handoff_types::{Threshold, ValidatorIndex};
 use tracing::{debug, warn};
 
 use crate::attestation::Attester;
 use crate::context::Context;
 use crate::dealing::Dealer;
-use crate::handoff::Session;
 use crate::proposal::Proposal;
 use crate::schedule::{Backoff, double, get_aggregator_delay, get_sum_delay, is_small};
+use crate::session::Session;
 use crate::{Message, Progress};
 
 /// How many step timeouts another aggregator's valid candidate gets to be committed.
 const HOLD_STEP_COUNT: u32 = 3;
 /// The first request for more dealings asks for this much stake beyond what is missing.
 const REQUEST_MARGIN_PERCENT: usize = 4;
+/// A request is postponed once for each such part of the required stake, so dealers that answer one
+/// by one cannot delay it for long.
+const POSTPONEMENT_PARTS: u128 = 8;
 
 pub(crate) struct Aggregation {
     aggregator: Aggregator,
-    /// Dealings count from this many of the largest dealers.
+    /// This many of the largest dealers deal unprompted.
+    first_dealer_count: usize,
+    /// Single dealings count from this many of the largest dealers.
     dealer_limit: usize,
-    /// Every dealer whose dealing was examined. Later ones from it are ignored.
-    examined_dealers: BTreeSet<ValidatorIndex>,
-    held_dealers: BTreeSet<ValidatorIndex>,
     request_backoff: Backoff,
     /// When the first request is sent early, because the dealings have stopped arriving.
     early_request_at: Option<Duration>,
+    /// The parts of the required stake that were held when a request was last postponed.
+    postponed_parts: u128,
     /// The total stake of the small dealers.
     small_stake: u128,
     /// When the held dealings, which reach the threshold, are summed.
@@ -50,19 +57,21 @@ impl Aggregation {
         let deadline = context.now + context.local.step_timeout;
         let dealers = &session.key_session.dealers;
         let small = session.stake_order.iter().copied().filter(|index| is_small(dealers, *index));
+        let first_dealer_count = session.select_first_dealers(context).len();
         Self {
             aggregator: Aggregator::new(&session.dkg_session),
-            dealer_limit: session.select_first_dealers(context).len(),
-            examined_dealers: BTreeSet::new(),
-            held_dealers: BTreeSet::new(),
+            first_dealer_count,
+            dealer_limit: first_dealer_count.min(session.direct_count),
             request_backoff: Backoff { deadline, attempt_count: 0 },
             early_request_at: None,
+            postponed_parts: 0,
             small_stake: dealers.sum_stake(small),
             sum_at: None,
             proposal: None,
         }
     }
 
+    /// `dealer` must be both the sender of `dealing` and the dealer that it names.
     pub fn handle_dealing(
         &mut self,
         session: &Session,
@@ -70,26 +79,59 @@ impl Aggregation {
         dealing: &Dealing,
         context: &mut Context,
     ) {
-        let own_index = context.find_own_index(&session.key_session.dealers);
-        let is_needed = self.proposal.is_none()
-            && dealing.get_dealer() == dealer
+        if self.is_collecting(session, context)
             && session.stake_order[..self.dealer_limit].contains(&dealer)
             && self.is_useful(session, dealer)
-            && own_index.is_some_and(|index| session.may_aggregate(index, context));
-        if !is_needed || !self.examined_dealers.insert(dealer) {
-            return;
+            && !self.aggregator.has_dealer(dealer)
+        {
+            match self.aggregator.add(dealing) {
+                Ok(()) => self.postpone_request(session, context),
+                Err(_) => session.exclude_dealers(&[dealer], context),
+            }
         }
-        if self.aggregator.add(dealing).is_err() {
-            self.exclude_dealer(session, dealer, context);
-            return;
+    }
+
+    pub fn handle_partial_sum(
+        &mut self,
+        session: &Session,
+        relay: ValidatorIndex,
+        sum: &PartialSum,
+        context: &mut Context,
+    ) {
+        let is_in_group = |dealer: &ValidatorIndex| {
+            usize::from(*dealer) < session.stake_order.len()
+                && session.select_dealer_relays(*dealer, context).contains(&relay)
+        };
+        if self.is_collecting(session, context) && sum.get_dealers().iter().all(is_in_group) {
+            match self.aggregator.add_partial_sum(relay, sum) {
+                Ok(()) => self.postpone_request(session, context),
+                Err(CryptoError::InvalidDealings { dealers }) => {
+                    session.exclude_dealers(&dealers, context)
+                }
+                _ => {}
+            }
         }
-        self.held_dealers.insert(dealer);
-        // While dealings keep arriving, more dealers would only compete with them for CPU.
-        let (now, step_timeout) = (context.now, context.local.step_timeout);
-        let is_first_wave = self.request_backoff.attempt_count == 0;
-        self.request_backoff.deadline = self.request_backoff.deadline.max(now + step_timeout / 2);
-        if is_first_wave && self.can_silent_dealers_be_faulty(session, context) {
-            self.early_request_at = Some(now + context.get_quiet_period());
+    }
+
+    fn is_collecting(&self, session: &Session, context: &Context) -> bool {
+        let own_index = context.find_own_index(&session.key_session.dealers);
+        self.proposal.is_none()
+            && own_index.is_some_and(|index| session.may_aggregate(index, context))
+    }
+
+    /// While dealings keep arriving, more dealers would only compete with them for CPU time.
+    fn postpone_request(&mut self, session: &Session, context: &Context) {
+        let held_parts = self.aggregator.get_stake() * POSTPONEMENT_PARTS
+            / session.dkg_session.get_required_stake();
+        if held_parts > self.postponed_parts {
+            self.postponed_parts = held_parts;
+            let deadline = context.now + context.local.step_timeout / 2;
+            self.request_backoff.deadline = self.request_backoff.deadline.max(deadline);
+        }
+        if self.request_backoff.attempt_count == 0
+            && self.can_silent_dealers_be_faulty(session, context)
+        {
+            self.early_request_at = Some(context.now + context.get_quiet_period());
         }
     }
 
@@ -106,9 +148,10 @@ impl Aggregation {
     /// The dealers that should have dealt and have not.
     fn list_silent_dealers(&self, session: &Session, context: &Context) -> Vec<ValidatorIndex> {
         let dealers = &session.key_session.dealers;
-        let requested = session.stake_order[..self.dealer_limit].iter().copied();
-        requested
-            .filter(|dealer| !self.examined_dealers.contains(dealer))
+        let expected = &session.stake_order[..self.dealer_limit.max(self.first_dealer_count)];
+        (expected.iter().copied())
+            .filter(|dealer| !self.aggregator.get_dealers().contains(dealer))
+            .filter(|dealer| !context.is_excluded(&dealers[*dealer]))
             .filter(|dealer| context.is_reachable(dealers, *dealer))
             .collect()
     }
@@ -121,13 +164,8 @@ impl Aggregation {
             < dealers.get_required_stake(Threshold::OneThird)
     }
 
-    fn exclude_dealer(&mut self, session: &Session, dealer: ValidatorIndex, context: &mut Context) {
-        context.exclude_validator(&session.key_session.dealers[dealer], "dealing");
-        self.held_dealers.remove(&dealer);
-    }
-
     pub fn record_progress(&self, progress: &mut Progress) {
-        progress.dealers = self.held_dealers.iter().copied().collect();
+        progress.dealers = self.aggregator.get_dealers().iter().copied().collect();
     }
 
     /// When the dealings are summed, or more are requested. It may be in the past.
@@ -184,14 +222,13 @@ impl Aggregation {
 
     /// Proposing is left to the next call, so that a candidate that arrived meanwhile overtakes it.
     fn sum_dealings(&mut self, session: &Session, attester: &mut Attester, context: &mut Context) {
-        let (epoch, dealer_count) = (session.key_session.epoch.0, self.held_dealers.len());
+        let (epoch, dealer_count) =
+            (session.key_session.epoch.0, self.aggregator.get_dealers().len());
         debug!(epoch, dealer_count, "received enough dealings");
         match self.aggregator.finish(&mut context.local.randomness) {
             Ok(verified) => attester.add_verified(verified),
             Err(CryptoError::InvalidDealings { dealers }) if !dealers.is_empty() => {
-                dealers
-                    .into_iter()
-                    .for_each(|dealer| self.exclude_dealer(session, dealer, context));
+                session.exclude_dealers(&dealers, context);
                 self.early_request_at = Some(context.now);
             }
             Err(cause) => {
@@ -213,13 +250,24 @@ impl Aggregation {
         let margin = double(REQUEST_MARGIN_PERCENT, attempt) as u128 * dealers.get_total_stake();
         if attempt > 1 || self.can_silent_dealers_be_faulty(session, context) {
             let stake = self.get_missing_stake(session) + margin / 100;
-            let remaining = &session.stake_order[self.dealer_limit..];
-            self.dealer_limit += context.select_prefix(dealers, remaining, stake).len();
+            let mut remaining = session.stake_order[self.dealer_limit..].to_vec();
+            remaining.retain(|dealer| !self.aggregator.get_dealers().contains(dealer));
+            let last = context.select_prefix(dealers, &remaining, stake).last();
+            let position = session.stake_order.iter().position(|dealer| Some(dealer) == last);
+            self.dealer_limit = position.map_or(self.dealer_limit, |position| position + 1);
         }
         let epoch = session.key_session.epoch.0;
         debug!(epoch, attempt, dealer_limit = self.dealer_limit, "requested dealings");
-        let mut missing = self.list_silent_dealers(session, context);
+        let (mut missing, relayed): (Vec<_>, Vec<_>) =
+            (self.list_silent_dealers(session, context).into_iter())
+                .partition(|dealer| session.stake_order[..self.dealer_limit].contains(dealer));
         missing.retain(|dealer| self.is_useful(session, *dealer));
-        context.send(dealers, missing, Message::DealingRequest { session_id: session.get_id() });
+        let relays: BTreeSet<_> = relayed
+            .into_iter()
+            .flat_map(|dealer| session.select_dealer_relays(dealer, context))
+            .collect();
+        let session_id = session.get_id();
+        context.send(dealers, missing, Message::DealingRequest { session_id });
+        context.send(dealers, relays, Message::PartialSumRequest { session_id });
     }
 }

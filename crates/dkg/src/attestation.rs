@@ -1,23 +1,26 @@
 //! Verifies candidate transcripts. For every valid one, an outgoing validator attests and an incoming
 //! validator signs `Ready`.
 //!
-//! Each aggregator has one slot for a candidate that awaits verification, and the earliest
-//! aggregator goes first. Its verifications are spaced by a backoff, and end at its first invalid
+//! Each sender has one inbox for each aggregator's candidate, and the earliest aggregator goes first.
+//! The verifications from an inbox are spaced by a backoff, and a sender's end at its first invalid
 //! candidate. Results are cached by hash, so a resent, adopted or committed candidate costs nothing.
+//! A relay passes a candidate on only after it has verified it, so it is blamed for an invalid one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use handoff_crypto::{ConsensusSignature, Transcript, VerifiedTranscript};
-use handoff_types::{Hash, Threshold, ValidatorIndex};
+use handoff_types::{Hash, Peer, PublicKey, Threshold, ValidatorIndex};
 use tracing::{debug, error};
 
 use crate::context::Context;
-use crate::handoff::Session;
-use crate::schedule::Backoff;
+use crate::schedule::{Backoff, GATE_FANOUT};
+use crate::session::Session;
 use crate::{DkgStatus, Message};
 
 const MAX_CACHED_CANDIDATES: usize = 8;
+/// A relay sends this many candidates in a session, and its group accepts no more from it.
+const MAX_RELAYED_CANDIDATES: usize = GATE_FANOUT;
 
 struct Candidate {
     hash: Hash,
@@ -29,9 +32,13 @@ struct Candidate {
 }
 
 #[derive(Default)]
-struct Slot {
+struct Inbox {
     pending: Option<(Hash, Transcript)>,
     backoff: Backoff,
+}
+
+#[derive(Default)]
+struct Slot {
     /// The valid candidate for which this aggregator lacks this node's `Ready`.
     awaited_hash: Option<Hash>,
     /// Whether the aggregator was told that this node lacks only connections.
@@ -42,7 +49,13 @@ struct Slot {
 pub(crate) struct Attester {
     /// Oldest first.
     candidates: VecDeque<Candidate>,
+    /// The keys are the aggregator's position in the collector order, and the sender.
+    inboxes: BTreeMap<(usize, PublicKey), Inbox>,
     slots: BTreeMap<ValidatorIndex, Slot>,
+    /// How many candidates each relay has put into an inbox.
+    relayed_counts: BTreeMap<PublicKey, usize>,
+    /// The candidates that this node has sent to its group.
+    forwarded_hashes: BTreeSet<Hash>,
     /// When this node first verified another aggregator's candidate.
     pub first_received_at: Option<Duration>,
     /// The earliest position in the collector order from which a valid candidate was verified.
@@ -111,11 +124,59 @@ impl Attester {
         context: &mut Context,
     ) {
         let hash = transcript.get_hash();
-        if !self.answer_candidate(session, aggregator, hash, context)
+        if !self.answer_candidate(session, aggregator, hash, context) {
+            let sender = session.key_session.dealers[aggregator].keys.identity_key;
+            self.enqueue_candidate(session, aggregator, sender, (hash, transcript));
+        }
+    }
+
+    /// `aggregator` is the relay's claim, and may be out of range.
+    pub fn handle_relayed_candidate(
+        &mut self,
+        session: &Session,
+        peer: &Peer,
+        aggregator: ValidatorIndex,
+        transcript: Transcript,
+        context: &Context,
+    ) {
+        let is_own_relay = |sender: &&PublicKey| {
+            let mut identities = context.local.keyring.iter_identities();
+            identities.any(|identity| session.verifier_tree.is_relay(sender, &identity, context))
+        };
+        let Some(&relay) = peer.get_identities().iter().find(is_own_relay) else { return };
+        let hash = transcript.get_hash();
+        let is_known = self.candidates.iter().any(|candidate| candidate.hash == hash)
+            || self.is_pending(session, aggregator, hash);
+        let relayed_count = self.relayed_counts.entry(relay).or_default();
+        if !is_known
+            && *relayed_count < MAX_RELAYED_CANDIDATES
+            && session.may_aggregate(aggregator, context)
+        {
+            *relayed_count += 1;
+            self.enqueue_candidate(session, aggregator, relay, (hash, transcript));
+        }
+    }
+
+    fn enqueue_candidate(
+        &mut self,
+        session: &Session,
+        aggregator: ValidatorIndex,
+        sender: PublicKey,
+        (hash, transcript): (Hash, Transcript),
+    ) {
+        if let Some(position) =
+            session.collector_order.iter().position(|index| *index == aggregator)
             && self.legacy_hash.is_none_or(|legacy_hash| legacy_hash == hash)
         {
-            self.slots.entry(aggregator).or_default().pending = Some((hash, transcript));
+            self.inboxes.entry((position, sender)).or_default().pending = Some((hash, transcript));
         }
+    }
+
+    fn is_pending(&self, session: &Session, aggregator: ValidatorIndex, hash: Hash) -> bool {
+        self.inboxes.iter().any(|((position, _), inbox)| {
+            session.collector_order[*position] == aggregator
+                && inbox.pending.as_ref().is_some_and(|(pending_hash, _)| *pending_hash == hash)
+        })
     }
 
     pub fn handle_offer(
@@ -125,8 +186,7 @@ impl Attester {
         hash: Hash,
         context: &mut Context,
     ) {
-        let pending = self.slots.get(&aggregator).and_then(|slot| slot.pending.as_ref());
-        let is_pending = pending.is_some_and(|(pending_hash, _)| *pending_hash == hash);
+        let is_pending = self.is_pending(session, aggregator, hash);
         if !is_pending && !self.answer_candidate(session, aggregator, hash, context) {
             let message = Message::CandidateRequest { session_id: session.get_id() };
             context.send(&session.key_session.dealers, [aggregator], message);
@@ -145,6 +205,11 @@ impl Attester {
         let Some(candidate) = self.candidates.iter_mut().find(|held| held.hash == hash) else {
             return false;
         };
+        if self.forwarded_hashes.len() < MAX_RELAYED_CANDIDATES
+            && self.forwarded_hashes.insert(hash)
+        {
+            forward_candidate(session, aggregator, candidate.verified.get_transcript(), context);
+        }
         let slot = self.slots.entry(aggregator).or_default();
         (slot.awaited_hash, slot.is_prepared_reported) = (Some(hash), false);
         let dealers = &session.key_session.dealers;
@@ -217,13 +282,15 @@ impl Attester {
         let is_recent =
             self.first_received_at.is_some_and(|at| !context.has_expired(at + step_timeout));
         let position_limit = self.earliest_position.filter(|_| is_recent).unwrap_or(usize::MAX);
-        let mut aggregators = session.collector_order.iter().enumerate().take(position_limit);
-        let next = aggregators.find_map(|(position, aggregator)| {
-            let slot = self.slots.get_mut(aggregator).filter(|slot| slot.pending.is_some())?;
-            slot.backoff.start_attempt(context, 2 * step_timeout)?;
-            Some((position, *aggregator, slot.pending.take()?))
+        let mut inboxes =
+            self.inboxes.iter_mut().take_while(|((position, _), _)| *position <= position_limit);
+        let next = inboxes.find_map(|(key, inbox)| {
+            inbox.pending.as_ref()?;
+            inbox.backoff.start_attempt(context, 2 * step_timeout)?;
+            Some((*key, inbox.pending.take()?))
         });
-        let Some((position, aggregator, (hash, transcript))) = next else { return false };
+        let Some(((position, sender), (hash, transcript))) = next else { return false };
+        let aggregator = session.collector_order[position];
         if self.answer_candidate(session, aggregator, hash, context) {
             return true;
         }
@@ -238,8 +305,10 @@ impl Attester {
             }
             Err(cause) => {
                 debug!(epoch, aggregator, %cause, "rejected a candidate");
-                let sender = &session.key_session.dealers[aggregator];
-                context.exclude_validator(sender, "candidate transcript");
+                self.inboxes.retain(|(_, other_sender), _| *other_sender != sender);
+                if let Some(validator) = session.find_validator(&sender) {
+                    context.exclude_validator(validator, "candidate transcript");
+                }
             }
         }
         true
@@ -260,4 +329,24 @@ fn send_answer(
         recipients.extend(session.select_collectors(0, context));
     }
     context.send(&session.key_session.dealers, recipients, message);
+}
+
+/// Sends a valid candidate to each group of which this node is a relay.
+fn forward_candidate(
+    session: &Session,
+    aggregator: ValidatorIndex,
+    transcript: &Transcript,
+    context: &mut Context,
+) {
+    let (tree, mut members) = (&session.verifier_tree, Vec::new());
+    for identity in context.local.keyring.iter_identities() {
+        let relays = tree.select_relays(&identity, context);
+        if relays.contains(&identity) {
+            members
+                .extend(tree.get_group(&identity).iter().filter(|member| !relays.contains(member)));
+        }
+    }
+    let (session_id, transcript) = (session.get_id(), transcript.clone());
+    context
+        .send_to_peers(&members, Message::RelayedCandidate { session_id, aggregator, transcript });
 }

@@ -14,8 +14,8 @@ use tracing::debug;
 
 use crate::attestation::Attester;
 use crate::context::Context;
-use crate::handoff::Session;
 use crate::schedule::{GATE_FANOUT, PendingCommand};
+use crate::session::Session;
 use crate::signatures::SignaturePool;
 use crate::{Message, Progress};
 

@@ -74,7 +74,10 @@ impl Context<'_> {
 
     /// Whether the validator is this node or a connected peer.
     pub fn is_reachable(&self, validators: &ValidatorSet, index: ValidatorIndex) -> bool {
-        let identity_key = &validators[index].keys.identity_key;
+        self.can_reach(&validators[index].keys.identity_key)
+    }
+
+    pub fn can_reach(&self, identity_key: &PublicKey) -> bool {
         self.local.keyring.has_identity(identity_key) || self.transport.is_connected(identity_key)
     }
 

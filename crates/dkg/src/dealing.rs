@@ -1,7 +1,8 @@
 //! The dealer role of an outgoing validator.
 //!
-//! Only the largest validators deal unprompted. The others deal when an aggregator requests it, and
-//! requests also repair every loss. A process deals at most once per session.
+//! Only the largest validators deal unprompted, to the first aggregators or to their relays. The
+//! others deal when an aggregator requests it, and requests also repair every loss. A process deals
+//! at most once per session.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,20 +13,26 @@ use tracing::debug;
 
 use crate::Message;
 use crate::context::Context;
-use crate::handoff::Session;
+use crate::session::Session;
 
+/// The outgoing validators that wait for a dealing or a partial sum from this node.
 #[derive(Default)]
-pub(crate) struct Dealer {
-    dealing: Option<Dealing>,
-    has_started: bool,
-    /// The aggregators that wait for the dealing.
+pub(crate) struct ResponseQueue {
     recipients: BTreeSet<ValidatorIndex>,
-    /// When each aggregator was last sent the dealing.
+    /// When each of them was last sent one.
     sent_at: BTreeMap<ValidatorIndex, Duration>,
 }
 
-impl Dealer {
-    /// Ignores a request that may have crossed the dealing, which is far larger.
+impl ResponseQueue {
+    pub fn is_empty(&self) -> bool {
+        self.recipients.is_empty()
+    }
+
+    pub fn add_recipients(&mut self, recipients: impl IntoIterator<Item = ValidatorIndex>) {
+        self.recipients.extend(recipients);
+    }
+
+    /// Ignores a request that may have crossed the last response, which is far larger.
     pub fn handle_request(&mut self, aggregator: ValidatorIndex, context: &Context) {
         let interval = context.local.step_timeout / 2;
         if self.sent_at.get(&aggregator).is_none_or(|at| context.has_expired(*at + interval)) {
@@ -33,6 +40,20 @@ impl Dealer {
         }
     }
 
+    pub fn send_response(&mut self, session: &Session, message: Message, context: &mut Context) {
+        self.sent_at.extend(self.recipients.iter().map(|recipient| (*recipient, context.now)));
+        context.send(&session.key_session.dealers, std::mem::take(&mut self.recipients), message);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Dealer {
+    dealing: Option<Dealing>,
+    has_started: bool,
+    pub responses: ResponseQueue,
+}
+
+impl Dealer {
     /// Creates this node's dealing unless it exists. Returns whether it did any work.
     pub fn create_dealing(&mut self, session: &Session, context: &mut Context) -> bool {
         let member = context.local.keyring.find_membership(&session.key_session.dealers);
@@ -52,21 +73,23 @@ impl Dealer {
         context: &mut Context,
     ) -> bool {
         let dealers = &session.key_session.dealers;
-        let Some(member) = context.local.keyring.find_membership(dealers) else { return false };
+        let Some(index) = context.find_own_index(dealers) else { return false };
         if !std::mem::replace(&mut self.has_started, true)
             && !has_candidate
-            && session.select_first_dealers(context).contains(&member.index)
+            && session.select_first_dealers(context).contains(&index)
         {
-            self.recipients.extend(session.select_collectors(0, context));
+            let relays = session.select_dealer_relays(index, context);
+            let recipients =
+                if relays.is_empty() { session.select_collectors(0, context) } else { relays };
+            self.responses.add_recipients(recipients);
         }
-        if self.recipients.is_empty() {
+        if self.responses.is_empty() {
             return false;
         }
         self.create_dealing(session, context);
-        let Some(dealing) = &self.dealing else { return false };
-        let message = Message::Dealing { session_id: session.get_id(), dealing: dealing.clone() };
-        self.sent_at.extend(self.recipients.iter().map(|recipient| (*recipient, context.now)));
-        context.send(dealers, std::mem::take(&mut self.recipients), message);
+        let Some(dealing) = self.dealing.clone() else { return false };
+        let message = Message::Dealing { session_id: session.get_id(), dealing };
+        self.responses.send_response(session, message, context);
         true
     }
 }

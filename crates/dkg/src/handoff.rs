@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_crypto::{DkgSession, Transcript};
+use handoff_crypto::Transcript;
 use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
-    AccountId, Amount, EpochState, Hash, KeySession, Peer, Phase, Signers, Threshold,
-    ValidatorIndex, ValidatorSet, get_encoded_size,
+    AccountId, Amount, EpochState, KeySession, Peer, Phase, Signers, Threshold, ValidatorIndex,
+    ValidatorSet, get_encoded_size,
 };
 
 use crate::aggregation::Aggregation;
@@ -17,9 +17,9 @@ use crate::certification::Certifier;
 use crate::context::Context;
 use crate::dealing::Dealer;
 use crate::key::CommittedKey;
-use crate::schedule::{
-    GATE_FANOUT, double, get_aggregator_delay, get_verification_delay, order_gate_collectors,
-};
+use crate::schedule::{GATE_FANOUT, get_verification_delay};
+use crate::session::Session;
+use crate::summation::Summation;
 use crate::switch::SwitchPreparation;
 use crate::{DkgStatus, Message, Progress};
 
@@ -27,58 +27,9 @@ use crate::{DkgStatus, Message, Progress};
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PROGRESS_BYTES: usize = MAX_VALIDATORS;
 
-/// What all roles know about a session.
-pub(crate) struct Session {
-    pub key_session: KeySession,
-    pub dkg_session: DkgSession,
-    /// When this process learned of the freeze.
-    pub started_at: Duration,
-    /// The outgoing validators, in the order in which they aggregate and collect.
-    pub collector_order: Vec<ValidatorIndex>,
-    /// The outgoing validators by descending stake.
-    pub stake_order: Vec<ValidatorIndex>,
-}
-
-impl Session {
-    pub fn get_id(&self) -> Hash {
-        self.key_session.session_id
-    }
-
-    /// Counts the reachable aggregators before `aggregator`.
-    pub fn get_rank(&self, aggregator: ValidatorIndex, context: &Context) -> usize {
-        let predecessors = self.collector_order.iter().take_while(|index| **index != aggregator);
-        predecessors
-            .filter(|index| context.is_reachable(&self.key_session.dealers, **index))
-            .count()
-    }
-
-    /// Whether `aggregator` may have started by now. The margin allows for differences in clocks
-    /// and connections, and its resends cover the rest.
-    pub fn may_aggregate(&self, aggregator: ValidatorIndex, context: &Context) -> bool {
-        let rank = (self.get_rank(aggregator, context) / 2).saturating_sub(GATE_FANOUT - 1);
-        context.now >= self.started_at + get_aggregator_delay(rank, context.local)
-    }
-
-    pub fn select_first_dealers(&self, context: &Context) -> &[ValidatorIndex] {
-        let dealers = &self.key_session.dealers;
-        let percent = context.local.profile.first_dealers_percent;
-        let stake = (dealers.get_total_stake() * percent).div_ceil(100);
-        context.select_prefix(dealers, &self.stake_order, stake)
-    }
-
-    /// Returns the first reachable collectors, twice as many with each attempt.
-    pub fn select_collectors(&self, attempt: u32, context: &Context) -> Vec<ValidatorIndex> {
-        let order = self.collector_order.iter().copied();
-        context.select_reachable(&self.key_session.dealers, order, double(GATE_FANOUT, attempt))
-    }
-
-    pub fn send_to_collectors(&self, attempt: u32, message: Message, context: &mut Context) {
-        context.send(&self.key_session.dealers, self.select_collectors(attempt, context), message);
-    }
-}
-
 struct TranscriptRoles {
     dealer: Dealer,
+    summation: Summation,
     attester: Attester,
     aggregation: Aggregation,
     certifier: Certifier,
@@ -103,14 +54,7 @@ pub(crate) struct Handoff {
 
 impl Handoff {
     pub fn new(view: &EpochState, key_session: &KeySession, context: &Context) -> Self {
-        let KeySession { dealers, session_id, .. } = key_session;
-        let session = Session {
-            key_session: key_session.clone(),
-            dkg_session: key_session.build_dkg_session(),
-            started_at: context.now,
-            collector_order: order_gate_collectors(view, *session_id),
-            stake_order: dealers.order_by_stake(),
-        };
+        let session = Session::new(view, key_session, context);
         let stage = Stage::Frozen(TranscriptRoles::new(&session, Attester::default(), context));
         let next_report_at = context.now + REPORT_INTERVAL;
         Self { session, stage, next_report_at, reports: BTreeMap::new() }
@@ -319,6 +263,7 @@ impl TranscriptRoles {
         let aggregation = Aggregation::new(session, context);
         Box::new(Self {
             dealer: Dealer::default(),
+            summation: Summation::new(session),
             attester,
             aggregation,
             certifier: Certifier::default(),
@@ -327,7 +272,7 @@ impl TranscriptRoles {
 
     /// Takes the steps that are due, at most one of them heavy. Returns whether more may follow.
     fn advance(&mut self, session: &Session, context: &mut Context) -> bool {
-        let Self { dealer, attester, aggregation, certifier } = self;
+        let Self { dealer, summation, attester, aggregation, certifier } = self;
         if let Some(proposal) = &mut aggregation.proposal {
             proposal.send_if_due(session, certifier, context);
         }
@@ -335,7 +280,8 @@ impl TranscriptRoles {
         let has_work = certifier.advance(session, attester, context)
             || attester.verify_candidate(session, context)
             || aggregation.advance(session, dealer, attester, context)
-            || dealer.send_dealing(session, has_candidate, context);
+            || dealer.send_dealing(session, has_candidate, context)
+            || summation.send_sum(session, context);
         attester.send_readiness(session, context);
         has_work
     }
@@ -349,23 +295,36 @@ impl TranscriptRoles {
     ) {
         let sender = session.key_session.dealers.find_peer(peer);
         match (sender, message) {
-            (Some(sender), Message::Dealing { dealing, .. }) => {
+            (Some(sender), Message::Dealing { dealing, .. }) if dealing.get_dealer() == sender => {
+                self.summation.handle_dealing(session, sender, &dealing, context);
                 self.aggregation.handle_dealing(session, sender, &dealing, context);
             }
-            (Some(sender), Message::DealingRequest { .. })
-                if session.may_aggregate(sender, context) =>
-            {
-                self.dealer.handle_request(sender, context);
+            (Some(sender), Message::PartialSum { sum, .. }) => {
+                self.aggregation.handle_partial_sum(session, sender, &sum, context);
             }
-            (Some(sender), Message::Candidate { transcript, .. })
-                if session.may_aggregate(sender, context) =>
+            (Some(aggregator), Message::DealingRequest { .. })
+                if session.may_aggregate(aggregator, context) =>
             {
-                self.attester.handle_candidate(session, sender, transcript, context);
+                self.dealer.responses.handle_request(aggregator, context);
             }
-            (Some(sender), Message::CandidateOffer { transcript_hash, .. })
-                if session.may_aggregate(sender, context) =>
+            (Some(aggregator), Message::PartialSumRequest { .. })
+                if session.may_aggregate(aggregator, context) =>
             {
-                self.attester.handle_offer(session, sender, transcript_hash, context);
+                self.summation.responses.handle_request(aggregator, context);
+            }
+            (Some(aggregator), Message::Candidate { transcript, .. })
+                if session.may_aggregate(aggregator, context) =>
+            {
+                self.attester.handle_candidate(session, aggregator, transcript, context);
+            }
+            (Some(aggregator), Message::CandidateOffer { transcript_hash, .. })
+                if session.may_aggregate(aggregator, context) =>
+            {
+                self.attester.handle_offer(session, aggregator, transcript_hash, context);
+            }
+            (_, Message::RelayedCandidate { aggregator, transcript, .. }) => {
+                self.attester
+                    .handle_relayed_candidate(session, peer, aggregator, transcript, context);
             }
             (_, Message::CandidateRequest { .. }) => {
                 if let Some(proposal) = &mut self.aggregation.proposal {

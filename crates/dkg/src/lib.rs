@@ -19,9 +19,12 @@ mod participant;
 mod profile;
 mod proposal;
 mod schedule;
+mod session;
 mod signatures;
 mod status;
+mod summation;
 mod switch;
+mod tree;
 
 pub use message::{Envelope, MESSAGE_FORMAT_VERSION, Message, Progress};
 pub use participant::{Event, Participant};

@@ -1,12 +1,12 @@
 //! The messages of [`handoff_types::Channel::Keys`]. The connection authenticates their sender.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_crypto::{ConsensusSignature, Dealing, PartialSignature, Transcript};
-use handoff_types::{Checkpoint, Epoch, Hash, Height, SignedCheckpoint, Signers};
+use handoff_crypto::{ConsensusSignature, Dealing, PartialSignature, PartialSum, Transcript};
+use handoff_types::{Checkpoint, Epoch, Hash, Height, SignedCheckpoint, Signers, ValidatorIndex};
 
 use crate::DkgPhase;
 
-pub const MESSAGE_FORMAT_VERSION: u8 = 2;
+pub const MESSAGE_FORMAT_VERSION: u8 = 3;
 
 /// What the wire carries.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -29,7 +29,7 @@ pub enum Message {
     DealingRequest {
         session_id: Hash,
     },
-    /// From its dealer to an aggregator.
+    /// From its dealer to an aggregator or a relay.
     Dealing {
         session_id: Hash,
         dealing: Dealing,
@@ -79,6 +79,21 @@ pub enum Message {
         min_height: Height,
     },
     Checkpoint(SignedCheckpoint),
+    /// From an aggregator to the relays of a group whose dealings it lacks.
+    PartialSumRequest {
+        session_id: Hash,
+    },
+    /// From a relay to an aggregator: the verified sum of dealings of the relay's group.
+    PartialSum {
+        session_id: Hash,
+        sum: PartialSum,
+    },
+    /// From a relay to its group: a candidate that the relay has verified.
+    RelayedCandidate {
+        session_id: Hash,
+        aggregator: ValidatorIndex,
+        transcript: Transcript,
+    },
 }
 
 impl Message {
@@ -86,6 +101,9 @@ impl Message {
         match self {
             Self::DealingRequest { session_id }
             | Self::Dealing { session_id, .. }
+            | Self::PartialSumRequest { session_id, .. }
+            | Self::PartialSum { session_id, .. }
+            | Self::RelayedCandidate { session_id, .. }
             | Self::Candidate { session_id, .. }
             | Self::CandidateOffer { session_id, .. }
             | Self::CandidateRequest { session_id }
@@ -104,6 +122,9 @@ impl Message {
         match self {
             Self::DealingRequest { .. }
             | Self::Dealing { .. }
+            | Self::PartialSumRequest { .. }
+            | Self::PartialSum { .. }
+            | Self::RelayedCandidate { .. }
             | Self::Candidate { .. }
             | Self::CandidateOffer { .. }
             | Self::CandidateRequest { .. }

@@ -1,5 +1,5 @@
 //! The numbers that depend on where the validators run. None of them affects safety, and nodes with
-//! different profiles interoperate. `journal/dkg-without-timers.md` has the measurements.
+//! different profiles interoperate through requests. `journal/dkg-without-timers.md` has the measurements.
 
 use std::time::Duration;
 
@@ -24,6 +24,12 @@ pub struct DkgProfile {
     pub checkpoint_stagger: Duration,
     /// The same time for an epoch's first checkpoint, which is shorter because it ends the gate.
     pub first_checkpoint_stagger: Duration,
+    /// The bytes of dealings that an aggregator receives directly. Further validators use relays,
+    /// which add a message delay and a verification in each direction.
+    pub direct_bytes: usize,
+    /// The validators in a group that shares relays. About the square root of the largest set
+    /// balances the traffic of relays and aggregators.
+    pub group_size: usize,
 }
 
 impl DkgProfile {
@@ -36,6 +42,9 @@ impl DkgProfile {
         verification_stagger: Duration::ZERO,
         checkpoint_stagger: Duration::ZERO,
         first_checkpoint_stagger: Duration::ZERO,
+        // These take 50 ms at 1 Gbit/s.
+        direct_bytes: 6 << 20,
+        group_size: 32,
     }
     .assert_valid();
 
@@ -48,6 +57,7 @@ impl DkgProfile {
         verification_stagger: Duration::from_millis(25),
         checkpoint_stagger: Duration::from_millis(4),
         first_checkpoint_stagger: Duration::from_millis(1),
+        ..Self::DEDICATED_CORES
     }
     .assert_valid();
 
@@ -66,6 +76,7 @@ impl DkgProfile {
         );
         assert!(self.steps_per_rank > 0, "steps_per_rank must be positive");
         assert!(self.sum_delay_percent <= 100, "sum_delay_percent must be at most 100");
+        assert!(self.group_size > 0, "group_size must be positive");
         self
     }
 }

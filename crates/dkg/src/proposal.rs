@@ -1,20 +1,22 @@
 //! Sends an aggregator's candidate to the validators whose signatures on it are missing.
 //!
-//! A validator gets the transcript once. Later it gets an offer with the hash, and requests the
+//! A validator gets the transcript once, directly or from its relays.
+//! Later it gets an offer with the hash, and requests the
 //! transcript if it lacks it, so a handoff that waits for an absent validator costs little traffic.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use handoff_crypto::Transcript;
-use handoff_types::{Hash, KeySession, Peer, PublicKey, Threshold, ValidatorIndex, ValidatorSet};
+use handoff_types::{Hash, KeySession, Peer, PublicKey, Threshold, ValidatorIndex};
 use tracing::debug;
 
 use crate::Message;
 use crate::certification::{CandidateSignatures, Certifier};
 use crate::context::Context;
-use crate::handoff::Session;
 use crate::schedule::Backoff;
+use crate::session::{Session, iter_identities};
+use crate::tree::RELAYS_PER_GROUP;
 
 /// From this transmission on, all validators get the candidate, even if few of the first answered.
 const FIRST_BROADCAST_ATTEMPT: u32 = 3;
@@ -36,13 +38,6 @@ pub(crate) struct Proposal {
     broadcast_at: Option<Duration>,
     is_broadcast: bool,
     backoff: Backoff,
-}
-
-fn iter_identities<'a>(
-    validators: &'a ValidatorSet,
-    indices: impl IntoIterator<Item = ValidatorIndex> + 'a,
-) -> impl Iterator<Item = PublicKey> + 'a {
-    indices.into_iter().map(|index| validators[index].keys.identity_key)
 }
 
 impl Proposal {
@@ -94,7 +89,7 @@ impl Proposal {
             self.is_broadcast = true;
             let mut signers = self.select_signers(session, signatures, context);
             signers.retain(|identity| !self.informed.contains(identity));
-            self.send_candidate(session, signers, context);
+            self.send_candidate(session, &[], &signers, context);
         }
         let Some(attempt) = self.backoff.start_attempt(context, context.local.step_timeout) else {
             return;
@@ -104,35 +99,48 @@ impl Proposal {
         let attesters = signatures.attestations.get_signers();
         let mut collectors = session.select_collectors(attempt + 1, context);
         collectors.retain(|index| !attesters.contains(*index));
-        let mut identities: Vec<_> = iter_identities(dealers, collectors).collect();
-        if !is_certified {
-            identities.extend(self.select_signers(session, signatures, context));
-        }
-        self.send_candidate(session, identities, context);
+        let collectors: Vec<_> = iter_identities(dealers, collectors).collect();
+        let signers = if is_certified {
+            Vec::new()
+        } else {
+            self.select_signers(session, signatures, context)
+        };
+        self.send_candidate(session, &collectors, &signers, context);
     }
 
     fn build_candidate(&self, session: &Session) -> Message {
         Message::Candidate { session_id: session.get_id(), transcript: self.transcript.clone() }
     }
 
+    /// `collectors` get the transcript directly, and `signers` through their relays if they have any.
     fn send_candidate(
         &mut self,
         session: &Session,
-        recipients: Vec<PublicKey>,
+        collectors: &[PublicKey],
+        signers: &[PublicKey],
         context: &mut Context,
     ) {
-        let (mut full_recipients, mut offer_recipients) = (Vec::new(), Vec::new());
+        // One relay of each group comes first, because its path is the longest.
+        let mut relays: [Vec<PublicKey>; RELAYS_PER_GROUP] = Default::default();
+        let (mut direct_recipients, mut offer_recipients) = (Vec::new(), Vec::new());
         let mut visited = BTreeSet::new();
-        for identity in recipients {
+        for &identity in collectors.iter().chain(signers) {
             if !visited.insert(identity) || context.local.excluded_identities.contains(&identity) {
                 continue;
             }
-            if self.informed.insert(identity) && !self.is_adopted {
-                full_recipients.push(identity);
-            } else {
+            let own_relays = session.verifier_tree.select_relays(&identity, context);
+            if !self.informed.insert(identity) || self.is_adopted {
                 offer_recipients.push(identity);
+            } else if own_relays.is_empty() || collectors.contains(&identity) {
+                direct_recipients.push(identity);
+            } else {
+                relays.iter_mut().zip(own_relays).for_each(|(relays, relay)| relays.push(relay));
             }
         }
+        let [first_relays, second_relays] = relays;
+        let mut full_recipients = [first_relays, direct_recipients, second_relays].concat();
+        visited.clear();
+        full_recipients.retain(|identity| visited.insert(*identity));
         if !full_recipients.is_empty() {
             let (epoch, recipient_count) = (session.key_session.epoch.0, full_recipients.len());
             debug!(epoch, recipient_count, "sent a candidate");

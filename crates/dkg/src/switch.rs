@@ -14,10 +14,10 @@ use handoff_types::{
 use tracing::debug;
 
 use crate::context::Context;
-use crate::handoff::Session;
 use crate::key::CommittedKey;
 use crate::partials::PartialPool;
 use crate::schedule::{Backoff, PendingCommand};
+use crate::session::Session;
 use crate::{Message, Progress};
 
 pub(crate) struct SwitchPreparation {

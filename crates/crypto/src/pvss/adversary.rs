@@ -134,3 +134,12 @@ pub fn corrupt_transcript(transcript: &Transcript, fault: TranscriptFault) -> Tr
     }
     Transcript(Arc::new(body))
 }
+
+/// Returns `sum` with an invalid proof of knowledge, which only a verification reveals.
+pub fn corrupt_partial_sum(sum: &super::PartialSum) -> super::PartialSum {
+    let mut sum = sum.clone();
+    if let Some(contribution) = sum.contributions.first_mut() {
+        contribution.proof[0] ^= 1;
+    }
+    sum
+}

@@ -41,12 +41,6 @@ impl Dealing {
     pub fn get_dealer(&self) -> u16 {
         self.body.contribution.dealer
     }
-
-    pub(super) fn decode_sharing(&self, session: &DkgSession) -> Result<Sharing> {
-        let decode_first =
-            |encodings: &[[u8; 96]]| encodings.iter().map(G1Affine::deserialize).collect();
-        self.body.sharing.decode(session, decode_first, G2Affine::deserialize)
-    }
 }
 
 impl std::fmt::Debug for Dealing {
@@ -114,7 +108,7 @@ impl DkgSession {
     /// does not need this, because it verifies the sum.
     pub fn verify_dealing(&self, dealing: &Dealing, randomness: &mut Randomness) -> Result<()> {
         self.authenticate_dealing(dealing)?;
-        let sharing = dealing.decode_sharing(self)?;
+        let sharing = dealing.body.sharing.deserialize_points(self)?;
         let commitment = self
             .verify_contributions(std::slice::from_ref(&dealing.body.contribution), randomness)?;
         sharing.verify(self, commitment, randomness)

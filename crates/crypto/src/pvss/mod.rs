@@ -19,22 +19,20 @@ mod aggregator;
 #[cfg(test)]
 mod assumptions;
 mod dealing;
-#[cfg(feature = "experiment")]
-pub mod experiment;
 mod session;
 mod sharing;
 #[cfg(test)]
 mod tests;
 mod transcript;
 
-pub use aggregator::Aggregator;
+pub use aggregator::{Aggregator, PartialSum};
 pub use dealing::Dealing;
 pub use session::DkgSession;
 pub use transcript::{Transcript, VerifiedTranscript};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The first byte of an encoded dealing, transcript or partial signature.
+/// The first byte of an encoded dealing, partial sum, transcript or partial signature.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 pub(crate) enum FormatVersion {

@@ -49,6 +49,14 @@ impl<P, Q> Sharing<P, Q> {
     }
 }
 
+impl UncompressedSharing {
+    pub fn deserialize_points(&self, session: &DkgSession) -> Result<Sharing> {
+        let decode_first =
+            |encodings: &[[u8; 96]]| encodings.iter().map(G1Affine::deserialize).collect();
+        self.decode(session, decode_first, G2Affine::deserialize)
+    }
+}
+
 impl Sharing {
     /// Encrypts `evaluations[1..]`, which share the secret `evaluations[0]`, in constant time.
     pub fn encrypt(

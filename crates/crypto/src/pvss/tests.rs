@@ -1,6 +1,8 @@
 use std::sync::Arc;
 
-use super::adversary::{DealingFault, TranscriptFault, corrupt_transcript, deal_invalid};
+use super::adversary::{
+    DealingFault, TranscriptFault, corrupt_partial_sum, corrupt_transcript, deal_invalid,
+};
 use super::sharing::Sharing;
 use super::transcript::{Transcript, TranscriptBody};
 use crate::curve::tests::{get_point_of_order_three, sample_g1_torsion, sample_g2_torsion};
@@ -19,7 +21,7 @@ fn edit_transcript(transcript: &Transcript, edit: impl FnOnce(&mut TranscriptBod
 fn sum_unverified(session: &DkgSession, dealings: &[Dealing]) -> Option<Transcript> {
     let sharings: Vec<_> = dealings
         .iter()
-        .map(|dealing| dealing.decode_sharing(session).ok())
+        .map(|dealing| dealing.body.sharing.deserialize_points(session).ok())
         .collect::<Option<_>>()?;
     let sharing = Sharing::sum(&sharings.iter().collect::<Vec<_>>())
         .encode(G1Affine::compress, G2Affine::compress);
@@ -408,4 +410,53 @@ fn decryption_refuses_a_wrong_key_or_member() {
         verified.decrypt_shares(3, key).err(),
         Some(CryptoError::IndexOutOfRange { name: "member", index: 3, count: 3 })
     );
+}
+
+fn sum_dealings(fixture: &mut Fixture, dealers: &[usize]) -> PartialSum {
+    let mut aggregator = Aggregator::new(&fixture.session);
+    for dealer in dealers {
+        aggregator.add(&fixture.deal(*dealer)).unwrap();
+    }
+    aggregator.finish_partial_sum(&mut fixture.randomness).unwrap()
+}
+
+#[test]
+fn overlapping_partial_sums_count_each_dealer_once_and_the_larger_one_is_used() {
+    let mut fixture = Fixture::new(&[1; 7]);
+    let mut aggregator = Aggregator::new(&fixture.session);
+    aggregator.add_partial_sum(0, &sum_dealings(&mut fixture, &[2, 3])).unwrap();
+    aggregator.add_partial_sum(1, &sum_dealings(&mut fixture, &[0, 1, 2])).unwrap();
+    aggregator.add(&fixture.deal(2)).unwrap();
+    assert_eq!(aggregator.get_stake(), 3);
+    aggregator.add(&fixture.deal(3)).unwrap();
+    let verified = aggregator.finish(&mut fixture.randomness).unwrap();
+    assert_eq!(verified.get_transcript().get_dealers(), [0, 1, 2, 3]);
+    fixture.verify(verified.get_transcript()).unwrap();
+    fixture.sign(&verified, b"message");
+}
+
+#[test]
+fn invalid_partial_sum_blames_only_its_sender_and_the_displaced_sum_is_used() {
+    let mut fixture = Fixture::new(&[1; 7]);
+    let mut aggregator = Aggregator::new(&fixture.session);
+    let larger_sum = sum_dealings(&mut fixture, &[0, 1, 2, 3, 4]);
+    aggregator.add_partial_sum(5, &sum_dealings(&mut fixture, &[0, 1, 2, 3])).unwrap();
+    aggregator.add_partial_sum(6, &corrupt_partial_sum(&larger_sum)).unwrap();
+    let error = aggregator.finish(&mut fixture.randomness).unwrap_err();
+    assert_eq!(error, CryptoError::InvalidDealings { dealers: vec![6] });
+    assert!(aggregator.add_partial_sum(6, &larger_sum).is_err());
+    let verified = aggregator.finish(&mut fixture.randomness).unwrap();
+    assert_eq!(verified.get_transcript().get_dealers(), [0, 1, 2, 3]);
+}
+
+#[test]
+fn mutated_partial_sum_never_blames_a_dealer_or_gives_an_invalid_transcript() {
+    let mut fixture = Fixture::new(&[1; 3]);
+    let bytes = borsh::to_vec(&sum_dealings(&mut fixture, &[0, 1])).unwrap();
+    for sum in mutate(&bytes).iter().filter_map(|bytes| borsh::from_slice(bytes).ok()) {
+        let mut aggregator = Aggregator::new(&fixture.session);
+        let result = aggregator.add_partial_sum(2, &sum);
+        let error = result.and_then(|()| aggregator.finish(&mut fixture.randomness)).unwrap_err();
+        assert_eq!(error, CryptoError::InvalidDealings { dealers: vec![2] });
+    }
 }

@@ -81,7 +81,7 @@ impl DkgSession {
         let session = (parameters.binding, &parameters.dealers, &parameters.encryption_keys);
         let weights = (self.get_weights().get_weights(), self.get_weights().get_threshold());
         crate::memo::memoize("transcript", (session, weights, transcript), || {
-            self.check_dealers(&transcript.get_dealers())?;
+            self.require_stake(self.sum_dealer_stake(&transcript.get_dealers())?)?;
             let sharing = transcript.0.sharing.decode(
                 self,
                 G1Affine::decompress_all,
@@ -93,7 +93,8 @@ impl DkgSession {
         })
     }
 
-    pub(super) fn check_dealers(&self, dealers: &[u16]) -> Result<()> {
+    /// Fails unless `dealers` are in range and in strictly increasing order.
+    pub(super) fn sum_dealer_stake(&self, dealers: &[u16]) -> Result<u128> {
         for &[previous, actual] in dealers.array_windows() {
             require(
                 previous != actual,
@@ -102,7 +103,7 @@ impl DkgSession {
             require(previous < actual, CryptoError::UnorderedDealers { previous, actual })?;
         }
         let stakes = dealers.iter().map(|&dealer| Ok(u128::from(self.get_dealer(dealer)?.1)));
-        self.require_stake(stakes.sum::<Result<u128>>()?)
+        stakes.sum()
     }
 }
 

@@ -5,7 +5,6 @@
 //! It needs one core, for about ten minutes at 1,000 validators. `journal/dkg-without-timers.md` has
 //! results.
 
-#[path = "../common/cpu_time.rs"]
 mod cpu_time;
 #[path = "../../tests/protocol/fixtures.rs"]
 mod fixtures;

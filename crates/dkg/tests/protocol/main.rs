@@ -7,6 +7,7 @@ mod cluster;
 mod fixtures;
 mod pauses;
 mod profiles;
+mod relays;
 
 #[path = "."]
 mod dedicated_cores {
@@ -17,5 +18,11 @@ mod dedicated_cores {
 #[path = "."]
 mod shared_cores {
     const PROFILE: handoff_dkg::DkgProfile = handoff_dkg::DkgProfile::SHARED_CORES;
+    pub mod any_profile;
+}
+
+#[path = "."]
+mod small_groups {
+    use crate::relays::PROFILE;
     pub mod any_profile;
 }

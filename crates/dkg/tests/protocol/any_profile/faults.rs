@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use handoff_crypto::adversary::{DealingFault, TranscriptFault, corrupt_transcript, deal_invalid};
+use handoff_crypto::adversary::{
+    DealingFault, TranscriptFault, corrupt_partial_sum, corrupt_transcript, deal_invalid,
+};
 use handoff_crypto::{Aggregator, Transcript};
 use handoff_dkg::Message;
 use handoff_types::{Epoch, KeySession, Randomness, encode};
@@ -33,6 +35,16 @@ fn replace_dealings(
 ) {
     let (session, mut randomness) = (session.build_dkg_session(), cluster.randomness.fork());
     cluster.filter = Box::new(move |Packet { sender, envelope, .. }| {
+        // A dealer's partial sums and candidates contain its own dealing, which passes no filter.
+        match &mut envelope.message {
+            _ if fault.is_none() || !dealers.contains(sender) => {}
+            Message::PartialSum { sum, .. } => *sum = corrupt_partial_sum(sum),
+            Message::Candidate { transcript, .. }
+            | Message::RelayedCandidate { transcript, .. } => {
+                *transcript = corrupt_transcript(transcript, TranscriptFault::ALL[0]);
+            }
+            _ => {}
+        }
         if let Message::Dealing { dealing, .. } = &mut envelope.message
             && dealers.contains(sender)
         {
