@@ -30,8 +30,10 @@ pub(crate) struct CandidateSignatures {
 #[derive(Default)]
 pub(crate) struct Certifier {
     signatures: BTreeMap<Hash, CandidateSignatures>,
-    /// How many entries of `signatures` each validator has created, up to [`GATE_FANOUT`].
-    entry_counts: BTreeMap<PublicKey, usize>,
+    /// The candidate that this node proposes. Signatures on it are always accepted.
+    pub proposed_hash: Option<Hash>,
+    /// The other hashes on which each validator has sent a signature, up to [`GATE_FANOUT`].
+    signed_hashes: BTreeMap<PublicKey, BTreeSet<Hash>>,
     command: Option<PendingCommand>,
 }
 
@@ -40,7 +42,6 @@ impl Certifier {
         self.command.is_some()
     }
 
-    /// From this call on, every validator's signatures on `hash` are accepted.
     pub fn get_or_insert_signatures(
         &mut self,
         session: &Session,
@@ -65,13 +66,11 @@ impl Certifier {
     }
 
     fn admit_hash(&mut self, sender: &Validator, hash: Hash) -> bool {
-        if self.signatures.contains_key(&hash) {
+        if self.proposed_hash == Some(hash) {
             return true;
         }
-        let entry_count = self.entry_counts.entry(sender.keys.identity_key).or_default();
-        let is_admitted = *entry_count < GATE_FANOUT;
-        *entry_count += usize::from(is_admitted);
-        is_admitted
+        let hashes = self.signed_hashes.entry(sender.keys.identity_key).or_default();
+        hashes.contains(&hash) || (hashes.len() < GATE_FANOUT && hashes.insert(hash))
     }
 
     /// `message` must belong to `session`.

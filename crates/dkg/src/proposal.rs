@@ -74,6 +74,7 @@ impl Proposal {
         certifier: &mut Certifier,
         context: &mut Context,
     ) {
+        certifier.proposed_hash = Some(self.hash);
         let is_certified = certifier.has_command();
         let signatures = certifier.get_or_insert_signatures(session, self.hash, context);
         let KeySession { dealers, recipients, .. } = &session.key_session;

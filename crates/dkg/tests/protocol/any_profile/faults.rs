@@ -8,7 +8,7 @@ use handoff_crypto::adversary::{
 };
 use handoff_crypto::{Aggregator, Transcript};
 use handoff_dkg::Message;
-use handoff_types::{Epoch, KeySession, Randomness, encode};
+use handoff_types::{Epoch, Hash, KeySession, Randomness, encode};
 
 use super::PROFILE;
 use super::handoffs::{NEXT_STAKES, NO_RESEND_TIME, NODE_COUNT, start_cluster};
@@ -236,5 +236,29 @@ fn mutated_messages_neither_panic_nor_stop_a_handoff() {
             }
         }
         cluster.run_until_signed();
+    }
+}
+
+#[test]
+fn a_collector_keeps_one_validators_signatures_for_only_four_candidates_of_others() {
+    for (hash_count, expected_stake) in [(3, 20), (4, 10)] {
+        let mut cluster = Cluster::new(PROFILE, 7, &[10; 4], 4);
+        cluster.is_committing = false;
+        let (session, aggregators) = cluster.freeze(&[10; 4]);
+        let (signer, collector) = (aggregators[0], aggregators[3]);
+        let signature = create_keys(signer).expose_consensus_key().sign(b"another message");
+        for index in 0..hash_count {
+            let (session_id, transcript_hash) = (session.session_id, Hash([index; 32]));
+            cluster.inject_message(
+                signer,
+                Message::Attestation { session_id, transcript_hash, signature },
+            );
+        }
+        cluster.filter = Box::new(move |packet| {
+            packet.sender == signer
+                || !matches!(packet.envelope.message, Message::Attestation { .. })
+        });
+        cluster.run_for(Duration::from_millis(200));
+        assert_eq!(cluster.get_status(collector).attested_stake.0, expected_stake);
     }
 }
