@@ -31,7 +31,6 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// The run lasts this long after the last stall.
 const MIN_ACTIVE_DURATION: Duration = Duration::from_millis(700);
 const MAX_ACTIVE_DURATION: Duration = Duration::from_secs(12);
-const MAX_LEADER_CHANGES: usize = 12;
 
 #[derive(Clone, Copy, Debug)]
 pub struct WorkLimit {
@@ -56,44 +55,41 @@ impl Simulation {
         })
     }
 
-    fn wait_until_current(&mut self) -> Result<(), Violation> {
+    /// Waits, without clients, until every node is current.
+    pub(crate) fn wait_until_current(&mut self) -> Result<(), Violation> {
+        self.clients.is_stopped = true;
         self.run_until(START_TIMEOUT, |simulation| {
             (0..simulation.nodes.len())
                 .all(|node| simulation.get_status(node).is_some_and(|status| status.is_current))
         })
     }
 
-    /// Replaces each leader by a takeover or a timeout until `node` leads, because waiting for the
-    /// end of a default term would take most of a seed's CPU time.
-    fn rotate_leaders_to(
-        &mut self,
-        node: NodeIndex,
-        randomness: &mut Randomness,
-    ) -> Result<(), Violation> {
-        for _ in 0..MAX_LEADER_CHANGES {
-            let Some(leader) = self.find_leader().filter(|leader| *leader != node) else { break };
-            if randomness.sample_chance(50) {
-                self.inject_fault(&[leader], Fault::Pause, START_TIMEOUT)?;
-            } else {
-                self.set_filter(|packet| match packet.content.get_consensus_message() {
-                    Some(ConsensusMessage::Vote(_) | ConsensusMessage::PartialAggregate(_)) => {
-                        Verdict::Drop
-                    }
-                    _ => Verdict::Deliver,
-                });
-            }
-            self.run_while(Duration::from_secs(2), |simulation| {
-                simulation.find_leader().is_none_or(|successor| successor == leader)
-            })?;
-            self.heal_faults()?;
-            if self.find_leader() != Some(node) {
-                let height = self.get_model().get_height().next();
-                self.run_until(START_TIMEOUT, |simulation| {
-                    simulation.get_model().get_height() > height
-                })?;
-            }
+    /// Causes a takeover or a timeout, and returns as the next leader begins. Waiting for the end of
+    /// a default term would take most of a seed's CPU time.
+    pub(crate) fn replace_leader(&mut self, randomness: &mut Randomness) -> Result<(), Violation> {
+        let Some(leader) = self.find_leader() else { return Ok(()) };
+        if randomness.sample_chance(50) {
+            self.inject_fault(&[leader], Fault::Pause, START_TIMEOUT)?;
+        } else {
+            self.set_filter(|packet| match packet.content.get_consensus_message() {
+                Some(ConsensusMessage::Vote(_) | ConsensusMessage::PartialAggregate(_)) => {
+                    Verdict::Drop
+                }
+                _ => Verdict::Deliver,
+            });
         }
-        Ok(())
+        self.run_while(MAX_TERM_STALL, |simulation| {
+            simulation.find_leader().is_none_or(|successor| successor == leader)
+        })?;
+        self.heal_faults()
+    }
+
+    /// Whether every node has voted in the current term. One that resumed late has abandoned it.
+    pub(crate) fn are_all_nodes_voting(&self) -> bool {
+        let epoch = self.get_model().get_epoch();
+        let term = self.checker.get_current_term(epoch);
+        let mut histories = self.nodes.iter().flat_map(|node| &node.signing);
+        histories.all(|history| history.get_last_voted_round(epoch).get_term() >= term)
     }
 
     fn count_timeouts(&self) -> u64 {
@@ -128,18 +124,14 @@ impl Simulation {
     }
 
     /// Makes `byzantine_nodes` generative adversaries, and requires that the clients of the other
-    /// nodes get their answers in time and at a bounded cost. Unless one of them leads, no term may
-    /// time out.
+    /// nodes get their answers in time and at a bounded cost. If the network `is_settled`, no term
+    /// may time out unless one of them leads.
     pub(crate) fn check_bounds(
         &mut self,
         byzantine_nodes: &[NodeIndex],
+        is_settled: bool,
         randomness: &mut Randomness,
     ) -> Result<(), Violation> {
-        self.clients.is_stopped = true;
-        self.wait_until_current()?;
-        if let Some(node) = byzantine_nodes.first().filter(|_| randomness.sample_chance(80)) {
-            self.rotate_leaders_to(*node, randomness)?;
-        }
         byzantine_nodes.iter().for_each(|node| self.make_generative(*node));
         let honest_nodes = self.list_honest_nodes();
         honest_nodes.iter().for_each(|node| _ = self.take_usage(*node));
@@ -163,7 +155,9 @@ impl Simulation {
         self.recovery_times.insert("a commit beside generative adversaries", commit_gap);
         let timeout_count = self.count_timeouts() - initial_timeout_count;
         require!(
-            timeout_count == 0 || byzantine_nodes.iter().any(|node| self.has_generator_led(*node)),
+            timeout_count == 0
+                || !is_settled
+                || byzantine_nodes.iter().any(|node| self.has_generator_led(*node)),
             BoundedLatency,
             "expected no timeout under honest leaders, found {timeout_count}"
         );

@@ -46,8 +46,7 @@ pub fn run_seed(seed: u64, validator_count: Option<usize>) -> Result<Report, Vio
     };
     campaign.simulation.clients.insolvent_percent = campaign.randomness.sample_choice([0, 10, 50]);
     if seed % 2 == 1 {
-        let byzantine_nodes = campaign.select_generative_nodes();
-        campaign.simulation.check_bounds(&byzantine_nodes, &mut campaign.randomness)?;
+        campaign.run_generative_adversaries()?;
         return Ok(campaign.simulation.get_report());
     }
     campaign.add_byzantine_nodes()?;
@@ -170,15 +169,25 @@ impl Campaign {
             .all(|stakes| self.simulation.is_within_budget(&stakes, nodes))
     }
 
-    fn select_generative_nodes(&mut self) -> Vec<NodeIndex> {
+    /// In most seeds, the leader becomes one of the adversaries.
+    fn run_generative_adversaries(&mut self) -> Result<(), Violation> {
+        self.simulation.wait_until_current()?;
+        let is_leader_replaced = self.randomness.sample_chance(50);
+        if is_leader_replaced {
+            self.simulation.replace_leader(&mut self.randomness)?;
+        }
+        let is_settled = !is_leader_replaced && self.simulation.are_all_nodes_voting();
+        let leader = self.simulation.find_leader();
+        let mut leader = leader.filter(|_| !is_settled || self.randomness.sample_chance(40));
         let (count, mut nodes) = (self.simulation.get_node_count(), Vec::new());
-        for _ in 0..if self.randomness.sample_chance(90) { count / 2 } else { 0 } {
-            let node = self.randomness.sample_index(count);
+        let is_honest = is_settled && self.randomness.sample_chance(15);
+        for _ in 0..if is_honest { 0 } else { count / 2 } {
+            let node = leader.take().unwrap_or_else(|| self.randomness.sample_index(count));
             if !nodes.contains(&node) && self.can_be_faulty(&[&nodes[..], &[node]].concat()) {
                 nodes.push(node);
             }
         }
-        nodes
+        self.simulation.check_bounds(&nodes, is_settled, &mut self.randomness)
     }
 
     fn add_byzantine_nodes(&mut self) -> Result<(), Violation> {

@@ -199,6 +199,13 @@ impl SigningHistory {
         }
     }
 
+    pub fn get_last_voted_round(&self, epoch: Epoch) -> Round {
+        self.epochs.get(&epoch).map_or(Round(0), |history| {
+            let mut votes = history.votes.range(..(VoteKind::Commit, Round(0)));
+            votes.next_back().map_or(Round(0), |((_, round), _)| *round)
+        })
+    }
+
     /// `header` is this validator's own.
     pub fn check_proposal(&mut self, header: &Header) -> Result<(), Violation> {
         let (Header { epoch, round, .. }, hash) = (header, header.compute_hash());
