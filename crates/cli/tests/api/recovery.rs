@@ -307,7 +307,7 @@ async fn a_launch_with_a_wrong_genesis_on_two_nodes_is_repaired() -> Result<()> 
         let log = std::fs::read_to_string(local.get_log_path()).unwrap_or_default();
         log.contains("the genesis files differ")
     };
-    wait_until(async || nodes.iter().any(has_named_genesis)).await?;
+    wait_until(async || has_named_genesis(&nodes[0])).await?;
     cluster.local.stop_nodes().await?;
     set_genesis(&cluster)?;
     assert_failure(&nodes[0].directory, "recover report --output 0.json", 1, "genesis").await?;
