@@ -182,10 +182,9 @@ declare_actors! {
 }
 
 impl ActorId {
-    /// Whether the actor should run at low priority. Sync does not: a node that is behind does
-    /// nothing useful until it has caught up.
+    /// Whether the actor should run at low priority, because no commit waits for it.
     pub fn is_background(self) -> bool {
-        matches!(self, Self::Archive | Self::Snapshots | Self::Keys)
+        matches!(self, Self::Archive | Self::Snapshots | Self::Keys | Self::Sync)
     }
 }
 

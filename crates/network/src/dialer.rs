@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use handoff_types::{PublicKey, Randomness};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Session};
@@ -43,14 +44,19 @@ async fn resolve_address(mesh: &Mesh, address: &str) -> io::Result<Vec<SocketAdd
 /// Tries each address of a name, each with its own timeout. Returns `None` if all of them lead to
 /// a process with this node's keys. Among errors, a refusal takes precedence.
 pub(crate) async fn dial_addresses(
-    mesh: &Mesh,
+    mesh: &Arc<Mesh>,
     address: &str,
     expected_identity: Option<PublicKey>,
 ) -> io::Result<Option<Session>> {
     let addresses = resolve_address(mesh, address).await?;
     let mut failure = addresses.is_empty().then(|| io::Error::other("the name has no address"));
     for address in addresses.into_iter().take(MAX_ADDRESSES) {
-        let dial = timeout(HANDSHAKE_TIMEOUT, handshake::dial(mesh, address, expected_identity));
+        let dial = timeout(HANDSHAKE_TIMEOUT, async {
+            let (socket, task_mesh) = (TcpStream::connect(address).await?, mesh.clone());
+            let handshake =
+                async move { handshake::dial(&task_mesh, socket, expected_identity).await };
+            mesh.handshakes.run_handshake(handshake).await
+        });
         match dial.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
             Ok(Some(session)) => return Ok(Some(session)),
             Ok(None) => {}
@@ -88,12 +94,24 @@ impl Drop for Refusal<'_> {
     }
 }
 
+/// Keeps an identity in [`Mesh::first_dials`] until it is dropped.
+struct FirstDial<'a>(&'a Mesh, PublicKey);
+
+impl Drop for FirstDial<'_> {
+    fn drop(&mut self) {
+        self.0.first_dials.lock().remove(&self.1);
+        self.0.relay.report_link_change();
+    }
+}
+
 pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
     let Target { address, identity: expected_identity } = target;
     let mut identity = expected_identity;
     let mut backoff = MIN_BACKOFF;
     let mut last_refusal = String::new();
     let refusal = Refusal { mesh: &mesh, identity: expected_identity };
+    mesh.first_dials.lock().extend(identity);
+    let mut first_dial = identity.map(|identity| FirstDial(&mesh, identity));
     timeout(MAX_PROBE_DELAY, mesh.has_probed.cancelled()).await.ok();
     while mesh.is_enabled() {
         let started_at = Instant::now();
@@ -124,6 +142,7 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
                 }
             }
         }
+        drop(first_dial.take());
         while let Some(connection) = identity.and_then(|identity| mesh.find_connection(&identity)) {
             refusal.set_cause(None);
             connection.closed.cancelled().await;

@@ -4,7 +4,6 @@
 //! refusal. Each of the two messages is a `u16` wire version, a `u16` length and a Borsh body.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -186,13 +185,12 @@ impl Hello {
     }
 }
 
-/// Returns `None` if `address` leads to this process, or to another with its keys.
+/// Returns `None` if `socket` leads to this process, or to another with its keys.
 pub(crate) async fn dial(
     mesh: &Mesh,
-    address: SocketAddr,
+    socket: TcpStream,
     expected_identity: Option<PublicKey>,
 ) -> io::Result<Option<Session>> {
-    let socket = TcpStream::connect(address).await?;
     configure_socket(mesh, &socket)?;
     let server_name = socket.peer_addr()?.ip().into();
     let mut stream = mesh.connector.connect(server_name, socket).await?.into();

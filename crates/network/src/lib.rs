@@ -1,6 +1,7 @@
 //! Connections between nodes: TLS 1.3 over TCP, one for each pair, addressed by identity key.
 //!
-//! One thread dials, accepts and reads. A [`Channel::Consensus`] message is written by the thread
+//! One thread dials, accepts and reads, and another of low priority performs the handshakes.
+//! A [`Channel::Consensus`] message is written by the thread
 //! that sends it, as far as the socket takes it without blocking. Other channels are sent from
 //! low-priority threads, which must never hold a connection's lock while they are descheduled, so
 //! their messages are passed to the network thread. No call blocks on a peer.
@@ -15,6 +16,7 @@ mod dialer;
 mod duplicates;
 mod framing;
 mod handshake;
+mod handshake_thread;
 mod inbound;
 mod listener;
 mod mesh;
@@ -40,6 +42,7 @@ use crate::budget::Budget;
 pub use crate::budget::Permit;
 pub use crate::duplicates::DuplicateProcess;
 use crate::framing::Stream;
+use crate::handshake_thread::HandshakeThread;
 pub use crate::listener::bind_listener;
 use crate::mesh::{Command, Mesh};
 pub use crate::presence::{Activity, Presence};
@@ -72,6 +75,8 @@ pub struct Settings {
     /// validators and seeds leave.
     pub max_descriptors: usize,
     pub resolve_name: ResolveName,
+    /// The thread that performs handshakes calls this once, so that they yield to consensus.
+    pub lower_thread_priority: fn(),
 }
 
 impl Settings {
@@ -88,6 +93,7 @@ impl Settings {
             heartbeat_interval: Duration::from_millis(2500),
             max_descriptors: 512,
             resolve_name: Arc::new(|address| Ok(address.to_socket_addrs()?.collect())),
+            lower_thread_priority: || {},
         }
     }
 }
@@ -135,7 +141,8 @@ impl Network {
         };
         let (commands, receiver) = mpsc::unbounded_channel();
         let (relay, relay_inputs) = RelayHandle::new();
-        let mesh = Arc::new(Mesh::new(settings, relay, Box::new(handle_event))?);
+        let handshakes = HandshakeThread::start(settings.lower_thread_priority)?;
+        let mesh = Arc::new(Mesh::new(settings, relay, handshakes, Box::new(handle_event))?);
         let network = Self {
             mesh: mesh.clone(),
             commands,

@@ -42,7 +42,9 @@ async fn accept_session(
     if !throttle.charge_handshake(source, Instant::now()) {
         return Err(io::Error::other("its address exceeds the rate limit of handshakes"));
     }
-    if let Some(session) = handshake::accept(mesh, socket).await? {
+    let task_mesh = mesh.clone();
+    let handshake = async move { handshake::accept(&task_mesh, socket).await };
+    if let Some(session) = mesh.handshakes.run_handshake(handshake).await? {
         if mesh.is_listed(&session.peer) {
             throttle.refund_handshake(source);
         }
@@ -75,7 +77,7 @@ pub(crate) async fn accept_connections(mesh: Arc<Mesh>, listener: TcpListener) {
                 tracing::debug!(%address, %error, "an inbound handshake failed");
             }
         }));
-        // Established connections are read between two handshakes.
+        // Established connections are read between two accepted sockets.
         tokio::task::yield_now().await;
     }
 }

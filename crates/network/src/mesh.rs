@@ -4,7 +4,7 @@
 //! no shared lock. An identity is routed to the newest connection that proved it, so a restarted
 //! peer replaces its dead connection at once.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -27,6 +27,7 @@ use crate::dialer::{Target, maintain_connection};
 use crate::duplicates::DuplicateState;
 use crate::framing::Stream;
 use crate::handshake::Session;
+use crate::handshake_thread::HandshakeThread;
 use crate::inbound::{Quota, SharedBudgets};
 use crate::reader::Reader;
 use crate::relay::{RelayHandle, RelayInput};
@@ -118,6 +119,9 @@ pub(crate) struct Mesh {
     pub(crate) traffic: [Traffic; 3],
     pub(crate) budgets: SharedBudgets,
     pub(crate) relay: RelayHandle,
+    pub(crate) handshakes: HandshakeThread,
+    /// The listed identities whose first dial has not ended. The router seeks no route to them yet.
+    pub(crate) first_dials: Mutex<HashSet<PublicKey>>,
     pub(crate) handle_event: Box<dyn Fn(Event) + Send + Sync>,
     pub(crate) activity: Mutex<Option<Activity>>,
     /// Why the last handshake failed, for each identity that is being dialed.
@@ -132,6 +136,7 @@ impl Mesh {
     pub(crate) fn new(
         mut settings: Settings,
         relay: RelayHandle,
+        handshakes: HandshakeThread,
         handle_event: Box<dyn Fn(Event) + Send + Sync>,
     ) -> io::Result<Self> {
         let (connector, acceptor) = tls::create_endpoints()?;
@@ -149,6 +154,8 @@ impl Mesh {
             traffic: Default::default(),
             budgets: SharedBudgets::new(),
             relay,
+            handshakes,
+            first_dials: Mutex::default(),
             handle_event,
             activity: Mutex::default(),
             refusals: Mutex::default(),

@@ -133,7 +133,11 @@ impl Mesh {
             }
             if is_change || poll_at.is_some_and(|time| now >= time) {
                 let routes = self.routes.load();
-                poll_at = router.poll(|member| routes.by_identity.contains_key(member), now);
+                let first_dials = self.first_dials.lock().clone();
+                let is_linked = |member: &_| {
+                    routes.by_identity.contains_key(member) || first_dials.contains(member)
+                };
+                poll_at = router.poll(is_linked, now);
                 self.relay.round_trips.store(Arc::new(router.iter_routes().collect()));
             }
             for output in router.take_outputs() {

@@ -121,12 +121,11 @@ pub fn run_application_node<A: Application>(
     let vote_counter = counter_file.get_counter();
     let is_cpu_bound = is_cpu_bound_network(config, &genesis);
     let (failures, mut first_failure) = mpsc::unbounded_channel();
-    let (Engine { actors, storage }, replica_thread) = {
+    let Engine { actors, storage } = {
         let (config, genesis, keyring) = (config.clone(), genesis.clone(), keyring.clone());
-        ReplicaThread::spawn(&failures, move || {
-            load_engine::<A>(&config, options, vote_counter, &genesis, &keyring)
-        })?
+        run_loader(move || load_engine::<A>(&config, options, vote_counter, &genesis, &keyring))?
     };
+    let replica_thread = ReplicaThread::spawn(&failures)?;
 
     let http_runtime = build_runtime()?;
     let api_listener = http_runtime.block_on(async { bind_listener(config.api_address) });
@@ -314,6 +313,7 @@ fn start_network(
         seeds: config.seeds.iter().chain(archives).cloned().collect(),
         max_observers: config.limits.max_observers,
         congestion_control: Some(config.congestion_control.clone()).filter(|name| !name.is_empty()),
+        lower_thread_priority: process::lower_thread_priority,
         max_descriptors: process::get_socket_limit(),
         ..Settings::new(genesis.spec.get_chain_id(), keyring.clone(), config.listen_address)
     };
@@ -365,32 +365,41 @@ impl Launcher<'_> {
     }
 }
 
-/// The replica's thread between loading the engine and running the replica.
+/// Runs `load` on a thread of low priority, so that it yields to the nodes that share its cores.
+/// An unprivileged thread cannot raise its priority again, so that thread then ends.
+fn run_loader(
+    load: impl FnOnce() -> Result<Engine, NodeError> + Send + 'static,
+) -> Result<Engine, NodeError> {
+    let thread = std::thread::Builder::new().name("loader".into()).spawn(|| {
+        process::lower_thread_priority();
+        load()
+    })?;
+    thread
+        .join()
+        .map_err(|_| NodeError::Thread { thread: "loader".into(), cause: "it panicked".into() })?
+}
+
+/// The replica's thread before it has its task. It must be the first thread that starts after the
+/// loader has ended, so that it inherits the loader's arena.
 ///
-/// glibc reuses freed memory only for threads of the arena that allocated it. If another thread
-/// loaded the ledger, each page that the replica copies would leave a permanent hole, up to a
-/// second copy of the state (`journal/large-data.md`).
+/// glibc reuses freed memory only for threads of the arena that allocated it. In another arena, each
+/// page that the replica copies would leave a permanent hole, up to a second copy of the state
+/// (`journal/large-data.md`).
 struct ReplicaThread {
     handle: JoinHandle<()>,
     task_sender: oneshot::Sender<Task>,
 }
 
 impl ReplicaThread {
-    fn spawn(
-        failures: &mpsc::UnboundedSender<NodeError>,
-        load: impl FnOnce() -> Result<Engine, NodeError> + Send + 'static,
-    ) -> Result<(Engine, Self), NodeError> {
-        let (engine_sender, engine_receiver) = oneshot::channel();
-        let (task_sender, task_receiver) = oneshot::channel::<Task>();
+    fn spawn(failures: &mpsc::UnboundedSender<NodeError>) -> io::Result<Self> {
+        let (reply_sender, reply_receiver) = oneshot::channel();
         let handle = spawn_thread("replica".into(), failures, move || {
-            engine_sender.send(load()).ok();
+            // This allocation selects the arena before the caller starts another thread.
+            let (task_sender, task_receiver) = oneshot::channel::<Task>();
+            reply_sender.send(task_sender).ok();
             task_receiver.blocking_recv().map_or(Ok(()), |task| task())
         })?;
-        let engine = engine_receiver.blocking_recv().map_err(|_| NodeError::Thread {
-            thread: "replica".into(),
-            cause: "it panicked while loading the state".into(),
-        })??;
-        Ok((engine, Self { handle, task_sender }))
+        Ok(Self { handle, task_sender: reply_receiver.blocking_recv().map_err(io::Error::other)? })
     }
 
     fn start_task(self, task: Task) -> JoinHandle<()> {

@@ -32,6 +32,11 @@ impl Budgets {
         *refill_time = now.max(*refill_time) + cost;
     }
 
+    /// Counts the budgets that are not full.
+    pub fn count_active_budgets(&self) -> usize {
+        self.refill_times.len()
+    }
+
     pub fn refill_budget(&mut self, key: BudgetKey) {
         self.refill_times.remove(&key);
     }

@@ -1,7 +1,8 @@
 //! Answering the requests of peers.
 //!
-//! Each request reads a bounded amount. Each validator has a byte rate limit, and all peers outside
-//! the validator sets share one. A request past a limit gets [`Response::Busy`].
+//! Each request reads a bounded amount. The validators that are being served get equal shares of
+//! one byte rate, and all peers outside the validator sets count as one of them.
+//! A request past a limit gets [`Response::Busy`].
 
 use std::time::Duration;
 
@@ -87,9 +88,11 @@ impl Server {
         if is_admitted {
             // The search for a log page may read a whole page and return nothing.
             let read_bytes = if let Request::LogPage { .. } = request { LOG_PAGE_BYTES } else { 0 };
+            // A single peer gets the whole rate. Many leave half of it to the commit path.
+            let share_count = 2 * self.budgets.count_active_budgets() as u32 - 1;
             self.budgets.charge_cost(
                 key,
-                TIME_PER_BYTE * message.len().max(read_bytes) as u32,
+                TIME_PER_BYTE * message.len().max(read_bytes) as u32 * share_count,
                 now,
             );
         }
