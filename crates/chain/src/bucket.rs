@@ -142,7 +142,7 @@ mod tests {
 
     use super::*;
     use crate::MerkleVector;
-    use crate::segment::spill_segments;
+    use crate::segment::SpillFile;
 
     #[test]
     fn a_bucket_has_the_chunks_of_a_vector_before_and_after_a_spill() {
@@ -159,7 +159,9 @@ mod tests {
                 vector.push_item(item);
             }
             if length > CHUNK_LENGTH {
-                spill_segments(bucket.get_segments(), tempfile::tempfile().unwrap()).unwrap();
+                SpillFile::new(tempfile::tempfile().unwrap())
+                    .spill_segments(bucket.get_segments())
+                    .unwrap();
                 assert!(bucket.get_segments().iter().all(|segment| !segment.is_resident()));
             }
             let mut decoded = Vec::new();

@@ -29,5 +29,6 @@ pub use index::HashIndex;
 pub use manifest::{Manifest, SNAPSHOT_FORMAT_VERSION};
 pub use parallel::process_in_parallel;
 pub use proof::compute_table_proof_root;
+pub use segment::SpillFile;
 pub use snapshot::Snapshot;
 pub use vector::{Hashed, MerkleVector};

@@ -15,7 +15,7 @@ use crate::bucket::{Bucket, get_item_id};
 use crate::compact_index::CompactIndex;
 use crate::index::HashIndex;
 use crate::parallel::process_in_parallel;
-use crate::segment::spill_segments;
+use crate::segment::SpillFile;
 
 const MIN_BUCKET_WIDTH_MS: u64 = 1000;
 /// Bounds the manifest on chains with a long `max_expiry_ms`.
@@ -148,17 +148,22 @@ impl Snapshot {
         self.replay_buckets.values().map(|bucket| bucket.get_length()).sum()
     }
 
-    /// Moves most of a large replay window to an empty file from `create_file`, for all states that
-    /// share it. Only the index stays in memory. An error loses nothing.
+    /// Moves most of a large replay window to `spill_file`, for all states that share it. If there is
+    /// none, `create_file` provides an empty one. Only the index stays in memory. An error loses nothing.
     pub fn spill_replay_window(
         &self,
+        spill_file: &mut Option<SpillFile>,
         create_file: impl FnOnce() -> io::Result<File>,
     ) -> io::Result<()> {
         let segments = self.replay_buckets.values().flat_map(|bucket| bucket.get_segments());
         let resident: Vec<_> = segments.filter(|it| it.is_resident()).cloned().collect();
         if resident.len() < MIN_SPILLED_SEGMENT_COUNT {
+            spill_file.take_if(|file| file.is_unused());
             return Ok(());
         }
-        spill_segments(&resident, create_file()?)
+        match spill_file {
+            Some(file) => file.spill_segments(&resident),
+            None => spill_file.insert(SpillFile::new(create_file()?)).spill_segments(&resident),
+        }
     }
 }

@@ -5,8 +5,9 @@
 //! otherwise execute a transaction twice. A restart does not use the file.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
@@ -19,6 +20,7 @@ pub const SEGMENT_LENGTH: usize = FAN_OUT * FAN_OUT * IDS_PER_PAGE;
 pub const ITEM_BYTES: usize = 40;
 const PAGE_BYTES: usize = IDS_PER_PAGE * ITEM_BYTES;
 const FRAME_BYTES: usize = PAGE_BYTES + 4;
+const SLOT_BYTES: u64 = (SEGMENT_LENGTH / IDS_PER_PAGE * FRAME_BYTES) as u64;
 
 /// The encoding of a transaction id and its position.
 pub type Item = [u8; ITEM_BYTES];
@@ -51,9 +53,22 @@ fn read_pages(file: &File, offset: u64, page_count: usize) -> Vec<Item> {
     items
 }
 
+/// The part of a [`SpillFile`] that holds one segment.
+struct Slot {
+    file: Arc<File>,
+    offset: u64,
+    free_offsets: Sender<u64>,
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.free_offsets.send(self.offset).ok();
+    }
+}
+
 enum Content {
     Resident(Arc<Vec<Item>>),
-    Spilled { file: Arc<File>, offset: u64 },
+    Spilled(Slot),
 }
 
 pub struct Segment {
@@ -76,7 +91,7 @@ impl Segment {
     pub fn read_item(&self, index: usize) -> Item {
         match &**self.content.load() {
             Content::Resident(items) => items[index],
-            Content::Spilled { file, offset } => {
+            Content::Spilled(Slot { file, offset, .. }) => {
                 let page_offset = offset + (index / IDS_PER_PAGE * FRAME_BYTES) as u64;
                 read_pages(file, page_offset, 1)[index % IDS_PER_PAGE]
             }
@@ -86,7 +101,7 @@ impl Segment {
     pub fn read_items(&self) -> Arc<Vec<Item>> {
         match &**self.content.load() {
             Content::Resident(items) => items.clone(),
-            Content::Spilled { file, offset } => {
+            Content::Spilled(Slot { file, offset, .. }) => {
                 Arc::new(read_pages(file, *offset, SEGMENT_LENGTH / IDS_PER_PAGE))
             }
         }
@@ -103,24 +118,49 @@ impl Segment {
     }
 }
 
-/// Moves `segments` to the empty `file`, which is closed once they are all dropped. After an error,
-/// the segments that were not written stay in memory.
-pub fn spill_segments(segments: &[Arc<Segment>], file: File) -> io::Result<()> {
-    let (file, mut offset, mut frames) = (Arc::new(file), 0, Vec::new());
-    for segment in segments {
-        // This caches the hash, so that no state root reads the file.
-        segment.compute_hash();
-        frames.clear();
-        for page in segment.read_items().as_flattened().chunks(PAGE_BYTES) {
-            let checksum = compute_checksum(offset + frames.len() as u64, page);
-            frames.extend_from_slice(page);
-            frames.extend_from_slice(&checksum);
-        }
-        file.as_ref().write_all(&frames)?;
-        segment.content.store(Arc::new(Content::Spilled { file: file.clone(), offset }));
-        offset += frames.len() as u64;
+/// One file for all spilled segments. A new segment reuses the slot of one that was dropped.
+pub struct SpillFile {
+    file: Arc<File>,
+    length: u64,
+    free_offsets: (Sender<u64>, Receiver<u64>),
+}
+
+impl SpillFile {
+    /// `file` must be empty.
+    pub(crate) fn new(file: File) -> Self {
+        Self { file: Arc::new(file), length: 0, free_offsets: channel() }
     }
-    Ok(())
+
+    /// Whether no segment is in the file, so that dropping it frees its space.
+    pub(crate) fn is_unused(&self) -> bool {
+        Arc::strong_count(&self.file) == 1
+    }
+
+    fn allocate_slot(&mut self) -> Slot {
+        let (sender, receiver) = &self.free_offsets;
+        let offset = receiver.try_recv().unwrap_or(self.length);
+        self.length = self.length.max(offset + SLOT_BYTES);
+        Slot { file: self.file.clone(), offset, free_offsets: sender.clone() }
+    }
+
+    /// After an error, the segments that were not written stay in memory.
+    pub(crate) fn spill_segments(&mut self, segments: &[Arc<Segment>]) -> io::Result<()> {
+        let mut frames = Vec::new();
+        for segment in segments {
+            // This caches the hash, so that no state root reads the file.
+            segment.compute_hash();
+            let slot = self.allocate_slot();
+            frames.clear();
+            for page in segment.read_items().as_flattened().chunks(PAGE_BYTES) {
+                let checksum = compute_checksum(slot.offset + frames.len() as u64, page);
+                frames.extend_from_slice(page);
+                frames.extend_from_slice(&checksum);
+            }
+            self.file.write_all_at(&frames, slot.offset)?;
+            segment.content.store(Arc::new(Content::Spilled(slot)));
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]
@@ -132,16 +172,37 @@ mod tests {
     fn a_corrupt_page_is_never_returned() {
         let segments = [Segment::new(vec![[7; ITEM_BYTES]; SEGMENT_LENGTH])];
         let file = tempfile::tempfile().unwrap();
-        spill_segments(&segments, file.try_clone().unwrap()).unwrap();
+        SpillFile::new(file.try_clone().unwrap()).spill_segments(&segments).unwrap();
         file.write_all_at(&[8], FRAME_BYTES as u64 + 100).unwrap();
         segments[0].read_item(IDS_PER_PAGE);
+    }
+
+    #[test]
+    fn one_file_holds_every_spill_and_reuses_the_slots_of_dropped_segments() {
+        let file = tempfile::tempfile().unwrap();
+        let (mut spill_file, mut kept) = (SpillFile::new(file.try_clone().unwrap()), Vec::new());
+        for byte in 0..200 {
+            let segments =
+                [byte, 255].map(|byte| Segment::new(vec![[byte; ITEM_BYTES]; SEGMENT_LENGTH]));
+            spill_file.spill_segments(&segments).unwrap();
+            kept.push(segments[0].clone());
+        }
+        assert_eq!(file.metadata().unwrap().len(), 201 * SLOT_BYTES);
+        assert!(
+            kept.drain(..)
+                .zip(0..)
+                .all(|(segment, byte)| segment.read_item(9) == [byte; ITEM_BYTES])
+        );
+        assert!(spill_file.is_unused());
     }
 
     #[test]
     fn a_failed_write_leaves_the_segment_in_memory() {
         let segments = [Segment::new(vec![[7; ITEM_BYTES]; SEGMENT_LENGTH])];
         let file = tempfile::NamedTempFile::new().unwrap();
-        assert!(spill_segments(&segments, File::open(file.path()).unwrap()).is_err());
+        assert!(
+            SpillFile::new(File::open(file.path()).unwrap()).spill_segments(&segments).is_err()
+        );
         assert!(segments[0].is_resident());
         assert_eq!(segments[0].read_item(5), [7; ITEM_BYTES]);
     }

@@ -66,7 +66,7 @@ fn a_spilled_replay_window_refuses_repetitions_and_keeps_its_snapshot() {
     }
     let (expected, file) = (Vec::from_iter(chain.ledger.encode_chunks()), tempfile::tempfile());
     let file = file.unwrap();
-    chain.ledger.take_snapshot().spill_replay_window(|| file.try_clone()).unwrap();
+    chain.ledger.take_snapshot().spill_replay_window(&mut None, || file.try_clone()).unwrap();
     assert!(file.metadata().unwrap().len() > 16_000_000);
     assert!(chain.ledger.encode_chunks().eq(expected));
     let id = build_transfers(77..78)[0].body.compute_id(&ChainId::from_name("test"));
