@@ -82,7 +82,9 @@ pub fn list_connections() -> Vec<Vec<u8>> {
     let proofs: Vec<_> =
         STRANGER.iter_identities().zip([STRANGER.0[0].sign_handshake(&[])]).collect();
     let control_messages = [
-        encode(&(0_u8, 1_u64, Some(1_u64))),
+        encode(&0_u8),
+        encode(&3_u8),
+        encode(&(4_u8, Vec::from_iter(STRANGER.iter_identities()))),
         encode(&(1_u8, proofs)),
         encode(&(2_u8, Activity::Waiting)),
     ];

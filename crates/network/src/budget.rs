@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
 use tokio::sync::Notify;
 
 /// Added to each message's length, so that empty messages are limited too.
@@ -20,6 +21,17 @@ pub(crate) struct Budget {
 pub struct Permit {
     budgets: [Option<Arc<Budget>>; 2],
     bytes: usize,
+}
+
+struct ChargedMessage {
+    bytes: Bytes,
+    _permit: Permit,
+}
+
+impl AsRef<[u8]> for ChargedMessage {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 impl Budget {
@@ -39,6 +51,11 @@ impl Budget {
         self.acquire_with(None, message_bytes)
     }
 
+    /// Returns `bytes`, which count against this budget until their last clone is dropped.
+    pub(crate) fn charge_message(self: &Arc<Self>, bytes: Bytes) -> Bytes {
+        Bytes::from_owner(ChargedMessage { _permit: self.acquire(bytes.len()), bytes })
+    }
+
     pub(crate) fn acquire_with(
         self: &Arc<Self>,
         other: Option<&Arc<Self>>,
@@ -52,8 +69,9 @@ impl Budget {
         Permit { budgets, bytes }
     }
 
+    /// Every waiter proceeds after a release, even if another exhausts the budget again first.
     pub(crate) async fn wait_until_available(&self) {
-        while self.is_exhausted() {
+        if self.is_exhausted() {
             // The future is created first, so a release after the second check wakes it.
             let release = self.available.notified();
             if self.is_exhausted() {
@@ -66,7 +84,8 @@ impl Budget {
 impl Drop for Permit {
     fn drop(&mut self) {
         for budget in self.budgets.iter().flatten() {
-            if budget.used_bytes.fetch_sub(self.bytes, Ordering::AcqRel) >= budget.max_bytes {
+            let previous_bytes = budget.used_bytes.fetch_sub(self.bytes, Ordering::AcqRel);
+            if (previous_bytes - self.bytes + 1..=previous_bytes).contains(&budget.max_bytes) {
                 budget.available.notify_waiters();
             }
         }

@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use handoff_signer::Keyring;
-use handoff_types::{Channel, Peer, PeerSource, encode};
+use handoff_types::{Peer, PeerSource, PublicKey, encode};
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::Interest;
@@ -19,8 +19,9 @@ use tokio::sync::Notify;
 use tokio_rustls::TlsStream;
 use tokio_util::sync::CancellationToken;
 
-use crate::framing::{Outbox, Stream};
+use crate::framing::{Outbox, STREAMS, Stream};
 use crate::handshake::{Binding, Proofs, Session};
+use crate::heartbeats::{Liveness, RoundTrips};
 use crate::inbound::Quota;
 use crate::presence::{Activity, Presence};
 
@@ -28,19 +29,17 @@ use crate::presence::{Activity, Presence};
 const WRITE_BATCH_BYTES: usize = 48 << 10;
 /// After this many batches, a writer leaves the rest to a later turn of the network thread.
 const MAX_BATCHES_PER_TURN: usize = 4;
-const ROUND_TRIP_SAMPLE_COUNT: usize = 8;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Control {
-    /// `echo_us` is the receiver's last `sent_at_us` plus the time for which the sender held it.
-    /// So each heartbeat measures the round trip and needs no reply.
-    Heartbeat {
-        sent_at_us: u64,
-        echo_us: Option<u64>,
-    },
+    /// It is answered by [`Control::Pong`].
+    Ping,
     /// Replaces the sender's identities.
     Identities(Proofs),
     Activity(Activity),
+    Pong,
+    /// Validators that have not answered the sender.
+    Suspects(Vec<PublicKey>),
 }
 
 pub(crate) struct Wire {
@@ -48,12 +47,6 @@ pub(crate) struct Wire {
     outbox: Outbox,
     /// The network thread will continue writing, so senders only enqueue.
     has_backlog: bool,
-}
-
-struct Heartbeats {
-    /// The peer's last `sent_at_us` and when it arrived.
-    last_received: Option<(u64, u64)>,
-    round_trips_us: [u64; ROUND_TRIP_SAMPLE_COUNT],
 }
 
 pub(crate) struct Connection {
@@ -66,16 +59,19 @@ pub(crate) struct Connection {
     pub(crate) rank: (u128, u64),
     pub(crate) closed: CancellationToken,
     pub(crate) quota: ArcSwap<Quota>,
-    /// Heartbeats sent since the last byte arrived.
-    pub(crate) silent_intervals: AtomicUsize,
+    pub(crate) liveness: Mutex<Liveness>,
+    /// The messages of any channel that were sent since the last byte arrived.
+    pub(crate) unanswered_message_count: AtomicUsize,
     /// Reading waits for the replica, so silence is not the peer's fault.
     pub(crate) is_paused: AtomicBool,
     pub(crate) partial_message_bytes: AtomicUsize,
+    /// The sum of its partial and unsent bytes over the ticks since it last had none.
+    pub(crate) held_byte_ticks: AtomicU64,
     pub(crate) peer_activity: Mutex<Option<Activity>>,
     sent_activity: Mutex<Option<Activity>>,
     backlog: Notify,
     created_at: Instant,
-    heartbeats: Mutex<Heartbeats>,
+    round_trips: Mutex<RoundTrips>,
     round_trip_us: AtomicU64,
 }
 
@@ -94,7 +90,6 @@ impl Connection {
         };
         tls.set_buffer_limit(None);
         let round_trip_us = round_trip.as_micros() as u64;
-        let round_trips_us = [round_trip_us; ROUND_TRIP_SAMPLE_COUNT];
         Arc::new(Self {
             source: socket.peer_addr().ok().map(|address| address.ip().into()),
             socket,
@@ -105,14 +100,16 @@ impl Connection {
             rank,
             closed: CancellationToken::new(),
             quota: ArcSwap::new(Quota::new(true)),
-            silent_intervals: AtomicUsize::new(0),
+            liveness: Mutex::default(),
+            unanswered_message_count: AtomicUsize::new(0),
             is_paused: AtomicBool::new(false),
             partial_message_bytes: AtomicUsize::new(0),
+            held_byte_ticks: AtomicU64::new(0),
             peer_activity: Mutex::new(None),
             sent_activity: Mutex::new(None),
             backlog: Notify::new(),
             created_at: Instant::now(),
-            heartbeats: Mutex::new(Heartbeats { last_received: None, round_trips_us }),
+            round_trips: Mutex::default(),
             round_trip_us: AtomicU64::new(round_trip_us),
         })
     }
@@ -133,10 +130,9 @@ impl Connection {
         self.wire.lock().outbox.get_queued_bytes(stream)
     }
 
-    /// The memory that only this peer causes. Broadcasts and relayed packets do not count.
-    pub(crate) fn get_buffered_bytes(&self) -> usize {
-        let queued_bytes = self.get_queued_bytes(Stream::Direct(Channel::Sync));
-        queued_bytes + self.partial_message_bytes.load(Relaxed)
+    pub(crate) fn sum_queued_bytes(&self) -> usize {
+        let wire = self.wire.lock();
+        STREAMS.into_iter().map(|stream| wire.outbox.get_queued_bytes(stream)).sum()
     }
 
     pub(crate) fn close(&self, cause: impl std::fmt::Display) {
@@ -149,6 +145,7 @@ impl Connection {
 
     /// Returns whether the queue admitted the message. Never waits for the peer.
     pub(crate) fn send(&self, stream: Stream, message: &Bytes) -> bool {
+        self.unanswered_message_count.fetch_add(usize::from(stream != Stream::Control), Relaxed);
         let mut wire = self.wire.lock();
         let is_admitted = wire.outbox.push(stream, message);
         if !wire.has_backlog {
@@ -201,10 +198,6 @@ impl Connection {
         }
     }
 
-    fn get_elapsed_us(&self) -> u64 {
-        self.created_at.elapsed().as_micros() as u64
-    }
-
     pub(crate) fn send_identities(&self, keyring: &Keyring) {
         let control = Control::Identities(self.binding.prove_identities(keyring));
         if !self.send(Stream::Control, &encode(&control).into()) {
@@ -222,38 +215,26 @@ impl Connection {
         }
     }
 
-    /// A peer is silent once its heartbeat is half an interval late and no other bytes arrive.
-    pub(crate) fn get_presence(&self, heartbeat_interval: Duration) -> Presence {
-        let received_at_us = self.heartbeats.lock().last_received.map_or(0, |(_, at_us)| at_us);
-        let age = Duration::from_micros(self.get_elapsed_us().saturating_sub(received_at_us));
-        match age > heartbeat_interval * 3 / 2 && self.silent_intervals.load(Relaxed) > 0 {
+    pub(crate) fn get_presence(&self) -> Presence {
+        match self.liveness.lock().is_silent() {
             true => Presence::Silent,
             false => Presence::Connected(*self.peer_activity.lock()),
         }
     }
 
-    pub(crate) fn send_heartbeat(&self) {
-        let sent_at_us = self.get_elapsed_us();
-        let echo_us = self.heartbeats.lock().last_received.map(|(peer_us, received_at_us)| {
-            peer_us.saturating_add(sent_at_us.saturating_sub(received_at_us))
-        });
-        self.send(Stream::Control, &encode(&Control::Heartbeat { sent_at_us, echo_us }).into());
+    /// The stream is reliable, so no second ping is written while a pong is due.
+    pub(crate) fn send_ping(&self) {
+        self.liveness.lock().record_ping();
+        let now = self.created_at.elapsed();
+        let pinged_at = &mut self.round_trips.lock().pinged_at;
+        if pinged_at.is_none() && self.send(Stream::Control, &encode(&Control::Ping).into()) {
+            *pinged_at = Some(now);
+        }
     }
 
-    pub(crate) fn handle_heartbeat(&self, sent_at_us: u64, echo_us: Option<u64>) {
-        let now_us = self.get_elapsed_us();
-        let mut heartbeats = self.heartbeats.lock();
-        let is_first = heartbeats.last_received.replace((sent_at_us, now_us)).is_none();
-        if let Some(sample_us) = echo_us.and_then(|echo_us| now_us.checked_sub(echo_us)) {
-            heartbeats.round_trips_us.rotate_right(1);
-            heartbeats.round_trips_us[0] = sample_us;
-            let lowest_us = heartbeats.round_trips_us.into_iter().fold(u64::MAX, u64::min);
-            self.round_trip_us.store(lowest_us, Relaxed);
-        }
-        drop(heartbeats);
-        // The handshake's estimate includes its cryptography, so the first heartbeat is answered.
-        if is_first {
-            self.send_heartbeat();
+    pub(crate) fn handle_pong(&self) {
+        if let Some(round_trip) = self.round_trips.lock().record_pong(self.created_at.elapsed()) {
+            self.round_trip_us.store(round_trip.as_micros() as u64, Relaxed);
         }
     }
 }

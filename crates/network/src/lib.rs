@@ -10,6 +10,7 @@
 //! connected: see [`handoff_relay`].
 
 mod budget;
+mod buffers;
 mod connection;
 mod descriptors;
 mod dialer;
@@ -17,6 +18,7 @@ mod duplicates;
 mod framing;
 mod handshake;
 mod handshake_thread;
+mod heartbeats;
 mod inbound;
 mod listener;
 mod mesh;
@@ -69,7 +71,8 @@ pub struct Settings {
     pub max_observers: usize,
     /// The TCP congestion control of connections that leave this host, if the kernel permits it.
     pub congestion_control: Option<String>,
-    /// A connection that is silent for three intervals is closed.
+    /// A peer is pinged at most once in an interval, and disconnected three intervals after a
+    /// ping if nothing has arrived.
     pub heartbeat_interval: Duration,
     /// The file descriptors that the network may use. Observers and pending handshakes get what
     /// validators and seeds leave.
@@ -185,7 +188,7 @@ impl Network {
 
     pub fn get_presence(&self, identity: &PublicKey) -> Presence {
         match self.mesh.find_connection(identity) {
-            Some(connection) => connection.get_presence(self.mesh.settings.heartbeat_interval),
+            Some(connection) => connection.get_presence(),
             None if self.is_connected(identity) => Presence::Connected(None),
             None => Presence::Unreachable,
         }

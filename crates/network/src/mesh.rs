@@ -20,7 +20,8 @@ use tokio::time::sleep;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::sync::CancellationToken;
 
-use crate::budget::Permit;
+use crate::budget::{Budget, Permit};
+use crate::buffers::limit_buffers;
 use crate::connection::Connection;
 use crate::descriptors::ConnectionLimits;
 use crate::dialer::{Target, maintain_connection};
@@ -28,21 +29,13 @@ use crate::duplicates::DuplicateState;
 use crate::framing::Stream;
 use crate::handshake::Session;
 use crate::handshake_thread::HandshakeThread;
+use crate::heartbeats::{FailureDetector, TICKS_PER_INTERVAL};
 use crate::inbound::{Quota, SharedBudgets};
 use crate::reader::Reader;
 use crate::relay::{RelayHandle, RelayInput};
 use crate::{Activity, Event, Settings, Traffic, tls};
 
-/// A heartbeat interval has this many ticks, each for its own part of the connections.
-const TICKS_PER_INTERVAL: usize = 10;
-const MAX_SILENT_INTERVALS: usize = 3;
 const RECIPIENTS_PER_TURN: usize = 8;
-/// All observers' partial and unsent messages. Past it, the largest holder is disconnected.
-const MAX_OBSERVER_BUFFERED_BYTES: usize = 128 << 20;
-/// The same for the validators and seeds that hold more than [`VALIDATOR_RESERVED_BYTES`].
-const MAX_VALIDATOR_BUFFERED_BYTES: usize = 128 << 20;
-/// Above a proposal and a page of blocks, so that no peer can get an honest validator disconnected.
-const VALIDATOR_RESERVED_BYTES: usize = 8 << 20;
 
 pub(crate) enum Command {
     Send { recipients: Vec<PublicKey>, channel: Channel, message: Bytes, _permit: Permit },
@@ -62,14 +55,12 @@ struct Slot {
     /// The loser of a tie-break. It is read for one more interval, since the other end may still
     /// be using it.
     duplicate: Weak<Connection>,
-    tick: usize,
 }
 
 #[derive(Default)]
 pub(crate) struct Table {
     /// Oldest first.
     slots: Vec<Slot>,
-    added_count: usize,
     listed_addresses: HashMap<PublicKey, String>,
     seed_identities: HashMap<String, PublicKey>,
     /// Of listed identities and seeds. A quota outlives its connections.
@@ -93,19 +84,6 @@ impl Table {
     }
 }
 
-/// Closes the connections that hold the most, until the others hold at most `max_bytes`.
-fn limit_buffers<'a>(connections: impl Iterator<Item = &'a Arc<Connection>>, max_bytes: usize) {
-    let mut sizes: Vec<_> = connections.map(|it| (it.get_buffered_bytes(), it)).collect();
-    sizes.sort_by_key(|(bytes, _)| *bytes);
-    let mut total_bytes = 0;
-    for (bytes, connection) in sizes {
-        total_bytes += bytes;
-        if total_bytes > max_bytes {
-            connection.close(format_args!("the peers' buffers exceed {max_bytes} bytes"));
-        }
-    }
-}
-
 pub(crate) struct Mesh {
     pub(crate) settings: Settings,
     pub(crate) keyring: ArcSwap<Keyring>,
@@ -118,6 +96,8 @@ pub(crate) struct Mesh {
     pub(crate) seed_identities: ArcSwap<HashMap<String, PublicKey>>,
     pub(crate) traffic: [Traffic; 3],
     pub(crate) budgets: SharedBudgets,
+    /// Counts each message in the send queues once, however many of them share it.
+    unsent_budget: Arc<Budget>,
     pub(crate) relay: RelayHandle,
     pub(crate) handshakes: HandshakeThread,
     /// The listed identities whose first dial has not ended. The router seeks no route to them yet.
@@ -153,6 +133,7 @@ impl Mesh {
             seed_identities: ArcSwap::default(),
             traffic: Default::default(),
             budgets: SharedBudgets::new(),
+            unsent_budget: Budget::new(usize::MAX),
             relay,
             handshakes,
             first_dials: Mutex::default(),
@@ -176,6 +157,7 @@ impl Mesh {
     pub(crate) fn send(&self, recipients: &[PublicKey], stream: Stream, message: &Bytes) {
         let channel = stream.get_channel().expect("control messages are sent on one connection");
         let (routes, traffic) = (self.routes.load(), &self.traffic[channel as usize]);
+        let message = &self.unsent_budget.charge_message(message.clone());
         for connection in recipients.iter().filter_map(|key| routes.by_identity.get(key)) {
             if connection.send(stream, message) {
                 traffic.sent_bytes.fetch_add(message.len() as u64, Relaxed);
@@ -262,7 +244,7 @@ impl Mesh {
         if !Arc::ptr_eq(&keyring, &proven_keyring) {
             connection.send_identities(&keyring);
         }
-        connection.send_heartbeat();
+        connection.send_ping();
         let activity = *self.activity.lock();
         activity.inspect(|activity| connection.send_activity(*activity));
         self.update_table(|table| self.insert_connection(table, connection.clone()));
@@ -288,15 +270,13 @@ impl Mesh {
                 && !other.closed.is_cancelled()
         });
         let Some(slot) = same_process else {
-            table.added_count += 1;
-            let tick = table.added_count % TICKS_PER_INTERVAL;
-            return table.slots.push(Slot { connection, duplicate: Weak::new(), tick });
+            return table.slots.push(Slot { connection, duplicate: Weak::new() });
         };
         if connection.rank > slot.connection.rank {
             std::mem::swap(&mut connection, &mut slot.connection);
         } else {
             // If the peer dialed because it lost the winner, this provokes a reset.
-            slot.connection.send_heartbeat();
+            slot.connection.send_ping();
         }
         // Either of the two may be the new one, which has no validator's quota yet.
         if connection.is_observer() {
@@ -326,31 +306,19 @@ impl Mesh {
         }
     }
 
-    /// Sends heartbeats and closes silent connections. Silence is counted in ticks, so a pause of
-    /// this process is not taken for silence of its peers.
+    /// Detects silent peers, reports this node's activity and enforces the limits on buffers.
     pub(crate) async fn check_connections(self: Arc<Self>) {
-        for tick in (0..TICKS_PER_INTERVAL).cycle() {
-            sleep(self.settings.heartbeat_interval / TICKS_PER_INTERVAL as u32).await;
-            let table = self.table.lock();
-            for Slot { connection, .. } in table.slots.iter().filter(|slot| slot.tick == tick) {
-                if !connection.is_paused.load(Relaxed)
-                    && connection.silent_intervals.fetch_add(1, Relaxed) >= MAX_SILENT_INTERVALS
-                {
-                    connection.close("the peer is silent");
-                } else {
-                    connection.send_heartbeat();
-                }
-            }
+        let mut failure_detector = FailureDetector::default();
+        loop {
+            sleep(self.settings.heartbeat_interval / TICKS_PER_INTERVAL).await;
+            let connections: Vec<_> =
+                self.table.lock().slots.iter().map(|slot| slot.connection.clone()).collect();
+            failure_detector.run_tick(&connections);
             let activity = *self.activity.lock();
             if let Some(activity) = activity {
-                table.slots.iter().for_each(|slot| slot.connection.send_activity(activity));
+                connections.iter().for_each(|connection| connection.send_activity(activity));
             }
-            limit_buffers(table.iter_observers(), MAX_OBSERVER_BUFFERED_BYTES);
-            let connections = table.slots.iter().map(|slot| &slot.connection);
-            let large_validators = connections.filter(|it| {
-                !it.is_observer() && it.get_buffered_bytes() > VALIDATOR_RESERVED_BYTES
-            });
-            limit_buffers(large_validators, MAX_VALIDATOR_BUFFERED_BYTES);
+            limit_buffers(&connections, self.unsent_budget.get_used_bytes());
         }
     }
 
@@ -391,6 +359,7 @@ impl Mesh {
         dialers: &mut HashMap<(Target, bool), JoinHandle<()>>,
     ) {
         self.update_table(|table| table.listed_addresses = peers.iter().cloned().collect());
+        self.budgets.set_validator_count(peers.len() + self.settings.seeds.len());
         self.relay.post_input(RelayInput::Members(peers.iter().map(|peer| peer.0).collect()));
         if let missing_descriptors @ 1.. = self.get_limits().missing_descriptors {
             let validator_count = peers.len();

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::io::{self, BufRead, ErrorKind, Read};
 use std::sync::atomic::Ordering::Relaxed;
 
-use handoff_types::decode;
+use handoff_types::{decode, encode};
 use socket2::SockRef;
 use tokio::io::Interest;
 
@@ -42,7 +42,9 @@ impl<'a> Reader<'a> {
         self.handle_ciphertext(&[])?;
         loop {
             connection.is_paused.store(true, Relaxed);
-            connection.quota.load_full().wait_until_readable().await;
+            let (quota, partial_bytes) =
+                (connection.quota.load_full(), self.assembler.get_buffered_bytes());
+            self.mesh.budgets.wait_until_readable(&quota, partial_bytes).await;
             connection.is_paused.store(false, Relaxed);
             connection.socket.readable().await?;
             match connection.socket.try_io(Interest::READABLE, || self.read_socket()) {
@@ -67,7 +69,8 @@ impl<'a> Reader<'a> {
     }
 
     fn handle_ciphertext(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
-        self.connection.silent_intervals.store(0, Relaxed);
+        self.connection.liveness.lock().record_arrival();
+        self.connection.unanswered_message_count.store(0, Relaxed);
         let mut messages = Vec::new();
         let mut wire = self.connection.wire.lock();
         loop {
@@ -113,8 +116,15 @@ impl<'a> Reader<'a> {
 
     fn handle_control(&mut self, control: Control) -> io::Result<()> {
         match control {
-            Control::Heartbeat { sent_at_us, echo_us } => {
-                self.connection.handle_heartbeat(sent_at_us, echo_us);
+            Control::Ping => {
+                _ = self.connection.send(Stream::Control, &encode(&Control::Pong).into())
+            }
+            Control::Pong => self.connection.handle_pong(),
+            Control::Suspects(_) if self.connection.is_observer() => {}
+            Control::Suspects(identities) => {
+                let suspects =
+                    identities.iter().filter_map(|identity| self.mesh.find_connection(identity));
+                suspects.for_each(|suspect| suspect.liveness.lock().is_suspected = true);
             }
             Control::Activity(activity) => *self.connection.peer_activity.lock() = Some(activity),
             Control::Identities(proofs) => {

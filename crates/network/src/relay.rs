@@ -21,22 +21,8 @@ use crate::mesh::Mesh;
 
 /// Limits this node's messages that wait for the router, on each channel.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
-/// Limits the packets in the send queues of all connections.
+/// Limits the packets in the send queues of all connections. Past it, each keeps its reserve.
 const MAX_UNSENT_BYTES: usize = 64 << 20;
-/// What each send queue may hold although peers that do not read have exhausted that limit.
-const RESERVED_UNSENT_BYTES: usize = 512 << 10;
-
-/// A packet that counts against [`MAX_UNSENT_BYTES`] until it is written.
-struct UnsentPacket {
-    bytes: Bytes,
-    _permit: Permit,
-}
-
-impl AsRef<[u8]> for UnsentPacket {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
 
 pub(crate) enum RelayInput {
     Packet { peer: Peer, bytes: Bytes, permit: Permit },
@@ -150,13 +136,12 @@ impl Mesh {
         let Some(connection) = self.find_connection(&next_hop) else { return };
         let (stream, budget) = (Stream::Relayed(channel), &self.relay.unsent_budget);
         if budget.is_exhausted()
-            && connection.get_queued_bytes(stream) + bytes.len() > RESERVED_UNSENT_BYTES
+            && connection.get_queued_bytes(stream) + bytes.len() > self.budgets.get_reserved_bytes()
         {
             self.traffic[channel as usize].dropped_messages.fetch_add(1, Ordering::Relaxed);
             return;
         }
-        let packet = UnsentPacket { _permit: budget.acquire(bytes.len()), bytes };
-        self.send(&[next_hop], stream, &Bytes::from_owner(packet));
+        self.send(&[next_hop], stream, &budget.charge_message(bytes));
     }
 
     fn handle_router_output(&self, output: Output, packet_permit: &mut Option<Permit>) {

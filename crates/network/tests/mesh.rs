@@ -268,6 +268,31 @@ fn stalled_recipient_bounds_the_sender_and_resumes() {
 }
 
 #[test]
+fn peers_that_do_not_read_are_disconnected_once_their_queues_exceed_the_global_limit() {
+    const STALLED_COUNT: u8 = 60;
+    // Heartbeats alone would disconnect a peer only after 90 s.
+    let mut sender = start_node(100, |settings| settings.heartbeat_interval = TIMEOUT);
+    let recipients: Vec<_> = (0..=STALLED_COUNT).map(|seed| start_node(seed, |_| {})).collect();
+    sender.network.set_peers(recipients.iter().map(TestNode::get_entry).collect());
+    recipients.iter().for_each(|recipient| sender.wait_for_peer(recipient));
+    for recipient in &recipients[1..] {
+        (0..4).for_each(|_| {
+            sender.network.send(&[recipient.identity], Channel::Consensus, vec![0; 1 << 20])
+        });
+        let traffic = recipient.network.get_traffic(Channel::Consensus);
+        wait_until(|| traffic.received_bytes.load(Relaxed) == 4 << 20);
+        (0..3).for_each(|_| {
+            sender.network.send(&[recipient.identity], Channel::Consensus, vec![0; 4_000_000])
+        });
+    }
+    let event = sender.events.recv_timeout(TIMEOUT).unwrap();
+    assert!(
+        matches!(event, Event::Disconnected(peer) if peer.get_identity() != recipients[0].identity)
+    );
+    sender.assert_delivery(&recipients[0]);
+}
+
+#[test]
 fn slow_names_have_one_look_up_each_and_delay_no_other_name() {
     const SLOW_NAME_COUNT: usize = 20;
     let (second, gate) = (start_node(2, |_| {}), Arc::new(std::sync::OnceLock::new()));

@@ -42,9 +42,6 @@ use crate::spiller::run_spiller;
 use crate::{NodeHandle, process};
 
 const VOTE_COUNTER_INTERVAL: Duration = Duration::from_secs(1);
-/// Heartbeats are quadratic in the number of nodes. This interval is below the silence after which
-/// a node with the default one closes a connection.
-const CPU_BOUND_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(7);
 /// Threads that read the disk for HTTP requests.
 const MAX_HTTP_BLOCKING_THREADS: usize = 4;
 
@@ -308,7 +305,7 @@ fn start_network(
 ) -> Result<Network, NodeError> {
     let archives =
         config.archives.iter().flatten().filter(|address| !config.seeds.contains(address));
-    let mut settings = Settings {
+    let settings = Settings {
         genesis_hash: Some(genesis.compute_hash()),
         seeds: config.seeds.iter().chain(archives).cloned().collect(),
         max_observers: config.limits.max_observers,
@@ -317,9 +314,6 @@ fn start_network(
         max_descriptors: process::get_socket_limit(),
         ..Settings::new(genesis.spec.get_chain_id(), keyring.clone(), config.listen_address)
     };
-    if is_cpu_bound_network(config, genesis) {
-        settings.heartbeat_interval = CPU_BOUND_HEARTBEAT_INTERVAL;
-    }
     let network = Network::start(settings, move |event| mailboxes.deliver_event(event));
     network.map_err(describe_listen("listen_address", config.listen_address))
 }
