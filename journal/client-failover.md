@@ -1,5 +1,7 @@
 # Client failover
 
+These figures predate [heartbeats](client-heartbeats.md), which now detect a silent node. This policy covers the rest.
+
 ## Problem
 
 Latency is measured through the SDK, and nodes fail without telling it. A killed node refuses connections, which is easy. A paused

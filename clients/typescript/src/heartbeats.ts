@@ -36,6 +36,7 @@ export class HeartbeatMonitor {
   #idleTimer: Timer | undefined;
   #roundTripMs = Infinity;
   #jitterMs = 0;
+  #longestGapMs = 0;
   #newest: { uptimeMs: number; dueAtMs: number; receivedAtMs: number } | undefined;
 
   constructor(private readonly openStream: OpenStream) {}
@@ -89,15 +90,15 @@ export class HeartbeatMonitor {
     let dueAtMs = nowMs;
     if (previous && uptimeMs >= previous.uptimeMs) {
       dueAtMs = Math.min(nowMs, previous.dueAtMs + (uptimeMs - previous.uptimeMs) * DRIFT_FACTOR);
-      const gapMs = Math.min(nowMs - previous.receivedAtMs - INTERVAL_MS, this.#getToleranceMs());
-      this.#jitterMs = Math.max(
-        Math.min(2 * gapMs, MAX_JITTER_MS),
-        this.#jitterMs * JITTER_DECAY_FACTOR,
-      );
+      this.#longestGapMs = Math.max(this.#longestGapMs, nowMs - previous.receivedAtMs);
     }
     this.#newest = { uptimeMs, dueAtMs, receivedAtMs: nowMs };
     if (nowMs > dueAtMs + this.#getToleranceMs()) return;
-    this.#isSilent = false;
+    // A gap counts only now, because a lasting delay is not jitter.
+    const excessMs = Math.min(this.#longestGapMs - INTERVAL_MS, this.#getToleranceMs());
+    const allowanceMs = Math.min(2 * excessMs, MAX_JITTER_MS);
+    this.#jitterMs = Math.max(allowanceMs, this.#jitterMs * JITTER_DECAY_FACTOR);
+    [this.#longestGapMs, this.#isSilent] = [0, false];
     this.#setDeadline(dueAtMs + INTERVAL_MS + this.#getToleranceMs());
   }
 

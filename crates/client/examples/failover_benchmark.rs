@@ -1,6 +1,6 @@
 //! Compares failover policies under open-loop load on mock nodes in this process.
 //!
-//! A mock node takes the whole latency for a repeated transaction, where a real one joins the first.
+//! The percentiles cover the transactions from one latency before the fault to the end.
 //!
 //! `cargo run --release -p handoff-client --example failover_benchmark -- NODES RATE LATENCY_MS`
 
@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use handoff_client::{Client, NodeClient, Protocol};
 use handoff_types::Randomness;
-use support::{Behavior, MockNode, build_transaction};
+use support::{ArrivalTimes, Behavior, MockNode, build_transaction};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const FAULT_START: Duration = Duration::from_secs(4);
@@ -61,7 +61,12 @@ async fn run_case(node_count: u32, rate: u32, latency: Duration, policy: Policy,
     let get_behavior = |index| Behavior::Commit {
         latency: latency * 4 / 5 + latency * 2 / 5 * index / node_count,
     };
-    let nodes = join_all((0..node_count).map(|index| MockNode::start(get_behavior(index)))).await;
+    let arrival_times = ArrivalTimes::default();
+    let nodes = join_all(
+        (0..node_count)
+            .map(|index| MockNode::join_chain(get_behavior(index), arrival_times.clone())),
+    )
+    .await;
     let protocol = if let Policy::Sdk(protocol) = policy { protocol } else { Protocol::Http2 };
     let client = Client::with_protocol(nodes.iter().map(|node| &node.url), protocol)
         .expect("the URLs are valid");
@@ -110,7 +115,8 @@ async fn run_case(node_count: u32, rate: u32, latency: Duration, policy: Policy,
     };
     let (results, ()) = tokio::join!(offer_load, inject_fault);
     let total_count = results.len();
-    let window = results.into_iter().skip(rate as usize * FAULT_START.as_secs() as usize);
+    let window =
+        results.into_iter().skip((FAULT_START.saturating_sub(latency) * rate).as_secs() as usize);
     let mut latencies: Vec<_> = window.map(|result| result.expect("no task panics")).collect();
     latencies.sort();
     let [p50, p99, max] = [50, 99, 100].map(|it| latencies[(latencies.len() - 1) * it / 100]);

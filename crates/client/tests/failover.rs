@@ -86,7 +86,8 @@ async fn all_requests_leave_a_paused_node_which_is_avoided_until_it_resumes() {
         let batches = join_all([(); 2].map(|()| client.submit_batch(&transactions)));
         let pause_node = async {
             let mut heartbeat_count = nodes[0].heartbeat_count.subscribe();
-            heartbeat_count.wait_for(|count| *count >= 5).await.expect("the node runs");
+            let heartbeats = heartbeat_count.wait_for(|count| *count >= 5);
+            assert!(tokio::time::timeout(Duration::from_secs(60), heartbeats).await.is_ok());
             nodes[0].behavior.send_replace(Behavior::Pause);
             // Rate-limited hedges would take 2.5 s, which is 125 heartbeats.
             let max_heartbeat_count = *nodes[1].heartbeat_count.borrow() + 100;

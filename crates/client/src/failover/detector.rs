@@ -51,6 +51,8 @@ pub(super) struct SilenceDetector {
     /// The shortest time from a request to its first heartbeat.
     round_trip: Option<Duration>,
     jitter: Duration,
+    /// The longest time between two heartbeats since the last timely one.
+    longest_gap: Duration,
     newest: Option<Arrival>,
     deadline: Option<Instant>,
     /// Whether `deadline` has passed once and was extended.
@@ -100,6 +102,14 @@ impl SilenceDetector {
         self.round_trip = Some(self.round_trip.map_or(sample, |shortest| shortest.min(sample)));
     }
 
+    /// A gap counts only once a heartbeat is timely again, because a lasting delay is not jitter. It
+    /// counts only up to the tolerance, so that one long pause does not hide the next.
+    fn update_jitter(&mut self) {
+        let excess = std::mem::take(&mut self.longest_gap).saturating_sub(INTERVAL);
+        let allowance = (2 * excess.min(self.get_tolerance())).min(MAX_JITTER);
+        self.jitter = allowance.max(self.jitter - self.jitter / JITTER_DECAY_DIVISOR);
+    }
+
     /// `chain_height` is a height that a live node has just reported.
     pub fn record_heartbeat(&mut self, heartbeat: Heartbeat, chain_height: u64, now: Instant) {
         let mut due_at = now;
@@ -109,15 +119,13 @@ impl SilenceDetector {
             let elapsed = Duration::from_millis(elapsed_ms);
             let delay = (now - previous.due_at).saturating_sub(elapsed + elapsed / DRIFT_DIVISOR);
             due_at -= delay.min(MAX_DELAY);
-            // One long pause must not hide the next, so a gap counts only up to the tolerance.
-            let gap = (now - previous.received_at).saturating_sub(INTERVAL);
-            let allowance = (2 * gap.min(self.get_tolerance())).min(MAX_JITTER);
-            self.jitter = allowance.max(self.jitter - self.jitter / JITTER_DECAY_DIVISOR);
+            self.longest_gap = self.longest_gap.max(now - previous.received_at);
         }
         self.newest = Some(Arrival { uptime_ms: heartbeat.uptime_ms, due_at, received_at: now });
         if now > due_at + self.get_tolerance() {
             return;
         }
+        self.update_jitter();
         self.set_deadline(Some(due_at + INTERVAL + self.get_tolerance()));
         self.liveness = match self.liveness {
             Liveness::Live => Liveness::Live,
@@ -202,11 +210,14 @@ mod tests {
 
     #[test]
     fn a_delay_of_300_ms_is_silence_until_it_has_lasted_for_20_seconds() {
-        let get_delivery =
-            |time_ms| Some((time_ms + if time_ms > 1000 { 300 } else { 0 }, u64::MAX));
+        // The delay also leaves a gap before each new stream.
+        let get_delivery = |time_ms| match time_ms {
+            ..=1000 => Some((time_ms, u64::MAX)),
+            _ => (time_ms % 2000 >= 300).then_some((time_ms + 300, u64::MAX)),
+        };
         let (silent_times, live_times) = run_detector(60_000, get_delivery);
-        assert_eq!(silent_times, [1045]);
-        assert!(matches!(live_times[..], [21_000..31_000]), "{live_times:?}");
+        assert_eq!(silent_times[0], 1045);
+        assert!(matches!(live_times[..], [21_000..31_000, ..]), "{live_times:?}");
     }
 
     #[test]

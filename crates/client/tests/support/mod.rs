@@ -1,5 +1,6 @@
 //! Mock nodes on loopback that acknowledge submissions, refuse them or hang.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -19,8 +20,9 @@ use handoff_api::{
 use handoff_types::{
     AccountId, Action, Epoch, Nonce, Outcome, Position, Transaction, TransactionBody, TransactionId,
 };
+use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 const HEARTBEATS_PER_STREAM: usize = 100;
 
@@ -38,6 +40,9 @@ pub enum Behavior {
     OldRelease,
 }
 
+/// The time at which the transaction with each nonce first reached the chain.
+pub type ArrivalTimes = Arc<Mutex<HashMap<u64, Instant>>>;
+
 #[derive(Clone)]
 pub struct MockNode {
     pub url: String,
@@ -47,6 +52,7 @@ pub struct MockNode {
     pub heartbeat_count: watch::Sender<usize>,
     submission_count: Arc<AtomicUsize>,
     started_at: Instant,
+    arrival_times: ArrivalTimes,
 }
 
 pub fn build_transaction(nonce: u64) -> Transaction {
@@ -81,6 +87,10 @@ async fn stream_heartbeats(State(node): State<MockNode>) -> Response {
 
 impl MockNode {
     pub async fn start(behavior: Behavior) -> Self {
+        Self::join_chain(behavior, ArrivalTimes::default()).await
+    }
+
+    pub async fn join_chain(behavior: Behavior, arrival_times: ArrivalTimes) -> Self {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
         let url = format!("http://{}", listener.local_addr().expect("the socket is bound"));
         let node = Self {
@@ -90,18 +100,19 @@ impl MockNode {
             heartbeat_count: Default::default(),
             submission_count: Arc::default(),
             started_at: Instant::now(),
+            arrival_times,
         };
         let submit = async |State(node): State<Self>, Json(transaction): Json<Transaction>| {
             node.submission_count.fetch_add(1, Ordering::Relaxed);
-            node.send_response(Json(build_status(&transaction))).await
+            node.send_response(Json(build_status(&transaction)), Some(transaction.body.nonce)).await
         };
         let submit_batch = async |State(node): State<Self>, Json(batch): Json<Batch>| {
             node.submission_count.fetch_add(1, Ordering::Relaxed);
             let results = batch.transactions.iter().map(build_status).map(BatchItem::Status);
-            node.send_response(Json(BatchResults { results: results.collect() })).await
+            node.send_response(Json(BatchResults { results: results.collect() }), None).await
         };
         let check_readiness = async |State(node): State<Self>| {
-            node.send_response(Json(Health { status: "ready".into() })).await
+            node.send_response(Json(Health { status: "ready".into() }), None).await
         };
         let router = Router::new()
             .route("/v1/transactions", post(submit))
@@ -123,7 +134,7 @@ impl MockNode {
         *self.behavior.subscribe().wait_for(predicate).await.expect("the node holds the sender")
     }
 
-    async fn send_response(&self, success: impl IntoResponse) -> Response {
+    async fn send_response(&self, success: impl IntoResponse, nonce: Option<Nonce>) -> Response {
         let is_answering =
             |behavior: &Behavior| !matches!(behavior, Behavior::Hang | Behavior::Pause);
         match self.wait_for_behavior(is_answering).await {
@@ -131,7 +142,16 @@ impl MockNode {
             Behavior::Commit { latency } => {
                 // The transaction and the response are both delayed.
                 let send_delay = *self.send_delay.borrow();
-                sleep(latency + 2 * send_delay).await;
+                let mut arrived_at = Instant::now() + send_delay;
+                if let Some(nonce) = nonce {
+                    arrived_at = *self
+                        .arrival_times
+                        .lock()
+                        .entry(nonce.0)
+                        .and_modify(|time| *time = arrived_at.min(*time))
+                        .or_insert(arrived_at);
+                }
+                sleep_until(arrived_at + latency + send_delay).await;
                 self.wait_for_behavior(|behavior| *behavior != Behavior::Pause).await;
                 success.into_response()
             }
