@@ -11,10 +11,14 @@ export function formatChecksummedAccount(account: Hex): string {
   return bech32m.encode(PREFIX, bech32m.toWords(decodeHex("account", account, 32)));
 }
 
-/** Accepts hex and the checksummed form, and returns lower-case hex. `name` appears in errors. */
+/**
+ * Accepts hex and the checksummed form, in any case and with surrounding whitespace. Returns
+ * lower-case hex. `name` appears in errors.
+ */
 export function parseAccount(text: string, name = "account"): Hex {
-  if (!/^h/i.test(text)) return bytesToHex(decodeHex(name, text, 32));
-  const decoded = bech32m.decodeUnsafe(text);
+  const normalized = text.trim().toLowerCase();
+  if (!normalized.startsWith("h")) return bytesToHex(decodeHex(name, normalized, 32));
+  const decoded = bech32m.decodeUnsafe(normalized);
   const bytes = decoded?.prefix === PREFIX ? bech32m.fromWordsUnsafe(decoded.words) : undefined;
   if (bytes?.length !== 32) {
     throw new VerificationError("malformed", `${name} ${JSON.stringify(text)} is mistyped`);

@@ -21,7 +21,10 @@ test("a checksummed recipient is accepted unless it is mistyped", () => {
   assert.equal(formatChecksummedAccount(ACCOUNT), CHECKSUMMED_ACCOUNT);
   const signFor = (recipient: string) =>
     signTransfer(CHAIN_ID, SEED, { recipient, amount: 1n, nonce: 0n, expiresAtMs: 1 });
-  assert.deepEqual(signFor(CHECKSUMMED_ACCOUNT), signFor(ACCOUNT));
+  const pastedForms = [`${CHECKSUMMED_ACCOUNT} \r`, CHECKSUMMED_ACCOUNT.replace("h", "H")];
+  for (const form of [CHECKSUMMED_ACCOUNT, ...pastedForms]) {
+    assert.deepEqual(signFor(form), signFor(ACCOUNT));
+  }
   assert.throws(() => signFor(CHECKSUMMED_ACCOUNT.replace("4w", "w4")), /mistyped/);
 });
 

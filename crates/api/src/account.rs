@@ -2,6 +2,8 @@
 //!
 //! Hex has no checksum, so a mistyped recipient is another valid account. JSON always uses hex.
 
+use std::error::Error;
+
 use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, Hrp};
 use handoff_types::{AccountId, PublicKey};
@@ -16,16 +18,20 @@ pub fn format_checksummed_account(account: &AccountId) -> String {
     bech32::encode::<Bech32m>(PREFIX, &account.0).expect("32 bytes are within Bech32m's limit")
 }
 
-/// Accepts hex and the checksummed form.
+/// Accepts hex and the checksummed form, in any case and with surrounding whitespace.
 pub fn parse_account(text: &str) -> Result<AccountId, ParseAccountError> {
-    if !text.starts_with(['h', 'H']) {
+    let text = text.trim().to_ascii_lowercase();
+    if !text.starts_with('h') {
         return text.parse::<AccountId>().map_err(|error| ParseAccountError(error.to_string()));
     }
-    let checked = CheckedHrpstring::new::<Bech32m>(text)
-        .map_err(|error| ParseAccountError(format!("the account is mistyped: {error}")))?;
+    let checked = CheckedHrpstring::new::<Bech32m>(&text).map_err(|error| {
+        // Only the innermost cause names the invalid character.
+        let causes = std::iter::successors(Some(&error as &dyn Error), |&cause| cause.source());
+        ParseAccountError(format!("the account is mistyped: {}", causes.last().unwrap_or(&error)))
+    })?;
     let account = checked.byte_iter().collect::<Vec<u8>>().try_into().map(PublicKey).ok();
     account
-        .filter(|account| format_checksummed_account(account).eq_ignore_ascii_case(text))
+        .filter(|account| format_checksummed_account(account) == text)
         .ok_or_else(|| ParseAccountError("the prefix, the length or the padding is wrong".into()))
 }
 
@@ -42,6 +48,8 @@ mod tests {
         for form in [account.to_string(), text.clone(), text.to_uppercase()] {
             assert_eq!(parse_account(&form), Ok(account));
         }
+        let error = parse_account(&text.replace("hps", "hp!")).expect_err("it has punctuation");
+        assert!(error.to_string().contains('!'), "{error}");
         for index in 0..text.len() {
             for character in ('0'..='9').chain('a'..='z') {
                 let mistyped = format!("{}{character}{}", &text[..index], &text[index + 1..]);

@@ -95,7 +95,8 @@ pub struct VerifyBalance {
 
 impl VerifyBalance {
     pub async fn run_command(self, output: &Output) -> Result<()> {
-        let mut client = LightClient::new(self.trust.load_state()?, self.nodes.create_clients()?);
+        let mut client =
+            LightClient::new(self.trust.load_state()?, self.nodes.create_linked_clients()?);
         if let Some(hash) = self.trust.trusted_hash {
             client.restore_trust(hash).await?;
         }

@@ -82,6 +82,21 @@ pub enum Command {
     },
 }
 
+/// The default is exempt, because a node falls back to the system's algorithm if the kernel lacks it.
+#[cfg(target_os = "linux")]
+fn check_congestion_control(name: &str) -> Result<(), String> {
+    if name.is_empty() || name == Config::default().congestion_control {
+        return Ok(());
+    }
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None);
+    socket.and_then(|socket| socket.set_tcp_congestion(name.as_bytes())).map_err(|error| {
+        format!(
+            "congestion_control is {name:?}, which the kernel refuses: {error}; expected \"\" or a \
+             name from `sysctl net.ipv4.tcp_allowed_congestion_control`"
+        )
+    })
+}
+
 impl Command {
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
@@ -114,6 +129,9 @@ impl Command {
             }
             Self::Check { path, restored } => {
                 let config = path.read_config()?;
+                #[cfg(target_os = "linux")]
+                check_congestion_control(&config.congestion_control)
+                    .map_err(|cause| FileError::new(&path.config, cause))?;
                 let (genesis, identities) = handoff_node::check_start(&config, restored)?;
                 output.print_result(&json!({
                     "chain_name": genesis.spec.chain_name,

@@ -1,5 +1,7 @@
 //! The nodes that a command talks to.
 
+use std::collections::VecDeque;
+
 use handoff_client::api::{ErrorCode, TransactionStatus};
 use handoff_client::{Client, ClientError, NodeClient};
 use handoff_types::TransactionId;
@@ -19,18 +21,26 @@ impl Nodes {
         self.urls.iter().map(|url| NodeClient::new(url)).collect()
     }
 
+    /// A call of one of these clients fails early if its node is silent and another answers.
+    pub fn create_linked_clients(&self) -> Result<Vec<NodeClient>, ClientError> {
+        let clients = self.create_clients()?;
+        Ok(clients.iter().map(|client| client.with_alternatives(&clients)).collect())
+    }
+
     pub fn create_failover_client(&self) -> Result<Client, ClientError> {
         Client::new(&self.urls)
     }
 
-    /// Asks each node in turn until one answers, or shows that the item does not exist.
+    /// Asks each node in turn until one answers, or shows that the item does not exist. A silent
+    /// node is asked again last, with the full timeout.
     pub async fn query<T>(
         &self,
         request: impl AsyncFn(&NodeClient) -> Result<T, ClientError>,
     ) -> Result<T, ClientError> {
-        let mut errors = Vec::new();
-        for node in self.create_clients()? {
+        let (mut nodes, mut errors) = (VecDeque::from(self.create_linked_clients()?), Vec::new());
+        while let Some(node) = nodes.pop_front() {
             match request(&node).await {
+                Err(ClientError::Silent { .. }) => nodes.push_back(node.with_alternatives(&[])),
                 Err(error) if error.get_code() != Some(ErrorCode::NotFound) => errors.push(error),
                 result => return result,
             }
@@ -44,7 +54,7 @@ impl Nodes {
         id: &TransactionId,
     ) -> Result<TransactionStatus, ClientError> {
         let (mut unknown_status, mut errors) = (None, Vec::new());
-        for node in self.create_clients()? {
+        for node in self.create_linked_clients()? {
             match node.get_transaction(id).await {
                 Ok(status @ TransactionStatus::Unknown { .. }) => unknown_status = Some(status),
                 Ok(status) => return Ok(status),

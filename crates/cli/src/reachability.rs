@@ -64,7 +64,9 @@ impl ReachabilityCheck {
             }
             _ => return Ok(()),
         };
-        if nodes.find_transaction(&body.compute_id(&chain_id)).await?.get_commit().is_none() {
+        // A node that has pruned recent entries cannot tell, and then the keys are checked anyway.
+        let status = nodes.find_transaction(&body.compute_id(&chain_id)).await;
+        if !status.is_ok_and(|status| status.get_commit().is_some()) {
             measure_round_trip(chain_id, keys.keys.identity_key, &address).await.context(
                 "nothing was submitted; start the node with these keys, or pass \
                  --skip-reachability-check if only its peers can reach it",

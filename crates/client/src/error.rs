@@ -12,6 +12,8 @@ pub enum ClientError {
          punctuation in USER and PASSWORD percent-encoded"
     )]
     InvalidUrl(String),
+    #[error("HTTPS_PROXY is invalid; expected http://[USER:PASSWORD@]HOST[:PORT]")]
+    InvalidProxy,
     /// A proxy in front of the node answered 401 or 403.
     #[error("{url} denied access with status {status}: check the credentials in the node URL")]
     AccessDenied { url: String, status: u16 },
@@ -22,6 +24,9 @@ pub enum ClientError {
     Transport { url: String, cause: String },
     #[error("{url} did not answer within {timeout:?}")]
     Timeout { url: String, timeout: Duration },
+    /// See [`crate::NodeClient::with_alternatives`].
+    #[error("{url} did not answer, although another node did")]
+    Silent { url: String },
     #[error("{url} sent an invalid response with status {status}: {cause}")]
     InvalidResponse { url: String, status: u16, cause: String },
 }
@@ -34,9 +39,12 @@ impl ClientError {
     /// Whether the same request may succeed later on the same node.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::InvalidUrl(_) | Self::AccessDenied { .. } => false,
+            Self::InvalidUrl(_) | Self::InvalidProxy | Self::AccessDenied { .. } => false,
             Self::Api(error) => error.retryable,
-            Self::Transport { .. } | Self::Timeout { .. } | Self::InvalidResponse { .. } => true,
+            Self::Transport { .. }
+            | Self::Timeout { .. }
+            | Self::Silent { .. }
+            | Self::InvalidResponse { .. } => true,
         }
     }
 }

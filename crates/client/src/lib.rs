@@ -5,7 +5,9 @@
 //! - [`LightClient`] follows a chain and trusts no node.
 //! - [`audit_chain`] verifies every transcript and handoff from genesis.
 
+mod alternatives;
 mod audit;
+mod connector;
 mod endpoint;
 mod error;
 mod failover;

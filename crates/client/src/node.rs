@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::{FutureExt, OptionFuture};
 use handoff_api::{
     AccountEntries, AccountInfo, ApiError, BalanceInfo, BalanceProofInfo, Batch, BatchItem,
     BatchResults, COMMIT_TIMEOUT_MS, CheckpointInfo, Commit, Entry, EpochInfo, EpochTranscript,
@@ -17,19 +18,19 @@ use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Response};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::{Client, connect::HttpConnector};
+use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::Semaphore;
 
 use crate::ClientError;
+use crate::connector::{Connector, build_connector};
 use crate::endpoint::Endpoint;
 
 /// Longer than the server's longest wait, not counting a long poll.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS + 5000);
 /// Shorter than the server's, so that no request races with the server's close.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// An HTTP/2 connection with calls in flight is replaced after twice this much silence.
 const PING_INTERVAL: Duration = Duration::from_secs(3);
 /// Further calls wait for their turn before their timeout starts. It is below the server's limit of
@@ -54,11 +55,12 @@ pub enum Protocol {
 #[derive(Clone, Debug)]
 pub struct NodeClient {
     endpoint: Arc<Endpoint>,
-    http: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    http: Client<HttpsConnector<Connector>, Full<Bytes>>,
     calls: Arc<Semaphore>,
     timeout: Duration,
     /// The transactions in all requests so far. The nodes of a [`crate::Client`] share it.
     pub(crate) submission_count: Arc<AtomicU64>,
+    pub(crate) alternatives: Arc<[NodeClient]>,
 }
 
 pub(crate) fn encode_json(value: &impl Serialize) -> Bytes {
@@ -78,10 +80,7 @@ impl NodeClient {
 
     pub fn with_protocol(url: &str, protocol: Protocol) -> Result<Self> {
         let endpoint = Arc::new(Endpoint::parse_url(url)?);
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        connector.enforce_http(false);
+        let connector = build_connector(&endpoint.url)?;
         let builder = HttpsConnectorBuilder::new()
             .with_tls_config(endpoint.load_tls_config()?)
             .https_or_http();
@@ -104,6 +103,7 @@ impl NodeClient {
             calls,
             timeout: DEFAULT_TIMEOUT,
             submission_count: Arc::default(),
+            alternatives: Arc::default(),
         })
     }
 
@@ -139,17 +139,30 @@ impl NodeClient {
         Ok(self.http.request(request.body(Full::new(body.unwrap_or_default()))?).await?)
     }
 
-    /// Returns the status and the body of a response.
+    /// Returns the status and the body of any response, with no timeout.
+    pub(crate) async fn exchange_messages(
+        &self,
+        url: &str,
+        body: Option<Bytes>,
+    ) -> std::result::Result<(u16, Bytes), TransportError> {
+        let (head, body) = self.start_request(url, body).await?.into_parts();
+        Ok((
+            head.status.as_u16(),
+            Limited::new(body, MAX_RESPONSE_BYTES).collect().await?.to_bytes(),
+        ))
+    }
+
+    /// Returns the status and the body of a successful response.
     async fn send_request(&self, path: &str, body: Option<Bytes>) -> Result<(u16, Bytes)> {
         let _permit = self.calls.acquire().await;
         let url = format!("{}{path}", self.get_url());
-        let exchange = async {
-            let response = self.start_request(&url, body).await?;
-            let status = response.status().as_u16();
-            let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await?;
-            Ok::<_, TransportError>((status, body.to_bytes()))
+        let silence = (!self.alternatives.is_empty()).then(|| self.wait_for_silence().boxed());
+        let result = tokio::select! {
+            biased;
+            result = tokio::time::timeout(self.timeout, self.exchange_messages(&url, body)) => result,
+            Some(()) = OptionFuture::from(silence) => return Err(ClientError::Silent { url }),
         };
-        match tokio::time::timeout(self.timeout, exchange).await {
+        match result {
             Err(_) => Err(ClientError::Timeout { url, timeout: self.timeout }),
             Ok(Err(error)) => Err(ClientError::Transport { url, cause: describe_causes(&*error) }),
             Ok(Ok((status @ 200..300, body))) => Ok((status, body)),

@@ -77,8 +77,10 @@ impl Node {
 pub fn describe_error(error: &ClientError) -> String {
     match error {
         ClientError::Api(error) => serde_json::json!(error.code).as_str().unwrap_or("other").into(),
-        ClientError::Timeout { .. } => "client_timeout".into(),
-        ClientError::InvalidUrl(_) | ClientError::Transport { .. } => "connection_failed".into(),
+        ClientError::Timeout { .. } | ClientError::Silent { .. } => "client_timeout".into(),
+        ClientError::InvalidUrl(_) | ClientError::InvalidProxy | ClientError::Transport { .. } => {
+            "connection_failed".into()
+        }
         ClientError::InvalidResponse { .. } | ClientError::AccessDenied { .. } => {
             "invalid_response".into()
         }

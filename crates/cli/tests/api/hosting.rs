@@ -62,6 +62,8 @@ async fn only_configured_origins_may_read_responses() -> Result<()> {
             let text = exchange_bytes(&cluster, head.as_bytes()).await?;
             let header = format!("access-control-allow-origin: {origin}\r\n");
             assert_eq!(text.contains(&header), origin == allowed_origin, "{request}: {text}");
+            let has_allowed_headers = text.contains("allow-headers: authorization,content-type");
+            assert_eq!(has_allowed_headers, request.starts_with("OPTIONS"), "{request}: {text}");
         }
     }
     Ok(())

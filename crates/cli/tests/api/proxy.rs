@@ -1,5 +1,6 @@
-//! The command behind a TLS proxy that requires basic authentication.
+//! The command behind a TLS proxy that requires basic authentication, and through `HTTPS_PROXY`.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -26,6 +27,16 @@ async fn forward_connection(acceptor: TlsAcceptor, stream: TcpStream, node: Stri
     upstream.write_all(head.as_bytes()).await?;
     tokio::io::copy_bidirectional(&mut stream, &mut upstream).await?;
     Ok(())
+}
+
+/// Tunnels one connection to `target`, and returns the head of its `CONNECT` request.
+async fn tunnel_connection(listener: TcpListener, target: SocketAddr) -> Result<String> {
+    let (mut stream, mut head) = (BufReader::new(listener.accept().await?.0), String::new());
+    while stream.read_line(&mut head).await? > "\r\n".len() {}
+    stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+    let mut upstream = TcpStream::connect(target).await?;
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut stream, &mut upstream).await });
+    Ok(head)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -62,11 +73,33 @@ async fn credentials_are_sent_over_verified_tls_and_never_printed() -> Result<()
         let output = build_command(directory, arguments)
             .env("HANDOFF_NODE", format!("https://user:{password}@{address}"))
             .env("SSL_CERT_FILE", certificate_file)
+            .env("HTTPS_PROXY", "")
             .output()
             .await?;
         let text = String::from_utf8([output.stdout, output.stderr].concat())?;
         assert_eq!(output.status.code(), Some(expected_code), "{password}: {text}");
         assert!(text.contains(expected_text) && !text.contains("secret"), "{password}: {text}");
     }
+
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let proxy_address = listener.local_addr()?;
+    let tunnel = tokio::spawn(tunnel_connection(listener, address));
+    for (scheme, no_proxy, expected_code, is_tunneled) in
+        [("http", "127.0.0.1", 0, false), ("socks5", "", 3, false), ("http", "", 0, true)]
+    {
+        let output = build_command(directory, "epoch 0")
+            .env("HANDOFF_NODE", format!("https://user:secret%2F1@{address}"))
+            .env("SSL_CERT_FILE", "proxy.pem")
+            .env("HTTPS_PROXY", format!("{scheme}://user:secret%2F1@{proxy_address}"))
+            .env("NO_PROXY", no_proxy)
+            .output()
+            .await?;
+        let actual = (output.status.code(), tunnel.is_finished());
+        assert_eq!(actual, (Some(expected_code), is_tunneled), "{output:?}");
+        assert!(!format!("{output:?}").contains("secret"), "{output:?}");
+    }
+    let head = tunnel.await??.to_lowercase();
+    assert!(head.starts_with(&format!("connect {address} ")), "{head}");
+    assert!(head.contains(&format!("proxy-{}", EXPECTED_HEADER.to_lowercase())), "{head}");
     Ok(())
 }

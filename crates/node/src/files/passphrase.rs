@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use age::DecryptError;
 use age::secrecy::{ExposeSecret, SecretString};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use super::FileError;
@@ -101,10 +102,33 @@ impl Passphrase {
         }
     }
 
+    /// Returns the passphrase as typed, and its NFC and NFD forms if they differ. Keyboards produce
+    /// either form, and a file is encrypted with the bytes as typed, as the `age` command does.
+    fn list_unicode_forms(&self) -> Vec<SecretString> {
+        let (text, mut forms) = (self.0.expose_secret(), vec![self.0.clone()]);
+        for characters in [&mut text.nfc() as &mut dyn Iterator<Item = char>, &mut text.nfd()] {
+            // Normalization at most triples the length, so the buffer never grows.
+            let mut form = Zeroizing::new(String::with_capacity(3 * text.len()));
+            form.extend(characters);
+            if forms.iter().all(|known| known.expose_secret() != *form) {
+                forms.push(form.as_str().into());
+            }
+        }
+        forms
+    }
+
     fn decrypt(&self, text: &str) -> Result<Zeroizing<Vec<u8>>, String> {
-        let mut identity = age::scrypt::Identity::new(self.0.clone());
-        identity.set_max_work_factor(MAX_WORK_FACTOR);
-        let result = age::decrypt(&identity, text.trim().as_bytes());
+        let lines: Vec<_> =
+            text.split(['\r', '\n']).map(str::trim).filter(|line| !line.is_empty()).collect();
+        let armored_text = lines.join("\n");
+        let mut results = self.list_unicode_forms().into_iter().map(|form| {
+            let mut identity = age::scrypt::Identity::new(form);
+            identity.set_max_work_factor(MAX_WORK_FACTOR);
+            age::decrypt(&identity, armored_text.as_bytes())
+        });
+        let result = results
+            .find(|result| !matches!(result, Err(DecryptError::DecryptionFailed)))
+            .unwrap_or(Err(DecryptError::DecryptionFailed));
         result.map(Zeroizing::new).map_err(|error| match error {
             DecryptError::DecryptionFailed => "the passphrase is wrong".into(),
             DecryptError::NoMatchingKeys => "it is encrypted, but not with a passphrase".into(),

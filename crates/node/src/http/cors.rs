@@ -35,7 +35,7 @@ pub(crate) fn build_cors_layer(origins: &[String]) -> Result<Option<CorsLayer>, 
     let layer = CorsLayer::new()
         .allow_origin(allowed_origins)
         .allow_methods([Method::GET, Method::POST])
-        .allow_headers([header::CONTENT_TYPE])
+        .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE])
         .expose_headers(Any)
         .max_age(PREFLIGHT_MAX_AGE);
     Ok(Some(layer))

@@ -11,7 +11,11 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use handoff_api::{DEFAULT_PAGE_SIZE, ErrorCode, MAX_PAGE_SIZE, MAX_WAIT_MS, headers};
+use handoff_api::{
+    DEFAULT_PAGE_SIZE, ErrorCode, MAX_PAGE_SIZE, MAX_WAIT_MS, ParseAccountError, headers,
+    parse_account,
+};
+use handoff_types::AccountId;
 use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -86,6 +90,17 @@ impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for PathParam
         let parameters = parameters.map_err(|cause| describe_invalid_input("path", cause))?;
         let (name, text) = parameters.iter().next().expect("the route has a parameter");
         text.parse().map(Self).map_err(|cause| describe_invalid_input(name, cause))
+    }
+}
+
+/// An account in a path, as hex or in the checksummed form.
+pub(super) struct PathAccount(pub AccountId);
+
+impl FromStr for PathAccount {
+    type Err = ParseAccountError;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
+        parse_account(text).map(Self)
     }
 }
 

@@ -13,7 +13,7 @@ use handoff_storage::AccountPage;
 use handoff_types::{AccountId, BalanceProof, SignedCheckpoint};
 
 use crate::http::activity::wait_for_activity;
-use crate::http::request::{PathParameter, Query};
+use crate::http::request::{PathAccount, PathParameter, Query};
 use crate::http::{Api, ApiState, Error, Result};
 
 const SIGNED_STATE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -102,7 +102,7 @@ impl Api {
 )]
 pub async fn get_account_entries(
     State(api): ApiState,
-    PathParameter(account): PathParameter<AccountId>,
+    PathParameter(PathAccount(account)): PathParameter<PathAccount>,
     query: Query,
 ) -> Result<Response> {
     let limit = query.get_page_size();
@@ -136,7 +136,7 @@ pub async fn get_account_entries(
 )]
 pub async fn get_balance(
     State(api): ApiState,
-    PathParameter(account): PathParameter<AccountId>,
+    PathParameter(PathAccount(account)): PathParameter<PathAccount>,
     query: Query,
 ) -> Result<Json<BalanceInfo>> {
     let state = api.read_present_state().await?;
@@ -187,7 +187,7 @@ pub async fn get_balance(
 )]
 pub async fn get_balance_proof(
     State(api): ApiState,
-    PathParameter(account): PathParameter<AccountId>,
+    PathParameter(PathAccount(account)): PathParameter<PathAccount>,
     query: Query,
 ) -> Result<Response> {
     let signed_state = match query.min_position {

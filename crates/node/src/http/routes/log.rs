@@ -14,7 +14,7 @@ use handoff_ledger::LedgerQueries;
 use handoff_types::{AccountId, LogEntry, Position, Receipt, SignedCheckpoint};
 
 use crate::http::reads::wait_until;
-use crate::http::request::{PathParameter, Query, describe_invalid_input};
+use crate::http::request::{PathAccount, PathParameter, Query, describe_invalid_input};
 use crate::http::{Api, ApiState, Error, Result};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -174,7 +174,7 @@ pub async fn get_consistency_proof(
 )]
 pub async fn get_account(
     State(api): ApiState,
-    PathParameter(account): PathParameter<AccountId>,
+    PathParameter(PathAccount(account)): PathParameter<PathAccount>,
 ) -> Result<Json<AccountInfo>> {
     let state = api.read_present_state().await?;
     let handoff_ledger::Account { balance, bonded_stake, unbondings } = state.get_account(&account);
