@@ -43,3 +43,25 @@ contracts were followed at once. Each lost a node and an RPC provider, had its r
 | 0.3.0 | 55 | 68 | 221,104 |
 
 That took 66 s. Transactions exceed handoffs because the competitors poll every 200 ms and do not coordinate.
+
+## One worker for each provider
+
+Release 0.4.0 used the provider with the highest block, and tried the next only after an exception. A review found that a provider could
+fail without one: by listing no events, discarding transactions or serving another network. It also found that the relayer cached the
+last statement on which a node and the contract agreed, and so missed a chain that was restored to an earlier epoch.
+
+| Option | Result |
+| --- | --- |
+| Detect each failure, then fail over | Not built. Every silent failure needs a rule of its own, and the list has no end |
+| Merge all providers' reads, and broadcast one transaction | Not built. One provider's gas estimate, nonce or event still spoils the result |
+| An independent worker for each provider | Chosen. Workers read the nonce at the block that they simulated, so only one of their transactions is paid for |
+
+The 14 cases of `contracts/test/relayer-faults.e2e.ts` all failed with the old program, 13 of them by a timeout of 60 s, and pass now.
+
+- **No cached agreement.** Simulating a node's statement for the contract's latest epoch compares the whole history in one call, because
+  statements form a hash chain. Events are read only while some node differs, one window further back in each step.
+- **A revert needs data.** viem reports error -32603 as a revert, which made the relayer conclude that the contract cannot halt. That
+  conclusion now comes from the bytecode.
+- **Fee headroom.** A transaction at the fee limit cannot be replaced at any tip. Letting reports exceed the limit would break the option's
+  promise, so updates stop at 90% of it. Behind an older transaction at the limit, a report takes the next nonce. With several providers
+  that can add a second report, which reverts.
