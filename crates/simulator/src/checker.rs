@@ -52,7 +52,7 @@ impl Checker {
         }
     }
 
-    fn record_term(&mut self, epoch: Epoch, term: Term) {
+    pub fn record_term(&mut self, epoch: Epoch, term: Term) {
         self.current_terms.insert(epoch, term.max(self.get_current_term(epoch)));
     }
 

@@ -52,6 +52,7 @@ pub(crate) fn list_certificate_sets(message: &Message) -> Vec<&Certificates> {
     match message {
         Message::Consensus(ConsensusMessage::Certificates(certificates)) => vec![certificates],
         Message::Consensus(ConsensusMessage::Timeout(timeout)) => vec![&timeout.certificates],
+        Message::Consensus(ConsensusMessage::Complaint(complaint)) => vec![&complaint.certificates],
         Message::Progress { certificates, next_certificates, .. } => {
             next_certificates.iter().chain([certificates]).map(Box::as_ref).collect()
         }

@@ -1,16 +1,17 @@
 //! Everything that one honest validator has signed, across all of its restarts and disks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use handoff_consensus::{ConsensusMessage, Timeout};
+use handoff_engine::Message;
 use handoff_types::{
-    Epoch, Hash, Header, Round, SafetyRecord, Term, ValidatorIndex, VoteKind, VoteTarget,
-    is_regular_link,
+    Epoch, Hash, Header, Round, SafetyRecord, Term, Threshold, ValidatorIndex, VoteKind,
+    VoteTarget, check_stake, is_regular_link,
 };
 
-use crate::Violation;
 use crate::checker::Checker;
 use crate::violation::require;
+use crate::{NodeIndex, Simulation, Violation};
 
 /// What the safety record on the current disk must cover.
 #[derive(Clone, Copy, Debug, Default)]
@@ -250,5 +251,43 @@ impl SigningHistory {
                 *kind == VoteKind::Commit || round.get_term() <= current_term
             });
         }
+    }
+}
+
+impl Simulation {
+    /// A node may form a certificate that it has nobody to send to. So if `message` has votes beyond
+    /// the known terms, a block counts as prepared once `sender` could have had a quorum for it.
+    pub(crate) fn record_unsent_certificate(
+        &mut self,
+        sender: NodeIndex,
+        message: &Message,
+    ) -> Option<()> {
+        let VoteTarget { epoch, round, .. } = match message {
+            Message::Consensus(ConsensusMessage::Vote(vote)) => vote.target,
+            Message::Consensus(ConsensusMessage::PartialAggregate(partial)) => partial.target,
+            _ => return None,
+        };
+        (round.get_term() > self.checker.get_current_term(epoch).next()).then_some(())?;
+        let validators = &self.get_model().find_epoch(epoch)?.validators;
+        let find_history = |node: NodeIndex| self.nodes[node].signing.as_ref()?.epochs.get(&epoch);
+        let has_quorum = |target: &&VoteTarget| {
+            let key = (VoteKind::Prepare, target.round);
+            let may_have_voted = |node: &NodeIndex| {
+                *node == sender
+                    || self.nodes[*node].signing.is_none()
+                    || find_history(*node)
+                        .is_some_and(|history| history.votes.get(&key) == Some(target))
+            };
+            let voters = (0..self.nodes.len()).filter(may_have_voted);
+            let members =
+                voters.filter_map(|node| self.get_keyring(node).find_membership(validators));
+            let indices: BTreeSet<_> = members.map(|member| member.index).collect();
+            check_stake(validators, indices, Threshold::TwoThirds).is_ok()
+        };
+        let histories = (0..self.nodes.len()).filter_map(find_history);
+        let targets = histories.flat_map(|history| history.votes.values()).filter(has_quorum);
+        let prepared_round = targets.map(|target| target.round).max()?;
+        self.checker.record_term(epoch, prepared_round.next().get_term());
+        Some(())
     }
 }

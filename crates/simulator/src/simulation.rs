@@ -515,6 +515,7 @@ impl Simulation {
     }
 
     fn check_signing(&mut self, sender: NodeIndex, message: &Message) -> Result<(), Violation> {
+        self.record_unsent_certificate(sender, message);
         let Node {
             signing: Some(signing), keyring, lost_disk_at, is_nonce_required, process, ..
         } = &mut self.nodes[sender]
