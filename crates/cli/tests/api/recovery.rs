@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use handoff_client::api::{Commit, Recovery};
 use handoff_devnet::{GENESIS_FILE, LocalNode, NodePool, Process, Signal};
 use handoff_node::files::{Config, WriteMode, read_balances, read_json, write_json};
-use handoff_types::{Amount, Epoch, Position};
+use handoff_types::{Amount, Epoch, Parameters, Position};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
@@ -307,7 +307,7 @@ async fn a_launch_with_a_wrong_genesis_on_two_nodes_is_repaired() -> Result<()> 
         let log = std::fs::read_to_string(local.get_log_path()).unwrap_or_default();
         log.contains("the genesis files differ")
     };
-    wait_until(async || has_named_genesis(&nodes[0])).await?;
+    wait_until(async || nodes.iter().all(has_named_genesis)).await?;
     cluster.local.stop_nodes().await?;
     set_genesis(&cluster)?;
     assert_failure(&nodes[0].directory, "recover report --output 0.json", 1, "genesis").await?;
@@ -400,7 +400,8 @@ async fn a_stopped_node_exports_its_sets_and_balances() -> Result<()> {
 async fn the_highest_export_after_a_kill_under_load_has_every_acknowledged_transfer() -> Result<()>
 {
     for attempt in 0..10 {
-        let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+        let parameters = Parameters { epoch_duration_ms: LONG_EPOCH_MS, ..Parameters::default() };
+        let cluster = Cluster::start_with_parameters(parameters).await?;
         let load = Load::start(&cluster);
         load.wait_for_commits(Epoch(0)).await?;
         tokio::time::sleep(Duration::from_millis(7 * attempt)).await;
