@@ -53,3 +53,18 @@ The stage means cover about 10 s around each handoff, so they dilute a stall.
   timed out, at 1.4 and 3.2 s. The transcript committed only after the ten returned. They may have held a third of the incoming set, which
   that report did not record. Reports now have `ten_largest_stake_fractions`.
 - The SDK abandoned 23,319 requests for 293,000 transfers.
+
+## The first runs with takeovers
+
+These used `ccfade4` on other hosts of the same kind. The merged reports were lost, because the hosts were released before the download
+was checked. The figures are those of the drivers in US west, Europe, Asia and South America, so they omit the fastest region and the stages. The
+checker exited with 0 in each run.
+
+| Run | Steady p50 | Worst handoff p99 | Gates | Timeouts under load |
+| --- | --- | --- | --- | --- |
+| `reference`, seed 9101 | 331, 407, 418, 428 | 903 to 948 | 1,519, 1,558, 1,798, 7,339 | 0 |
+| `reference`, seed 9102 | 341, 393, 429, 424 | 1,862 to 2,070 | 1,394, 1,476, 1,752, 3,162 | 1 |
+| `scale_490`, seed 9103 | 2,557 to 9,132 | 12,795 to 34,346 | 7,799, 12,070 | About 35 |
+
+A standby took over about 100 ms after the leader paused. In seed 9102, only 42 nodes followed a second takeover 0.9 s later, and the term
+then timed out. With 490 validators, a term still timed out about once a second from the first freeze under load.
