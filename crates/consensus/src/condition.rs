@@ -36,6 +36,8 @@ pub(crate) struct NetworkCondition {
     pub slowdown: f64,
     samples: VecDeque<Sample>,
     median: Delays,
+    /// A decaying maximum of how late this node has woken. It shows a shortage before any ping does.
+    pub own_delay: Duration,
     pub ping_count: u64,
 }
 
@@ -48,6 +50,7 @@ impl NetworkCondition {
             slowdown: 1.0,
             samples: vec![Sample::Complete(Delays::default()); tuning.ping_sample_count].into(),
             median: Delays::default(),
+            own_delay: Duration::ZERO,
             ping_count: 0,
         }
     }
@@ -72,8 +75,14 @@ impl NetworkCondition {
             queue: delays.select_nth_unstable_by_key(middle, |delays| delays.queue).1.queue,
             sync: delays.select_nth_unstable_by_key(middle, |delays| delays.sync).1.sync,
         };
+        self.own_delay = self.own_delay * 3 / 4;
         self.samples.pop_front();
         self.samples.push_back(Sample::Pending { id: self.ping_count, peer, expected_at });
+    }
+
+    /// A long pause extends the timeouts no further than a slow machine does.
+    pub fn record_lateness(&mut self, lateness: Duration) {
+        self.own_delay = self.own_delay.max(lateness.min(self.tuning.processing_margin));
     }
 
     pub fn record_pong(&mut self, ping: (u64, ValidatorIndex), sync: Duration, now: Duration) {
@@ -105,10 +114,15 @@ impl NetworkCondition {
         self.median.queue
     }
 
+    /// Returns how long a message may wait for this node, or for a typical peer.
+    pub fn get_wake_delay(&self) -> Duration {
+        self.median.queue.max(self.own_delay)
+    }
+
     /// Returns what the present shortage of CPU time, disk or bandwidth may add to one vote phase.
     /// A quorum waits for validators that are slower than the median, hence the factors.
     pub fn get_load_allowance(&self) -> Duration {
-        4 * self.median.queue + 2 * self.median.sync
+        4 * self.get_wake_delay() + 2 * self.median.sync
     }
 
     /// Returns how long one stage of a commit may take beyond its message delays.

@@ -8,7 +8,7 @@ use super::Consensus;
 use crate::leaders::{Leadership, Succession, Tip};
 use crate::ordering::{PathError, Verification};
 use crate::votes::{Aggregator, VoteRouter};
-use crate::{ConsensusError, ConsensusMessage, Effect, Proposal, Recipients, Routing, Schedule};
+use crate::{ConsensusError, ConsensusMessage, Effect, Proposal, Recipients, Schedule};
 
 /// What becomes of a proposal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +101,7 @@ impl Consensus {
         let chain_time_ms = self.core.get_head().timestamp_ms;
         self.leadership.start_term(term, timeout_count);
         self.monitor.start_term(&self.condition, timeout_count, chain_time_ms, now);
-        self.planner.reset_roles(Routing::default(), now);
+        self.planner.reset_roles([], Vec::new(), now);
         self.succession.start_term();
     }
 

@@ -190,9 +190,8 @@ impl Consensus {
             self.health.record_activity(members, now);
         }
         self.record_delivery(sender, target.round, &votes.signers, now);
-        let stake = self.context.validators.sum_stake(signers.iter().copied());
-        if stake > 0 {
-            let sum = Contribution { sender, signers, stake, signature: votes.signature };
+        let sum = Contribution::new(&self.context.validators, sender, signers, votes.signature);
+        if sum.stake > 0 {
             self.aggregator.add_contribution((&self.core, &self.router), (kind, target), sum, now);
         }
         Ok(())

@@ -69,8 +69,6 @@ pub struct Consensus {
     view_change: ViewChange,
     pacer: Pacer,
     last_proposal: Option<Tip>,
-    /// When this node last woke so late that it must have been stalled.
-    resumed_at: Duration,
     /// This node resumed from its record in this term, which nothing but a timeout can end.
     resumed_term: Option<Term>,
 
@@ -108,7 +106,6 @@ impl Consensus {
             view_change: ViewChange::new(context.clone()),
             pacer: Pacer::default(),
             last_proposal: None,
-            resumed_at: Duration::ZERO,
             resumed_term: None,
             is_storage_backlogged: false,
             outbox: Outbox::default(),
@@ -136,6 +133,9 @@ impl Consensus {
         }
         self.condition = previous.condition.carry_over(self.context.tuning);
         self.leadership.inherit_standbys(&previous.leadership, find_index);
+        // Connections that carried the old epoch's blocks are already at full speed.
+        let aggregators = previous.planner.iter_aggregators().filter_map(find_index);
+        self.planner.reset_roles(aggregators, self.leadership.standbys.clone(), now);
         self.monitor.last_timely_commit_at = Some(now);
         // A leader gains no time by rotating its keys, or by passing the switch to a standby.
         let is_staying = |index| validators.find_account(&previous_validators[index].account);
@@ -147,7 +147,8 @@ impl Consensus {
     /// Certifies, votes and complains as far as the recorded messages allow.
     pub fn poll(&mut self, safety: &mut SafetyRules, get_round_trip: RoundTrips, time: Time) {
         let now = time.monotonic;
-        self.outbox.deadline = None;
+        let deadline = self.outbox.deadline.take().unwrap_or(now);
+        self.condition.record_lateness(now.saturating_sub(deadline));
         if self.core.is_finished() {
             return;
         }

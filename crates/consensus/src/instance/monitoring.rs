@@ -90,7 +90,10 @@ impl Consensus {
         get_round_trip: RoundTrips,
         now: Duration,
     ) {
-        let Some(own_index) = self.outbox.own_index.filter(|_| now >= self.next_ping_at) else {
+        let own_index = self.outbox.own_index;
+        let Some(own_index) =
+            own_index.filter(|_| self.outbox.poll_deadline(self.next_ping_at, now))
+        else {
             return;
         };
         self.next_ping_at = now + self.context.tuning.ping_interval;
@@ -132,6 +135,12 @@ impl Consensus {
         self.monitor.get_proposal_deadline(&self.condition, round_trip)
     }
 
+    /// Returns since when this node follows a standby whose branch has no certificate yet.
+    fn get_pending_takeover_time(&self) -> Option<Duration> {
+        let takeovers = &self.leadership.takeovers;
+        takeovers.followed_at.filter(|_| takeovers.first_round > self.core.get_highest_id().0)
+    }
+
     /// Follows a standby's claim, or makes this node's own, once the leader is silent. A voter
     /// waits for half as long as the first standby, so a true claim finds it ready. The second
     /// standby also waits until it would have heard from the first.
@@ -143,11 +152,14 @@ impl Consensus {
     ) {
         let margin = self.context.tuning.takeover_margin * self.monitor.backoff_factor;
         let find_own_claim = || {
-            let own_index = self.outbox.own_index?;
+            let own_index =
+                self.outbox.own_index.filter(|_| self.get_pending_takeover_time().is_none())?;
             let rank = self.leadership.find_standby_rank(own_index)? as u32;
             let round_trip = get_round_trip(self.leadership.standbys[0]).unwrap_or_default();
             let rank_delay = 2 * margin + round_trip + self.condition.get_load_allowance();
-            Some(((own_index, self.leadership.get_next_round()), margin + rank * rank_delay))
+            // A standby that wakes late was stalled itself, and has yet to read its sockets.
+            let delay = margin + rank * rank_delay + self.condition.own_delay * 3 / 2;
+            Some(((own_index, self.leadership.get_next_round()), delay))
         };
         let claim = self.leadership.takeovers.claim.map(|claim| (claim, margin / 2));
         let Some(((standby, round), delay)) = claim.or_else(find_own_claim) else { return };
@@ -156,16 +168,12 @@ impl Consensus {
             return;
         }
         if self.outbox.is_own(standby) {
-            // A standby that wakes late was stalled itself, and has yet to read its sockets.
-            if now > deadline + margin / 2 && self.resumed_at < deadline {
-                self.resumed_at = now;
-            }
-            if !self.outbox.poll_deadline(self.resumed_at + margin / 2, now)
-                || self.find_slot(safety).is_none()
-            {
+            // An overloaded standby cannot tell silence from slowness, and would lead no better.
+            if self.condition.get_wake_delay() > margin || self.find_slot(safety).is_none() {
                 return;
             }
-            self.planner.reset_roles(self.get_routing().cloned().unwrap_or_default(), now);
+            let routing = self.get_routing().cloned().unwrap_or_default();
+            self.planner.reset_roles(routing.iter_aggregators(), routing.standbys.clone(), now);
         }
         let (epoch, leader) = (self.context.epoch, self.leadership.leader);
         tracing::info!(%epoch, %round, leader, standby, "a standby takes over");
@@ -175,6 +183,7 @@ impl Consensus {
             self.health[leader].failed_at = Some(now);
         }
         self.leadership.install_standby(standby, round);
+        self.leadership.takeovers.followed_at = Some(now);
         self.monitor.record_new_leader(0, now);
     }
 
@@ -262,6 +271,11 @@ impl Consensus {
             || (tip.is_none()
                 && self.core.store.get_certified_term() < term
                 && record.last_voted_round.get_term() >= term);
+        // A leader that was only late splits the votes with its standby, and neither gets a quorum.
+        let split_timeout = 2 * condition.quorum_round_trip + condition.get_stage_timeout();
+        let split_deadline = self
+            .get_pending_takeover_time()
+            .map(|since| since + split_timeout * monitor.backoff_factor);
         let mut has_passed = |deadline| self.outbox.poll_deadline(deadline, now);
         let faults = [
             (expects_proposals && has_passed(silence_deadline), LeaderFault::Silent),
@@ -269,6 +283,7 @@ impl Consensus {
                 has_passed(monitor.get_commit_deadline(condition, voted_bytes)),
                 LeaderFault::NoCommit,
             ),
+            (split_deadline.is_some_and(has_passed), LeaderFault::NoCommit),
             (monitor.is_overdue, LeaderFault::Overdue),
             (monitor.is_chain_time_still(time), LeaderFault::StillChainTime),
             (now < self.succession.disputed_until, LeaderFault::OutOfTurn),

@@ -157,11 +157,10 @@ impl Consensus {
     /// that must wait for a commit cannot tell, and leaves it to the commit timeout.
     fn plan_gap(&mut self, id: BlockId, now: Duration) -> Duration {
         let path = self.core.tree.find_path(id).expect("the new block extends the head");
-        let block =
-            (path.last().map_or(0, |node| node.payload_bytes), self.monitor.awaits_leader());
+        let payload_bytes = path.last().map_or(0, |node| node.payload_bytes);
         let age = now.saturating_sub(self.monitor.get_oldest_time().unwrap_or(now));
         let undecided = (self.monitor.count_undecided() + 1, age);
-        let gap = self.pacer.plan_next_block(&self.condition, block, undecided, now);
+        let gap = self.pacer.plan_next_block(&self.condition, payload_bytes, undecided, now);
         if self.is_window_full(&path) { Duration::MAX } else { gap }
     }
 

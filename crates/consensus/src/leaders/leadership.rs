@@ -6,6 +6,7 @@
 //! refutes is the last that its standby gets in the term.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use handoff_types::{ChainHead, Hash, Header, Height, Round, Term, ValidatorIndex};
 
@@ -44,7 +45,9 @@ pub(crate) struct Takeovers {
     /// The term's first leader, while a standby leads instead.
     pub replaced_leader: Option<ValidatorIndex>,
     /// The present leader extends its predecessors' blocks below this round.
-    first_round: Round,
+    pub first_round: Round,
+    /// When this node followed the latest claim.
+    pub followed_at: Option<Duration>,
 }
 
 pub(crate) struct Leadership {

@@ -155,7 +155,7 @@ impl LeaderMonitor {
         condition: &NetworkCondition,
         leader_round_trip: Duration,
     ) -> Duration {
-        let first_gap = leader_round_trip + condition.get_stage_timeout();
+        let first_gap = leader_round_trip + 2 * condition.get_stage_timeout();
         self.last_heard_at + self.announced_gap.unwrap_or(first_gap * self.backoff_factor)
     }
 

@@ -20,9 +20,6 @@ pub(crate) struct Pacer {
     /// With this many undecided blocks, the next one waits until `overdue_at`.
     window: usize,
     overdue_at: Duration,
-    /// A decaying maximum of how late this node has proposed, which its announcements allow for.
-    lateness: Duration,
-    announced_at: Duration,
 }
 
 impl Pacer {
@@ -37,14 +34,11 @@ impl Pacer {
     pub fn plan_next_block(
         &mut self,
         condition: &NetworkCondition,
-        (payload_bytes, is_first): (usize, bool),
+        payload_bytes: usize,
         (undecided_count, undecided_age): (usize, Duration),
         now: Duration,
     ) -> Duration {
         let tuning = &condition.tuning;
-        let lateness =
-            if is_first { Duration::ZERO } else { now.saturating_sub(self.announced_at) };
-        self.lateness = (self.lateness * 31 / 32).max(lateness.min(tuning.stage_margin));
         let max_interval = tuning.block_interval * tuning.max_slowdown;
         // A block's packets and pairings cost the same at any size, so large blocks move apart. Once
         // they are nearly full, fewer of them would only carry less.
@@ -55,6 +49,7 @@ impl Pacer {
             let loaded_interval = 2 * compute_transfer_time(condition.block_bytes);
             let interval = tuning.block_interval.mul_f64(condition.slowdown);
             let interval = interval.max(loaded_interval.min(max_interval * 3 / 4));
+            let interval = interval.max((2 * condition.get_queue_delay()).min(max_interval));
             let span = 4 * condition.quorum_round_trip + compute_transfer_time(payload_bytes);
             self.window = (span.div_duration_f64(interval) as usize).saturating_add(1);
             interval
@@ -66,10 +61,8 @@ impl Pacer {
         self.idle_at = self.busy_at.max(now + idle_gap);
         let overdue_gap = 2 * undecided_age / self.window.min(undecided_count).max(1) as u32;
         self.overdue_at = now + overdue_gap.max(condition.get_stage_timeout());
-        self.announced_at = self.get_due_times(undecided_count)[1];
-        let allowance = self.lateness
-            + 2 * condition.get_queue_delay()
+        let allowance = 2 * condition.get_wake_delay()
             + compute_transfer_time(payload_bytes.max(condition.block_bytes));
-        self.announced_at - now + allowance
+        self.get_due_times(undecided_count)[1] - now + allowance
     }
 }

@@ -128,7 +128,7 @@ impl Aggregator {
                 let message = target.encode_message(kind, &context.chain_id);
                 sum_verified(&context.validators, &message, selection)
             };
-            if let Some(group) = group
+            if let Some((group, own_index)) = group.zip(outbox.own_index)
                 && let Some(due_at) = tally.get_send_time(context, group, (health, condition), now)
                 && outbox.poll_deadline(due_at, now)
             {
@@ -137,6 +137,11 @@ impl Aggregator {
                 let stakes = (1, stake - stake / NEGLIGIBLE_FRACTION);
                 if let Some(votes) = sum_largest(health, tally.iter_votes(group), stakes, sum_votes)
                 {
+                    // The certificate then decodes one signature for the whole group.
+                    let signers = votes.signers.list(&context.validators).unwrap_or_default();
+                    let sum =
+                        Contribution::new(&context.validators, own_index, signers, votes.signature);
+                    tally.partials.insert(own_index, sum);
                     let peers = route.routing.iter_aggregators();
                     let peers = peers.filter(|peer| !group.aggregators.contains(peer));
                     let partial = PartialAggregate { kind, target, votes };

@@ -75,11 +75,20 @@ impl RoutePlanner {
         Self { max_small_stake: last_stake.unwrap_or_default(), context, routing, assignments }
     }
 
-    /// Starts from the roles in `routing`: none in a new term, and the leader's after a takeover.
-    pub fn reset_roles(&mut self, routing: Routing, now: Duration) {
+    /// Starts from these roles: none in a new term, and the present ones after a takeover or a switch.
+    pub fn reset_roles(
+        &mut self,
+        aggregators: impl IntoIterator<Item = ValidatorIndex>,
+        standbys: Vec<ValidatorIndex>,
+        now: Duration,
+    ) {
         let assignment = Assignment { named_at: now, awaited_since: None };
-        self.assignments = routing.iter_aggregators().map(|index| (index, assignment)).collect();
-        self.routing = routing;
+        self.assignments = aggregators.into_iter().map(|index| (index, assignment)).collect();
+        self.routing = Routing { standbys, ..Routing::default() };
+    }
+
+    pub fn iter_aggregators(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.assignments.keys().copied()
     }
 
     /// `signers` are those of a partial aggregate or a certificate that `aggregator` sent.

@@ -136,12 +136,14 @@ impl VoteRouter {
             (ConsensusMessage::Certificate(certificate.clone()), &route.routing);
         let (group, is_proposer) =
             (routing.find_served_group(own_index), route.proposer == own_index);
-        let is_recipient = |index: &ValidatorIndex| {
-            group.is_some_and(|group| group.members.contains(*index))
-                || (is_proposer && routing.find_group(*index).is_none())
+        let members = group.map(|group| group.list_members(&context.validators, own_index));
+        let is_direct = |index: &ValidatorIndex| {
+            (is_proposer && routing.find_group(*index).is_none())
                 || bypassing_voters.binary_search(index).is_ok()
         };
-        outbox.send_message(context.iter_indices().filter(is_recipient), message.clone());
+        let recipients =
+            members.into_iter().flatten().chain(context.iter_indices().filter(is_direct));
+        outbox.send_message(recipients, message.clone());
         if is_proposer && certificate.kind == VoteKind::Commit {
             outbox.effects.push_back(Effect::Send(Recipients::NonVoters, message));
         }

@@ -1,7 +1,9 @@
 //! The roles that a leader assigns with each proposal.
 
+use std::cmp::Reverse;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_types::{Signers, ValidatorIndex};
+use handoff_types::{Signers, ValidatorIndex, ValidatorSet};
 
 use crate::ConsensusError;
 use crate::context::EpochContext;
@@ -17,6 +19,22 @@ pub(super) const REDUNDANCY: usize = 2;
 pub struct VoteGroup {
     pub members: Signers,
     pub aggregators: Vec<ValidatorIndex>,
+}
+
+impl VoteGroup {
+    /// Lists the members in the order in which `aggregator` serves them. The copies leave one after
+    /// another, so each aggregator begins with another half, and with the largest in it.
+    pub fn list_members(
+        &self,
+        validators: &ValidatorSet,
+        aggregator: ValidatorIndex,
+    ) -> Vec<ValidatorIndex> {
+        let mut members = self.members.list(validators).unwrap_or_default();
+        let is_first = self.aggregators.first() == Some(&aggregator);
+        members
+            .sort_by_key(|index| ((index % 2 == 0) == is_first, Reverse(validators[*index].stake)));
+        members
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

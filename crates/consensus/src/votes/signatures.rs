@@ -21,12 +21,21 @@ pub(crate) struct Contribution {
 }
 
 impl Contribution {
+    pub fn new(
+        validators: &ValidatorSet,
+        sender: ValidatorIndex,
+        signers: Vec<ValidatorIndex>,
+        signature: ConsensusSignature,
+    ) -> Self {
+        Self { sender, stake: validators.sum_stake(signers.iter().copied()), signers, signature }
+    }
+
     pub fn from_signer(
         validators: &ValidatorSet,
         sender: ValidatorIndex,
         signature: ConsensusSignature,
     ) -> Self {
-        Self { sender, signers: vec![sender], stake: validators.sum_stake([sender]), signature }
+        Self::new(validators, sender, vec![sender], signature)
     }
 }
 

@@ -224,6 +224,15 @@ impl Committee {
         messages
     }
 
+    /// Runs the node in each millisecond of `duration`, as a node that is not stalled would.
+    pub fn run_for(&mut self, duration: Duration) -> Vec<ConsensusMessage> {
+        let run_step = |_| {
+            self.now.monotonic += Duration::from_millis(1);
+            self.run_node()
+        };
+        (0..duration.as_millis()).flat_map(run_step).collect()
+    }
+
     /// Returns whether the node casts a prepare vote for the proposal.
     pub fn request_vote(&mut self, block: &Block, justification: Option<Justification>) -> bool {
         self.deliver_block(block, justification).expect("the proposal is well-formed");

@@ -176,9 +176,9 @@ fn a_prompt_commit_ends_the_backoff_of_an_outage() {
         if is_committed {
             committee.deliver_certificate(VoteKind::Commit, &block);
         }
-        committee.now.monotonic += 2 * committee.node.get_base_timeout();
+        let messages = committee.run_for(2 * committee.node.get_base_timeout());
         let is_complaint = |it: &_| matches!(it, ConsensusMessage::Complaint { .. });
-        assert_eq!(committee.run_node().iter().any(is_complaint), is_committed);
+        assert_eq!(messages.iter().any(is_complaint), is_committed);
     }
 }
 

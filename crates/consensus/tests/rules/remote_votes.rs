@@ -112,7 +112,7 @@ fn a_timeout_that_is_below_the_signers_lock_is_repeated_with_that_lock() {
     let signer = ScriptedSigner::attach(&mut committee);
     let lock = committee.certify_block(VoteKind::Prepare, &block, QUORUM);
     let contest_term = |committee: &mut Committee| {
-        committee.now.monotonic += 4 * committee.node.get_base_timeout();
+        committee.run_for(4 * committee.node.get_base_timeout());
         for sender in [1, 2, 3] {
             committee.deliver_complaint(sender, Term(1));
         }

@@ -42,10 +42,7 @@ fn build_claim(parent: &Block, standby: ValidatorIndex) -> Block {
 
 /// Polls the node in each of the next `duration_ms` milliseconds, and returns its leader.
 fn advance_time(committee: &mut Committee, duration_ms: u64) -> Option<ValidatorIndex> {
-    for _ in 0..duration_ms {
-        committee.now.monotonic += Duration::from_millis(1);
-        committee.run_node();
-    }
+    committee.run_for(Duration::from_millis(duration_ms));
     committee.node.get_leader()
 }
 

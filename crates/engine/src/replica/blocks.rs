@@ -163,13 +163,14 @@ impl Replica {
             return self.hold_early_message(sender.clone(), message, host);
         }
         // The block tree accepts a header once, and has limited room, which bounds the relaying.
-        let recipients = match acceptance {
-            Acceptance::Accepted(_) => live.list_relay_recipients(&proposal, &payload),
-            _ => Vec::new(),
-        };
+        let is_new = matches!(acceptance, Acceptance::Accepted(_));
+        let recipients =
+            if is_new { live.list_relay_recipients(&proposal, &payload) } else { Vec::new() };
+        let own_index = live.consensus.get_own_index().filter(|_| is_new);
+        let is_standby = own_index.is_some_and(|index| proposal.routing.standbys.contains(&index));
         // The connection authenticates a direct proposal, but a relay answers for what it passes on.
         let sender_index = live.state.get_validators().find_peer(&sender.peer);
-        if (!is_direct || !recipients.is_empty())
+        if (!is_direct || is_standby || !recipients.is_empty())
             && let Err(error) = verify_relayed(&proposal, &payload, &proposer.identity, &signature)
         {
             sender_index.into_iter().for_each(|index| live.consensus.distrust_validator(index));
@@ -182,12 +183,15 @@ impl Replica {
             let message = Message::SignedProposal { proposal, payload, signature };
             return self.hold_early_message(proposer, message, host);
         }
-        let relayed = (!recipients.is_empty()).then(|| Message::SignedProposal {
+        let relayed = (is_standby || !recipients.is_empty()).then(|| Message::SignedProposal {
             proposal: proposal.clone(),
             payload: payload.clone(),
             signature,
         });
-        relayed.into_iter().for_each(|message| message.send(&recipients, host));
+        relayed.iter().for_each(|message| message.send(&recipients, host));
+        if is_new {
+            live.inherited_proposal = relayed.filter(|_| is_standby);
+        }
         if let Err(error) = self.receive_proposal(&proposer, proposal, payload, host) {
             self.limits.penalize_peer(&proposer, &error, now);
         }

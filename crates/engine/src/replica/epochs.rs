@@ -1,7 +1,6 @@
 //! The consensus instances that are live: the current epoch's and, between the commit of its switch
 //! and its boundary, the next epoch's.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use handoff_types::{
     ValidatorIndex,
 };
 
-use crate::Delivery;
+use crate::{Delivery, Message};
 
 /// The most relays to which a leader can have this node pass on one proposal.
 const MAX_ONWARD_RELAY_COUNT: usize = 64;
@@ -21,6 +20,9 @@ const MAX_ONWARD_RELAY_COUNT: usize = 64;
 pub(super) struct LiveEpoch {
     pub state: Arc<EpochState>,
     pub consensus: Consensus,
+    /// The leader's latest signed proposal, while this node is its standby. A leader that stops in
+    /// the middle of a broadcast leaves aggregators without it, so a takeover sends it again.
+    pub inherited_proposal: Option<Message>,
 }
 
 impl LiveEpoch {
@@ -44,13 +46,10 @@ impl LiveEpoch {
     ) -> Vec<PublicKey> {
         let (validators, own_index) = (self.state.get_validators(), self.consensus.get_own_index());
         let group = own_index.and_then(|index| routing.find_served_group(index));
-        let members = group.and_then(|group| group.members.list(validators).ok());
+        let members =
+            group.zip(own_index).map(|(group, index)| group.list_members(validators, index));
         let mut members = members.unwrap_or_default();
         members.retain(|index| *index != header.proposer && Some(*index) != own_index);
-        // The copies leave one after another, so each aggregator begins with another half.
-        let is_first = group.is_some_and(|group| group.aggregators.first() == own_index.as_ref());
-        members
-            .sort_by_key(|index| ((index % 2 == 0) == is_first, Reverse(validators[*index].stake)));
         let mut recipients: Vec<_> =
             members.into_iter().map(|index| self.get_identity(index)).collect();
         if let (Delivery::Shards { manifest, plan }, Some(own_index)) = (payload, own_index)
@@ -207,5 +206,5 @@ fn start_epoch(
     blocks
         .filter(|block| block.header.epoch == epoch)
         .for_each(|it| consensus.core.add_journaled_block(it));
-    LiveEpoch { state: state.clone(), consensus }
+    LiveEpoch { state: state.clone(), consensus, inherited_proposal: None }
 }

@@ -106,12 +106,11 @@ impl Replica {
         let (groups, near_index) = group_recipients(live, &proposal, &self.localities, host);
         let (mut aggregators, mut recipients) =
             split_recipients(live, &proposal, groups.concat(), now.monotonic);
-        // The copies leave one after another, so the standbys and the largest voters come first.
+        // The copies leave one after another, so the votes that count most should start first.
         let validators = live.state.get_validators();
-        let get_priority =
-            |index| (proposal.routing.standbys.contains(&index), validators[index].stake);
-        recipients
-            .sort_by_cached_key(|peer| Reverse(validators.find_identity(peer).map(get_priority)));
+        let get_stake =
+            |peer: &_| validators.find_identity(peer).map(|index| validators[index].stake);
+        recipients.sort_by_cached_key(|peer| Reverse(get_stake(peer)));
         let max_inline_bytes =
             if has_shared_cores { MAX_SHARED_CORE_INLINE_BYTES } else { MAX_INLINE_BYTES };
         let payload_bytes = get_encoded_size(&payload);
@@ -127,8 +126,8 @@ impl Replica {
             let plan = RelayPlan::new(&groups, near_index, live.state.get_validators());
             (Delivery::Shards { manifest, plan }, shards)
         };
-        let signer = live.consensus.get_voter().filter(|_| !aggregators.is_empty());
-        if signer.is_some() {
+        live.inherited_proposal.take().into_iter().for_each(|last| last.send(&aggregators, host));
+        if let Some(voter) = live.consensus.get_voter().filter(|_| !aggregators.is_empty()) {
             // The relays do not depend on an aggregator, since every locality needs their shards.
             for relay in shards.iter().flat_map(|(relays, _)| relays) {
                 if !aggregators.contains(relay) {
@@ -136,26 +135,24 @@ impl Replica {
                 }
             }
             recipients.retain(|recipient| !aggregators.contains(recipient));
-        }
-        // A standby that lacks a block which the voters have cannot take over.
-        Message::Proposal { proposal: Box::new(proposal.clone()), payload: delivery.clone() }
-            .send(&recipients, host);
-        if let Some(voter) = signer {
             let signature =
                 voter.membership.keys.sign_proposal(&hash_proposal(&proposal, &delivery));
-            let (proposal, payload) = (Box::new(proposal), delivery);
+            let (proposal, payload) = (Box::new(proposal.clone()), delivery.clone());
             Message::SignedProposal { proposal, payload, signature }.send(&aggregators, host);
         }
+        Message::Proposal { proposal: Box::new(proposal), payload: delivery }
+            .send(&recipients, host);
         shards.into_iter().for_each(|(relays, shard)| Message::Shard(shard).send(&relays, host));
         tracing::trace!(%epoch, round = %header.round, "proposed");
         self.record_proposed_block(&Block { header, payload }, Some(ids), now.monotonic);
     }
 }
 
-/// Returns the aggregators that pass the proposal on, and the `recipients` that they do not cover.
+/// Returns the standbys and aggregators, which may pass the proposal on, and the `recipients` that
+/// they do not cover.
 ///
 /// A term's first proposal after a timeout goes directly to everyone, as does any proposal to a
-/// standby, and to a validator that complains or bypasses its aggregators.
+/// validator that complains or bypasses its aggregators.
 fn split_recipients(
     live: &LiveEpoch,
     Proposal { justification, routing, .. }: &Proposal,
@@ -168,17 +165,20 @@ fn split_recipients(
     };
     let groups: Vec<_> =
         routing.groups.iter().filter(|_| justification.is_none()).filter(is_large).collect();
-    let direct_recipients =
-        [live.consensus.list_bypassing_voters(now), routing.standbys.clone()].concat();
+    let bypassing_voters = live.consensus.list_bypassing_voters(now);
     let (mut aggregators, mut uncovered) = (Vec::new(), Vec::new());
     for recipient in recipients {
         let find_group =
             |index| Some((index, groups.iter().find(|it| it.members.contains(index))?));
         match validators.find_identity(&recipient).and_then(find_group) {
+            // A standby that lacks a block which the voters have cannot take over, so it is first.
+            Some((index, _)) if routing.standbys.contains(&index) => {
+                aggregators.insert(0, recipient)
+            }
             Some((index, group)) if group.aggregators.contains(&index) => {
                 aggregators.push(recipient)
             }
-            Some((index, _)) if !direct_recipients.contains(&index) => {}
+            Some((index, _)) if !bypassing_voters.contains(&index) => {}
             _ => uncovered.push(recipient),
         }
     }
