@@ -226,7 +226,7 @@ impl Consensus {
         let Header { round, proposer, next_leader, .. } = *header;
         self.core.tree.insert_header(hash, header);
         self.router.add_route(round, proposer, routing);
-        self.aggregator.retry_contributions((&self.core, &self.router), now);
+        self.aggregator.retry_contributions((&self.core, &self.router));
         if self.leadership.tip.is_some_and(|tip| round < tip.round) {
             return;
         }

@@ -135,7 +135,7 @@ impl Consensus {
         }
         self.new_certificates.push(certificate.clone());
         self.update_term(now);
-        self.aggregator.retry_contributions((&self.core, &self.router), now);
+        self.aggregator.retry_contributions((&self.core, &self.router));
         let round = certificate.get_round();
         let is_current_term = round.get_term() == self.leadership.term;
         // The signers of a block from before a timeout may have failed with its leader.
@@ -173,7 +173,7 @@ impl Consensus {
         // The proposal that has yet to arrive may name this node.
         if self.is_aggregating() || !self.core.is_known_target(&target) {
             let vote = Contribution::from_signer(&self.context.validators, sender, signature);
-            self.aggregator.add_contribution((&self.core, &self.router), (kind, target), vote, now);
+            self.aggregator.add_contribution((&self.core, &self.router), (kind, target), vote);
         }
     }
 
@@ -192,7 +192,7 @@ impl Consensus {
         self.record_delivery(sender, target.round, &votes.signers, now);
         let sum = Contribution::new(&self.context.validators, sender, signers, votes.signature);
         if sum.stake > 0 {
-            self.aggregator.add_contribution((&self.core, &self.router), (kind, target), sum, now);
+            self.aggregator.add_contribution((&self.core, &self.router), (kind, target), sum);
         }
         Ok(())
     }

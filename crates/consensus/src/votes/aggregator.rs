@@ -40,6 +40,8 @@ struct Tally {
     /// When the votes first held half of the stake that this node expects.
     majority_at: Option<Duration>,
     partial_count: u32,
+    /// The stake of the votes from which the last partial aggregate was summed.
+    sent_stake: u128,
 }
 
 pub(crate) struct Aggregator {
@@ -60,7 +62,6 @@ impl Aggregator {
         (core, router): (&OrderingCore, &VoteRouter),
         key @ (kind, target): TallyKey,
         contribution: Contribution,
-        now: Duration,
     ) {
         if !core.store.is_new(kind, target.round) {
             return;
@@ -80,6 +81,7 @@ impl Aggregator {
             unsent_since: None,
             majority_at: None,
             partial_count: 0,
+            sent_stake: 0,
         });
         // A valid sum with one signer from each other group would displace their sums.
         let is_within_group = |group: &VoteGroup| {
@@ -87,7 +89,6 @@ impl Aggregator {
         };
         if contribution.signers == [sender] && !tally.votes.contains_key(&sender) {
             tally.votes.insert(sender, contribution);
-            tally.unsent_since.get_or_insert(now);
             tally.is_changed = true;
         } else if tally.route.routing.find_served_group(sender).is_some_and(is_within_group)
             && tally.partials.get(&sender).is_none_or(|known| contribution.stake > known.stake)
@@ -98,10 +99,10 @@ impl Aggregator {
     }
 
     /// Call it after a new header or certificate, for which contributions may be waiting.
-    pub fn retry_contributions(&mut self, sources: (&OrderingCore, &VoteRouter), now: Duration) {
+    pub fn retry_contributions(&mut self, sources: (&OrderingCore, &VoteRouter)) {
         for queue in std::mem::take(&mut self.unassigned).into_values() {
             for (key, contribution) in queue.into_iter().rev() {
-                self.add_contribution(sources, key, contribution, now);
+                self.add_contribution(sources, key, contribution);
             }
         }
     }
@@ -134,6 +135,7 @@ impl Aggregator {
             {
                 (tally.unsent_since, tally.partial_count) = (None, tally.partial_count + 1);
                 let stake: u128 = tally.iter_votes(group).map(|vote| vote.stake).sum();
+                tally.sent_stake = stake;
                 let stakes = (1, stake - stake / NEGLIGIBLE_FRACTION);
                 if let Some(votes) = sum_largest(health, tally.iter_votes(group), stakes, sum_votes)
                 {
@@ -154,9 +156,16 @@ impl Aggregator {
                 && let Some(votes) = sum_largest(health, contributions, (quorum, quorum), sum_votes)
             {
                 let certificate = Certificate { kind, quorum: QuorumCertificate { target, votes } };
-                // Faulty aggregators could otherwise keep the commits from the leader alone.
+                // Faulty aggregators could otherwise keep the commits from the leader alone. A leader
+                // that has needed the votes which bypassed them is the only one with a certificate.
+                let has_bypass = outbox.is_own(route.proposer)
+                    && tally.votes.keys().any(|voter| {
+                        *voter != route.proposer
+                            && route.routing.find_served_group(*voter).is_none()
+                    });
+                let peers = route.routing.iter_aggregators().filter(|_| has_bypass);
                 let message = ConsensusMessage::Certificate(certificate.clone());
-                outbox.send_message([route.proposer], message);
+                outbox.send_message(peers.chain([route.proposer]), message);
                 certificates.push(certificate);
             }
         }
@@ -180,14 +189,19 @@ impl Tally {
         (health, condition): (&PeerHealth, &NetworkCondition),
         now: Duration,
     ) -> Option<Duration> {
-        let (unsent_since, lifetime) = (self.unsent_since?, 2 * condition.get_stage_timeout());
+        if !self.is_changed && self.unsent_since.is_none() {
+            return None;
+        }
+        let stake: u128 = self.iter_votes(group).map(|vote| vote.stake).sum();
+        (stake > self.sent_stake).then_some(())?;
+        let unsent_since = *self.unsent_since.get_or_insert(now);
+        let lifetime = 2 * condition.get_stage_timeout();
         let is_missing = |index: &ValidatorIndex| {
             group.members.contains(*index)
                 && !self.votes.contains_key(index)
                 && is_within(health[*index].active_at, lifetime, now)
         };
         let missing_stake = context.validators.sum_stake(context.iter_indices().filter(is_missing));
-        let stake: u128 = self.iter_votes(group).map(|vote| vote.stake).sum();
         if missing_stake <= stake / NEGLIGIBLE_FRACTION {
             return Some(now);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use handoff_consensus::{
     Acceptance, Certificates, Complaint, ComplaintCertificate, Consensus, ConsensusError,
-    ConsensusMessage, Effect, EpochConfig, Justification, Proposal, Routing, Schedule,
+    ConsensusMessage, Effect, EpochConfig, Justification, Proposal, Recipients, Routing, Schedule,
     TuningProfile,
 };
 use handoff_crypto::aggregate_signatures;
@@ -194,10 +194,23 @@ impl Committee {
         Ok(())
     }
 
+    /// Returns the node's effects, except for its pings, which get an answer at once.
     pub fn poll_node(&mut self) -> Vec<Effect> {
         self.node.poll(&mut self.safety, &get_round_trip, self.now);
-        let is_ping = |effect: &_| matches!(effect, Effect::Send(_, ConsensusMessage::Ping { .. }));
-        std::iter::from_fn(|| self.node.pop_effect()).filter(|effect| !is_ping(effect)).collect()
+        let mut effects = Vec::new();
+        while let Some(effect) = self.node.pop_effect() {
+            let Effect::Send(Recipients::Validators(peers), ConsensusMessage::Ping { epoch, id }) =
+                effect
+            else {
+                effects.push(effect);
+                continue;
+            };
+            for peer in peers {
+                let pong = ConsensusMessage::Pong { epoch, id, sync_delay_ms: 0, can_lead: false };
+                self.deliver_message(peer, pong).expect("the pong is valid");
+            }
+        }
+        effects
     }
 
     pub fn complete_sync(&mut self) {
