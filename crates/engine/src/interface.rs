@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_chain::{ExecutedBlock, Snapshot};
-use handoff_dkg::DkgStatus;
+use handoff_dkg::{DkgProfile, DkgStatus};
 use handoff_mempool::Resolution;
 use handoff_signer::Keyring;
 use handoff_storage::StorageError;
@@ -197,6 +197,7 @@ pub struct Options {
     /// Many validators run on this machine's cores. Work that is not urgent is then spread over
     /// time, which only adds delay for a validator that has its own cores.
     pub has_shared_cores: bool,
+    pub dkg_profile: DkgProfile,
 }
 
 impl Default for Options {
@@ -210,6 +211,7 @@ impl Default for Options {
             snapshot_interval: 500_000,
             trusted_hash: None,
             has_shared_cores: false,
+            dkg_profile: DkgProfile::DEDICATED_CORES,
         }
     }
 }

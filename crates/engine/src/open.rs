@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use handoff_chain::{Application, Chain, ExecutedBlock, SnapshotError};
-use handoff_dkg::{DkgProfile, Participant};
+use handoff_dkg::Participant;
 use handoff_storage::{JournalRecord, Storage, StorageError};
 use handoff_types::{
     AccountId, Amount, Genesis, Randomness, SafetyRecord, SignedCheckpoint, decode,
@@ -71,11 +71,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
 
     let Setup { genesis, keyring, options, mut randomness, .. } = setup;
     let snapshots = SnapshotWriter::new(storage.clone());
-    let participant = Participant::new(
-        keyring.clone(),
-        randomness.fork(),
-        DkgProfile::for_host(options.has_shared_cores),
-    );
+    let participant = Participant::new(keyring.clone(), randomness.fork(), options.dkg_profile);
     let keys = KeyManager::new(participant);
     let mut sync =
         SyncActor::new(genesis, storage.clone(), &ledger, &keyring, &options, randomness.fork());

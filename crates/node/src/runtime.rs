@@ -278,6 +278,7 @@ fn load_engine<A: Application>(
             vote_counter,
             trusted_hash,
             has_shared_cores: config.shared_cores,
+            dkg_profile: handoff_dkg::DkgProfile::for_host(config.shared_cores),
             max_pending_transactions: config.limits.max_pending_transactions,
             retained_log_entries: config.retained_log_entries,
             archives: match &config.archives {

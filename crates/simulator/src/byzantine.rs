@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use handoff_consensus::ConsensusMessage;
-use handoff_crypto::adversary::{DealingFault, TranscriptFault, corrupt_transcript, deal_invalid};
+use handoff_crypto::adversary::{
+    DealingFault, TranscriptFault, corrupt_partial_sum, corrupt_transcript, deal_invalid,
+};
 use handoff_crypto::{PartialSignature, Transcript};
 use handoff_dkg::{Envelope, Message as KeyMessage};
 use handoff_engine::Message;
@@ -360,7 +362,14 @@ impl Rewriter<'_> {
                     _ => deal_invalid(&session, index, key, fault, self.randomness),
                 };
             }
-            (Misbehavior::Aggregator, KeyMessage::Candidate { transcript, .. }) => {
+            (Misbehavior::Dealer, KeyMessage::PartialSum { sum, .. }) => {
+                *sum = corrupt_partial_sum(sum)
+            }
+            (
+                Misbehavior::Aggregator,
+                KeyMessage::Candidate { transcript, .. }
+                | KeyMessage::RelayedCandidate { transcript, .. },
+            ) => {
                 *transcript = self.forge_transcript(transcript);
             }
             (

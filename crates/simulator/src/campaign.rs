@@ -140,6 +140,7 @@ fn sample_config(seed: u64, validator_count: Option<usize>, randomness: &mut Ran
         max_latency: Duration::from_millis(randomness.sample_choice([1, 20, 80])),
         regions,
         has_shared_cores: randomness.sample_chance(10),
+        has_dkg_relays: seed % 8 >= 6,
         has_clock_filter: false,
         request_interval: Duration::from_millis(randomness.sample_choice([50, 150])),
         snapshot_interval: randomness.sample_choice([1, 300, 500_000]),

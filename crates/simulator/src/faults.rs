@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use handoff_dkg::DkgProfile;
 use handoff_engine::*;
 use handoff_signer::{Keyring, OnlineKeys};
 use handoff_storage::{MemoryDisk, Storage};
@@ -147,6 +148,7 @@ impl Simulation {
                     .retained_log_entries
                     .filter(|_| node == PRUNING_NODE),
                 has_shared_cores: self.config.has_shared_cores,
+                dkg_profile: select_dkg_profile(&self.config),
                 ..Options::default()
             },
             process: None,
@@ -464,5 +466,14 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+}
+
+fn select_dkg_profile(config: &crate::Config) -> DkgProfile {
+    let profile = DkgProfile::for_host(config.has_shared_cores);
+    if config.has_dkg_relays {
+        DkgProfile { direct_bytes: 0, group_size: 3, ..profile }
+    } else {
+        profile
     }
 }

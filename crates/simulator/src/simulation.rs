@@ -56,6 +56,8 @@ pub struct Config {
     pub has_clock_filter: bool,
     /// See [`Options::has_shared_cores`].
     pub has_shared_cores: bool,
+    /// Makes the DKG use relays in groups of three, which otherwise takes hundreds of validators.
+    pub has_dkg_relays: bool,
     /// Replaces [`MAX_BACKLOG_BYTES`].
     pub max_backlog_bytes: usize,
 }
@@ -82,6 +84,7 @@ impl Config {
             segment_bytes: 8192,
             has_clock_filter: false,
             has_shared_cores: false,
+            has_dkg_relays: false,
             max_backlog_bytes: MAX_BACKLOG_BYTES,
         }
     }
