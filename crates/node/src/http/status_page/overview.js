@@ -25,6 +25,7 @@ export const REASON_NAMES = {
   awaiting_nonce: "Waiting for its nonce",
   catching_up: "Catching up",
   stalled: "Disk or replica stalled",
+  not_voting: "Not voting",
   step_pending: "Has not done this step",
 };
 
