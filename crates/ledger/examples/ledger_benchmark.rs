@@ -27,7 +27,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [is_cold, has_reads] = ["cold", "reads"].map(|flag| arguments.iter().any(|it| it == flag));
     let mut eviction_buffer = vec![0u8; if is_cold { EVICTION_BYTES } else { 0 }];
 
-    let mut chain = TestChain::new(account_count, build_parameters());
+    let mut chain = TestChain::with_current_rules(account_count, build_parameters());
     chain.ledger.compute_checkpoint();
     let mut randomness = Randomness::from_seed(1);
     let mut sample_account = || {

@@ -125,6 +125,11 @@ impl TestChain {
         }
     }
 
+    /// Like [`TestChain::new`], whose blocks are those of release 0.3.0.
+    pub fn with_current_rules(account_count: u64, parameters: Parameters) -> Self {
+        Self { term: Term::FIRST, ..Self::new(account_count, parameters) }
+    }
+
     pub fn prove_keys(account_seed: u64, key_seed: u64) -> Box<ProvenKeys> {
         let (chain_id, account) = (ChainId::from_name("test"), derive_account(account_seed));
         let randomness = &mut Randomness::from_seed(account_seed << 32 | key_seed);

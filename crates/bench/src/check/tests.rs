@@ -5,7 +5,7 @@ use handoff_devnet::SubmissionKind;
 use handoff_types::*;
 
 use super::Promise::{self, *};
-use super::fixture::{ENTRIES_PER_EPOCH, Fixture};
+use super::fixture::{ENTRIES_PER_EPOCH, Fixture, KEYS};
 
 /// The positions of the last epoch's first transfer and first stake change.
 const TRANSFER: usize = 2 * ENTRIES_PER_EPOCH as usize;
@@ -201,4 +201,27 @@ fn proposal_that_passes_at_another_vote_than_the_deciding_one_violates_p4() {
     assert_violation(P4, "outcome VoteRecorded", |f| cast_votes(f, [0, 1, 2], 1));
     assert_violation(P4, "outcome VoteRecorded", |f| cast_votes(f, [0, 1, 1], 2));
     assert_violation(P4, "outcome ProposalPassed", |f| cast_votes(f, [0, 1, 2], 3));
+}
+
+#[test]
+fn owner_change_without_an_offer_or_a_later_vote_of_the_old_key_violates_p4() {
+    let change_owner = |fixture: &mut Fixture, offered_owner: usize, voter: usize| {
+        let [account, owner] =
+            [0, offered_owner].map(|index| KEYS.derive_owner_key(index).get_public_key());
+        let change = Outcome::StakeChanged { effective_epoch: Epoch(4) };
+        let proposal = Proposal::Remove { accounts: vec![account] }.into();
+        fixture.replace_entry(STAKE_CHANGE, 0, Action::SetOwner { owner }, Outcome::Transferred);
+        fixture.replace_entry(STAKE_CHANGE + 1, 8, Action::AcceptOwnership { account }, change);
+        fixture.replace_entry(
+            STAKE_CHANGE + 2,
+            voter,
+            Action::Vote { proposal },
+            Outcome::VoteRecorded,
+        );
+    };
+    let mut fixture = Fixture::new();
+    change_owner(&mut fixture, 8, 8);
+    assert!(fixture.check_history().is_empty());
+    assert_violation(P4, "position 10 cannot apply", |fixture| change_owner(fixture, 9, 8));
+    assert_violation(P4, "position 11 cannot apply", |fixture| change_owner(fixture, 8, 0));
 }

@@ -7,12 +7,11 @@ use handoff_types::*;
 
 #[test]
 fn transfers_move_balances_or_are_rejected() {
-    let mut chain = TestChain::new(10, build_parameters());
+    let mut chain = TestChain::with_current_rules(10, build_parameters());
     let (all, overdraft) = (GENESIS_BALANCE.0, Outcome::Rejected(Rejection::InsufficientBalance));
     for (sender, recipient, amount, expected) in [
         (5, 6, all + 1, overdraft),
         (5, 6, u128::MAX, overdraft),
-        (99, 6, 1, overdraft),
         (5, 5, all, Outcome::Transferred),
         (5, 99, all, Outcome::Transferred),
         (5, 6, 1, overdraft),
@@ -28,11 +27,14 @@ fn transfers_move_balances_or_are_rejected() {
         frontier.append_leaf(executed.entries[0].compute_leaf_hash());
     }
     assert_eq!(&frontier, chain.ledger.get_frontier());
+    let unknown_sender_transfer = chain.build_transaction(98, build_transfer(6, 1));
+    assert_eq!(chain.commit_block(vec![unknown_sender_transfer], None).entries, []);
 }
 
 #[test]
 fn one_block_gives_the_result_of_one_block_for_each_transfer() {
-    let [mut batched, mut single] = [(); 2].map(|()| TestChain::new(10, build_parameters()));
+    let [mut batched, mut single] =
+        [(); 2].map(|()| TestChain::with_current_rules(10, build_parameters()));
     let mut randomness = Randomness::from_seed(1);
     let mut sample = |bound: usize| randomness.sample_index(bound) as u64;
     let transfers: Vec<_> = (0..1000)
@@ -42,9 +44,11 @@ fn one_block_gives_the_result_of_one_block_for_each_transfer() {
         })
         .collect();
     let entries = batched.commit_block(transfers.clone(), None).entries;
-    for (transfer, entry) in transfers.into_iter().zip(&entries) {
-        assert_eq!(single.commit_block(vec![transfer], None).entries[0].outcome, entry.outcome);
-    }
+    let single_entries = transfers
+        .into_iter()
+        .flat_map(|transfer| single.commit_block(vec![transfer], None).entries);
+    let get_result = |entry: LogEntry| (entry.transaction, entry.outcome);
+    assert!(single_entries.map(get_result).eq(entries.iter().cloned().map(get_result)));
     let accepted_count = entries.iter().filter(|it| it.outcome == Outcome::Transferred).count();
     assert!((100..900).contains(&accepted_count), "{accepted_count} transfers were accepted");
     assert!(batched.ledger.iter_balances().eq(single.ledger.iter_balances()));
@@ -52,7 +56,7 @@ fn one_block_gives_the_result_of_one_block_for_each_transfer() {
 
 #[test]
 fn a_spilled_replay_window_refuses_repetitions_and_keeps_its_snapshot() {
-    let mut chain = TestChain::new(10, build_parameters());
+    let mut chain = TestChain::with_current_rules(10, build_parameters());
     let transfer = chain.build_transaction(5, build_transfer(6, 1));
     let build_transfers = |nonces: std::ops::Range<u64>| -> Vec<_> {
         let build_body = |nonce| TransactionBody { nonce: Nonce(nonce), ..transfer.body.clone() };
@@ -76,7 +80,7 @@ fn a_spilled_replay_window_refuses_repetitions_and_keeps_its_snapshot() {
 
 #[test]
 fn transaction_commits_only_within_its_expiry_bounds() {
-    let mut chain = TestChain::new(10, build_parameters());
+    let mut chain = TestChain::with_current_rules(10, build_parameters());
     let limit_ms = build_parameters().max_expiry_ms as i64;
     for (lifetime_ms, expected_count) in [(-1, 0), (0, 0), (1, 1), (limit_ms, 1), (limit_ms + 1, 0)]
     {
@@ -89,13 +93,13 @@ fn transaction_commits_only_within_its_expiry_bounds() {
 
 #[test]
 fn repeated_transaction_never_commits_again() {
-    let mut chain = TestChain::new(10, build_parameters());
+    let mut chain = TestChain::with_current_rules(10, build_parameters());
     chain.time_ms += 500;
     let accepted = chain.build_transaction(5, build_transfer(6, 1));
-    let rejected = chain.build_transaction(99, build_transfer(6, 1));
+    let rejected = chain.build_transaction(7, build_transfer(6, GENESIS_BALANCE.0 + 1));
     let transactions = vec![accepted.clone(), rejected.clone(), accepted.clone(), rejected];
     let ids = chain.commit_block(transactions.clone(), None).ids;
-    chain.commit_action(5, build_transfer(99, 1));
+    chain.commit_action(5, build_transfer(7, 1));
     chain.finish_epoch();
     for offset_ms in [-1000, -1, 0, 1, 1000] {
         chain.time_ms = accepted.body.expires_at_ms.strict_add_signed(offset_ms);
@@ -109,7 +113,7 @@ fn repeated_transaction_never_commits_again() {
 
 #[test]
 fn indexes_find_every_item_after_growing() {
-    let mut chain = TestChain::new(1, build_parameters());
+    let mut chain = TestChain::with_current_rules(1, build_parameters());
     let recipients = 1..40_000;
     let transfers =
         recipients.clone().map(|seed| chain.build_transaction(0, build_transfer(seed, 1)));
@@ -126,7 +130,7 @@ fn indexes_find_every_item_after_growing() {
 
 #[test]
 fn genesis_rejects_invalid_balances() {
-    let mut genesis = TestChain::new(1, build_parameters()).genesis;
+    let mut genesis = TestChain::with_current_rules(1, build_parameters()).genesis;
     let result = Chain::from_genesis::<Ledger>(&genesis, &build_balances(2));
     assert!(matches!(result, Err(LedgerError::BalancesHash { .. })));
     let mut load_balances = |balances: &[(u64, u128)]| {
