@@ -73,3 +73,6 @@ copied pages, so the request itself holds each new state until a signature for o
 A node keeps no earlier states, so it undoes the account's later entries. Unbonded stake returns without an entry, and an old
 fee is not stored, so the node refuses wherever the entries do not determine the balance. Logging every balance change would
 remove that limit, at the cost of a second history that a backfill cannot verify against the log.
+
+The table in `docs/exchanges.md` was measured on 32 AMD EPYC cores at a load average of 28 to 149, with recipients of a few entries to a million.
+Its pages at 29 million entries are seven runs of a release build, and its other ranges three runs of the optimized `dev` profile.

@@ -174,7 +174,7 @@ fn a_follower_cannot_displace_or_forge_the_shards_of_the_leader() -> Outcome {
 
 /// Replaces the leader's next proposal by one whose shard arrives long before it. Returns the number
 /// of votes for that proposal.
-fn count_votes_for_shard(is_forged: bool) -> Result<usize, Violation> {
+fn count_votes_for_shard(edit_payload: fn(&mut Payload)) -> Result<usize, Violation> {
     let mut simulation = start_distant_network(6, LONG_EPOCH_MS)?;
     let leader = simulation.find_leader().unwrap();
     simulation.make_byzantine(leader, &[], 0);
@@ -195,9 +195,9 @@ fn count_votes_for_shard(is_forged: bool) -> Result<usize, Violation> {
     }
     simulation.run_until(TIMEOUT, |_| held.borrow().is_some())?;
     let (mut proposal, _) = held.take().unwrap();
-    let mut transaction = simulation.get_model().log[0].transaction.clone();
-    transaction.body.nonce.0 += u64::from(is_forged);
-    let content = Payload { transactions: vec![transaction], ..Payload::default() };
+    let transaction = simulation.get_model().log[0].transaction.clone();
+    let mut content = Payload { transactions: vec![transaction], ..Payload::default() };
+    edit_payload(&mut content);
     proposal.header.payload_hash = content.compute_hash();
     let block_hash = proposal.header.compute_hash();
     let voters = filter_with_state(&mut simulation, move |voters: &mut BTreeSet<_>, packet| {
@@ -222,8 +222,14 @@ fn count_votes_for_shard(is_forged: bool) -> Result<usize, Violation> {
 
 #[test]
 fn a_shard_with_a_forged_transaction_gets_no_vote() -> Outcome {
-    assert_eq!(count_votes_for_shard(false)?, VALIDATOR_COUNT - 1);
-    assert_eq!(count_votes_for_shard(true)?, 0);
+    assert_eq!(count_votes_for_shard(|_| {})?, VALIDATOR_COUNT - 1);
+    assert_eq!(count_votes_for_shard(|payload| payload.transactions[0].body.nonce.0 += 1)?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_payload_that_names_the_rules_of_an_earlier_release_gets_no_vote() -> Outcome {
+    assert_eq!(count_votes_for_shard(|payload| payload.is_legacy = true)?, 0);
     Ok(())
 }
 
