@@ -123,16 +123,14 @@ impl Simulation {
         Ok(())
     }
 
-    /// Makes `byzantine_nodes` generative adversaries, and requires that the clients of the other
-    /// nodes get their answers in time and at a bounded cost. If the network `is_settled`, no term
-    /// may time out without an adversary.
+    /// Requires that the clients of the honest nodes get their answers in time and at a bounded cost.
+    /// If the network `is_settled`, no term may time out without an adversary.
     pub(crate) fn check_bounds(
         &mut self,
         byzantine_nodes: &[NodeIndex],
         is_settled: bool,
         randomness: &mut Randomness,
     ) -> Result<(), Violation> {
-        byzantine_nodes.iter().for_each(|node| self.make_generative(*node));
         let honest_nodes = self.list_honest_nodes();
         honest_nodes.iter().for_each(|node| _ = self.take_usage(*node));
         let (started_at, initial_timeout_count) = (self.now, self.count_timeouts());
@@ -160,7 +158,7 @@ impl Simulation {
                 BoundedLatency,
                 "expected no timeout without a faulty validator, found {timeout_count}"
             );
-            if !byzantine_nodes.iter().any(|node| self.has_generator_led(*node)) {
+            if byzantine_nodes.iter().all(|node| self.has_generator_led(*node) == Some(false)) {
                 self.count_event("generative: timeouts under honest leaders");
             }
         }

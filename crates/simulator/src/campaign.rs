@@ -188,7 +188,32 @@ impl Campaign {
                 nodes.push(node);
             }
         }
+        // With default terms, a scripted adversary rarely leads in a seed with faults.
+        let is_scripted = self.randomness.sample_chance(15);
+        for node in &nodes {
+            if is_scripted {
+                let (misbehaviors, percent) = self.sample_misbehaviors();
+                self.simulation.make_byzantine(*node, &misbehaviors, percent);
+            } else {
+                self.simulation.make_generative(*node);
+            }
+        }
         self.simulation.check_bounds(&nodes, is_settled, &mut self.randomness)
+    }
+
+    /// Also returns the share of the messages to which they apply.
+    fn sample_misbehaviors(&mut self) -> (Vec<Misbehavior>, usize) {
+        let mut misbehaviors = Misbehavior::ALL.to_vec();
+        // Peers ignore a node for some seconds after a corrupt message, which hides the rest.
+        misbehaviors.retain(|misbehavior| {
+            self.randomness.sample_chance(if *misbehavior == Misbehavior::Corruptor {
+                15
+            } else {
+                40
+            })
+        });
+        let percent = self.randomness.sample_choice([20, 50, 90]);
+        (misbehaviors, percent)
     }
 
     fn add_byzantine_nodes(&mut self) -> Result<(), Violation> {
@@ -204,16 +229,7 @@ impl Campaign {
             if self.simulation.nodes[node].is_faulty() || !self.can_be_faulty(&[node]) {
                 continue;
             }
-            let mut misbehaviors = Misbehavior::ALL.to_vec();
-            // Peers ignore a node for some seconds after a corrupt message, which hides the rest.
-            misbehaviors.retain(|misbehavior| {
-                self.randomness.sample_chance(if *misbehavior == Misbehavior::Corruptor {
-                    15
-                } else {
-                    40
-                })
-            });
-            let percent = self.randomness.sample_choice([20, 50, 90]);
+            let (misbehaviors, percent) = self.sample_misbehaviors();
             if self.randomness.sample_chance(35) {
                 let twin = self.simulation.add_twin(node)?;
                 self.simulation.make_byzantine(twin, &misbehaviors, percent);

@@ -272,13 +272,13 @@ impl Generator {
             },
             PayloadRule::Replayed | PayloadRule::Mutated => {
                 let payload = &*self.sample_stored_block(simulation)?.payload;
-                (get_encoded_size(payload) <= MAX_OBSERVED_BYTES).then_some(())?;
-                match rule {
-                    PayloadRule::Mutated => {
-                        self.pool.mutate_value(payload, &mut self.randomness)?
-                    }
-                    _ => payload.clone(),
+                let mut payload =
+                    (get_encoded_size(payload) <= MAX_OBSERVED_BYTES).then(|| payload.clone())?;
+                if matches!(rule, PayloadRule::Mutated) {
+                    payload.transactions.push(simulation.sign_valid_transfer().into_transaction());
+                    payload = self.pool.mutate_value(&payload, &mut self.randomness)?;
                 }
+                payload
             }
             PayloadRule::Maximal => {
                 let create_payload = || add_hash(create_maximal_payload(simulation));

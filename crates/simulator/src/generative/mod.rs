@@ -78,9 +78,9 @@ impl Simulation {
         self.run_generator(node);
     }
 
-    /// Whether any node has taken the generative adversary `node` for its leader.
-    pub(crate) fn has_generator_led(&mut self, node: NodeIndex) -> bool {
-        self.use_generator(node, |generator, _| generator.has_led).unwrap_or(false)
+    /// If `node` is a generative adversary, returns whether any node has taken it for its leader.
+    pub(crate) fn has_generator_led(&mut self, node: NodeIndex) -> Option<bool> {
+        self.use_generator(node, |generator, _| generator.has_led)
     }
 
     fn store_generator(&mut self, generator: Box<Generator>) {
