@@ -10,11 +10,12 @@ use handoff_types::{
     AccountId, Amount, Block, ChainHead, Epoch, EpochState, Genesis, Hash, LogEntry, Parameters,
     Position, RulesVersion, Transaction, TransactionId, ValidatorSet, encode_into,
 };
+use parking_lot::RwLock;
 
 use crate::application::Restorer;
 use crate::replay::{Buckets, ReplayIndex};
 use crate::snapshot::EndedEpochs;
-use crate::{Application, ExecutionContext, Hashed, Snapshot};
+use crate::{Application, ChainReader, ExecutionContext, Hashed, Snapshot};
 
 /// The pages and paths of this many transfers fit the L2 cache.
 const PREFETCH_BATCH_LENGTH: usize = 128;
@@ -30,11 +31,8 @@ pub struct ExecutedBlock {
     pub checkpoint: Option<Snapshot>,
 }
 
-/// The newest state. It dereferences to that state, so it has every getter of [`Snapshot`].
-pub struct Chain {
-    state: Snapshot,
-    replay_index: ReplayIndex,
-}
+/// The newest state. It dereferences to its reader, so it has every getter of [`Snapshot`].
+pub struct Chain(ChainReader);
 
 impl Chain {
     /// Does not verify the key proofs and the transcript: [`Genesis::verify`] does.
@@ -58,22 +56,13 @@ impl Chain {
 
     /// Indexes the replay window of `state`.
     pub fn from_snapshot(state: Snapshot) -> Self {
-        Self { replay_index: ReplayIndex::new(&state.replay_buckets, &state.parameters), state }
-    }
-
-    /// O(1). While the result lives, the first write to each page copies that page.
-    pub fn take_snapshot(&self) -> Snapshot {
-        self.state.clone()
-    }
-
-    /// Knows every committed transaction that expires after the head's timestamp.
-    pub fn find_position(&self, id: &TransactionId) -> Option<Position> {
-        self.replay_index.find_position(&self.state.replay_buckets, id)
+        let replay_index = ReplayIndex::new(&state.replay_buckets, &state.parameters);
+        Self(ChainReader { state, replay_index: Arc::new(RwLock::new(replay_index)) })
     }
 
     /// `block` must be committed, and the next after the head. Its signatures are not verified here.
     pub fn execute_block(&mut self, block: &Block) -> ExecutedBlock {
-        let (state, capacity) = (&mut self.state, block.payload.transactions.len());
+        let (state, capacity) = (&mut self.0.state, block.payload.transactions.len());
         let interval_ms = state.parameters.checkpoint_interval_ms;
         let previous_interval = state.machine.head.timestamp_ms / interval_ms;
         let mut executor = Executor {
@@ -82,7 +71,7 @@ impl Chain {
             ended_epochs: &state.ended_epochs,
             frontier: &mut state.frontier,
             replay_buckets: &mut state.replay_buckets,
-            replay_index: &mut self.replay_index,
+            replay_index: &self.0.replay_index,
             application: state.application.as_mut(),
             entries: Vec::with_capacity(capacity),
             ids: Vec::with_capacity(capacity),
@@ -119,9 +108,9 @@ impl Chain {
 }
 
 impl std::ops::Deref for Chain {
-    type Target = Snapshot;
-    fn deref(&self) -> &Snapshot {
-        &self.state
+    type Target = ChainReader;
+    fn deref(&self) -> &ChainReader {
+        &self.0
     }
 }
 
@@ -132,7 +121,7 @@ struct Executor<'a> {
     ended_epochs: &'a EndedEpochs,
     frontier: &'a mut Frontier,
     replay_buckets: &'a mut Buckets,
-    replay_index: &'a mut ReplayIndex,
+    replay_index: &'a RwLock<ReplayIndex>,
     application: &'a mut dyn Application,
     entries: Vec<LogEntry>,
     ids: Vec<TransactionId>,
@@ -154,9 +143,15 @@ impl Executor<'_> {
 
         self.application.prefetch_state(transactions);
         let mut buffer = Vec::with_capacity(256);
-        self.replay_index.execute_new_items(self.replay_buckets, &accepted, |id, transaction| {
-            if context.rules_version.is_current() {
-                self.application.check_transaction(context, &transaction.body).ok()?;
+        // Other threads read the index, so it is locked for writing only while it changes.
+        self.replay_index.read().retain_new_items(self.replay_buckets, &mut accepted);
+        let (first_index, first_position) = (self.ids.len(), Position(self.frontier.get_size()));
+        for (id, transaction) in accepted {
+            if self.ids[first_index..].contains(&id)
+                || (context.rules_version.is_current()
+                    && self.application.check_transaction(context, &transaction.body).is_err())
+            {
+                continue;
             }
             let position = Position(self.frontier.get_size());
             let outcome = self.application.execute_transaction(context, &transaction.body);
@@ -169,8 +164,9 @@ impl Executor<'_> {
             self.entries.push(entry);
             self.ids.push(id);
             self.leaf_hashes.push(leaf_hash);
-            Some(position)
-        });
+        }
+        let new_ids = &self.ids[first_index..];
+        self.replay_index.write().insert_ids(self.replay_buckets, new_ids, first_position);
     }
 }
 
@@ -206,7 +202,7 @@ impl BlockExecutor for Executor<'_> {
             ended_epochs: self.ended_epochs,
         };
         self.application.begin_block(&context);
-        self.replay_index.remove_expired(self.replay_buckets, timestamp_ms);
+        self.replay_index.write().remove_expired(self.replay_buckets, timestamp_ms);
         for batch in transactions.chunks(PREFETCH_BATCH_LENGTH) {
             self.execute_batch(&context, batch);
         }

@@ -77,6 +77,8 @@ impl BucketIndex {
 
 /// The indexes of one [`Buckets`], which every method takes as an argument.
 pub struct ReplayIndex {
+    /// The chain time at which expired buckets were last removed.
+    pub timestamp_ms: u64,
     bucket_width_ms: u64,
     indexes: BTreeMap<u64, BucketIndex>,
 }
@@ -89,6 +91,7 @@ impl ReplayIndex {
             part.iter_mut().for_each(|(bucket, index)| *index = BucketIndex::new(bucket));
         });
         Self {
+            timestamp_ms: 0,
             bucket_width_ms: (parameters.max_expiry_ms / MAX_BUCKET_COUNT).max(MIN_BUCKET_WIDTH_MS),
             indexes: buckets.keys().zip(indexes).map(|(key, (_, index))| (*key, index)).collect(),
         }
@@ -100,38 +103,50 @@ impl ReplayIndex {
         index.find_position(buckets.get(&key)?, id, index.newest.compute_fingerprint(&id.0))
     }
 
-    /// Calls `execute_item` for each of `items` whose id is new, in order, and records the position
-    /// that it returns. An id for which it returns `None` stays new.
-    pub fn execute_new_items<T: Copy>(
+    /// Removes those of `items` whose id is in the window.
+    pub fn retain_new_items<T>(&self, buckets: &Buckets, items: &mut Vec<(TransactionId, T)>) {
+        let prepare_probe = |(id, _): &(TransactionId, T)| {
+            let key = id.get_expiry_ms() / self.bucket_width_ms;
+            let index = self.indexes.get(&key)?;
+            Some((index, buckets.get(&key)?, index.newest.compute_fingerprint(&id.0)))
+        };
+        let probes: Vec<_> = items.iter().map(prepare_probe).collect();
+        // These probes are independent, so their cache misses overlap.
+        let candidates = probes.iter().flatten().filter_map(|(index, _, fingerprint)| {
+            index.newest.iter_candidates(*fingerprint).next()
+        });
+        std::hint::black_box(candidates.count());
+        let mut probes = probes.into_iter();
+        items.retain(|(id, _)| {
+            probes.next().flatten().is_none_or(|(index, bucket, fingerprint)| {
+                index.find_position(bucket, id, fingerprint).is_none()
+            })
+        });
+    }
+
+    /// Gives consecutive positions from `position` to `ids`, which must be new and distinct.
+    pub fn insert_ids(
         &mut self,
         buckets: &mut Buckets,
-        items: &[(TransactionId, T)],
-        mut execute_item: impl FnMut(TransactionId, T) -> Option<Position>,
+        ids: &[TransactionId],
+        mut position: Position,
     ) {
         let get_key = |id: &TransactionId| id.get_expiry_ms() / self.bucket_width_ms;
-        for run in items.chunk_by(|first, second| get_key(&first.0) == get_key(&second.0)) {
-            let key = get_key(&run[0].0);
+        for run in ids.chunk_by(|first, second| get_key(first) == get_key(second)) {
+            let key = get_key(&run[0]);
             let bucket = Arc::make_mut(Arc::make_mut(buckets).entry(key).or_default());
-            let index = self.indexes.entry(key).or_default();
-            let fingerprints: Vec<_> =
-                run.iter().map(|(id, _)| index.newest.compute_fingerprint(&id.0)).collect();
-            // These probes are independent, so their cache misses overlap.
-            let probes =
-                fingerprints.iter().filter_map(|it| index.newest.iter_candidates(*it).next());
-            std::hint::black_box(probes.count());
-            for ((id, item), fingerprint) in run.iter().zip(fingerprints) {
-                if index.find_position(bucket, id, fingerprint).is_none()
-                    && let Some(position) = execute_item(*id, *item)
-                {
-                    index.newest.insert_fingerprint(fingerprint, bucket.get_length());
-                    bucket.push_id(id, position);
-                }
+            let index = &mut self.indexes.entry(key).or_default().newest;
+            for id in run {
+                index.insert_fingerprint(index.compute_fingerprint(&id.0), bucket.get_length());
+                bucket.push_id(id, position);
+                position = position.next();
             }
         }
     }
 
     /// Also compacts the index of at most one bucket.
     pub fn remove_expired(&mut self, buckets: &mut Buckets, timestamp_ms: u64) {
+        self.timestamp_ms = timestamp_ms;
         let first_key = timestamp_ms / self.bucket_width_ms;
         while let Some(entry) = self.indexes.first_entry().filter(|entry| *entry.key() < first_key)
         {

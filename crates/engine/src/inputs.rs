@@ -9,11 +9,11 @@ use handoff_chain::{Chain, ExecutedBlock, Snapshot};
 use handoff_signer::Keyring;
 use handoff_storage::JournalRecord;
 use handoff_types::{
-    ChainHead, Channel, CommittedBlocks, EpochState, Peer, PublicKey, ReconfigurationCommand,
-    SignedCheckpoint, VerifiedTransaction,
+    Block, ChainHead, Channel, CommittedBlocks, EpochState, Peer, PublicKey,
+    ReconfigurationCommand, SignedCheckpoint, VerifiedTransaction,
 };
 
-use crate::{OverflowPolicy, QueuedInput, VerificationJob, VerificationResult};
+use crate::{ExecutionResult, OverflowPolicy, QueuedInput, VerificationJob, VerificationResult};
 
 /// The inputs of the replica. A runner creates the first six variants.
 pub enum ReplicaInput {
@@ -46,6 +46,15 @@ pub enum ReplicaInput {
     /// A state that the sync actor fetched and verified.
     Chain(Box<Chain>),
     Verified(VerificationResult),
+    Executed(Box<ExecutionResult>),
+}
+
+/// The inputs of the executor. Each is answered by [`ReplicaInput::Executed`].
+pub enum ExecutorInput {
+    /// At least one committed block, the first of which follows the head.
+    Execute(Vec<Block>),
+    /// Replaces the state by a later one.
+    Install(Box<Chain>),
 }
 
 /// The inputs of the journal writer.
@@ -179,6 +188,7 @@ declare_actors! {
     Keys(KeysInput),
     Sync(SyncInput),
     Verifier(VerifierInput),
+    Executor(ExecutorInput),
 }
 
 impl ActorId {

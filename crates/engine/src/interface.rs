@@ -19,7 +19,7 @@ use handoff_types::{
 };
 
 use crate::{
-    ActorId, ActorInput, ArchiveInput, Input, JournalInput, KeysInput, ReplicaInput,
+    ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, ReplicaInput,
     SnapshotsInput, SyncInput, VerifierInput,
 };
 
@@ -142,6 +142,7 @@ pub struct Actors {
     pub keys: BoxedActor<KeysInput>,
     pub sync: BoxedActor<SyncInput>,
     pub verifier: BoxedActor<VerifierInput>,
+    pub executor: BoxedActor<ExecutorInput>,
 }
 
 impl Actors {
@@ -154,6 +155,7 @@ impl Actors {
             Input::Keys(input) => self.keys.handle_input(input, host),
             Input::Sync(input) => self.sync.handle_input(input, host),
             Input::Verifier(input) => self.verifier.handle_input(input, host),
+            Input::Executor(input) => self.executor.handle_input(input, host),
         }
     }
 
@@ -170,6 +172,7 @@ impl Actors {
             ActorId::Keys => self.keys.poll(host),
             ActorId::Sync => self.sync.poll(host),
             ActorId::Verifier => self.verifier.poll(host),
+            ActorId::Executor => self.executor.poll(host),
         }
     }
 }

@@ -1,8 +1,9 @@
-//! A node as seven actors that do no network I/O and read no clock of their own.
+//! A node as actors that do no network I/O and read no clock of their own.
 //!
 //! The `handoff` binary runs each actor on a thread. The simulator runs the same actors on one.
 
 mod archive;
+mod executor;
 mod inputs;
 mod interface;
 mod journal;
@@ -16,9 +17,10 @@ mod snapshots;
 mod synchronizer;
 mod verifier;
 
+pub use executor::{BlockOutcome, ExecutionResult};
 pub use handoff_mempool::{Resolution, Segment};
 pub use inputs::{
-    ActorId, ActorInput, ArchiveInput, Input, JournalInput, KeysInput, ReplicaInput,
+    ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, ReplicaInput,
     SignedSnapshot, SnapshotsInput, SyncInput, VerifierInput,
 };
 pub use interface::{

@@ -10,6 +10,7 @@ use handoff_types::{
 };
 
 use crate::archive::Archive;
+use crate::executor::Executor;
 use crate::journal::JournalWriter;
 use crate::keys::KeyManager;
 use crate::replica::Replica;
@@ -81,7 +82,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     let verifier = Verifier::new(genesis.spec.get_chain_id(), randomness.fork());
     let spec = Arc::new(genesis.spec.clone());
     let mut replica =
-        Replica::new(spec, ledger, record, recovered.blocks, keyring, options, randomness);
+        Replica::new(spec, ledger.clone(), record, recovered.blocks, keyring, options, randomness);
     replica.set_first_trusted_epoch(metadata.first_trusted_epoch);
     let actors = Actors {
         replica: Box::new(replica),
@@ -91,6 +92,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         keys: Box::new(keys),
         sync: Box::new(sync),
         verifier: Box::new(verifier),
+        executor: Box::new(Executor { chain: ledger }),
     };
     Ok(Engine { actors, storage })
 }

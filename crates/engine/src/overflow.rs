@@ -4,7 +4,8 @@ use handoff_storage::JournalRecord;
 use handoff_types::{LogEntry, Transaction};
 
 use crate::{
-    ArchiveInput, JournalInput, KeysInput, ReplicaInput, SnapshotsInput, SyncInput, VerifierInput,
+    ArchiveInput, ExecutorInput, JournalInput, KeysInput, ReplicaInput, SnapshotsInput, SyncInput,
+    VerifierInput,
 };
 
 /// The storage is backlogged while the journal or the archive has this much unprocessed input.
@@ -38,14 +39,12 @@ impl OverflowPolicy {
 }
 
 pub trait QueuedInput {
-    fn get_overflow_policy(&self) -> OverflowPolicy;
-}
-
-impl QueuedInput for ReplicaInput {
     fn get_overflow_policy(&self) -> OverflowPolicy {
         OverflowPolicy::BoundedBySender
     }
 }
+
+impl QueuedInput for ReplicaInput {}
 
 impl QueuedInput for JournalInput {
     fn get_overflow_policy(&self) -> OverflowPolicy {
@@ -88,14 +87,8 @@ impl QueuedInput for KeysInput {
     }
 }
 
-impl QueuedInput for SyncInput {
-    fn get_overflow_policy(&self) -> OverflowPolicy {
-        OverflowPolicy::BoundedBySender
-    }
-}
+impl QueuedInput for SyncInput {}
 
-impl QueuedInput for VerifierInput {
-    fn get_overflow_policy(&self) -> OverflowPolicy {
-        OverflowPolicy::BoundedBySender
-    }
-}
+impl QueuedInput for VerifierInput {}
+
+impl QueuedInput for ExecutorInput {}

@@ -29,6 +29,7 @@ pub struct Barriers {
     /// Oldest first.
     outstanding: VecDeque<OwnBarrier>,
     next_index: BarrierIndex,
+    completed_index: Option<BarrierIndex>,
     last_read_id: Option<u64>,
     is_requested: bool,
     next_sample_at: Duration,
@@ -44,6 +45,10 @@ impl Barriers {
     pub fn add_read(&mut self, read_id: u64) {
         self.last_read_id = Some(read_id);
         self.request_barrier();
+    }
+
+    pub(crate) fn is_complete(&self, index: BarrierIndex) -> bool {
+        Some(index) <= self.completed_index
     }
 
     pub fn has_outstanding(&self) -> bool {
@@ -89,6 +94,6 @@ impl Mempool {
         for barrier in completed.iter().map(|own| &own.barrier).chain(committed) {
             self.stream.remove_item(&ItemId::Barrier(*barrier), now);
         }
-        completed.last().copied()
+        completed.last().copied().inspect(|own| self.barriers.completed_index = Some(own.index))
     }
 }

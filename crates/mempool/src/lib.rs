@@ -128,6 +128,8 @@ pub struct Mempool {
     stream: stream::Stream,
     queue: queue::ProposalQueue,
     proposed: proposed::ProposedBlocks,
+    /// The blocks that commits have passed since the last [`Mempool::follow_state`].
+    settled_blocks: Vec<proposed::ProposedBlock>,
     /// The last appeal of each peer.
     appeals: BTreeMap<PublicKey, receiving::Appeal>,
     /// Another node may have confirmed the sender's first credit already, so a refusal waits until
@@ -149,6 +151,7 @@ impl Mempool {
             stream: stream::Stream::new(tuning),
             queue: queue::ProposalQueue::new(tuning),
             proposed: Default::default(),
+            settled_blocks: Vec::new(),
             appeals: BTreeMap::new(),
             unknown_senders: VecDeque::new(),
             next_batch_at: Duration::ZERO,

@@ -59,14 +59,15 @@ impl Mempool {
     }
 
     /// Resolves what an executed block settles. `entries` are those that it added to the log.
-    /// Returns the newest of this node's barriers in it.
+    /// Returns the newest of this node's barriers in it. [`Mempool::follow_state`] must follow the
+    /// last of consecutive calls.
     pub fn record_commit<'a>(
         &mut self,
         Block { header, payload }: &Block,
         entries: impl Iterator<Item = (&'a TransactionId, &'a LogEntry)>,
-        conditions: Conditions,
+        now: Duration,
     ) -> Option<OwnBarrier> {
-        let (Conditions { state, now, .. }, last) = (conditions, (header.epoch, header.round));
+        let last = (header.epoch, header.round);
         let mut settled = self.proposed.remove_blocks(|other| (other.epoch, other.round) <= last);
         let proposal = settled.iter_mut().find(|block| block.header == *header);
         let was_proposed = proposal.is_some();
@@ -84,18 +85,23 @@ impl Mempool {
                 self.queue.remove_item(&id);
             }
         }
-        let barrier = self.complete_barriers(&payload.barriers, now);
+        self.settled_blocks.extend(settled);
+        self.complete_barriers(&payload.barriers, now)
+    }
+
+    /// Applies the state after the recorded commits to everything that they did not resolve.
+    pub fn follow_state(&mut self, conditions: Conditions) {
+        let Conditions { state, now, .. } = conditions;
+        let settled = std::mem::take(&mut self.settled_blocks);
         self.return_items(settled, conditions);
         self.stream.evict_invalid(state, now);
         self.queue.trim_lanes(state);
         self.remove_completed_appeals(now);
-        let barrier = barrier?;
         while let Some((_, transaction)) =
-            self.unknown_senders.pop_front_if(|(index, _)| *index <= barrier.index)
+            self.unknown_senders.pop_front_if(|(index, _)| self.barriers.is_complete(*index))
         {
             self.admit_transaction(transaction, false, conditions);
         }
-        Some(barrier)
     }
 
     /// Catches up with a state that skipped blocks, the last of which was `head`.

@@ -86,6 +86,11 @@ fn build_block(round: u64, Segment { transactions, barriers, .. }: Segment) -> B
     Block { header, payload: Arc::new(Payload { transactions, barriers, ..Payload::default() }) }
 }
 
+fn commit_block(mempool: &mut Mempool, block: &Block, conditions: Conditions) {
+    mempool.record_commit(block, std::iter::empty(), conditions.now);
+    mempool.follow_state(conditions);
+}
+
 fn take_segment(mempool: &mut Mempool, now: Duration) -> Segment {
     let mut segment = Segment::default();
     segment.extend(mempool.take_sendable(Conditions { now, ..FUNDED }).0);
@@ -183,7 +188,7 @@ fn transfers_that_become_invalid_are_evicted_whether_or_not_they_were_sent() {
     mempool.submit_transactions(sign_transfers(1, 0..2 * BASE_CREDIT_COUNT), FUNDED);
     take_segment(&mut mempool, Duration::ZERO);
     let conditions = Conditions { now: BOUND.timeout, ..UNFUNDED };
-    mempool.record_commit(&build_block(1, Segment::default()), std::iter::empty(), conditions);
+    commit_block(&mut mempool, &build_block(1, Segment::default()), conditions);
     assert!(mempool.take_sendable(conditions).0.is_empty());
     let resolutions: Vec<_> =
         mempool.take_resolutions().into_iter().map(|(_, resolution)| resolution).collect();
@@ -256,9 +261,9 @@ fn an_unknown_sender_is_judged_only_after_a_barrier_commits() {
         mempool.submit_transactions(sign_transfers(1, 0..1), UNFUNDED);
         mempool.sample_barrier(Duration::ZERO, &mut Randomness::from_seed(1));
         let block = build_block(2, take_segment(&mut mempool, Duration::ZERO));
-        mempool.record_commit(&build_block(1, Segment::default()), std::iter::empty(), UNFUNDED);
+        commit_block(&mut mempool, &build_block(1, Segment::default()), UNFUNDED);
         assert!(mempool.take_resolutions().is_empty());
-        mempool.record_commit(&block, std::iter::empty(), later_conditions);
+        commit_block(&mut mempool, &block, later_conditions);
         let refusal = (sign_transfers(1, 0..1)[0].get_id(), Resolution::UnknownAccount);
         assert_eq!(mempool.take_resolutions(), vec![refusal; refusal_count]);
         assert_eq!(mempool.count_pending(), 1 - refusal_count);
@@ -275,7 +280,7 @@ fn items_are_resent_once_a_commit_passes_their_orphaned_block() {
     assert_eq!(segment.count_items(), 2);
     mempool.record_proposal(&build_block(2, segment.clone()), None, Duration::ZERO);
     for (round, expected) in [(1, Segment::default()), (3, segment)] {
-        mempool.record_commit(&build_block(round, Segment::default()), std::iter::empty(), FUNDED);
+        commit_block(&mut mempool, &build_block(round, Segment::default()), FUNDED);
         assert_eq!(take_segment(&mut mempool, BOUND.timeout), expected);
     }
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_engine::{
-    Actor, ActorId, ActorInput, ArchiveInput, EngineError, Host, Input, JournalInput, KeysInput,
-    Notification, ReplicaInput, Resolution, SnapshotsInput, SyncInput, VerifierInput,
+    Actor, ActorId, ActorInput, ArchiveInput, EngineError, ExecutorInput, Host, Input,
+    JournalInput, KeysInput, Notification, ReplicaInput, Resolution, SnapshotsInput, SyncInput,
+    VerifierInput,
 };
 use handoff_network::{Event, Network, Permit};
 use handoff_types::{Channel, PeerSource, PublicKey, Time, TransactionId, Transport};
@@ -27,6 +28,7 @@ pub(crate) struct Mailboxes {
     pub keys: Arc<Mailbox<KeysInput>>,
     pub sync: Arc<Mailbox<SyncInput>>,
     pub verifier: Arc<Mailbox<VerifierInput>>,
+    pub executor: Arc<Mailbox<ExecutorInput>>,
 }
 
 impl Mailboxes {
@@ -39,6 +41,7 @@ impl Mailboxes {
             Input::Keys(input) => self.keys.push_with_permit(input, permit),
             Input::Sync(input) => self.sync.push_with_permit(input, permit),
             Input::Verifier(input) => self.verifier.push_with_permit(input, permit),
+            Input::Executor(input) => self.executor.push_with_permit(input, permit),
         }
     }
 

@@ -122,7 +122,7 @@ pub fn run_application_node<A: Application>(
         let (config, genesis, keyring) = (config.clone(), genesis.clone(), keyring.clone());
         run_loader(move || load_engine::<A>(&config, options, vote_counter, &genesis, &keyring))?
     };
-    let replica_thread = ReplicaThread::spawn(&failures)?;
+    let executor_thread = ExecutorThread::spawn(&failures)?;
 
     let http_runtime = build_runtime()?;
     let api_listener = http_runtime.block_on(async { bind_listener(config.api_address) });
@@ -152,12 +152,12 @@ pub fn run_application_node<A: Application>(
         (node.network.get_local_address(), api_listener.local_addr()?);
     tracing::info!(%listen_address, %api_address, version = env!("CARGO_PKG_VERSION"), "started");
 
-    let Actors { replica, journal, archive, snapshots, keys, sync, verifier } =
+    let Actors { replica, journal, archive, snapshots, keys, sync, verifier, executor } =
         (hooks.wrap_actors)(actors, &keyring);
     let launcher =
         Launcher { node: &node, mailboxes: &mailboxes, failures: &failures, is_cpu_bound };
-    let replica_thread =
-        replica_thread.start_task(launcher.build_task(replica, &mailboxes.replica));
+    executor_thread.start_task(launcher.build_task(executor, &mailboxes.executor));
+    let replica_thread = launcher.spawn_actor(replica, &mailboxes.replica)?;
     let journal_thread = launcher.spawn_actor(journal, &mailboxes.journal)?;
     launcher.spawn_actor(archive, &mailboxes.archive)?;
     launcher.spawn_actor(snapshots, &mailboxes.snapshots)?;
@@ -374,32 +374,30 @@ fn run_loader(
         .map_err(|_| NodeError::Thread { thread: "loader".into(), cause: "it panicked".into() })?
 }
 
-/// The replica's thread before it has its task. It must be the first thread that starts after the
+/// The executor's thread before it has its task. It must be the first thread that starts after the
 /// loader has ended, so that it inherits the loader's arena.
 ///
 /// glibc reuses freed memory only for threads of the arena that allocated it. In another arena, each
-/// page that the replica copies would leave a permanent hole, up to a second copy of the state
+/// page that the executor copies would leave a permanent hole, up to a second copy of the state
 /// (`journal/large-data.md`).
-struct ReplicaThread {
-    handle: JoinHandle<()>,
+struct ExecutorThread {
     task_sender: oneshot::Sender<Task>,
 }
 
-impl ReplicaThread {
+impl ExecutorThread {
     fn spawn(failures: &mpsc::UnboundedSender<NodeError>) -> io::Result<Self> {
         let (reply_sender, reply_receiver) = oneshot::channel();
-        let handle = spawn_thread("replica".into(), failures, move || {
+        spawn_thread("executor".into(), failures, move || {
             // This allocation selects the arena before the caller starts another thread.
             let (task_sender, task_receiver) = oneshot::channel::<Task>();
             reply_sender.send(task_sender).ok();
             task_receiver.blocking_recv().map_or(Ok(()), |task| task())
         })?;
-        Ok(Self { handle, task_sender: reply_receiver.blocking_recv().map_err(io::Error::other)? })
+        Ok(Self { task_sender: reply_receiver.blocking_recv().map_err(io::Error::other)? })
     }
 
-    fn start_task(self, task: Task) -> JoinHandle<()> {
+    fn start_task(self, task: Task) {
         self.task_sender.send(task).ok();
-        self.handle
     }
 }
 

@@ -1,103 +1,191 @@
-//! Executing committed blocks, and bringing the rest of the node in line with the new state.
+//! Feeding committed blocks to the executor, and bringing the rest of the node in line with each
+//! new state.
+//!
+//! The executor has one job at a time. Meanwhile consensus goes on, and what it decides waits in
+//! its block tree, so a slow executor fills the window instead of a queue.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use handoff_chain::Chain;
 use handoff_consensus::ConsensusError;
+use handoff_mempool::Mempool;
 use handoff_storage::JournalRecord;
-use handoff_types::{CommittedBlocks, Time};
+use handoff_types::{Block, CommittedBlocks, PublicKey, Time, get_encoded_size};
 
 use super::Replica;
 use super::epochs::Environment;
-use crate::{ArchiveInput, Host, KeysInput, Notification};
+use crate::{
+    ArchiveInput, BlockOutcome, ExecutionResult, ExecutorInput, Host, KeysInput,
+    MAX_REPLICA_MESSAGE_BYTES, Notification,
+};
+
+/// Where committed blocks come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    Consensus,
+    /// The validator to which this observer subscribes.
+    Upstream(PublicKey),
+    /// Its blocks may have committed long ago.
+    Synchronizer,
+}
+
+#[derive(Default)]
+pub(super) struct ExecutionQueue {
+    /// The executor's job, which has no blocks if it installs a state.
+    running: Option<(Origin, Vec<Block>)>,
+    /// The pages that wait for the executor or the storage, each with its size in bytes.
+    pages: VecDeque<(CommittedBlocks, Origin, usize)>,
+    pub fetched_chain: Option<Box<Chain>>,
+}
+
+impl ExecutionQueue {
+    /// The page is dropped if a full message of its origin is waiting. It is then fetched again.
+    pub fn add_page(&mut self, page: CommittedBlocks, origin: Origin) {
+        let is_fetched = |origin: Origin| origin == Origin::Synchronizer;
+        let waiting =
+            self.pages.iter().filter(|(_, other, _)| is_fetched(*other) == is_fetched(origin));
+        if waiting.map(|(.., bytes)| bytes).sum::<usize>() < MAX_REPLICA_MESSAGE_BYTES {
+            let bytes = get_encoded_size(&page);
+            self.pages.push_back((page, origin, bytes));
+        }
+    }
+
+    /// Returns the blocks that have left consensus and are not yet in the state.
+    pub fn get_running_blocks(&self) -> &[Block] {
+        self.running.as_ref().map_or(&[], |(_, blocks)| blocks)
+    }
+
+    pub fn has_running_command(&self) -> bool {
+        self.get_running_blocks().iter().any(|block| block.payload.command.is_some())
+    }
+}
 
 impl Replica {
-    /// Executes what the current epoch has decided, and returns whether there was anything. The
-    /// next epoch's blocks wait until it is the current one.
-    pub(super) fn execute_decided_blocks(&mut self, host: &mut dyn Host) -> bool {
+    /// Gives an idle executor its next job, and returns whether there was one. The next epoch's
+    /// blocks wait until it is the current one.
+    pub(super) fn start_execution(&mut self, host: &mut dyn Host) -> bool {
+        if self.execution.running.is_some() {
+            return false;
+        }
+        if let Some(chain) = self.execution.fetched_chain.take() {
+            if chain.get_head().height > self.chain.get_head().height {
+                self.begin_job(Origin::Synchronizer, Vec::new(), host);
+                host.post(ExecutorInput::Install(chain));
+                return true;
+            }
+            self.report_progress(host);
+        }
         if host.is_storage_backlogged() {
             return false;
         }
-        let committed =
-            self.epochs.current.consensus.take_committed_blocks(host.get_time().monotonic);
-        committed.map(|committed| self.execute_committed(committed, true, host)).is_some()
+        let now = host.get_time();
+        while let Some((page, origin, _)) = self.execution.pages.pop_front() {
+            match (self.verify_page(page, origin, now), origin) {
+                (Ok(Some(committed)), _) => {
+                    self.execute_committed(committed, origin, host);
+                    return true;
+                }
+                (Err(error), Origin::Upstream(peer)) => {
+                    self.penalize_identity(peer, &error, now.monotonic)
+                }
+                (_, Origin::Synchronizer) => self.report_progress(host),
+                _ => {}
+            }
+        }
+        let committed = self.epochs.current.consensus.take_committed_blocks(now.monotonic);
+        committed
+            .map(|committed| self.execute_committed(committed, Origin::Consensus, host))
+            .is_some()
     }
 
-    /// Takes a page from an observer's upstream. After a gap, its blocks wait in the tree while the
-    /// missing ones are fetched, since the synchronizer alone would always be a round trip behind.
-    pub(super) fn receive_live_page(
+    /// Returns the page's blocks above the head. After a gap, an upstream's blocks wait in the tree
+    /// while the missing ones are fetched, since the synchronizer would stay a round trip behind.
+    fn verify_page(
         &mut self,
         page: CommittedBlocks,
-        host: &mut dyn Host,
-    ) -> Result<(), ConsensusError> {
-        let (consensus, now) = (&mut self.epochs.current.consensus, host.get_time().monotonic);
-        let next_height = consensus.core.get_head().height.next();
-        let (certificate, _) = page.proof.get_commit();
-        if page.blocks.first().is_none_or(|block| block.header.height <= next_height)
-            || certificate.get_target().epoch != consensus.core.get_epoch()
-        {
-            let (head, blocks) = (consensus.core.get_head().height, page.blocks.clone());
-            self.apply_page(page, true, host);
-            let executed = head.next()..=self.chain.get_head().height;
-            for block in blocks.iter().filter(|it| executed.contains(&it.header.height)) {
-                self.block_sizer.record_block(block.payload.transactions.len(), now);
-            }
-            return Ok(());
+        origin: Origin,
+        now: Time,
+    ) -> Result<Option<CommittedBlocks>, ConsensusError> {
+        if self.has_trust_expired(now) {
+            return Ok(None);
         }
-        consensus.handle_certificate(&certificate, now)?;
-        self.receive_fetched_blocks(page.blocks.into_iter().rev().collect(), now)
+        let (consensus, now) = (&mut self.epochs.current.consensus, now.monotonic);
+        let (next_height, (certificate, _)) =
+            (consensus.core.get_head().height.next(), page.proof.get_commit());
+        if origin != Origin::Synchronizer
+            && page.blocks.first().is_some_and(|block| block.header.height > next_height)
+            && certificate.get_target().epoch == consensus.core.get_epoch()
+        {
+            consensus.handle_certificate(&certificate, now)?;
+            self.receive_fetched_blocks(page.blocks.into_iter().rev().collect(), now)?;
+            return Ok(None);
+        }
+        let result = consensus.handle_committed_blocks(page, now);
+        Ok(result.inspect_err(|error| tracing::debug!(%error, "discarding a page")).unwrap_or(None))
     }
 
-    /// `is_live` is false for a page of blocks that may have committed long ago.
-    pub(super) fn apply_page(&mut self, page: CommittedBlocks, is_live: bool, host: &mut dyn Host) {
-        let now = host.get_time();
-        if !self.has_trust_expired(now) {
-            match self.epochs.current.consensus.handle_committed_blocks(page, now.monotonic) {
-                Ok(committed) => {
-                    committed.into_iter().for_each(|it| self.execute_committed(it, is_live, host))
-                }
-                Err(error) => tracing::debug!(%error, "discarding a page of blocks"),
-            }
-        }
-        if !is_live {
-            self.post_records(None, host);
-            self.report_progress(host);
-        }
+    fn begin_job(&mut self, origin: Origin, blocks: Vec<Block>, host: &dyn Host) {
+        self.progress.record_commit(false, host.get_time().monotonic);
+        self.recovery.clear_answers();
+        self.execution.running = Some((origin, blocks));
     }
 
     fn execute_committed(
         &mut self,
         committed: CommittedBlocks,
-        is_live: bool,
+        origin: Origin,
         host: &mut dyn Host,
     ) {
-        let now = host.get_time();
+        host.post(ExecutorInput::Execute(committed.blocks.clone()));
         self.apply_effects(host);
         let last_header = &committed.blocks.last().expect("a commit has at least one block").header;
         let (epoch, height) = (last_header.epoch, last_header.height);
         tracing::trace!(%epoch, round = %last_header.round, "committing");
         let (block_hash, proof) = (last_header.compute_hash(), committed.proof.clone());
         self.unposted_records.push(JournalRecord::Commit { height, block_hash, proof });
-        self.progress.record_commit(is_live, now.monotonic);
-        self.recovery.clear_answers();
-        if is_live {
+        if origin != Origin::Synchronizer {
             let signers = committed.proof.get_commit().0.quorum.votes.signers;
-            host.notify(Notification::CommitSigners(
-                self.get_state().get_validators().clone(),
-                signers,
-            ));
+            let validators = self.get_state().get_validators().clone();
+            host.notify(Notification::CommitSigners(validators, signers));
         }
         self.observers.feed_subscribers(&committed, host);
+        for block in &committed.blocks {
+            self.recent_blocks.add_block(block.clone());
+            if matches!(origin, Origin::Upstream(_)) {
+                self.block_sizer
+                    .record_block(block.payload.transactions.len(), host.get_time().monotonic);
+            }
+        }
+        self.begin_job(origin, committed.blocks, host);
+    }
 
-        let (mut last_read_id, mut executed_blocks) = (None, Vec::new());
-        for block in committed.blocks {
-            let previous_state = self.chain.get_view().clone();
-            let executed = Arc::new(self.chain.execute_block(&block));
-            let entries = executed.ids.iter().zip(&executed.entries);
-            if let Some(barrier) =
-                self.use_mempool(now, |mempool, it| mempool.record_commit(&block, entries, it))
-            {
+    pub(super) fn finish_execution(
+        &mut self,
+        ExecutionResult { outcomes, chain }: ExecutionResult,
+        host: &mut dyn Host,
+    ) {
+        let (origin, _) = self.execution.running.take().expect("each result answers a job");
+        self.chain = chain;
+        self.progress.record_commit(origin != Origin::Synchronizer, host.get_time().monotonic);
+        self.recovery.clear_answers();
+        if outcomes.is_empty() {
+            self.adopt_snapshot(host);
+        } else {
+            self.adopt_outcomes(outcomes, host);
+        }
+        if origin == Origin::Synchronizer {
+            self.post_records(None, host);
+            self.report_progress(host);
+        }
+    }
+
+    fn adopt_outcomes(&mut self, outcomes: Vec<BlockOutcome>, host: &mut dyn Host) {
+        let (mut last_read_id, mut previous_state) = (None, self.get_state().clone());
+        for BlockOutcome { block, executed, epoch_state } in &outcomes {
+            let (entries, now) =
+                (executed.ids.iter().zip(&executed.entries), host.get_time().monotonic);
+            if let Some(barrier) = self.mempool.record_commit(block, entries, now) {
                 last_read_id = last_read_id.max(barrier.last_read_id);
                 let follows_switch = previous_state.get_next_epoch().is_some();
                 let consensus = &mut self.epochs.current.consensus;
@@ -108,9 +196,10 @@ impl Replica {
                     &mut self.safety,
                 );
             }
-            if !Arc::ptr_eq(&previous_state, self.chain.get_view()) {
+            if !Arc::ptr_eq(&previous_state, epoch_state) {
                 // The other actors need the state before a checkpoint or an entry that follows it.
-                host.post(KeysInput::EpochState(self.chain.get_view().clone()));
+                host.post(KeysInput::EpochState(epoch_state.clone()));
+                previous_state = epoch_state.clone();
             }
             if let Some(snapshot) = &executed.checkpoint {
                 // The journal is synced before a snapshot is written. Without the commit record, a
@@ -119,36 +208,29 @@ impl Replica {
                 host.post(KeysInput::Snapshot(Box::new(snapshot.clone())));
             }
             host.post(ArchiveInput::Executed(executed.clone()));
-            executed_blocks.push(executed);
-            self.recent_blocks.add_block(block);
         }
+        self.use_mempool(host.get_time(), Mempool::follow_state);
         // The status goes out first, so that no answer is ahead of the headers that come with it.
         self.adopt_chain_state(host);
         self.notify_resolutions(host);
-        executed_blocks.into_iter().for_each(|it| host.notify(Notification::Executed(it)));
+        outcomes
+            .into_iter()
+            .for_each(|outcome| host.notify(Notification::Executed(outcome.executed)));
         if let Some(last_read_id) = last_read_id {
             let snapshot = self.chain.take_snapshot();
             host.notify(Notification::ReadReady { last_read_id, snapshot });
         }
     }
 
-    /// Replaces the chain by a verified one from a peer, unless this node has passed it.
-    pub(super) fn install_chain(&mut self, chain: Chain, host: &mut dyn Host) {
-        let head = chain.get_head();
-        if head.height > self.chain.get_head().height {
-            let epoch = chain.get_view().get_epoch();
-            tracing::info!(height = %head.height, %epoch, "installing a snapshot");
-            self.chain = chain;
-            self.progress.record_commit(false, host.get_time().monotonic);
-            self.recovery.clear_answers();
-            host.post(ArchiveInput::Installed(Box::new(self.chain.take_snapshot())));
-            host.post(KeysInput::EpochState(self.chain.get_view().clone()));
-            self.adopt_chain_state(host);
-            self.use_mempool(host.get_time(), |mempool, conditions| {
-                mempool.record_snapshot((epoch, head.round), conditions)
-            });
-        }
-        self.report_progress(host);
+    fn adopt_snapshot(&mut self, host: &mut dyn Host) {
+        let (head, epoch) = (self.chain.get_head(), self.chain.get_view().get_epoch());
+        tracing::info!(height = %head.height, %epoch, "installing a snapshot");
+        host.post(ArchiveInput::Installed(Box::new(self.chain.take_snapshot())));
+        host.post(KeysInput::EpochState(self.chain.get_view().clone()));
+        self.adopt_chain_state(host);
+        self.use_mempool(host.get_time(), |mempool, conditions| {
+            mempool.record_snapshot((epoch, head.round), conditions)
+        });
     }
 
     fn adopt_chain_state(&mut self, host: &mut dyn Host) {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use handoff_chain::Chain;
+use handoff_chain::ChainReader;
 use handoff_consensus::MAX_CLOCK_DRIFT_MS;
 use handoff_epoch::match_command;
 use handoff_mempool::{
@@ -29,11 +29,11 @@ pub(super) struct Forwarder {
     next_appeal_at: Duration,
 }
 
-struct ChainState<'a>(&'a Chain);
+struct ChainState<'a>(&'a ChainReader);
 
 impl CommittedState for ChainState<'_> {
     fn get_chain_time_ms(&self) -> u64 {
-        self.0.get_head().timestamp_ms
+        self.0.get_expiry_floor_ms()
     }
 
     fn find_position(&self, id: &TransactionId) -> Option<Position> {
@@ -178,7 +178,7 @@ impl Replica {
     /// Makes the items of orphaned blocks pending again. A block is orphaned if the next proposal
     /// does not extend it.
     pub(super) fn follow_branch(&mut self, host: &dyn Host) {
-        let blocks = self.list_uncommitted_blocks();
+        let blocks = self.list_unexecuted_blocks();
         self.use_mempool(host.get_time(), |mempool, conditions| {
             mempool.follow_branch(&blocks, conditions)
         });
@@ -186,13 +186,14 @@ impl Replica {
             .take_if(|_| blocks.iter().all(|block| block.payload.get_switch().is_none()));
     }
 
-    fn list_uncommitted_blocks(&self) -> Vec<Block> {
-        self.epochs.iter().flat_map(|live| live.consensus.list_uncommitted_blocks()).collect()
+    fn list_unexecuted_blocks(&self) -> Vec<Block> {
+        let blocks = self.epochs.iter().flat_map(|live| live.consensus.list_uncommitted_blocks());
+        blocks.chain(self.execution.get_running_blocks().iter().cloned()).collect()
     }
 
     /// Whether an uncommitted block has the handoff step that the current phase waits for.
     fn is_command_proposed(&self) -> bool {
-        let blocks = self.list_uncommitted_blocks();
+        let blocks = self.list_unexecuted_blocks();
         let mut commands = blocks.iter().filter_map(|block| block.payload.command.as_ref());
         commands.any(|command| match_command(self.get_state(), command).is_ok())
     }

@@ -5,6 +5,7 @@ use handoff_mempool::Purpose;
 use handoff_types::{Epoch, Peer, Term, ValidatorIndex, decode};
 
 use super::Replica;
+use super::execution::Origin;
 use super::peer_limits::Sender;
 use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message};
 
@@ -135,10 +136,8 @@ impl Replica {
                 self.observers.set_upstream_proposers(proposers)
             }
             Message::Subscribe => self.observers.add_subscriber(identity, now, host),
-            Message::Committed(page)
-                if self.observers.is_upstream(&sender.peer) && !host.is_storage_backlogged() =>
-            {
-                self.receive_live_page(*page, host)?
+            Message::Committed(page) if self.observers.is_upstream(&sender.peer) => {
+                self.execution.add_page(*page, Origin::Upstream(identity))
             }
             // A joiner's locality must be known when its first proposal is due.
             Message::Locality(anchor) => {

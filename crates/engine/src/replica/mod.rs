@@ -1,4 +1,4 @@
-//! The actor on the commit path: it runs consensus, executes blocks and serves clients.
+//! The actor on the commit path: it runs consensus and serves clients.
 //!
 //! It never blocks and never touches the disk. Its components own their state and know nothing of
 //! each other, so the methods of [`Replica`] only carry messages and effects between them.
@@ -22,20 +22,19 @@ mod verification;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_chain::Chain;
+use handoff_chain::ChainReader;
 use handoff_consensus::Effect;
 use handoff_dissemination::{Assembler, Fetcher, Localities};
 use handoff_mempool::{FlowTuning, Mempool};
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_storage::JournalRecord;
-use handoff_types::{
-    Block, CommittedBlocks, EpochState, GenesisSpec, PublicKey, Randomness, SafetyRecord,
-};
+use handoff_types::{Block, EpochState, GenesisSpec, PublicKey, Randomness, SafetyRecord};
 
 use crate::{
     Actor, EngineError, Host, JournalInput, KeysInput, Message, Options, ReplicaInput, SyncInput,
 };
 use epochs::{Environment, LiveEpochs};
+use execution::Origin;
 
 /// How often the replica checks its coarse timers: resends, probes and subscriptions.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -46,7 +45,7 @@ pub(crate) struct Replica {
     randomness: Randomness,
     options: Options,
 
-    chain: Chain,
+    chain: ChainReader,
     epochs: LiveEpochs,
     safety: SafetyRules,
     mempool: Mempool,
@@ -55,6 +54,7 @@ pub(crate) struct Replica {
     localities: Localities,
     block_sizer: block_sizer::BlockSizer,
     commands: commands::CommandPool,
+    execution: execution::ExecutionQueue,
     forwarder: forwarding::Forwarder,
     limits: peer_limits::PeerLimits,
     observers: observers::Observers,
@@ -66,8 +66,6 @@ pub(crate) struct Replica {
     leaderships: ingress::Leaderships,
     /// The first leader of the next epoch, if the uncommitted switch commits.
     predicted_leader: Option<PublicKey>,
-    /// A page that arrived while the storage was backlogged.
-    postponed_page: Option<Box<CommittedBlocks>>,
     /// Records that the next post to the journal carries.
     unposted_records: Vec<JournalRecord>,
     next_tick_at: Option<Duration>,
@@ -80,7 +78,7 @@ impl Replica {
     /// `blocks` are the journal's uncommitted blocks.
     pub fn new(
         spec: Arc<GenesisSpec>,
-        chain: Chain,
+        chain: ChainReader,
         record: SafetyRecord,
         blocks: Vec<Block>,
         keyring: Keyring,
@@ -112,6 +110,7 @@ impl Replica {
             assembler: Default::default(),
             localities: Default::default(),
             block_sizer: Default::default(),
+            execution: Default::default(),
             forwarder: Default::default(),
             limits: Default::default(),
             observers: Default::default(),
@@ -119,7 +118,6 @@ impl Replica {
             recent_blocks: Default::default(),
             leaderships: Default::default(),
             predicted_leader: None,
-            postponed_page: None,
             unposted_records: Vec::new(),
             next_tick_at: None,
             next_measurement_at: Duration::ZERO,
@@ -160,7 +158,7 @@ impl Replica {
             let has_retried = self.retry_early_messages(host);
             let forward_deadline = self.forward_to_proposers(host);
             if let Err(proposal_deadline) = self.propose_if_due(host)
-                && !self.execute_decided_blocks(host)
+                && !self.start_execution(host)
                 && !has_retried
             {
                 return [proposal_deadline, forward_deadline];
@@ -252,11 +250,9 @@ impl Actor for Replica {
             ReplicaInput::Command(command) => {
                 self.commands.add_command(&self.epochs.current.state, command)
             }
-            ReplicaInput::Blocks(page) if host.is_storage_backlogged() => {
-                _ = self.postponed_page.get_or_insert(page)
-            }
-            ReplicaInput::Blocks(page) => self.apply_page(*page, false, host),
-            ReplicaInput::Chain(chain) => self.install_chain(*chain, host),
+            ReplicaInput::Executed(result) => self.finish_execution(*result, host),
+            ReplicaInput::Blocks(page) => self.execution.add_page(*page, Origin::Synchronizer),
+            ReplicaInput::Chain(chain) => self.execution.fetched_chain = Some(chain),
             ReplicaInput::Keyring(keyring) => self.set_keyring(keyring, host),
             // The poll that follows notices a disconnected leader, and releases signed votes.
             ReplicaInput::Disconnected { .. } | ReplicaInput::SignerAnswered => {}
@@ -276,9 +272,7 @@ impl Actor for Replica {
             self.next_tick_at = Some(now + TICK_INTERVAL);
             self.run_tick(now, host);
         }
-        if let Some(page) = self.postponed_page.take_if(|_| !host.is_storage_backlogged()) {
-            self.apply_page(*page, false, host);
-        }
+        self.start_execution(host);
         self.recovery.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.progress, now);
         let [proposal_deadline, forward_deadline] = self.drive_consensus(host);
         self.notify_resolutions(host);

@@ -52,8 +52,10 @@ impl Replica {
             self.follow_branch(host);
         }
         let state = &self.epochs.current.state;
-        let has_command =
-            epoch == current_epoch && !slot.has_command && self.commands.has_command(state, now);
+        let has_command = epoch == current_epoch
+            && !slot.has_command
+            && !self.execution.has_running_command()
+            && self.commands.has_command(state, now);
         let due_at =
             if has_command || self.mempool.has_payload() { slot.busy_at } else { slot.idle_at };
         if now < due_at {

@@ -151,7 +151,7 @@ impl Replica {
         }
     }
 
-    fn penalize_identity(
+    pub(super) fn penalize_identity(
         &mut self,
         identity: PublicKey,
         cause: &dyn std::fmt::Display,
