@@ -71,7 +71,7 @@ impl Mempool {
                 // The oldest one stays, since the leader's deadline depends on it.
                 let newest =
                     barriers.outstanding.pop_back().expect("max_barrier_count is positive");
-                self.stream.remove_item(&ItemId::Barrier(newest.barrier), now);
+                self.stream.remove_item(&ItemId::from(newest.barrier), now);
             }
             let (index, last_read_id) = (barriers.next_index, barriers.last_read_id);
             let barrier = Barrier(randomness.sample_bytes());
@@ -92,7 +92,7 @@ impl Mempool {
         let index = outstanding.iter().rposition(|own| committed.contains(&own.barrier));
         let completed: Vec<_> = outstanding.drain(..index.map_or(0, |index| index + 1)).collect();
         for barrier in completed.iter().map(|own| &own.barrier).chain(committed) {
-            self.stream.remove_item(&ItemId::Barrier(*barrier), now);
+            self.stream.remove_item(&ItemId::from(*barrier), now);
         }
         completed.last().copied().inspect(|own| self.barriers.completed_index = Some(own.index))
     }

@@ -6,7 +6,7 @@ use handoff_types::{
     Barrier, HashedTransaction, Transaction, TransactionId, VerifiedTransaction, get_encoded_size,
 };
 
-use crate::FlowTuning;
+use crate::{CommittedState, FlowTuning, Resolution};
 
 /// A barrier occupies as much memory as a transfer, so it is charged almost as much.
 const BARRIER_WEIGHT: usize = 128;
@@ -18,11 +18,28 @@ pub enum Item<T = VerifiedTransaction> {
     Transaction(T),
 }
 
-/// Transactions sort first, by their expiry.
+/// 127 bits of a transaction's digest or of a barrier, and one bit that tells which. A leader looks
+/// up each item several times, and keys of this size keep its tables in the CPU cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum ItemId {
-    Transaction(TransactionId),
-    Barrier(Barrier),
+pub(crate) struct ItemId(u64, u64);
+
+impl ItemId {
+    fn new(bytes: [u8; 16], is_barrier: bool) -> Self {
+        let bits = u128::from_le_bytes(bytes) << 1 | u128::from(is_barrier);
+        Self(bits as u64, (bits >> 64) as u64)
+    }
+}
+
+impl From<TransactionId> for ItemId {
+    fn from(id: TransactionId) -> Self {
+        Self::new(*id.0.last_chunk().expect("a transaction id has 32 bytes"), false)
+    }
+}
+
+impl From<Barrier> for ItemId {
+    fn from(barrier: Barrier) -> Self {
+        Self::new(barrier.0, true)
+    }
 }
 
 /// Each class has its own credit and quota, so a backlog in one does not delay another.
@@ -35,20 +52,43 @@ pub enum Class {
     Transfer,
 }
 
-impl Item {
-    pub(crate) fn get_id(&self) -> ItemId {
-        match self {
-            Self::Barrier(barrier) => ItemId::Barrier(*barrier),
-            Self::Transaction(transaction) => ItemId::Transaction(transaction.get_id()),
-        }
+/// A transaction whose id is known.
+pub trait Identified: AsRef<Transaction> {
+    fn get_id(&self) -> TransactionId;
+}
+
+impl Identified for HashedTransaction {
+    fn get_id(&self) -> TransactionId {
+        self.get_id()
     }
 }
 
-impl Item<HashedTransaction> {
+impl Identified for VerifiedTransaction {
+    fn get_id(&self) -> TransactionId {
+        self.get_id()
+    }
+}
+
+impl<T: Identified> Item<T> {
     pub(crate) fn get_id(&self) -> ItemId {
         match self {
-            Self::Barrier(barrier) => ItemId::Barrier(*barrier),
-            Self::Transaction(transaction) => ItemId::Transaction(transaction.get_id()),
+            Self::Barrier(barrier) => (*barrier).into(),
+            Self::Transaction(transaction) => transaction.get_id().into(),
+        }
+    }
+
+    /// The one rule for what is admitted, pending, proposable and overdue.
+    pub(crate) fn check_validity(&self, state: &dyn CommittedState) -> Result<(), Resolution> {
+        let Self::Transaction(transaction) = self else { return Ok(()) };
+        let id = transaction.get_id();
+        if let Some(position) = state.find_position(&id) {
+            Err(Resolution::Duplicate { position })
+        } else if id.get_expiry_ms() <= state.get_chain_time_ms() {
+            Err(Resolution::Expired)
+        } else if !state.is_acceptable(transaction.as_ref()) {
+            Err(Resolution::UnknownAccount)
+        } else {
+            Ok(())
         }
     }
 }

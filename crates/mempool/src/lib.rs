@@ -28,7 +28,6 @@ pub use barriers::{BarrierIndex, Barriers, OwnBarrier};
 pub use fair_queue::{LaneId, Purpose, Route, Source};
 pub use inclusion::{BlockArrivals, InclusionBound, InclusionTimer, Lateness};
 pub use intake::{Batch, Intake};
-use item::ItemId;
 pub use item::{Class, Item, Segment};
 pub use stream::InclusionReport;
 pub use tuning::FlowTuning;
@@ -74,28 +73,6 @@ pub trait CommittedState {
 
     /// Whether the application accepts the transaction in this state.
     fn is_acceptable(&self, transaction: &Transaction) -> bool;
-}
-
-impl dyn CommittedState + '_ {
-    /// The one rule for what is admitted, pending, proposable and overdue.
-    fn check_item<T: AsRef<Transaction>>(
-        &self,
-        id: &ItemId,
-        item: &Item<T>,
-    ) -> Result<(), Resolution> {
-        let (ItemId::Transaction(id), Some(transaction)) = (id, item.get_transaction()) else {
-            return Ok(());
-        };
-        if let Some(position) = self.find_position(id) {
-            Err(Resolution::Duplicate { position })
-        } else if id.get_expiry_ms() <= self.get_chain_time_ms() {
-            Err(Resolution::Expired)
-        } else if !self.is_acceptable(transaction) {
-            Err(Resolution::UnknownAccount)
-        } else {
-            Ok(())
-        }
-    }
 }
 
 /// This node's present situation.
@@ -162,11 +139,6 @@ impl Mempool {
         self.stream.submitted_count
     }
 
-    /// Whether a pending transaction or a barrier may be in a block that has not committed.
-    pub fn is_awaiting_commit(&self) -> bool {
-        self.barriers.has_outstanding() || self.stream.has_proposed()
-    }
-
     /// Returns the answers that clients are owed.
     pub fn take_resolutions(&mut self) -> Vec<(TransactionId, Resolution)> {
         std::mem::take(&mut self.stream.resolutions)
@@ -193,7 +165,7 @@ impl Mempool {
     ) {
         let Conditions { state, is_current, max_expiry_ms, now, .. } = conditions;
         let (id, item) = (transaction.get_id(), Item::Transaction(transaction));
-        let resolution = match (state.check_item(&item.get_id(), &item), item) {
+        let resolution = match (item.check_validity(state), item) {
             (Err(duplicate @ Resolution::Duplicate { .. }), _) => duplicate,
             _ if !is_current => Resolution::Stale,
             _ if id.get_expiry_ms() > max_expiry_ms => Resolution::ExpiryTooFar,

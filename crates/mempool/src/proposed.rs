@@ -1,8 +1,9 @@
 //! The items in the uncommitted blocks that this node follows.
 
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 use handoff_types::Header;
 
 use crate::Item;
@@ -14,34 +15,45 @@ const MAX_ID_COUNT: usize = 1 << 19;
 pub(crate) struct ProposedBlock {
     pub header: Header,
     pub arrived_at: Duration,
-    /// One set for all blocks would not fit the CPU cache, and would need a removal for each id.
-    /// Nothing iterates over a set, so its random order has no effect.
-    pub ids: HashSet<ItemId>,
+    pub ids: Vec<ItemId>,
     /// The items that the block took from this node's queue, which return if it is orphaned.
     pub held_items: Vec<Item>,
 }
 
 #[derive(Default)]
-pub(crate) struct ProposedBlocks(Vec<ProposedBlock>);
+pub(crate) struct ProposedBlocks {
+    blocks: Vec<ProposedBlock>,
+    /// How often each id occurs. Nothing iterates over the map, so its random order has no effect.
+    id_counts: HashMap<ItemId, u32>,
+}
 
 impl ProposedBlocks {
     pub fn contains(&self, id: &ItemId) -> bool {
-        self.0.iter().any(|block| block.ids.contains(id))
+        self.id_counts.contains_key(id)
     }
 
     pub fn has_block(&self, header: &Header) -> bool {
-        self.0.iter().any(|block| block.header == *header)
+        self.blocks.iter().any(|block| block.header == *header)
     }
 
     pub fn has_room(&self) -> bool {
-        self.0.iter().map(|block| 1 + block.ids.len()).sum::<usize>() < MAX_ID_COUNT
+        self.blocks.iter().map(|block| 1 + block.ids.len()).sum::<usize>() < MAX_ID_COUNT
     }
 
     pub fn add_block(&mut self, block: ProposedBlock) {
-        self.0.push(block);
+        block.ids.iter().for_each(|id| *self.id_counts.entry(*id).or_default() += 1);
+        self.blocks.push(block);
     }
 
     pub fn remove_blocks(&mut self, predicate: impl Fn(&Header) -> bool) -> Vec<ProposedBlock> {
-        self.0.extract_if(.., |block| predicate(&block.header)).collect()
+        let removed: Vec<_> =
+            self.blocks.extract_if(.., |block| predicate(&block.header)).collect();
+        for id in removed.iter().flat_map(|block| &block.ids) {
+            match self.id_counts.entry(*id) {
+                Entry::Occupied(entry) if *entry.get() == 1 => _ = entry.remove(),
+                entry => _ = entry.and_modify(|count| *count -= 1),
+            }
+        }
+        removed
     }
 }

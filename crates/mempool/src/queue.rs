@@ -14,7 +14,7 @@ use crate::{Class, CommittedState, FlowTuning, Item, LaneId};
 pub(crate) struct ProposalQueue {
     tuning: FlowTuning,
     /// Nothing iterates over the map, so its random order has no effect.
-    items: HashMap<ItemId, Item>,
+    items: HashMap<ItemId, Box<Item>>,
     /// Stake changes take turns among themselves, since their number in a block is limited.
     stake_changes: FairQueue<ItemId>,
     others: FairQueue<ItemId>,
@@ -37,7 +37,7 @@ impl ProposalQueue {
     pub fn add_item(&mut self, lane_id: LaneId, item: Item, capacity: Capacity) {
         let id = item.get_id();
         if self.add_id(lane_id, id, item.compute_weight(&self.tuning), capacity) {
-            self.items.entry(id).or_insert(item);
+            self.items.entry(id).or_insert_with(|| Box::new(item));
         }
     }
 
@@ -57,7 +57,7 @@ impl ProposalQueue {
 
     /// The id stays in its lanes until it reaches their front.
     pub fn remove_item(&mut self, id: &ItemId) -> Option<Item> {
-        if self.items.is_empty() { None } else { self.items.remove(id) }
+        if self.items.is_empty() { None } else { self.items.remove(id).map(|item| *item) }
     }
 
     /// Removes from the front of each lane what has been proposed or has become invalid.
@@ -68,7 +68,7 @@ impl ProposalQueue {
         for queue in [&mut self.stake_changes, &mut self.others] {
             queue.visit_lanes(|_, lane| {
                 while let Some(id) = lane.pop_if(|id| {
-                    self.items.get(id).is_none_or(|item| state.check_item(id, item).is_err())
+                    self.items.get(id).is_none_or(|item| item.check_validity(state).is_err())
                 }) {
                     self.items.remove(&id);
                 }
@@ -77,13 +77,9 @@ impl ProposalQueue {
     }
 
     /// Moves items to `payload`, as far as it stays within `max_bytes`. Each lane gets an equal
-    /// share. Returns the ids of the transactions.
-    pub fn fill_payload(
-        &mut self,
-        payload: &mut Payload,
-        max_bytes: usize,
-        state: &dyn CommittedState,
-    ) -> Vec<TransactionId> {
+    /// share. Returns the ids of the transactions. Execution skips any that has become invalid since
+    /// its verification.
+    pub fn fill_payload(&mut self, payload: &mut Payload, max_bytes: usize) -> Vec<TransactionId> {
         let mut free_bytes = max_bytes.saturating_sub(get_encoded_size(payload));
         let mut ids = Vec::new();
         for (queue, max_count) in
@@ -96,18 +92,15 @@ impl ProposalQueue {
                     && let Some(id) = lane.pop_if(|id| {
                         let Some(item) = self.items.get(id) else { return true };
                         has_room = count_encoded_bytes(item) <= free_bytes && ids.len() < max_count;
-                        let is_barrier = matches!(item, Item::Barrier(_));
+                        let is_barrier = matches!(**item, Item::Barrier(_));
                         has_room
                             && !(is_barrier && payload.barriers.len() == MAX_BARRIERS_PER_BLOCK)
                     })
                 {
-                    let item = self.items.remove(&id);
-                    let Some(item) = item.filter(|item| state.check_item(&id, item).is_ok()) else {
-                        continue;
-                    };
+                    let Some(item) = self.items.remove(&id) else { continue };
                     used_bytes += item.compute_weight(&self.tuning);
                     free_bytes -= count_encoded_bytes(&item);
-                    match item {
+                    match *item {
                         Item::Barrier(barrier) => payload.barriers.push(barrier),
                         Item::Transaction(transaction) => {
                             ids.push(transaction.get_id());

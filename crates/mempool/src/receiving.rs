@@ -54,7 +54,7 @@ impl Mempool {
                 self.queue.add_id(lane_id, id, item.compute_weight(&self.tuning), capacity);
                 return false;
             }
-            !self.proposed.contains(&id) && conditions.state.check_item(&id, item).is_ok()
+            !self.proposed.contains(&id) && item.check_validity(conditions.state).is_ok()
         })
     }
 
@@ -107,12 +107,7 @@ impl Mempool {
 
     /// Moves queued items to `payload`, which stays within `max_bytes`. Returns the ids of the
     /// transactions.
-    pub fn fill_payload(
-        &mut self,
-        payload: &mut Payload,
-        max_bytes: usize,
-        conditions: Conditions,
-    ) -> Vec<TransactionId> {
-        self.queue.fill_payload(payload, max_bytes, conditions.state)
+    pub fn fill_payload(&mut self, payload: &mut Payload, max_bytes: usize) -> Vec<TransactionId> {
+        self.queue.fill_payload(payload, max_bytes)
     }
 }

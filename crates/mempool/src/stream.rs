@@ -4,7 +4,7 @@
 //! then proposed. It is unsent again if that block does not execute it. Items stay here across
 //! leaders and epochs, and after this node has left the validator set.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -37,6 +37,15 @@ struct Entry {
     is_submitted: bool,
 }
 
+impl Entry {
+    fn get_submitted_id(&self) -> Option<TransactionId> {
+        match &self.item {
+            Item::Transaction(transaction) if self.is_submitted => Some(transaction.get_id()),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Default)]
 struct ClassQueue {
     /// The ids of the other senders and of the light ones, each with the time at which it was
@@ -64,7 +73,8 @@ fn get_sender_key(item: &Item) -> Option<SenderKey> {
 
 pub(crate) struct Stream {
     tuning: FlowTuning,
-    entries: BTreeMap<ItemId, Entry>,
+    /// Its order is random, so [`Stream::list_ids`] sorts the keys.
+    entries: HashMap<ItemId, Box<Entry>>,
     /// It is indexed by [`Class`].
     queues: [ClassQueue; 3],
     proposed_ids: Vec<ItemId>,
@@ -79,7 +89,7 @@ impl Stream {
     pub fn new(tuning: FlowTuning) -> Self {
         Self {
             tuning,
-            entries: BTreeMap::new(),
+            entries: HashMap::default(),
             queues: Default::default(),
             proposed_ids: Vec::new(),
             sender_counts: HashMap::default(),
@@ -90,10 +100,6 @@ impl Stream {
 
     pub fn contains(&self, id: &ItemId) -> bool {
         self.entries.contains_key(id)
-    }
-
-    pub fn has_proposed(&self) -> bool {
-        !self.proposed_ids.is_empty()
     }
 
     pub fn count_in_flight(&self) -> usize {
@@ -147,7 +153,7 @@ impl Stream {
             };
         let entry = self.entries.entry(id).or_insert_with(|| {
             self.queues[class as usize].unsent[usize::from(is_light)].push_back((id, now));
-            Entry { item, class, stage: Stage::Unsent, is_submitted: false }
+            Box::new(Entry { item, class, stage: Stage::Unsent, is_submitted: false })
         });
         if let Some(key) =
             get_sender_key(&entry.item).filter(|_| is_submitted && !entry.is_submitted)
@@ -158,9 +164,9 @@ impl Stream {
         }
     }
 
-    /// Returns whether a client submitted the item.
-    pub fn remove_item(&mut self, id: &ItemId, now: Duration) -> bool {
-        let Some(entry) = self.entries.remove(id) else { return false };
+    /// Returns the id of the transaction, if a client submitted it.
+    pub fn remove_item(&mut self, id: &ItemId, now: Duration) -> Option<TransactionId> {
+        let entry = self.entries.remove(id)?;
         if let Stage::InFlight { sequence } = entry.stage {
             self.queues[entry.class as usize].window.acknowledge_item(sequence, now);
         }
@@ -170,27 +176,30 @@ impl Stream {
                 self.sender_counts.insert(key, count - 1);
             }
         }
-        entry.is_submitted
+        entry.get_submitted_id()
     }
 
     pub fn resolve_item(&mut self, id: ItemId, resolution: Resolution, now: Duration) {
-        if let (true, ItemId::Transaction(id)) = (self.remove_item(&id, now), id) {
+        if let Some(id) = self.remove_item(&id, now) {
             self.resolutions.push((id, resolution));
         }
     }
 
     /// Answers every client with [`Resolution::Stale`], and keeps the transactions.
     pub fn report_stale(&mut self) {
-        for (id, _) in self.entries.iter().filter(|(_, entry)| entry.is_submitted) {
-            if let ItemId::Transaction(id) = id {
-                self.resolutions.push((*id, Resolution::Stale));
-            }
-        }
+        let ids = self.list_ids().into_iter().filter_map(|id| self.entries[&id].get_submitted_id());
+        self.resolutions.extend(ids.map(|id| (id, Resolution::Stale)));
+    }
+
+    fn list_ids(&self) -> Vec<ItemId> {
+        let mut ids: Vec<_> = self.entries.keys().copied().collect();
+        ids.sort_unstable();
+        ids
     }
 
     /// Resolves the item if no leader would propose it, and returns whether it did.
     fn evict_if_invalid(&mut self, id: ItemId, state: &dyn CommittedState, now: Duration) -> bool {
-        match state.check_item(&id, &self.entries[&id].item) {
+        match self.entries[&id].item.check_validity(state) {
             Ok(()) => return false,
             Err(Resolution::UnknownAccount) => self.resolve_item(id, Resolution::Evicted, now),
             Err(resolution) => self.resolve_item(id, resolution, now),
@@ -200,17 +209,14 @@ impl Stream {
 
     /// Checks every item against a state that skipped blocks.
     pub fn evict_all_invalid(&mut self, state: &dyn CommittedState, now: Duration) {
-        for id in self.entries.keys().copied().collect::<Vec<_>>() {
+        for id in self.list_ids() {
             self.evict_if_invalid(id, state, now);
         }
     }
 
-    /// Evicts the expired items, and the invalid ones that could become overdue: those that have
+    /// Evicts the expired and invalid items that could become overdue: those that have
     /// been resent, and the oldest of the others. Unsent items are checked when they are sent.
     pub fn evict_invalid(&mut self, state: &dyn CommittedState, now: Duration) {
-        while let Some(id) = self.entries.keys().next().copied()
-            && self.evict_if_invalid(id, state, now)
-        {}
         for index in 0..self.queues.len() {
             let mut start = 0;
             while let Some((sequence, item)) =

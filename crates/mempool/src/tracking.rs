@@ -30,13 +30,13 @@ impl Mempool {
         let bodies = payload.transactions.iter().map(|transaction| &transaction.body);
         let ids =
             own_ids.unwrap_or_else(|| bodies.map(|body| body.compute_id(&self.chain_id)).collect());
-        let barrier_ids = payload.barriers.iter().copied().map(ItemId::Barrier);
-        let ids = barrier_ids.chain(ids.into_iter().map(ItemId::Transaction));
+        let barrier_ids = payload.barriers.iter().copied().map(ItemId::from);
+        let ids = barrier_ids.chain(ids.into_iter().map(ItemId::from));
         let mut held_items = Vec::new();
         let ids = ids.inspect(|id| held_items.extend(self.queue.remove_item(id))).collect();
         let block = ProposedBlock { header: header.clone(), arrived_at: now, ids, held_items };
-        self.stream.acknowledge_items(|id| block.ids.contains(id), now);
         self.proposed.add_block(block);
+        self.stream.acknowledge_items(|id| self.proposed.contains(id), now);
     }
 
     /// Only `blocks` count as proposed from now on, and the items of all others return.
@@ -50,9 +50,11 @@ impl Mempool {
 
     /// Resends and requeues those items of `blocks` that are still pending and in no other block.
     fn return_items(&mut self, blocks: Vec<ProposedBlock>, conditions: Conditions) {
-        for ProposedBlock { ids, held_items, .. } in blocks {
-            let is_dropped = |id: &_| ids.contains(id) && !self.proposed.contains(id);
-            self.stream.requeue_dropped(is_dropped, conditions.now);
+        if !blocks.is_empty() {
+            self.stream.requeue_dropped(|id| !self.proposed.contains(id), conditions.now);
+        }
+        for ProposedBlock { mut held_items, .. } in blocks {
+            held_items.retain(|item| item.check_validity(conditions.state).is_ok());
             let items = held_items.into_iter().map(|item| (item.get_class(false), item));
             self.enqueue_items(ORPHAN_ROUTE, items, conditions);
         }
@@ -79,7 +81,7 @@ impl Mempool {
             self.arrivals.committed_at = now;
         }
         for (id, &LogEntry { position, epoch, outcome, .. }) in entries {
-            let id = ItemId::Transaction(*id);
+            let id = ItemId::from(*id);
             self.stream.resolve_item(id, Resolution::Committed { position, epoch, outcome }, now);
             if !was_proposed {
                 self.queue.remove_item(&id);

@@ -99,7 +99,7 @@ fn take_segment(mempool: &mut Mempool, now: Duration) -> Segment {
 
 fn propose_nonces(mempool: &mut Mempool) -> Vec<u64> {
     let mut payload = Payload::default();
-    mempool.fill_payload(&mut payload, TUNING.min_block_bytes, FUNDED);
+    mempool.fill_payload(&mut payload, TUNING.min_block_bytes);
     payload.transactions.iter().map(|transaction| transaction.body.nonce.0).collect()
 }
 

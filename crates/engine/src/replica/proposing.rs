@@ -69,9 +69,7 @@ impl Replica {
             let commit_delay = slot.oldest_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
             let content_bytes = self.update_content_limit(commit_delay, now);
             let max_bytes = (get_encoded_size(&payload) + content_bytes).min(MAX_BLOCK_BYTES);
-            ids = self.use_mempool(host.get_time(), |mempool, conditions| {
-                mempool.fill_payload(&mut payload, max_bytes, conditions)
-            });
+            ids = self.mempool.fill_payload(&mut payload, max_bytes);
         }
         self.propose_block(epoch, Arc::new(payload), ids, host);
         Ok(())
