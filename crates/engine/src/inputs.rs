@@ -6,16 +6,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use handoff_chain::{Chain, ExecutedBlock, Snapshot};
+use handoff_mempool::Batch;
 use handoff_signer::Keyring;
 use handoff_storage::JournalRecord;
 use handoff_types::{
-    Block, ChainHead, Channel, CommittedBlocks, EpochState, Peer, PublicKey,
+    Block, ChainHead, Channel, CommittedBlocks, EpochState, HashedTransaction, Peer, PublicKey,
     ReconfigurationCommand, SignedCheckpoint, VerifiedTransaction,
 };
 
-use crate::{ExecutionResult, OverflowPolicy, QueuedInput, VerificationJob, VerificationResult};
+use crate::payload::{PayloadEvent, ReplicaUpdate};
+use crate::{
+    ExecutionResult, Message, OverflowPolicy, QueuedInput, VerificationJob, VerificationResult,
+    VerifiedBatches,
+};
 
-/// The inputs of the replica. A runner creates the first six variants.
+/// The inputs of the replica. A runner creates the first four variants.
 pub enum ReplicaInput {
     Message {
         peer: Peer,
@@ -24,13 +29,6 @@ pub enum ReplicaInput {
     /// The last connection to `peer` closed.
     Disconnected {
         peer: Peer,
-    },
-    /// Each transaction is answered by [`crate::Notification::Resolved`], possibly once for
-    /// several submissions of one id.
-    Submit(Vec<VerifiedTransaction>),
-    /// Ids must increase. It is answered by [`crate::Notification::ReadReady`], or never.
-    Read {
-        read_id: u64,
     },
     /// The key file changed.
     Keyring(Keyring),
@@ -47,6 +45,24 @@ pub enum ReplicaInput {
     Chain(Box<Chain>),
     Verified(VerificationResult),
     Executed(Box<ExecutionResult>),
+    Payload(PayloadEvent),
+}
+
+/// The inputs of the payload actor. A runner creates the first three variants.
+pub enum PayloadInput {
+    Message {
+        peer: Peer,
+        bytes: Bytes,
+    },
+    /// Each transaction is answered by [`crate::Notification::Resolved`], possibly once for
+    /// several submissions of one id.
+    Submit(Vec<VerifiedTransaction>),
+    /// Ids must increase. It is answered by [`crate::Notification::ReadReady`], or never.
+    Read {
+        read_id: u64,
+    },
+    Update(Box<ReplicaUpdate>),
+    Verified(VerifiedBatches),
 }
 
 /// The inputs of the executor. Each is answered by [`ReplicaInput::Executed`].
@@ -119,6 +135,8 @@ pub enum SyncInput {
 pub enum VerifierInput {
     /// It is answered by [`ReplicaInput::Verified`].
     Verify(VerificationJob),
+    /// It is answered by [`PayloadInput::Verified`].
+    VerifyBatches(Vec<Batch<HashedTransaction>>),
 }
 
 /// A state with the signed checkpoint that authenticates it.
@@ -189,6 +207,7 @@ declare_actors! {
     Sync(SyncInput),
     Verifier(VerifierInput),
     Executor(ExecutorInput),
+    Payload(PayloadInput),
 }
 
 impl ActorId {
@@ -202,6 +221,9 @@ impl Input {
     /// Addresses a peer's message to the actor that serves `channel`.
     pub fn from_message(peer: Peer, channel: Channel, bytes: Bytes) -> Self {
         match channel {
+            Channel::Consensus if Message::is_stream_encoding(&bytes) => {
+                PayloadInput::Message { peer, bytes }.into()
+            }
             Channel::Consensus => ReplicaInput::Message { peer, bytes }.into(),
             Channel::Keys => KeysInput::Message { peer, bytes }.into(),
             Channel::Sync => SyncInput::Message { peer, bytes }.into(),

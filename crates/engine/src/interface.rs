@@ -19,8 +19,8 @@ use handoff_types::{
 };
 
 use crate::{
-    ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, ReplicaInput,
-    SnapshotsInput, SyncInput, VerifierInput,
+    ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, PayloadInput,
+    ReplicaInput, SnapshotsInput, SyncInput, VerifierInput,
 };
 
 /// Why the replica does not sign consensus messages yet.
@@ -98,9 +98,9 @@ pub trait Host: Transport {
     /// Never waits. The [`crate::OverflowPolicy`] of `input` bounds its mailbox.
     fn post_input(&mut self, input: Input);
 
-    /// Whether the journal or the archive is [`crate::MAX_BACKLOG_BYTES`] behind. The replica must
-    /// then postpone appending and executing blocks. No input reports the end of a backlog, so it
-    /// asks again after a timer.
+    /// Whether the journal, the archive or the payload actor is [`crate::MAX_BACKLOG_BYTES`] behind.
+    /// The replica must then postpone appending and executing blocks. No input reports the end of a
+    /// backlog, so it asks again after a timer.
     fn is_storage_backlogged(&self) -> bool;
 
     fn notify(&mut self, notification: Notification);
@@ -143,6 +143,7 @@ pub struct Actors {
     pub sync: BoxedActor<SyncInput>,
     pub verifier: BoxedActor<VerifierInput>,
     pub executor: BoxedActor<ExecutorInput>,
+    pub payload: BoxedActor<PayloadInput>,
 }
 
 impl Actors {
@@ -156,6 +157,7 @@ impl Actors {
             Input::Sync(input) => self.sync.handle_input(input, host),
             Input::Verifier(input) => self.verifier.handle_input(input, host),
             Input::Executor(input) => self.executor.handle_input(input, host),
+            Input::Payload(input) => self.payload.handle_input(input, host),
         }
     }
 
@@ -173,6 +175,7 @@ impl Actors {
             ActorId::Sync => self.sync.poll(host),
             ActorId::Verifier => self.verifier.poll(host),
             ActorId::Executor => self.executor.poll(host),
+            ActorId::Payload => self.payload.poll(host),
         }
     }
 }

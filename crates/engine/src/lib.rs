@@ -11,6 +11,8 @@ mod keys;
 mod message;
 mod open;
 mod overflow;
+mod payload;
+mod penalties;
 mod relay_plan;
 mod replica;
 mod snapshots;
@@ -20,8 +22,8 @@ mod verifier;
 pub use executor::{BlockOutcome, ExecutionResult};
 pub use handoff_mempool::{Resolution, Segment};
 pub use inputs::{
-    ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, ReplicaInput,
-    SignedSnapshot, SnapshotsInput, SyncInput, VerifierInput,
+    ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, PayloadInput,
+    ReplicaInput, SignedSnapshot, SnapshotsInput, SyncInput, VerifierInput,
 };
 pub use interface::{
     Actor, Actors, BoxedActor, Engine, EngineError, Host, MIN_CPU_BOUND_VALIDATOR_COUNT,
@@ -31,4 +33,4 @@ pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, hash_proposal};
 pub use open::{open_engine, read_chain};
 pub use overflow::{MAX_BACKLOG_BYTES, OverflowPolicy, QueuedInput};
 pub use relay_plan::RelayPlan;
-pub use verifier::{PayloadError, VerificationJob, VerificationResult};
+pub use verifier::{PayloadError, VerificationJob, VerificationResult, VerifiedBatches};

@@ -27,6 +27,14 @@ pub enum Delivery {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
+    /// A part of the sender's stream, for a proposer.
+    Stream(Segment),
+    /// A part of the sender's stream, for a gateway, which relays it to the proposers.
+    GatewayStream(Segment),
+    /// A gateway's verified parts of streams, each with its origin.
+    RelayedStreams(Vec<(PublicKey, Segment)>),
+    /// What the leader has left out. The receiver forwards it too, and complains if it stays out.
+    Appeal(Segment),
     Proposal {
         proposal: Box<Proposal>,
         payload: Delivery,
@@ -59,12 +67,6 @@ pub enum Message {
     Committed(Box<CommittedBlocks>),
     /// The lowest identity near the sender. Peers that name the same one are near each other.
     Locality(PublicKey),
-    /// A part of the sender's stream, for a proposer.
-    Stream(Segment),
-    /// A part of the sender's stream, for a gateway, which relays it to the proposers.
-    GatewayStream(Segment),
-    /// A gateway's verified parts of streams, each with its origin.
-    RelayedStreams(Vec<(PublicKey, Segment)>),
     /// A handoff step. The receiver sends it to the proposers too, and complains if it stays out.
     Command(ReconfigurationCommand),
     RoundTrips {
@@ -72,8 +74,6 @@ pub enum Message {
         sequence: u64,
         report: RoundTripReport,
     },
-    /// What the leader has left out. The receiver forwards it too, and complains if it stays out.
-    Appeal(Segment),
     /// A proposal that its round's aggregators pass on to their groups, and the leader's relays to the other relays.
     SignedProposal {
         proposal: Box<Proposal>,
@@ -94,6 +94,11 @@ pub fn hash_proposal(proposal: &Proposal, payload: &Delivery) -> Hash {
 }
 
 impl Message {
+    /// Whether `bytes` begin like one of the first four variants, which the payload actor handles.
+    pub(crate) fn is_stream_encoding(bytes: &[u8]) -> bool {
+        matches!(bytes.first(), Some(0..4))
+    }
+
     /// Returns the epoch of a message that only one epoch's consensus can handle.
     pub fn get_epoch(&self) -> Option<Epoch> {
         match self {

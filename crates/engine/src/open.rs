@@ -13,6 +13,7 @@ use crate::archive::Archive;
 use crate::executor::Executor;
 use crate::journal::JournalWriter;
 use crate::keys::KeyManager;
+use crate::payload::PayloadActor;
 use crate::replica::Replica;
 use crate::snapshots::SnapshotWriter;
 use crate::synchronizer::SyncActor;
@@ -80,10 +81,12 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         sync.restore_offer(snapshot, checkpoint);
     }
     let verifier = Verifier::new(genesis.spec.get_chain_id(), randomness.fork());
+    let payload = PayloadActor::new(ledger.clone(), &options, randomness.fork());
     let spec = Arc::new(genesis.spec.clone());
     let mut replica =
         Replica::new(spec, ledger.clone(), record, recovered.blocks, keyring, options, randomness);
     replica.set_first_trusted_epoch(metadata.first_trusted_epoch);
+    replica.pending_count = payload.pending_count.clone();
     let actors = Actors {
         replica: Box::new(replica),
         journal: Box::new(JournalWriter::new(storage.journal.clone())),
@@ -93,6 +96,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         sync: Box::new(sync),
         verifier: Box::new(verifier),
         executor: Box::new(Executor { chain: ledger }),
+        payload: Box::new(payload),
     };
     Ok(Engine { actors, storage })
 }

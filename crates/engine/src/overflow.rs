@@ -1,14 +1,16 @@
 //! What bounds each actor's mailbox. Posting never waits, whatever the policy.
 
+use handoff_chain::ExecutedBlock;
 use handoff_storage::JournalRecord;
 use handoff_types::{LogEntry, Transaction};
 
+use crate::payload::ReplicaEvent;
 use crate::{
-    ArchiveInput, ExecutorInput, JournalInput, KeysInput, ReplicaInput, SnapshotsInput, SyncInput,
-    VerifierInput,
+    ArchiveInput, ExecutorInput, JournalInput, KeysInput, PayloadInput, ReplicaInput,
+    SnapshotsInput, SyncInput, VerifierInput,
 };
 
-/// The storage is backlogged while the journal or the archive has this much unprocessed input.
+/// The storage is backlogged while an actor has this much unprocessed input in blocks.
 pub const MAX_BACKLOG_BYTES: usize = 32 << 20;
 
 /// Estimates of the memory of a transaction or a log entry, with its heap data.
@@ -46,6 +48,22 @@ pub trait QueuedInput {
 
 impl QueuedInput for ReplicaInput {}
 
+impl QueuedInput for PayloadInput {
+    fn get_overflow_policy(&self) -> OverflowPolicy {
+        let Self::Update(update) = self else { return OverflowPolicy::BoundedBySender };
+        let outcomes = update.events.iter().flat_map(|event| match event {
+            ReplicaEvent::Executed { outcomes, .. } => outcomes.as_slice(),
+            _ => &[],
+        });
+        let size_bytes = outcomes.map(|outcome| estimate_executed_bytes(&outcome.executed)).sum();
+        OverflowPolicy::BackPressure { size_bytes }
+    }
+}
+
+fn estimate_executed_bytes(block: &ExecutedBlock) -> usize {
+    RECORD_BYTES + block.entries.len() * LOG_ENTRY_BYTES
+}
+
 impl QueuedInput for JournalInput {
     fn get_overflow_policy(&self) -> OverflowPolicy {
         let estimate_bytes = |record: &JournalRecord| {
@@ -64,9 +82,9 @@ impl QueuedInput for JournalInput {
 impl QueuedInput for ArchiveInput {
     fn get_overflow_policy(&self) -> OverflowPolicy {
         match self {
-            Self::Executed(block) => OverflowPolicy::BackPressure {
-                size_bytes: RECORD_BYTES + block.entries.len() * LOG_ENTRY_BYTES,
-            },
+            Self::Executed(block) => {
+                OverflowPolicy::BackPressure { size_bytes: estimate_executed_bytes(block) }
+            }
             Self::Installed(_) | Self::Checkpoint(_) => OverflowPolicy::BoundedBySender,
         }
     }

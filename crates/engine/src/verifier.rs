@@ -16,7 +16,7 @@ use handoff_types::{
     get_encoded_size,
 };
 
-use crate::{Actor, EngineError, Host, ReplicaInput, VerifierInput};
+use crate::{Actor, EngineError, Host, PayloadInput, ReplicaInput, VerifierInput};
 
 #[derive(Debug, thiserror::Error)]
 pub enum PayloadError {
@@ -37,7 +37,6 @@ pub enum VerificationJob {
         block: Box<Block>,
         state: Option<Arc<EpochState>>,
     },
-    Batches(Vec<Batch<HashedTransaction>>),
     Command {
         peer: PublicKey,
         command: ReconfigurationCommand,
@@ -46,20 +45,14 @@ pub enum VerificationJob {
 }
 
 pub enum VerificationResult {
-    Payload {
-        epoch: Epoch,
-        block_hash: Hash,
-        result: Result<(), PayloadError>,
-    },
-    Batches {
-        valid: Vec<Batch<VerifiedTransaction>>,
-        /// The peer that sent each of the other batches.
-        invalid: Vec<(PublicKey, TransactionError)>,
-    },
-    Command {
-        peer: PublicKey,
-        result: Result<ReconfigurationCommand, CommandError>,
-    },
+    Payload { epoch: Epoch, block_hash: Hash, result: Result<(), PayloadError> },
+    Command { peer: PublicKey, result: Result<ReconfigurationCommand, CommandError> },
+}
+
+pub struct VerifiedBatches {
+    pub valid: Vec<Batch<VerifiedTransaction>>,
+    /// The peer that sent each of the other batches.
+    pub invalid: Vec<(PublicKey, TransactionError)>,
 }
 
 pub(crate) struct Verifier {
@@ -82,7 +75,6 @@ impl Verifier {
                     result,
                 }
             }
-            VerificationJob::Batches(batches) => self.verify_batches(batches),
             VerificationJob::Command { peer, command, state } => VerificationResult::Command {
                 peer,
                 result: verify_command(&state, &command).map(|()| command),
@@ -90,7 +82,7 @@ impl Verifier {
         }
     }
 
-    fn verify_batches(&mut self, mut batches: Vec<Batch<HashedTransaction>>) -> VerificationResult {
+    fn verify_batches(&mut self, mut batches: Vec<Batch<HashedTransaction>>) -> VerifiedBatches {
         let groups = batches.iter_mut().map(|batch| std::mem::take(&mut batch.transactions));
         let results = self.transactions.verify_groups(groups.collect());
         let (mut valid, mut invalid) = (Vec::new(), Vec::new());
@@ -100,7 +92,7 @@ impl Verifier {
                 Err(error) => invalid.push((lane_id.0.peer, error)),
             }
         }
-        VerificationResult::Batches { valid, invalid }
+        VerifiedBatches { valid, invalid }
     }
 
     fn verify_payload(
@@ -137,8 +129,12 @@ impl Actor for Verifier {
         input: VerifierInput,
         host: &mut dyn Host,
     ) -> Result<(), EngineError> {
-        let VerifierInput::Verify(job) = input;
-        host.post(ReplicaInput::Verified(self.run_job(job)));
+        match input {
+            VerifierInput::Verify(job) => host.post(ReplicaInput::Verified(self.run_job(job))),
+            VerifierInput::VerifyBatches(batches) => {
+                host.post(PayloadInput::Verified(self.verify_batches(batches)))
+            }
+        }
         Ok(())
     }
 

@@ -13,14 +13,14 @@ use crate::{Item, Mempool};
 
 /// Counts this process's barriers, from 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct BarrierIndex(u64);
+pub(crate) struct BarrierIndex(u64);
 
 /// One of this node's barriers.
 #[derive(Clone, Copy)]
-pub struct OwnBarrier {
-    pub index: BarrierIndex,
+struct OwnBarrier {
+    index: BarrierIndex,
     /// The last read that arrived before the barrier was sampled.
-    pub last_read_id: Option<u64>,
+    last_read_id: Option<u64>,
     barrier: Barrier,
 }
 
@@ -37,7 +37,7 @@ pub struct Barriers {
 
 impl Barriers {
     /// Returns the index of the first barrier that will be sampled after this call.
-    pub fn request_barrier(&mut self) -> BarrierIndex {
+    pub(crate) fn request_barrier(&mut self) -> BarrierIndex {
         self.is_requested = true;
         self.next_index
     }
@@ -49,10 +49,6 @@ impl Barriers {
 
     pub(crate) fn is_complete(&self, index: BarrierIndex) -> bool {
         Some(index) <= self.completed_index
-    }
-
-    pub fn has_outstanding(&self) -> bool {
-        self.is_requested || !self.outstanding.is_empty()
     }
 }
 
@@ -82,18 +78,25 @@ impl Mempool {
         barriers.is_requested.then_some(barriers.next_sample_at)
     }
 
-    /// Returns the newest of this node's barriers in `committed`, which completes the older ones.
+    /// Completes this node's barriers up to the newest in `committed`, and returns their last read.
     pub(crate) fn complete_barriers(
         &mut self,
         committed: &[Barrier],
         now: Duration,
-    ) -> Option<OwnBarrier> {
+    ) -> Option<u64> {
         let outstanding = &mut self.barriers.outstanding;
         let index = outstanding.iter().rposition(|own| committed.contains(&own.barrier));
         let completed: Vec<_> = outstanding.drain(..index.map_or(0, |index| index + 1)).collect();
         for barrier in completed.iter().map(|own| &own.barrier).chain(committed) {
             self.stream.remove_item(&ItemId::from(*barrier), now);
         }
-        completed.last().copied().inspect(|own| self.barriers.completed_index = Some(own.index))
+        let newest = completed.last()?;
+        self.barriers.completed_index = Some(newest.index);
+        newest.last_read_id
+    }
+
+    /// Adds a barrier whose commit the caller detects itself.
+    pub fn add_nonce(&mut self, nonce: Barrier, now: Duration) {
+        self.stream.add_item(Item::Barrier(nonce), false, now);
     }
 }

@@ -7,14 +7,6 @@ use handoff_types::PublicKey;
 
 use crate::{Class, FlowTuning};
 
-/// Whose budget a peer's messages count against. Identities are free, so all peers outside the
-/// validator sets share one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Source {
-    Validator(PublicKey),
-    Other,
-}
-
 /// What a peer asks this node to do with a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Purpose {

@@ -24,7 +24,7 @@ impl BlockArrivals {
 }
 
 /// What consensus allows the present leader.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct InclusionBound {
     /// The time from a direct send to the arrival of a block with the item.
     pub timeout: Duration,

@@ -24,8 +24,9 @@ use handoff_types::{
     ChainId, Epoch, Outcome, Position, PublicKey, Transaction, TransactionId, VerifiedTransaction,
 };
 
-pub use barriers::{BarrierIndex, Barriers, OwnBarrier};
-pub use fair_queue::{LaneId, Purpose, Route, Source};
+use barriers::BarrierIndex;
+pub use barriers::Barriers;
+pub use fair_queue::{LaneId, Purpose, Route};
 pub use inclusion::{BlockArrivals, InclusionBound, InclusionTimer, Lateness};
 pub use intake::{Batch, Intake};
 pub use item::{Class, Item, Segment};

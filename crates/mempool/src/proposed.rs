@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use handoff_types::Header;
+use handoff_types::{Header, ReconfigurationCommand};
 
 use crate::Item;
 use crate::item::ItemId;
@@ -14,6 +14,7 @@ const MAX_ID_COUNT: usize = 1 << 19;
 
 pub(crate) struct ProposedBlock {
     pub header: Header,
+    pub command: Option<ReconfigurationCommand>,
     pub arrived_at: Duration,
     pub ids: Vec<ItemId>,
     /// The items that the block took from this node's queue, which return if it is orphaned.
@@ -34,6 +35,10 @@ impl ProposedBlocks {
 
     pub fn has_block(&self, header: &Header) -> bool {
         self.blocks.iter().any(|block| block.header == *header)
+    }
+
+    pub fn iter_commands(&self) -> impl Iterator<Item = &ReconfigurationCommand> {
+        self.blocks.iter().filter_map(|block| block.command.as_ref())
     }
 
     pub fn has_room(&self) -> bool {

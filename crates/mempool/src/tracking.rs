@@ -3,11 +3,13 @@
 
 use std::time::Duration;
 
-use handoff_types::{Block, Epoch, LogEntry, PublicKey, Round, TransactionId};
+use handoff_types::{
+    Block, Epoch, LogEntry, PublicKey, ReconfigurationCommand, Round, TransactionId,
+};
 
 use crate::item::ItemId;
 use crate::proposed::ProposedBlock;
-use crate::{Conditions, Mempool, OwnBarrier, Purpose, Resolution, Route};
+use crate::{Conditions, Mempool, Purpose, Resolution, Route};
 
 /// The items of orphaned blocks return on this route, whose identity no peer can prove.
 const ORPHAN_ROUTE: Route =
@@ -34,9 +36,19 @@ impl Mempool {
         let ids = barrier_ids.chain(ids.into_iter().map(ItemId::from));
         let mut held_items = Vec::new();
         let ids = ids.inspect(|id| held_items.extend(self.queue.remove_item(id))).collect();
-        let block = ProposedBlock { header: header.clone(), arrived_at: now, ids, held_items };
+        let block = ProposedBlock {
+            header: header.clone(),
+            command: payload.command.clone(),
+            arrived_at: now,
+            ids,
+            held_items,
+        };
         self.proposed.add_block(block);
         self.stream.acknowledge_items(|id| self.proposed.contains(id), now);
+    }
+
+    pub fn iter_proposed_commands(&self) -> impl Iterator<Item = &ReconfigurationCommand> {
+        self.proposed.iter_commands()
     }
 
     /// Only `blocks` count as proposed from now on, and the items of all others return.
@@ -61,14 +73,14 @@ impl Mempool {
     }
 
     /// Resolves what an executed block settles. `entries` are those that it added to the log.
-    /// Returns the newest of this node's barriers in it. [`Mempool::follow_state`] must follow the
+    /// Returns the id of the last read that it completes. [`Mempool::follow_state`] must follow the
     /// last of consecutive calls.
     pub fn record_commit<'a>(
         &mut self,
         Block { header, payload }: &Block,
         entries: impl Iterator<Item = (&'a TransactionId, &'a LogEntry)>,
         now: Duration,
-    ) -> Option<OwnBarrier> {
+    ) -> Option<u64> {
         let last = (header.epoch, header.round);
         let mut settled = self.proposed.remove_blocks(|other| (other.epoch, other.round) <= last);
         let proposal = settled.iter_mut().find(|block| block.header == *header);
@@ -111,8 +123,7 @@ impl Mempool {
         self.stream.evict_all_invalid(conditions.state, conditions.now);
         let settled = self.proposed.remove_blocks(|header| (header.epoch, header.round) <= head);
         self.return_items(settled, conditions);
-        if self.barriers.has_outstanding() {
-            self.barriers.request_barrier();
-        }
+        // The skipped blocks may have had the outstanding barriers.
+        self.barriers.request_barrier();
     }
 }

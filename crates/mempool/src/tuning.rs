@@ -27,6 +27,14 @@ pub struct FlowTuning {
     pub initial_unstaked_allowance: usize,
     /// A verification job of this many items takes about 3 ms.
     pub max_job_length: usize,
+    /// This many jobs keep the verifier busy while the payload actor builds a full block.
+    pub max_job_count: usize,
+    /// A payload goes inside its proposal while the leader sends at most this many bytes in all,
+    /// which takes 4 ms at 1 Gbit/s.
+    pub max_inline_bytes: usize,
+    /// The limit of a block's size times the number of validators. It keeps a commit short if all
+    /// copies of the block execute on the same cores.
+    pub max_replicated_bytes: usize,
     /// A node's queue counts as full once its oldest unsent transfer has waited this long. A leader
     /// change takes less, so it causes no refusal.
     pub max_queue_delay: Duration,
@@ -55,6 +63,9 @@ impl FlowTuning {
         unstaked_share_divisor: 4,
         initial_unstaked_allowance: 64,
         max_job_length: 512,
+        max_job_count: 12,
+        max_inline_bytes: 512 << 10,
+        max_replicated_bytes: usize::MAX,
         max_queue_delay: Duration::from_secs(1),
         batch_delay_per_item: Duration::from_micros(100),
         max_batch_delay: Duration::from_millis(15),
@@ -64,6 +75,16 @@ impl FlowTuning {
         max_barrier_count: 256,
     }
     .assert_valid();
+
+    /// Processes that share cores have no link to fill, but pay for every copy of a block together.
+    pub fn new(has_shared_cores: bool) -> Self {
+        match has_shared_cores {
+            true => {
+                Self { max_inline_bytes: 32 << 20, max_replicated_bytes: 24 << 20, ..Self::DEFAULT }
+            }
+            false => Self::DEFAULT,
+        }
+    }
 
     /// Panics if the numbers contradict each other. For a constant, that is a compile error.
     pub const fn assert_valid(self) -> Self {

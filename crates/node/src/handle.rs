@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use handoff_chain::Snapshot;
 use handoff_dkg::DkgStatus;
-use handoff_engine::{ReplicaInput, ReplicaStatus};
+use handoff_engine::{PayloadInput, ReplicaStatus};
 use handoff_network::Network;
 use handoff_remote_signer::RemoteSigner;
 use handoff_storage::{AccountIndex, Storage};
@@ -67,20 +67,20 @@ struct Reads {
     waiters: VecDeque<(u64, oneshot::Sender<Snapshot>)>,
 }
 
-/// The clients that wait for the replica.
+/// The clients that wait for the payload actor.
 pub(crate) struct Clients {
-    replica: Arc<Mailbox<ReplicaInput>>,
+    payload: Arc<Mailbox<PayloadInput>>,
     pub submissions: Submissions,
     reads: Mutex<Reads>,
 }
 
 impl Clients {
     pub(crate) fn new(
-        replica: Arc<Mailbox<ReplicaInput>>,
+        payload: Arc<Mailbox<PayloadInput>>,
         max_pending_transactions: usize,
     ) -> Self {
         let submissions = Submissions::new(max_pending_transactions);
-        Self { replica, submissions, reads: Mutex::default() }
+        Self { payload, submissions, reads: Mutex::default() }
     }
 
     pub(crate) fn finish_reads(&self, last_read_id: u64, snapshot: &Snapshot) {
@@ -119,7 +119,7 @@ impl Node {
     ) -> Arc<Submission> {
         let submission = self.clients.submissions.add_submission(&mut transactions, &self.metrics);
         if !transactions.is_empty() {
-            self.clients.replica.push(ReplicaInput::Submit(transactions));
+            self.clients.payload.push(PayloadInput::Submit(transactions));
         }
         submission
     }
@@ -142,7 +142,7 @@ impl Node {
             let read_id = reads.last_read_id;
             reads.waiters.push_back((read_id, waiter));
             // Posting under the lock keeps the ids increasing.
-            self.clients.replica.push(ReplicaInput::Read { read_id });
+            self.clients.payload.push(PayloadInput::Read { read_id });
         }
         let result = tokio::time::timeout(timeout, receiver).await;
         result.ok().and_then(Result::ok).ok_or(ReadError::Timeout)

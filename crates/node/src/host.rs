@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use handoff_engine::{
     Actor, ActorId, ActorInput, ArchiveInput, EngineError, ExecutorInput, Host, Input,
-    JournalInput, KeysInput, Notification, ReplicaInput, Resolution, SnapshotsInput, SyncInput,
-    VerifierInput,
+    JournalInput, KeysInput, Notification, PayloadInput, ReplicaInput, Resolution, SnapshotsInput,
+    SyncInput, VerifierInput,
 };
 use handoff_network::{Event, Network, Permit};
 use handoff_types::{Channel, PeerSource, PublicKey, Time, TransactionId, Transport};
+use parking_lot::Mutex;
 
 use crate::NodeHandle;
 use crate::mailbox::{Batch, Mailbox};
@@ -29,6 +30,9 @@ pub(crate) struct Mailboxes {
     pub sync: Arc<Mailbox<SyncInput>>,
     pub verifier: Arc<Mailbox<VerifierInput>>,
     pub executor: Arc<Mailbox<ExecutorInput>>,
+    pub payload: Arc<Mailbox<PayloadInput>>,
+    /// The replica and the payload actor each see some stages of a transaction.
+    tracer: Arc<Mutex<StageTracer>>,
 }
 
 impl Mailboxes {
@@ -42,6 +46,7 @@ impl Mailboxes {
             Input::Sync(input) => self.sync.push_with_permit(input, permit),
             Input::Verifier(input) => self.verifier.push_with_permit(input, permit),
             Input::Executor(input) => self.executor.push_with_permit(input, permit),
+            Input::Payload(input) => self.payload.push_with_permit(input, permit),
         }
     }
 
@@ -59,22 +64,24 @@ pub(crate) struct NodeHost {
     node: NodeHandle,
     network: Network,
     mailboxes: Mailboxes,
-    /// Only the replica has one.
-    tracer: Option<StageTracer>,
+    actor_id: ActorId,
 }
 
 impl NodeHost {
-    pub(crate) fn new(node: &NodeHandle, mailboxes: &Mailboxes) -> Self {
+    pub(crate) fn new(node: &NodeHandle, mailboxes: &Mailboxes, actor_id: ActorId) -> Self {
         Self {
             node: node.clone(),
             network: node.network.clone(),
             mailboxes: mailboxes.clone(),
-            tracer: None,
+            actor_id,
         }
     }
 
     fn trace_step(&mut self, input: Option<&dyn Any>) {
-        let Some(tracer) = &mut self.tracer else { return };
+        if self.actor_id != ActorId::Replica {
+            return;
+        }
+        let mut tracer = self.mailboxes.tracer.lock();
         tracer.step_started_at = self.node.clock.started_at.elapsed();
         if let Some(input) = input.and_then(<dyn Any>::downcast_ref) {
             tracer.record_input(input);
@@ -87,7 +94,7 @@ impl NodeHost {
         let list_stages = |(id, resolution): &(TransactionId, Resolution)| {
             let Resolution::Committed { position, .. } = resolution else { return None };
             let submitted_at = node.clients.submissions.find_submission_time(id)? - started_at;
-            self.tracer.as_ref()?.list_stages(*position, submitted_at, started_at.elapsed())
+            self.mailboxes.tracer.lock().list_stages(*position, submitted_at, started_at.elapsed())
         };
         let stages = resolutions.iter().step_by(step).filter_map(list_stages).flatten();
         stages.for_each(|stage| node.metrics.record_stage(stage));
@@ -99,7 +106,6 @@ impl NodeHost {
         mailbox: &Mailbox<T>,
         actor: &mut dyn Actor<Input = T>,
     ) -> Result<(), EngineError> {
-        self.tracer = (T::ACTOR_ID == ActorId::Replica).then(StageTracer::default);
         let mut batch = Batch::new();
         let mut deadline = actor.poll(&mut self)?;
         loop {
@@ -146,8 +152,9 @@ impl Host for NodeHost {
     }
 
     fn post_input(&mut self, input: Input) {
-        if let Some(tracer) = &mut self.tracer
-            && let Some(stage) = tracer.record_output(&input, self.node.get_time())
+        if matches!(self.actor_id, ActorId::Replica | ActorId::Payload)
+            && let Some(stage) =
+                self.mailboxes.tracer.lock().record_output(&input, self.node.get_time())
         {
             self.node.metrics.record_stage(stage);
         }
@@ -155,7 +162,9 @@ impl Host for NodeHost {
     }
 
     fn is_storage_backlogged(&self) -> bool {
-        self.mailboxes.journal.is_backlogged() || self.mailboxes.archive.is_backlogged()
+        self.mailboxes.journal.is_backlogged()
+            || self.mailboxes.archive.is_backlogged()
+            || self.mailboxes.payload.is_backlogged()
     }
 
     fn notify(&mut self, notification: Notification) {
@@ -186,7 +195,7 @@ impl Host for NodeHost {
             }
             Notification::Peers(peers) => self.network.set_peers(peers),
             Notification::ReplicaStatus(status) => {
-                self.tracer.iter_mut().for_each(|tracer| tracer.own_index = status.own_index);
+                self.mailboxes.tracer.lock().own_index = status.own_index;
                 node.signer.as_ref().inspect(|signer| signer.follow_state(&status.view));
                 if let Some(previous) = &*latest.replica_status.borrow() {
                     node.metrics.record_progress(previous, &status);

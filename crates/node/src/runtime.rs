@@ -137,7 +137,7 @@ pub fn run_application_node<A: Application>(
         storage,
         latest: Latest::default(),
         metrics: Metrics::default(),
-        clients: Clients::new(mailboxes.replica.clone(), config.limits.max_pending_transactions),
+        clients: Clients::new(mailboxes.payload.clone(), config.limits.max_pending_transactions),
         clock,
         signer,
     });
@@ -152,7 +152,7 @@ pub fn run_application_node<A: Application>(
         (node.network.get_local_address(), api_listener.local_addr()?);
     tracing::info!(%listen_address, %api_address, version = env!("CARGO_PKG_VERSION"), "started");
 
-    let Actors { replica, journal, archive, snapshots, keys, sync, verifier, executor } =
+    let Actors { replica, journal, archive, snapshots, keys, sync, verifier, executor, payload } =
         (hooks.wrap_actors)(actors, &keyring);
     let launcher =
         Launcher { node: &node, mailboxes: &mailboxes, failures: &failures, is_cpu_bound };
@@ -162,6 +162,7 @@ pub fn run_application_node<A: Application>(
     launcher.spawn_actor(archive, &mailboxes.archive)?;
     launcher.spawn_actor(snapshots, &mailboxes.snapshots)?;
     launcher.spawn_actor(keys, &mailboxes.keys)?;
+    launcher.spawn_actor(payload, &mailboxes.payload)?;
     launcher.spawn_actor(verifier, &mailboxes.verifier)?;
     let sync_thread = launcher.spawn_actor(sync, &mailboxes.sync)?;
     publish_identities(&node, &keyring);
@@ -336,7 +337,8 @@ impl Launcher<'_> {
         mut actor: BoxedActor<T>,
         mailbox: &Arc<Mailbox<T>>,
     ) -> Task {
-        let (host, mailbox) = (NodeHost::new(self.node, self.mailboxes), mailbox.clone());
+        let (host, mailbox) =
+            (NodeHost::new(self.node, self.mailboxes, T::ACTOR_ID), mailbox.clone());
         let has_idle_priority =
             self.is_cpu_bound && matches!(T::ACTOR_ID, ActorId::Keys | ActorId::Snapshots);
         Box::new(move || {

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use handoff_chain::ExecutedBlock;
 use handoff_engine::{
-    ArchiveInput, Input, JournalInput, ReplicaInput, VerificationJob, VerificationResult,
-    VerifierInput,
+    ArchiveInput, ExecutorInput, Input, JournalInput, ReplicaInput, VerificationJob,
+    VerificationResult, VerifierInput,
 };
 use handoff_storage::JournalRecord;
 use handoff_types::{
@@ -91,7 +91,7 @@ impl StageTracer {
 
     fn record_execution(&mut self, executed: &ExecutedBlock, now: Duration) -> Option<Stage> {
         let block = self.blocks.iter_mut().find(|block| block.hash == executed.head.block_hash)?;
-        (block.committed_at, block.executed_at) = (self.step_started_at, now);
+        block.executed_at = now;
         let (first, last) = executed.entries.first().zip(executed.entries.last())?;
         block.positions = Some((first.position, last.position));
         let (id, arrived_at) = self.arrival?;
@@ -128,7 +128,7 @@ impl StageTracer {
             Input::Verifier(VerifierInput::Verify(VerificationJob::Payload { block, .. })) => {
                 self.record_header(&block.header, now);
             }
-            Input::Verifier(VerifierInput::Verify(VerificationJob::Batches(batches))) => {
+            Input::Verifier(VerifierInput::VerifyBatches(batches)) => {
                 let transaction = batches.first()?.transactions.first()?;
                 self.arrival.get_or_insert((transaction.get_id(), now.monotonic));
             }
@@ -140,6 +140,13 @@ impl StageTracer {
                             self.record_votes(safety, *sync_id, now.monotonic);
                         }
                         _ => {}
+                    }
+                }
+            }
+            Input::Executor(ExecutorInput::Execute(blocks)) => {
+                for block in blocks {
+                    if let Some(block) = self.find_block(block.header.compute_hash()) {
+                        block.committed_at = now.monotonic;
                     }
                 }
             }

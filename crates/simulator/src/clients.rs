@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use handoff_engine::{ReplicaInput, Resolution};
+use handoff_engine::{PayloadInput, Resolution};
 use handoff_types::*;
 
 use crate::chain::GENESIS_TIME_MS;
@@ -96,7 +96,7 @@ impl Simulation {
 
     /// Submits `transactions` to `node` once.
     pub fn submit_transactions(&mut self, node: NodeIndex, transactions: Vec<VerifiedTransaction>) {
-        self.post_input(node, ReplicaInput::Submit(transactions));
+        self.post_input(node, PayloadInput::Submit(transactions));
     }
 
     /// Submits `count` transfers to `node` at once, and never again. Some fail or expire early.
@@ -119,7 +119,7 @@ impl Simulation {
         let process = self.nodes[node].process.as_mut()?;
         let read_id = process.read_heights.len() as u64;
         process.read_heights.push(height);
-        self.post_input(node, ReplicaInput::Read { read_id });
+        self.post_input(node, PayloadInput::Read { read_id });
         Some(read_id)
     }
 
@@ -130,7 +130,7 @@ impl Simulation {
 
     fn submit_to_any_node(&mut self, transaction: VerifiedTransaction) {
         let node = self.randomness.sample_index(self.nodes.len());
-        self.post_input(node, ReplicaInput::Submit(vec![transaction]));
+        self.post_input(node, PayloadInput::Submit(vec![transaction]));
     }
 
     pub(crate) fn send_request(&mut self) {

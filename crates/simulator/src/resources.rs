@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use handoff_crypto::{VerificationWork, measure_verification_work};
-use handoff_engine::{ActorId, Input, KeysInput, ReplicaInput, SyncInput};
+use handoff_engine::{ActorId, Input, KeysInput, PayloadInput, ReplicaInput, SyncInput};
 
 use crate::memory::MemoryMeter;
 use crate::violation::require;
@@ -29,6 +29,7 @@ pub(crate) struct ResourceMeter {
 /// Copies a peer's message, so that its bytes count if the actor keeps them.
 pub(crate) fn copy_message_bytes(mut input: Input) -> Input {
     if let Input::Replica(ReplicaInput::Message { bytes, .. })
+    | Input::Payload(PayloadInput::Message { bytes, .. })
     | Input::Keys(KeysInput::Message { bytes, .. })
     | Input::Sync(SyncInput::Message { bytes, .. }) = &mut input
     {

@@ -9,7 +9,7 @@ use handoff_consensus::TuningProfile;
 use handoff_dkg::{Envelope, Message as KeyMessage};
 use handoff_engine::{
     Actor, ActorInput, Actors, BoxedActor, EngineError, Host, Input, KeysInput, Message,
-    Notification, ReplicaInput, ReplicaStatus, SyncInput,
+    Notification, PayloadInput, ReplicaInput, ReplicaStatus, SyncInput,
 };
 use handoff_signer::Keyring;
 use handoff_types::{Channel, EpochState, Peer, PublicKey, Time, Transport, decode};
@@ -282,6 +282,15 @@ impl NetworkInput for ReplicaInput {
     }
 }
 
+impl NetworkInput for PayloadInput {
+    const CHANNEL: Channel = Channel::Consensus;
+
+    fn get_message(&self) -> Option<(&Peer, &[u8])> {
+        let Self::Message { peer, bytes } = self else { return None };
+        Some((peer, bytes))
+    }
+}
+
 impl NetworkInput for SyncInput {
     const CHANNEL: Channel = Channel::Sync;
 
@@ -315,6 +324,12 @@ pub(super) fn wrap_actors(
     Actors {
         replica: Box::new(FaultyActor::new(
             actors.replica,
+            control.clone(),
+            keyring.clone(),
+            tuning,
+        )),
+        payload: Box::new(FaultyActor::new(
+            actors.payload,
             control.clone(),
             keyring.clone(),
             tuning,

@@ -298,10 +298,9 @@ impl Consensus {
         Some(&self.router.find_route(self.leadership.get_next_round())?.routing)
     }
 
-    /// Lists the validators through which `member` sends its stream to the proposers.
-    pub fn list_gateways(&self, member: ValidatorIndex) -> Vec<ValidatorIndex> {
-        let group = self.get_routing().and_then(|routing| routing.find_group(member));
-        group.map(|group| group.aggregators.clone()).unwrap_or_default()
+    /// Lists the groups of the newest routing. Their aggregators are also their gateways.
+    pub fn list_vote_groups(&self) -> Vec<crate::VoteGroup> {
+        self.get_routing().map(|routing| routing.groups.clone()).unwrap_or_default()
     }
 
     /// Whether the validator has taken part in consensus within a commit timeout.

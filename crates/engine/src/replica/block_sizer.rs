@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use handoff_mempool::FlowTuning;
 
-pub(super) const MIN_CONTENT_BYTES: usize = FlowTuning::DEFAULT.min_block_bytes;
+const MIN_CONTENT_BYTES: usize = FlowTuning::DEFAULT.min_block_bytes;
 const TRANSFER_BYTES: usize = 165;
 const SECOND: Duration = Duration::from_secs(1);
 /// While commits are quick, a burst starts at this rate, which is 38,000 transfers a second.

@@ -10,14 +10,15 @@ use handoff_dissemination::{Event, decompress_payload};
 use handoff_epoch::predict_first_leader;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
-    Barrier, Block, Domain, Hash, Height, Payload, Peer, PublicKey, TransactionId,
-    compute_transfer_time, decode, get_encoded_size,
+    Barrier, Block, Domain, Hash, Height, Payload, Peer, PublicKey, compute_transfer_time, decode,
+    get_encoded_size,
 };
 
 use super::Replica;
-use super::peer_limits::Sender;
 use super::progress::sample_peer;
 use super::proposing::MAX_RELAYED_INLINE_BYTES;
+use crate::payload::ReplicaEvent;
+use crate::penalties::Sender;
 use crate::{Delivery, Host, Message, hash_proposal};
 
 /// Committed blocks stay in memory, up to both limits, for peers that just missed them.
@@ -146,7 +147,7 @@ impl Replica {
         let proposer = Sender::new(Peer::new([member.keys.identity_key]), &live.state);
         let is_direct = sender.peer.get_identities().contains(&proposer.identity);
         let acceptance = live.consensus.screen_header(header);
-        if self.limits.is_penalized(&proposer, now)
+        if self.penalties.is_penalized(&proposer, now)
             || proposal.justification.is_some()
             || (acceptance == Acceptance::Ignored && !is_direct)
         {
@@ -156,7 +157,7 @@ impl Replica {
             // The certificates may be what shows this node who leads.
             for certificate in proposal.certificates.iter().take(2).filter(|_| is_direct) {
                 if let Err(error) = live.consensus.handle_certificate(certificate, now) {
-                    return self.limits.penalize_peer(sender, &error, now);
+                    return self.penalties.penalize_peer(sender, &error, now);
                 }
             }
             let message = Message::SignedProposal { proposal, payload, signature };
@@ -174,11 +175,11 @@ impl Replica {
             && let Err(error) = verify_relayed(&proposal, &payload, &proposer.identity, &signature)
         {
             sender_index.into_iter().for_each(|index| live.consensus.distrust_validator(index));
-            return self.limits.penalize_peer(sender, &error, now);
+            return self.penalties.penalize_peer(sender, &error, now);
         }
         if acceptance == Acceptance::Claim {
             if let Err(error) = live.consensus.handle_proposal(&proposal, now) {
-                return self.limits.penalize_peer(&proposer, &error, now);
+                return self.penalties.penalize_peer(&proposer, &error, now);
             }
             let message = Message::SignedProposal { proposal, payload, signature };
             return self.hold_early_message(proposer, message, host);
@@ -193,7 +194,7 @@ impl Replica {
             live.inherited_proposal = relayed.filter(|_| is_standby);
         }
         if let Err(error) = self.receive_proposal(&proposer, proposal, payload, host) {
-            self.limits.penalize_peer(&proposer, &error, now);
+            self.penalties.penalize_peer(&proposer, &error, now);
         }
     }
 
@@ -223,18 +224,13 @@ impl Replica {
             self.epochs.iter_mut().map(|it| it.consensus.core.add_payload(block_hash, &payload));
         let block = results.find_map(Result::transpose).transpose()?;
         drop(results);
-        block.into_iter().for_each(|block| self.record_proposed_block(&block, None, now));
+        block.into_iter().for_each(|block| self.record_proposed_block(&block, now));
         Ok(())
     }
 
-    pub(super) fn record_proposed_block(
-        &mut self,
-        block: &Block,
-        own_ids: Option<Vec<TransactionId>>,
-        now: Duration,
-    ) {
+    pub(super) fn record_proposed_block(&mut self, block: &Block, now: Duration) {
         tracing::trace!(epoch = %block.header.epoch, round = %block.header.round, "has the payload");
-        self.mempool.record_proposal(block, own_ids, now);
+        self.payloads.events.push(ReplicaEvent::Proposed(Box::new(block.clone())));
         self.block_sizer.record_block(block.payload.transactions.len(), now);
         if let Some(switch) = block.payload.get_switch() {
             self.predicted_leader = predict_first_leader(self.get_state(), &block.header, switch);
@@ -250,7 +246,7 @@ impl Replica {
             let Some(live) = self.epochs.find_epoch(block.header.epoch) else { break };
             if live.consensus.add_missing_block(block, now)? {
                 self.assembler.finish_assembly(&block.header.compute_hash());
-                self.record_proposed_block(block, None, now);
+                self.record_proposed_block(block, now);
             }
         }
         Ok(())

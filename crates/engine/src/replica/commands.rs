@@ -7,11 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_epoch::match_command;
-use handoff_mempool::{BlockArrivals, InclusionBound, InclusionTimer, Lateness};
 use handoff_types::{
-    Epoch, EpochState, Landmarks, Phase, Placement, PlacementError, PublicKey,
-    ReconfigurationCommand, RoundTripReport, ValidatorIndex, compute_transfer_time,
-    get_encoded_size,
+    Epoch, EpochState, Landmarks, Phase, Placement, PlacementError, ReconfigurationCommand,
+    RoundTripReport, ValidatorIndex,
 };
 
 /// An epoch's first placement is due this long after its start. The time grows eightfold for each
@@ -26,19 +24,10 @@ const MIN_REPORTED_ABSENCE: Duration = Duration::from_secs(30);
 /// A freeze costs its proposer the term if a third of the stake lacks the plan, so repetitions are rare.
 const FREEZE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
-/// A verified handoff step that has not committed. It is too large and too urgent for a gateway to
-/// verify, so it goes directly to every proposer.
-struct PendingCommand {
-    command: ReconfigurationCommand,
-    informed_proposers: Vec<PublicKey>,
-    /// It runs from the first send on, while the command is in no block.
-    timer: Option<InclusionTimer>,
-    has_appealed: bool,
-}
-
 #[derive(Default)]
 pub(super) struct CommandPool {
-    pending: Option<PendingCommand>,
+    /// It is verified, and has not committed.
+    pub pending: Option<ReconfigurationCommand>,
     /// A recovery plan has asked for an immediate freeze of every earlier epoch.
     pub first_trusted_epoch: Epoch,
     /// The epoch of this node's last proposed freeze, and when it may propose that one again.
@@ -59,73 +48,14 @@ impl CommandPool {
             && match_command(state, command).is_ok()
     }
 
-    /// `command` must be verified.
-    pub fn add_command(&mut self, state: &EpochState, command: ReconfigurationCommand) {
-        if self.is_needed(state, &command) {
-            let informed_proposers = Vec::new();
-            self.pending = Some(PendingCommand {
-                command,
-                informed_proposers,
-                timer: None,
-                has_appealed: false,
-            });
-        }
-    }
-
     /// Drops what the new state no longer accepts.
     pub fn follow_state(&mut self, state: &EpochState) {
-        self.pending.take_if(|pending| match_command(state, &pending.command).is_err());
+        self.pending.take_if(|command| match_command(state, command).is_err());
         let placement_id = (state.get_epoch(), state.get_placement_sequence());
         if std::mem::replace(&mut self.placement_id, placement_id) != placement_id {
             self.reports.clear();
             (self.placement_due_at, self.next_report_at) = (None, Duration::ZERO);
         }
-    }
-
-    pub fn get_pending_command(&self) -> Option<&ReconfigurationCommand> {
-        self.pending.as_ref().map(|pending| &pending.command)
-    }
-
-    /// Returns the command, with those of `proposers` that are due to be sent it.
-    pub fn take_forward(
-        &mut self,
-        proposers: &[PublicKey],
-        now: Duration,
-    ) -> Option<(ReconfigurationCommand, Vec<PublicKey>)> {
-        let pending = self.pending.as_mut()?;
-        pending.timer.get_or_insert(InclusionTimer::new(now));
-        let informed = std::mem::replace(&mut pending.informed_proposers, proposers.to_vec());
-        let recipients: Vec<_> =
-            proposers.iter().filter(|proposer| !informed.contains(proposer)).copied().collect();
-        (!recipients.is_empty()).then(|| (pending.command.clone(), recipients))
-    }
-
-    /// Applies the inclusion bound to the command. `is_proposed` says whether an uncommitted block
-    /// has the step that the phase waits for.
-    pub fn check_inclusion(
-        &mut self,
-        is_proposed: bool,
-        mut bound: InclusionBound,
-        arrivals: BlockArrivals,
-        now: Duration,
-    ) -> Lateness {
-        let Some(pending) = &mut self.pending else { return Lateness::Timely };
-        pending.timer.take_if(|_| is_proposed);
-        let Some(timer) = &mut pending.timer else { return Lateness::Timely };
-        bound.timeout += compute_transfer_time(get_encoded_size(&pending.command));
-        let (is_resend_due, lateness) = timer.assess_delay(Duration::ZERO, bound, arrivals);
-        if is_resend_due {
-            timer.record_resend(now);
-            pending.informed_proposers.clear();
-        }
-        pending.has_appealed &= lateness > Lateness::Timely;
-        lateness
-    }
-
-    /// Returns the command for all validators, once for each leader that omits it.
-    pub fn take_appeal(&mut self) -> Option<ReconfigurationCommand> {
-        let pending = self.pending.as_mut()?;
-        (!std::mem::replace(&mut pending.has_appealed, true)).then(|| pending.command.clone())
     }
 
     /// Whether a validator has long been unreachable, or an earlier placement may need correcting.
@@ -204,7 +134,6 @@ impl CommandPool {
             let placement = Placement::new(state, self.reports.values().cloned());
             ReconfigurationCommand::Placement(Arc::new(placement))
         };
-        self.has_command(state, now)
-            .then(|| self.get_pending_command().cloned().unwrap_or_else(build_placement))
+        self.has_command(state, now).then(|| self.pending.clone().unwrap_or_else(build_placement))
     }
 }

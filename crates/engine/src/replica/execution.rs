@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use handoff_chain::Chain;
 use handoff_consensus::ConsensusError;
-use handoff_mempool::Mempool;
 use handoff_storage::JournalRecord;
 use handoff_types::{Block, CommittedBlocks, PublicKey, Time, get_encoded_size};
 
 use super::Replica;
 use super::epochs::Environment;
+use crate::payload::ReplicaEvent;
 use crate::{
     ArchiveInput, BlockOutcome, ExecutionResult, ExecutorInput, Host, KeysInput,
     MAX_REPLICA_MESSAGE_BYTES, Notification,
@@ -172,30 +172,26 @@ impl Replica {
         if outcomes.is_empty() {
             self.adopt_snapshot(host);
         } else {
-            self.adopt_outcomes(outcomes, host);
+            self.adopt_outcomes(&outcomes, host);
         }
+        // The status has gone out, so that no answer is ahead of the headers that come with it.
+        self.payloads
+            .events
+            .push(ReplicaEvent::Executed { outcomes, chain: Box::new(self.chain.clone()) });
+        self.post_update(host);
         if origin == Origin::Synchronizer {
             self.post_records(None, host);
             self.report_progress(host);
         }
     }
 
-    fn adopt_outcomes(&mut self, outcomes: Vec<BlockOutcome>, host: &mut dyn Host) {
-        let (mut last_read_id, mut previous_state) = (None, self.get_state().clone());
-        for BlockOutcome { block, executed, epoch_state } in &outcomes {
-            let (entries, now) =
-                (executed.ids.iter().zip(&executed.entries), host.get_time().monotonic);
-            if let Some(barrier) = self.mempool.record_commit(block, entries, now) {
-                last_read_id = last_read_id.max(barrier.last_read_id);
-                let follows_switch = previous_state.get_next_epoch().is_some();
-                let consensus = &mut self.epochs.current.consensus;
-                self.recovery.record_barrier(
-                    barrier.index,
-                    follows_switch,
-                    consensus,
-                    &mut self.safety,
-                );
-            }
+    fn adopt_outcomes(&mut self, outcomes: &[BlockOutcome], host: &mut dyn Host) {
+        let mut previous_state = self.get_state().clone();
+        for BlockOutcome { block, executed, epoch_state } in outcomes {
+            let follows_switch = previous_state.get_next_epoch().is_some();
+            let (barriers, consensus) =
+                (&block.payload.barriers, &mut self.epochs.current.consensus);
+            self.recovery.record_barriers(barriers, follows_switch, consensus, &mut self.safety);
             if !Arc::ptr_eq(&previous_state, epoch_state) {
                 // The other actors need the state before a checkpoint or an entry that follows it.
                 host.post(KeysInput::EpochState(epoch_state.clone()));
@@ -209,17 +205,10 @@ impl Replica {
             }
             host.post(ArchiveInput::Executed(executed.clone()));
         }
-        self.use_mempool(host.get_time(), Mempool::follow_state);
-        // The status goes out first, so that no answer is ahead of the headers that come with it.
         self.adopt_chain_state(host);
-        self.notify_resolutions(host);
         outcomes
-            .into_iter()
-            .for_each(|outcome| host.notify(Notification::Executed(outcome.executed)));
-        if let Some(last_read_id) = last_read_id {
-            let snapshot = self.chain.take_snapshot();
-            host.notify(Notification::ReadReady { last_read_id, snapshot });
-        }
+            .iter()
+            .for_each(|outcome| host.notify(Notification::Executed(outcome.executed.clone())));
     }
 
     fn adopt_snapshot(&mut self, host: &mut dyn Host) {
@@ -228,9 +217,8 @@ impl Replica {
         host.post(ArchiveInput::Installed(Box::new(self.chain.take_snapshot())));
         host.post(KeysInput::EpochState(self.chain.get_view().clone()));
         self.adopt_chain_state(host);
-        self.use_mempool(host.get_time(), |mempool, conditions| {
-            mempool.record_snapshot((epoch, head.round), conditions)
-        });
+        // A skipped block may have had the nonce.
+        self.recovery.nonce = None;
     }
 
     fn adopt_chain_state(&mut self, host: &mut dyn Host) {
@@ -245,9 +233,6 @@ impl Replica {
             self.publish_peers(host);
             self.commands.follow_state(&state);
             self.predicted_leader = None;
-            let is_member =
-                |identity: &_| state.iter_sets().any(|set| set.find_identity(identity).is_some());
-            self.limits.retain_validators(is_member);
             self.renew_subscription(host);
         }
         self.update_sync_status(host);

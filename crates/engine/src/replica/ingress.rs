@@ -1,12 +1,11 @@
 //! Decoding peers' messages and routing each to the component that owns it.
 
 use handoff_consensus::{ConsensusError, ConsensusMessage};
-use handoff_mempool::Purpose;
 use handoff_types::{Epoch, Peer, Term, ValidatorIndex, decode};
 
 use super::Replica;
 use super::execution::Origin;
-use super::peer_limits::Sender;
+use crate::penalties::Sender;
 use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message};
 
 /// The followed term and leader of each live epoch. Early messages are retried when it changes.
@@ -15,12 +14,12 @@ pub(super) type Leaderships = [Option<(Epoch, Term, Option<ValidatorIndex>)>; 2]
 impl Replica {
     pub(super) fn handle_bytes(&mut self, peer: Peer, bytes: &[u8], host: &mut dyn Host) {
         let (sender, now) = (Sender::new(peer, self.get_state()), host.get_time().monotonic);
-        if bytes.len() > MAX_REPLICA_MESSAGE_BYTES || self.limits.is_penalized(&sender, now) {
+        if bytes.len() > MAX_REPLICA_MESSAGE_BYTES || self.penalties.is_penalized(&sender, now) {
             return;
         }
         match decode(bytes) {
             Ok(message) => self.handle_message(sender, message, host),
-            Err(error) => self.limits.penalize_peer(&sender, &error, now),
+            Err(error) => self.penalties.penalize_peer(&sender, &error, now),
         }
         self.retry_early_messages(host);
     }
@@ -38,7 +37,7 @@ impl Replica {
             }
             for (sender, message) in self.limits.take_early_messages() {
                 has_retried = true;
-                if !self.limits.is_penalized(&sender, host.get_time().monotonic) {
+                if !self.penalties.is_penalized(&sender, host.get_time().monotonic) {
                     self.handle_message(sender, message, host);
                 }
             }
@@ -83,7 +82,7 @@ impl Replica {
             return;
         }
         if let Err(error) = self.dispatch_message(&sender, message, host) {
-            self.limits.penalize_peer(&sender, &error, now.monotonic);
+            self.penalties.penalize_peer(&sender, &error, now.monotonic);
         }
     }
 
@@ -145,16 +144,6 @@ impl Replica {
                     self.localities.record_anchor(*identity, anchor);
                 }
             }
-            Message::Stream(segment) => {
-                self.receive_segment(sender, Purpose::Propose, segment, host)
-            }
-            Message::GatewayStream(segment) => {
-                self.receive_segment(sender, Purpose::Relay, segment, host)
-            }
-            Message::Appeal(segment) => self.receive_segment(sender, Purpose::Adopt, segment, host),
-            Message::RelayedStreams(segments) if sender.is_validator() => {
-                self.receive_relayed_segments(identity, segments, host)
-            }
             Message::Command(command) if sender.is_validator() => {
                 self.verification.request_command(
                     identity,
@@ -172,12 +161,15 @@ impl Replica {
                     && state.get_validators().find_peer(&sender.peer) == Some(report.reporter)
                     && let Err(error) = self.commands.add_report(state, report, now)
                 {
-                    self.limits.penalize_peer(sender, &error, now);
+                    self.penalties.penalize_peer(sender, &error, now);
                 }
             }
             Message::Shard(_)
             | Message::SignedProposal { .. }
+            | Message::Stream(_)
+            | Message::GatewayStream(_)
             | Message::RelayedStreams(_)
+            | Message::Appeal(_)
             | Message::Proposers(_)
             | Message::Committed(_)
             | Message::Command(_)

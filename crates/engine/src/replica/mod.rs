@@ -1,4 +1,4 @@
-//! The actor on the commit path: it runs consensus and serves clients.
+//! The actor on the commit path: it runs consensus, and connects it to the other actors.
 //!
 //! It never blocks and never touches the disk. Its components own their state and know nothing of
 //! each other, so the methods of [`Replica`] only carry messages and effects between them.
@@ -8,11 +8,10 @@ mod blocks;
 mod commands;
 mod epochs;
 mod execution;
-mod forwarding;
-mod gateway;
 mod ingress;
 mod measurement;
 mod observers;
+mod payloads;
 mod peer_limits;
 mod progress;
 mod proposing;
@@ -20,16 +19,17 @@ mod recovery;
 mod verification;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use handoff_chain::ChainReader;
 use handoff_consensus::Effect;
 use handoff_dissemination::{Assembler, Fetcher, Localities};
-use handoff_mempool::{FlowTuning, Mempool};
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_storage::JournalRecord;
 use handoff_types::{Block, EpochState, GenesisSpec, PublicKey, Randomness, SafetyRecord};
 
+use crate::penalties::Penalties;
 use crate::{
     Actor, EngineError, Host, JournalInput, KeysInput, Message, Options, ReplicaInput, SyncInput,
 };
@@ -48,16 +48,16 @@ pub(crate) struct Replica {
     chain: ChainReader,
     epochs: LiveEpochs,
     safety: SafetyRules,
-    mempool: Mempool,
     assembler: Assembler,
     fetcher: Fetcher,
     localities: Localities,
     block_sizer: block_sizer::BlockSizer,
     commands: commands::CommandPool,
     execution: execution::ExecutionQueue,
-    forwarder: forwarding::Forwarder,
+    payloads: payloads::PayloadLink,
     limits: peer_limits::PeerLimits,
     observers: observers::Observers,
+    penalties: Penalties,
     progress: progress::Progress,
     recent_blocks: blocks::RecentBlocks,
     recovery: recovery::Recovery,
@@ -66,6 +66,8 @@ pub(crate) struct Replica {
     leaderships: ingress::Leaderships,
     /// The first leader of the next epoch, if the uncommitted switch commits.
     predicted_leader: Option<PublicKey>,
+    /// The payload actor's gauge of the transactions that clients wait for.
+    pub pending_count: Arc<AtomicUsize>,
     /// Records that the next post to the journal carries.
     unposted_records: Vec<JournalRecord>,
     next_tick_at: Option<Duration>,
@@ -91,11 +93,6 @@ impl Replica {
         commands.follow_state(chain.get_view());
         let epochs = LiveEpochs::new(&chain, blocks, options.has_shared_cores, environment);
         Self {
-            mempool: Mempool::new(
-                spec.get_chain_id(),
-                options.max_pending_transactions,
-                FlowTuning::DEFAULT,
-            ),
             fetcher: Fetcher::new(epochs.current.consensus.get_tuning().stage_margin / 4),
             epochs,
             verification: Default::default(),
@@ -111,9 +108,11 @@ impl Replica {
             localities: Default::default(),
             block_sizer: Default::default(),
             execution: Default::default(),
-            forwarder: Default::default(),
+            payloads: Default::default(),
+            pending_count: Arc::default(),
             limits: Default::default(),
             observers: Default::default(),
+            penalties: Default::default(),
             progress: Default::default(),
             recent_blocks: Default::default(),
             leaderships: Default::default(),
@@ -140,10 +139,9 @@ impl Replica {
     }
 
     /// Runs consensus, proposals and execution until none has more to do. Returns when the next
-    /// proposal or forward is due.
-    fn drive_consensus(&mut self, host: &mut dyn Host) -> [Option<Duration>; 2] {
+    /// proposal is due.
+    fn drive_consensus(&mut self, host: &mut dyn Host) -> Option<Duration> {
         loop {
-            self.check_inclusion(host);
             for live in self.epochs.iter_mut() {
                 live.consensus.is_storage_backlogged = host.is_storage_backlogged();
                 let get_round_trip = live.bind_round_trips(host);
@@ -156,12 +154,11 @@ impl Replica {
             }
             self.verification.request_payloads(&mut self.epochs, &self.commands, host);
             let has_retried = self.retry_early_messages(host);
-            let forward_deadline = self.forward_to_proposers(host);
             if let Err(proposal_deadline) = self.propose_if_due(host)
                 && !self.start_execution(host)
                 && !has_retried
             {
-                return [proposal_deadline, forward_deadline];
+                return proposal_deadline;
             }
         }
     }
@@ -187,7 +184,7 @@ impl Replica {
             }
         }
         if has_left_branch {
-            self.follow_branch(host);
+            self.follow_branch();
         }
     }
 
@@ -205,7 +202,7 @@ impl Replica {
         self.probe_peers(host);
         self.renew_subscription(host);
         self.limits.start_tick(now);
-        self.mempool.intake.retain_allowances(|peer| host.is_connected(peer));
+        self.penalties.remove_expired(&self.epochs.current.state, now);
         self.assembler.remove_expired_shards(now);
         if now >= self.next_measurement_at {
             self.next_measurement_at = now + measurement::MEASUREMENT_INTERVAL;
@@ -215,7 +212,7 @@ impl Replica {
 
     fn set_keyring(&mut self, keyring: Keyring, host: &mut dyn Host) {
         if self.safety.set_keys(&keyring.iter_identities().collect::<Vec<_>>()) {
-            self.recovery.first_nonce_index = self.mempool.barriers.request_barrier();
+            self.recovery.nonce = None;
         }
         for live in self.epochs.iter_mut() {
             live.consensus.set_membership(keyring.find_membership(live.state.get_validators()));
@@ -238,18 +235,10 @@ impl Actor for Replica {
     ) -> Result<(), EngineError> {
         match input {
             ReplicaInput::Message { peer, bytes } => self.handle_bytes(peer, &bytes, host),
-            ReplicaInput::Submit(transactions) => {
-                self.update_sync_status(host);
-                self.use_mempool(host.get_time(), |mempool, it| {
-                    mempool.submit_transactions(transactions, it)
-                });
-            }
-            ReplicaInput::Read { read_id } => self.mempool.barriers.add_read(read_id),
+            ReplicaInput::Payload(event) => self.receive_payload_event(event),
             ReplicaInput::Synced { sync_id } => self.safety.complete_sync(sync_id),
             ReplicaInput::Verified(result) => self.receive_verification(result, host),
-            ReplicaInput::Command(command) => {
-                self.commands.add_command(&self.epochs.current.state, command)
-            }
+            ReplicaInput::Command(command) => self.add_command(command),
             ReplicaInput::Executed(result) => self.finish_execution(*result, host),
             ReplicaInput::Blocks(page) => self.execution.add_page(*page, Origin::Synchronizer),
             ReplicaInput::Chain(chain) => self.execution.fetched_chain = Some(chain),
@@ -274,15 +263,9 @@ impl Actor for Replica {
         }
         self.start_execution(host);
         self.recovery.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.progress, now);
-        let [proposal_deadline, forward_deadline] = self.drive_consensus(host);
-        self.notify_resolutions(host);
-        let deadlines = [
-            self.next_tick_at,
-            proposal_deadline,
-            forward_deadline,
-            self.verify_received_items(host),
-            self.fetch_missing_blocks(host),
-        ];
+        let proposal_deadline = self.drive_consensus(host);
+        self.update_payload_actor(host);
+        let deadlines = [self.next_tick_at, proposal_deadline, self.fetch_missing_blocks(host)];
         let consensus_deadlines = self.epochs.iter().map(|live| live.consensus.get_deadline());
         Ok(deadlines.into_iter().chain(consensus_deadlines).flatten().min())
     }

@@ -63,10 +63,6 @@ impl Observers {
         self.upstream.as_ref().map(|upstream| upstream.identity)
     }
 
-    pub fn has_subscriber(&self, peer: &PublicKey) -> bool {
-        self.subscribed_until.contains_key(peer)
-    }
-
     pub fn is_upstream(&self, peer: &Peer) -> bool {
         self.upstream.as_ref().is_some_and(|it| peer.get_identities().contains(&it.identity))
     }
@@ -88,7 +84,7 @@ impl Observers {
         }
     }
 
-    fn list_subscribers(&self) -> Vec<PublicKey> {
+    pub fn list_subscribers(&self) -> Vec<PublicKey> {
         self.subscribed_until.keys().copied().collect()
     }
 

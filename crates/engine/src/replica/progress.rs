@@ -3,12 +3,13 @@
 //! A few missing blocks are fetched by hash. Anything more goes to the synchronizer. What peers
 //! advertise decides whom the synchronizer asks, but never prevents a request.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use handoff_types::{Barrier, Epoch, Hash, Height, PublicKey, Randomness, ValidatorSet};
 
 use super::Replica;
-use super::peer_limits::Sender;
+use crate::penalties::Sender;
 use crate::{Host, KeysInput, Message, Notification, ReplicaStatus, SyncInput};
 
 /// A proposal that is this many blocks ahead is beyond the blocks that peers keep in memory.
@@ -157,9 +158,7 @@ impl Replica {
             && self.progress.last_live_commit_at.is_some_and(|at| now < at + max_age);
         if std::mem::replace(&mut self.progress.is_current, is_current) != is_current {
             tracing::info!(is_current, height = %self.chain.get_head().height, "the sync status changed");
-            if !is_current {
-                self.mempool.report_stale();
-            }
+            self.post_update(host);
         }
         let is_ready = is_current && self.safety.has_recovered_all_keys();
         if std::mem::replace(&mut self.progress.is_ready, is_ready) != is_ready {
@@ -185,7 +184,7 @@ impl Replica {
             is_current: self.progress.is_current,
             last_commit_at: self.progress.last_commit_at,
             peer_height: advertised_height.unwrap_or_default().max(head.height),
-            pending_transaction_count: self.mempool.count_pending(),
+            pending_transaction_count: self.pending_count.load(Ordering::Relaxed),
             timeout_count: self.timeout_count,
             takeover_count: self.takeover_count,
         }));

@@ -5,30 +5,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_consensus::{Proposal, VoteGroup};
+use handoff_consensus::{Proposal, ProposalSlot, VoteGroup};
 use handoff_dissemination::{Broadcast, Localities, compress_payload, plan_broadcast};
+use handoff_epoch::match_command;
+use handoff_mempool::FlowTuning;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
-use handoff_types::{
-    Block, Epoch, Payload, PublicKey, Round, TransactionId, ValidatorIndex, encode,
-    get_encoded_size,
-};
+use handoff_types::{Block, Epoch, PublicKey, Round, ValidatorIndex, encode, get_encoded_size};
 
 use super::Replica;
-use super::block_sizer::MIN_CONTENT_BYTES;
 use super::epochs::LiveEpoch;
+use super::payloads::NextPayload;
+use crate::payload::{BuiltPayload, ReplicaEvent};
 use crate::{Delivery, Host, Message, RelayPlan, hash_proposal};
 
 /// It leaves room for what compression may add.
 const MAX_BLOCK_BYTES: usize = MAX_PAYLOAD_BYTES - (16 << 10);
 /// Odd and even rounds have different relays if a locality has twice this many.
 const RELAYS_PER_ROUND: usize = 12;
-/// Processes that share cores execute all copies of a block on those cores, so they limit the sum of
-/// the copies instead. That keeps a commit short under overload.
-const MAX_SHARED_CORE_CONTENT_BYTES: usize = 24 << 20;
-/// A payload goes inside its proposal while the leader sends at most this many bytes in all,
-/// which takes 4 ms at 1 Gbit/s. Processes on one machine have no link to fill.
-const MAX_INLINE_BYTES: usize = 512 << 10;
-const MAX_SHARED_CORE_INLINE_BYTES: usize = 32 << 20;
 /// An aggregator sends an inline payload to its whole group, which then takes up to 12 ms.
 pub(super) const MAX_RELAYED_INLINE_BYTES: usize = 40 << 10;
 /// The leader serves a smaller group itself.
@@ -40,64 +33,86 @@ impl Replica {
         self.epochs.current.consensus.get_block_bytes() > MAX_RELAYED_INLINE_BYTES
     }
 
-    /// Proposes one block if one is due. Otherwise returns when one will be.
-    pub(super) fn propose_if_due(&mut self, host: &mut dyn Host) -> Result<(), Option<Duration>> {
-        let now = host.get_time().monotonic;
-        let current_epoch = self.get_state().get_epoch();
-        let slot = self.epochs.iter().find_map(|live| {
+    /// Returns the epoch and the slot in which this node may propose, and whether the block may
+    /// have a command.
+    fn find_proposal_slot(&self) -> Option<(Epoch, ProposalSlot, bool)> {
+        let (epoch, slot) = self.epochs.iter().find_map(|live| {
             Some((live.state.get_epoch(), live.consensus.get_proposal_slot(&self.safety)?))
-        });
-        let (epoch, slot) = slot.ok_or(None)?;
-        if now >= slot.busy_at {
-            self.follow_branch(host);
-        }
-        let state = &self.epochs.current.state;
-        let has_command = epoch == current_epoch
+        })?;
+        let accepts_command = epoch == self.get_state().get_epoch()
             && !slot.has_command
-            && !self.execution.has_running_command()
-            && self.commands.has_command(state, now);
-        let due_at =
-            if has_command || self.mempool.has_payload() { slot.busy_at } else { slot.idle_at };
-        if now < due_at {
-            return Err(Some(due_at));
-        }
-        let (mut payload, mut ids) = (Payload::default(), Vec::new());
+            && !self.execution.has_running_command();
+        Some((epoch, slot, accepts_command))
+    }
+
+    /// Proposes an empty block or requests a payload, if one is due. Otherwise returns when it will be.
+    pub(super) fn propose_if_due(&mut self, host: &mut dyn Host) -> Result<(), Option<Duration>> {
+        let (epoch, slot, accepts_command) = self.find_proposal_slot().ok_or(None)?;
+        let (state, now) = (&self.epochs.current.state, host.get_time().monotonic);
+        let has_command = accepts_command && self.commands.has_command(state, now);
         // Under load, the tail's first block takes what is queued, and the next epoch's the rest.
-        let is_idle_tail = slot.is_tail && self.is_loaded() && self.block_sizer.has_just_sent(now);
-        if !slot.must_be_empty && !is_idle_tail {
-            payload.command = has_command.then(|| self.commands.get_command(state, now)).flatten();
-            let commit_delay = slot.oldest_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
-            let content_bytes = self.update_content_limit(commit_delay, now);
-            let max_bytes = (get_encoded_size(&payload) + content_bytes).min(MAX_BLOCK_BYTES);
-            ids = self.mempool.fill_payload(&mut payload, max_bytes);
+        let must_be_empty = slot.must_be_empty
+            || (slot.is_tail && self.is_loaded() && self.block_sizer.has_just_sent(now));
+        let has_items = has_command || self.payloads.has_items;
+        let (due_at, needs_request) = match self.payloads.next_payload {
+            _ if must_be_empty => (slot.busy_at, false),
+            NextPayload::Unrequested if has_items => (slot.busy_at, true),
+            NextPayload::Unrequested => (slot.idle_at, false),
+            // An empty block precedes a late payload, so that no standby takes this node for silent.
+            NextPayload::Requested { at } => {
+                let margin = self.epochs.current.consensus.get_tuning().takeover_margin;
+                (at.max(slot.busy_at) + margin / 2, false)
+            }
+            NextPayload::Built(_) => (slot.busy_at, false),
+        };
+        // With a backlog, nothing is gained by waiting for more items.
+        if needs_request && (now >= due_at || self.payloads.has_backlog) {
+            self.request_payload(&slot, has_command, now);
+        } else if now < due_at {
+            return Err(Some(due_at));
+        } else {
+            let built =
+                (!must_be_empty).then(|| self.take_built_payload(accepts_command)).flatten();
+            self.propose_block(epoch, built.unwrap_or_default(), host);
         }
-        self.propose_block(epoch, Arc::new(payload), ids, host);
         Ok(())
     }
 
-    fn get_shared_core_content_bytes(&self) -> usize {
-        let validator_count = self.get_state().get_validators().get_members().len();
-        (MAX_SHARED_CORE_CONTENT_BYTES / validator_count).clamp(MIN_CONTENT_BYTES, MAX_BLOCK_BYTES)
+    fn request_payload(&mut self, slot: &ProposalSlot, has_command: bool, now: Duration) {
+        let state = &self.epochs.current.state;
+        let command = has_command.then(|| self.commands.get_command(state, now)).flatten();
+        let tuning = FlowTuning::new(self.options.has_shared_cores);
+        let share_bytes = tuning.max_replicated_bytes / state.get_validators().get_members().len();
+        let commit_delay = slot.oldest_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
+        let limit_bytes = self.block_sizer.update_limit(
+            commit_delay,
+            self.get_base_timeout(),
+            now.max(slot.busy_at),
+        );
+        let content_bytes = limit_bytes.min(share_bytes).max(tuning.min_block_bytes);
+        let max_bytes = (get_encoded_size(&command) + content_bytes).min(MAX_BLOCK_BYTES);
+        self.follow_branch();
+        self.payloads.events.push(ReplicaEvent::PayloadRequested { command, max_bytes });
+        self.payloads.next_payload = NextPayload::Requested { at: now };
     }
 
-    /// Returns how many bytes the next block may have besides its command.
-    fn update_content_limit(&mut self, commit_delay: Duration, now: Duration) -> usize {
-        if self.options.has_shared_cores {
-            return self.get_shared_core_content_bytes();
+    /// The payload loses its command if the branch or the phase has changed since the request.
+    fn take_built_payload(&mut self, accepts_command: bool) -> Option<BuiltPayload> {
+        let NextPayload::Built(built) = &mut self.payloads.next_payload else { return None };
+        let mut built = std::mem::take(built);
+        self.payloads.next_payload = NextPayload::Unrequested;
+        let is_valid =
+            |command| accepts_command && match_command(self.get_state(), command).is_ok();
+        if !built.payload.command.as_ref().is_none_or(is_valid) {
+            (Arc::make_mut(&mut built.payload).command, built.compressed) = (None, None);
         }
-        self.block_sizer.update_limit(commit_delay, self.get_base_timeout(), now)
+        Some(built)
     }
 
-    fn propose_block(
-        &mut self,
-        epoch: Epoch,
-        payload: Arc<Payload>,
-        ids: Vec<TransactionId>,
-        host: &mut dyn Host,
-    ) {
+    fn propose_block(&mut self, epoch: Epoch, built: BuiltPayload, host: &mut dyn Host) {
+        let BuiltPayload { payload, compressed, .. } = built;
         let now = host.get_time();
         let live = self.epochs.find_epoch(epoch).expect("the epoch of a proposal slot is live");
-        let has_shared_cores = self.options.has_shared_cores;
         let localities = list_localities(live, &self.localities);
         let proposal =
             live.consensus.propose(payload.clone(), &localities, &live.bind_round_trips(host), now);
@@ -111,8 +126,7 @@ impl Replica {
         let get_stake =
             |peer: &_| validators.find_identity(peer).map(|index| validators[index].stake);
         recipients.sort_by_cached_key(|peer| Reverse(get_stake(peer)));
-        let max_inline_bytes =
-            if has_shared_cores { MAX_SHARED_CORE_INLINE_BYTES } else { MAX_INLINE_BYTES };
+        let max_inline_bytes = FlowTuning::new(self.options.has_shared_cores).max_inline_bytes;
         let payload_bytes = get_encoded_size(&payload);
         let (delivery, shards) = if payload_bytes * (aggregators.len() + recipients.len())
             <= max_inline_bytes
@@ -120,7 +134,7 @@ impl Replica {
         {
             (Delivery::Inline(payload.clone()), Vec::new())
         } else {
-            let compressed = compress_payload(&encode(&payload));
+            let compressed = compressed.unwrap_or_else(|| compress_payload(&encode(&payload)));
             let Broadcast { manifest, shards, .. } =
                 plan_broadcast(header.compute_hash(), compressed, &groups, near_index);
             let plan = RelayPlan::new(&groups, near_index, live.state.get_validators());
@@ -144,7 +158,7 @@ impl Replica {
             .send(&recipients, host);
         shards.into_iter().for_each(|(relays, shard)| Message::Shard(shard).send(&relays, host));
         tracing::trace!(%epoch, round = %header.round, "proposed");
-        self.record_proposed_block(&Block { header, payload }, Some(ids), now.monotonic);
+        self.record_proposed_block(&Block { header, payload }, now.monotonic);
     }
 }
 

@@ -17,7 +17,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use handoff_consensus::Consensus;
-use handoff_mempool::BarrierIndex;
 use handoff_signer::SafetyRules;
 use handoff_types::{Barrier, PublicKey, Randomness, Threshold, ValidatorIndex};
 
@@ -34,8 +33,8 @@ const CHALLENGE_INTERVAL: Duration = Duration::from_millis(400);
 pub(super) struct Recovery {
     pub challenge: Barrier,
     pub started_at: Duration,
-    /// The first barrier that is younger than every key in the key file.
-    pub first_nonce_index: BarrierIndex,
+    /// The barrier that ends the recovery. It is younger than every key in the key file.
+    pub nonce: Option<Barrier>,
     /// Whether each member that sees no commits has a record.
     answers: BTreeMap<ValidatorIndex, bool>,
     /// The sum of the stalls that a commit has ended.
@@ -75,7 +74,7 @@ impl Recovery {
         Self {
             challenge: Barrier(randomness.sample_bytes()),
             started_at: Duration::ZERO,
-            first_nonce_index: BarrierIndex::default(),
+            nonce: None,
             answers: BTreeMap::new(),
             past_stall_duration: Duration::ZERO,
             stall_duration: Duration::ZERO,
@@ -83,15 +82,30 @@ impl Recovery {
         }
     }
 
-    /// One of this node's barriers committed in the epoch of `consensus`.
-    pub fn record_barrier(
-        &self,
-        index: BarrierIndex,
+    /// Returns a new nonce, if a key has not recovered and no nonce is waiting for its commit.
+    pub fn sample_nonce(
+        &mut self,
+        safety: &SafetyRules,
+        randomness: &mut Randomness,
+    ) -> Option<Barrier> {
+        if safety.has_recovered_all_keys() {
+            self.nonce = None;
+            return None;
+        }
+        self.nonce.is_none().then(|| *self.nonce.insert(Barrier(randomness.sample_bytes())))
+    }
+
+    /// `barriers` committed in the epoch of `consensus`.
+    pub fn record_barriers(
+        &mut self,
+        barriers: &[Barrier],
         follows_switch: bool,
         consensus: &mut Consensus,
         safety: &mut SafetyRules,
     ) {
-        if index >= self.first_nonce_index && !safety.has_recovered_all_keys() {
+        if self.nonce.take_if(|nonce| barriers.contains(nonce)).is_some()
+            && !safety.has_recovered_all_keys()
+        {
             tracing::info!(epoch = %consensus.core.get_epoch(), "recovered: the nonce is committed");
             consensus.abandon_for_recovery(safety, true);
             safety.recover_with_nonce(consensus.core.get_epoch(), follows_switch);

@@ -5,20 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_epoch::match_command;
-use handoff_mempool::Batch;
-use handoff_types::{
-    Block, EpochState, Hash, HashedTransaction, Peer, Phase, PublicKey, ReconfigurationCommand,
-};
+use handoff_types::{Block, EpochState, Hash, Peer, Phase, PublicKey, ReconfigurationCommand};
 
 use super::Replica;
 use super::commands::CommandPool;
 use super::epochs::LiveEpochs;
-use super::peer_limits::Sender;
+use crate::penalties::Sender;
 use crate::{Host, VerificationJob, VerificationResult, VerifierInput};
 
 /// The most jobs of each kind that wait for the verifier. The first holds at most 8 MiB.
 const MAX_PAYLOAD_JOBS: usize = 4;
-const MAX_STREAM_JOBS: usize = 12;
 const MAX_COMMAND_JOBS: usize = 4;
 
 #[derive(Default)]
@@ -26,7 +22,6 @@ pub(super) struct VerificationQueue {
     /// Blocks whose vote awaits the verification of their payload, oldest first.
     blocks: VecDeque<(Hash, Block)>,
     payload_job_count: usize,
-    stream_job_count: usize,
     command_senders: BTreeSet<PublicKey>,
     /// The sessions that the current handoff has had, oldest first. Each restart drops a member.
     session_ids: Vec<Hash>,
@@ -92,15 +87,6 @@ impl VerificationQueue {
         });
     }
 
-    pub fn can_request_batches(&self) -> bool {
-        self.stream_job_count < MAX_STREAM_JOBS
-    }
-
-    pub fn request_batches(&mut self, batches: Vec<Batch<HashedTransaction>>, host: &mut dyn Host) {
-        self.stream_job_count += 1;
-        host.post(VerifierInput::Verify(VerificationJob::Batches(batches)));
-    }
-
     /// Verifies a peer's command if the current phase still waits for one.
     pub fn request_command(
         &mut self,
@@ -136,15 +122,10 @@ impl Replica {
                     live.consensus.core.approve_payload(&block_hash);
                 }
             }
-            VerificationResult::Batches { valid, invalid } => {
-                self.verification.stream_job_count -= 1;
-                invalid.iter().for_each(|(peer, error)| self.penalize_identity(*peer, error, now));
-                self.receive_verified_batches(valid, host);
-            }
             VerificationResult::Command { peer, result } => {
                 self.verification.command_senders.remove(&peer);
                 match result {
-                    Ok(command) => self.commands.add_command(&self.epochs.current.state, command),
+                    Ok(command) => self.add_command(command),
                     Err(error) => self.penalize_identity(peer, &error, now),
                 }
             }
@@ -158,7 +139,6 @@ impl Replica {
         now: Duration,
     ) {
         let sender = Sender::new(Peer::new([identity]), self.get_state());
-        self.limits.penalize_peer(&sender, cause, now);
-        self.mempool.intake.remove_peer(&identity);
+        self.penalties.penalize_peer(&sender, cause, now);
     }
 }

@@ -1,0 +1,228 @@
+//! The actor that carries transactions and barriers from their submission to their commit, and
+//! builds a leader's payloads. It knows nothing of the voting rules.
+//!
+//! Clients' requests and peers' streams come directly to it, so they never delay a vote. The
+//! replica tells it about blocks and roles, in order. It never blocks and never touches the disk.
+
+mod command;
+mod receiving;
+mod sending;
+mod update;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use handoff_chain::ChainReader;
+use handoff_consensus::MAX_CLOCK_DRIFT_MS;
+use handoff_dissemination::compress_payload;
+use handoff_mempool::{CommittedState, Conditions, FlowTuning, Mempool};
+use handoff_types::{
+    Payload, Position, Randomness, ReconfigurationCommand, Time, Transaction, TransactionId,
+    encode, get_encoded_size,
+};
+
+use crate::penalties::Penalties;
+use crate::{
+    Actor, BlockOutcome, EngineError, Host, Notification, Options, PayloadInput, ReplicaInput,
+};
+use command::PendingCommand;
+pub use update::{
+    BuiltPayload, ConsensusView, PayloadEvent, ReplicaEvent, ReplicaUpdate, StreamTargets,
+};
+
+pub(crate) struct PayloadActor {
+    chain: ChainReader,
+    view: ConsensusView,
+    mempool: Mempool,
+    command: Option<PendingCommand>,
+    penalties: Penalties,
+    randomness: Randomness,
+    /// The replica reads this gauge for its status.
+    pub pending_count: Arc<AtomicUsize>,
+    /// The last payload that this actor built, with the ids of its transactions.
+    own_payload: Option<(Arc<Payload>, Vec<TransactionId>)>,
+    /// What the replica was last told by [`PayloadEvent::Available`] and [`PayloadEvent::Overdue`].
+    is_reported_available: bool,
+    reported_overdue_term: Option<Duration>,
+    next_job_at: Duration,
+    next_appeal_at: Duration,
+    job_count: usize,
+}
+
+struct ChainState<'a>(&'a ChainReader);
+
+impl CommittedState for ChainState<'_> {
+    fn get_chain_time_ms(&self) -> u64 {
+        self.0.get_expiry_floor_ms()
+    }
+
+    fn find_position(&self, id: &TransactionId) -> Option<Position> {
+        self.0.find_position(id)
+    }
+
+    fn is_acceptable(&self, transaction: &Transaction) -> bool {
+        self.0.check_transaction(transaction).is_ok()
+    }
+}
+
+impl PayloadActor {
+    pub fn new(chain: ChainReader, options: &Options, randomness: Randomness) -> Self {
+        let (chain_id, tuning) =
+            (chain.get_view().session.chain_id, FlowTuning::new(options.has_shared_cores));
+        Self {
+            chain,
+            view: ConsensusView::default(),
+            mempool: Mempool::new(chain_id, options.max_pending_transactions, tuning),
+            command: None,
+            penalties: Penalties::default(),
+            randomness,
+            pending_count: Arc::default(),
+            own_payload: None,
+            is_reported_available: false,
+            reported_overdue_term: None,
+            next_job_at: Duration::ZERO,
+            next_appeal_at: Duration::ZERO,
+            job_count: 0,
+        }
+    }
+
+    /// Calls `operation` on the mempool, with this node's present situation.
+    fn use_mempool<T>(
+        &mut self,
+        now: Time,
+        operation: impl FnOnce(&mut Mempool, Conditions) -> T,
+    ) -> T {
+        // The head may be older than it seems: the process may just have been resumed.
+        let latest_time_ms =
+            self.chain.get_head().timestamp_ms.max(now.wall_ms) + MAX_CLOCK_DRIFT_MS;
+        let conditions = Conditions {
+            state: &ChainState(&self.chain),
+            is_current: self.view.is_current,
+            max_expiry_ms: latest_time_ms + self.chain.get_parameters().max_expiry_ms,
+            validator_count: self.chain.get_view().get_validators().get_members().len(),
+            commit_timeout: self.view.commit_timeout,
+            now: now.monotonic,
+        };
+        operation(&mut self.mempool, conditions)
+    }
+
+    fn apply_update(&mut self, ReplicaUpdate { view, events }: ReplicaUpdate, host: &mut dyn Host) {
+        let previous = std::mem::replace(&mut self.view, view);
+        let previous_block_at = self.mempool.arrivals.newest_at;
+        self.inform_new_targets(&previous.targets, host);
+        events.into_iter().for_each(|event| self.apply_event(event, host));
+        if previous.is_current && !self.view.is_current {
+            self.mempool.report_stale();
+        }
+        if self.mempool.arrivals.newest_at != previous_block_at {
+            self.check_inclusion(host);
+        }
+        self.notify_resolutions(host);
+    }
+
+    fn apply_event(&mut self, event: ReplicaEvent, host: &mut dyn Host) {
+        let now = host.get_time();
+        match event {
+            ReplicaEvent::Proposed(block) => {
+                let own = self.own_payload.take_if(|(own, _)| Arc::ptr_eq(own, &block.payload));
+                self.mempool.record_proposal(&block, own.map(|(_, ids)| ids), now.monotonic);
+            }
+            ReplicaEvent::BranchSelected(blocks) => self
+                .use_mempool(now, |mempool, conditions| mempool.follow_branch(&blocks, conditions)),
+            ReplicaEvent::Executed { outcomes, chain } => {
+                self.chain = *chain;
+                self.record_outcomes(&outcomes, host);
+            }
+            ReplicaEvent::NonceSampled(nonce) => self.mempool.add_nonce(nonce, now.monotonic),
+            ReplicaEvent::CommandVerified(command) => {
+                let command = self.command.insert(PendingCommand::new(command, now.monotonic));
+                command.send_to(&self.view.targets.proposers, host);
+            }
+            ReplicaEvent::PayloadRequested { command, max_bytes } => {
+                let built = self.build_payload(command, max_bytes);
+                host.post(ReplicaInput::Payload(PayloadEvent::Built(built)));
+            }
+        }
+    }
+
+    fn record_outcomes(&mut self, outcomes: &[BlockOutcome], host: &mut dyn Host) {
+        let (now, state) = (host.get_time(), self.chain.get_view().clone());
+        let mut last_read_id = None;
+        for BlockOutcome { block, executed, .. } in outcomes {
+            let entries = executed.ids.iter().zip(&executed.entries);
+            last_read_id =
+                last_read_id.max(self.mempool.record_commit(block, entries, now.monotonic));
+        }
+        if outcomes.is_empty() {
+            let head = (state.get_epoch(), self.chain.get_head().round);
+            self.use_mempool(now, |mempool, conditions| mempool.record_snapshot(head, conditions));
+        }
+        self.use_mempool(now, Mempool::follow_state);
+        if let Some(last_read_id) = last_read_id {
+            let snapshot = self.chain.take_snapshot();
+            host.notify(Notification::ReadReady { last_read_id, snapshot });
+        }
+        self.command.take_if(|command| !command.is_needed(&state));
+        self.penalties.remove_expired(&state, now.monotonic);
+        self.mempool.intake.retain_allowances(|peer| host.is_connected(peer));
+    }
+
+    fn build_payload(
+        &mut self,
+        command: Option<ReconfigurationCommand>,
+        max_bytes: usize,
+    ) -> BuiltPayload {
+        let mut payload = Payload { command, ..Payload::default() };
+        let ids = self.mempool.fill_payload(&mut payload, max_bytes);
+        let payload = self.own_payload.insert((Arc::new(payload), ids)).0.clone();
+        let is_large = get_encoded_size(&payload) > self.mempool.tuning.min_block_bytes;
+        let compressed = is_large.then(|| compress_payload(&encode(&payload)));
+        self.is_reported_available = self.mempool.has_payload();
+        BuiltPayload { payload, compressed, has_more_items: self.is_reported_available }
+    }
+
+    fn notify_resolutions(&mut self, host: &mut dyn Host) {
+        self.pending_count.store(self.mempool.count_pending(), Ordering::Relaxed);
+        let resolutions = self.mempool.take_resolutions();
+        if !resolutions.is_empty() {
+            host.notify(Notification::Resolved(resolutions));
+        }
+    }
+}
+
+impl Actor for PayloadActor {
+    type Input = PayloadInput;
+
+    fn handle_input(
+        &mut self,
+        input: PayloadInput,
+        host: &mut dyn Host,
+    ) -> Result<(), EngineError> {
+        match input {
+            PayloadInput::Message { peer, bytes } => {
+                self.receive_message(peer, &bytes, host.get_time())
+            }
+            PayloadInput::Submit(transactions) => self
+                .use_mempool(host.get_time(), |mempool, conditions| {
+                    mempool.submit_transactions(transactions, conditions)
+                }),
+            PayloadInput::Read { read_id } => self.mempool.barriers.add_read(read_id),
+            PayloadInput::Update(update) => self.apply_update(*update, host),
+            PayloadInput::Verified(batches) => self.receive_verified(batches, host),
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
+        let barrier_deadline =
+            self.mempool.sample_barrier(host.get_time().monotonic, &mut self.randomness);
+        let deadlines = [barrier_deadline, self.send_stream(host), self.request_verification(host)];
+        if !self.is_reported_available && self.mempool.has_payload() {
+            self.is_reported_available = true;
+            host.post(ReplicaInput::Payload(PayloadEvent::Available));
+        }
+        self.notify_resolutions(host);
+        Ok(deadlines.into_iter().flatten().min())
+    }
+}

@@ -1,0 +1,106 @@
+//! Receiving other nodes' streams as a proposer or a gateway, and relaying them as a gateway.
+//!
+//! A message for each transaction from each node would be most of a leader's packets. So a node
+//! sends its stream to the aggregators of its locality. Each of these *gateways* verifies it, since
+//! the proposers hold the gateway responsible, and relays it in batches.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use handoff_mempool::{Purpose, Route, Segment};
+use handoff_types::{Peer, PublicKey, Time, decode};
+
+use super::PayloadActor;
+use crate::penalties::Sender;
+use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message, VerifiedBatches, VerifierInput};
+
+impl PayloadActor {
+    pub(super) fn receive_message(&mut self, peer: Peer, bytes: &[u8], now: Time) {
+        let sender = Sender::new(peer, self.chain.get_view());
+        if bytes.len() > MAX_REPLICA_MESSAGE_BYTES
+            || self.penalties.is_penalized(&sender, now.monotonic)
+        {
+            return;
+        }
+        let (peer, is_staked) = (sender.identity, sender.is_validator());
+        let build_route = |purpose| Route { peer, is_staked, origin: Some(peer), purpose };
+        let is_gateway =
+            (is_staked && self.view.is_aggregating) || self.view.subscribers.contains(&peer);
+        let segments = match decode(bytes) {
+            Ok(Message::Stream(segment)) => vec![(build_route(Purpose::Propose), segment)],
+            Ok(Message::Appeal(segment)) => vec![(build_route(Purpose::Adopt), segment)],
+            Ok(Message::GatewayStream(segment)) if is_gateway => {
+                vec![(build_route(Purpose::Relay), segment)]
+            }
+            Ok(Message::RelayedStreams(streams)) if is_staked => {
+                let add_route =
+                    |(origin, segment)| (self.build_relayed_route(peer, origin), segment);
+                streams.into_iter().map(add_route).collect()
+            }
+            Ok(_) => return,
+            Err(error) => return self.penalties.penalize_peer(&sender, &error, now.monotonic),
+        };
+        self.use_mempool(now, |mempool, conditions| {
+            for (route, segment) in segments {
+                mempool.receive_segment(route, segment, conditions);
+            }
+        });
+    }
+
+    /// A validator gets separate lanes only for the origins whose gateway it is.
+    fn build_relayed_route(&self, peer: PublicKey, origin: PublicKey) -> Route {
+        let origin =
+            self.view.iter_gateways(origin).any(|gateway| gateway == peer).then_some(origin);
+        Route { peer, is_staked: true, origin, purpose: Purpose::Propose }
+    }
+
+    /// Has the received items verified, and returns when to continue. A leader does so at once,
+    /// and any other node collects a batch first.
+    pub(super) fn request_verification(&mut self, host: &mut dyn Host) -> Option<Duration> {
+        let now = host.get_time();
+        if now.monotonic < self.next_job_at && !self.view.is_leading {
+            return (!self.mempool.intake.is_empty()).then_some(self.next_job_at);
+        }
+        while self.job_count < self.mempool.tuning.max_job_count {
+            let batches = self
+                .use_mempool(now, |mempool, conditions| mempool.take_verification_job(conditions));
+            if batches.is_empty() {
+                break;
+            }
+            self.next_job_at = now.monotonic + self.mempool.tuning.gateway_interval;
+            self.job_count += 1;
+            host.post(VerifierInput::VerifyBatches(batches));
+        }
+        None
+    }
+
+    pub(super) fn receive_verified(
+        &mut self,
+        VerifiedBatches { valid, invalid }: VerifiedBatches,
+        host: &mut dyn Host,
+    ) {
+        let (now, mut segments) = (host.get_time(), BTreeMap::<PublicKey, Segment>::new());
+        self.job_count -= 1;
+        for (peer, error) in invalid {
+            let sender = Sender::new(Peer::new([peer]), self.chain.get_view());
+            self.penalties.penalize_peer(&sender, &error, now.monotonic);
+            self.mempool.intake.remove_peer(&peer);
+        }
+        for batch in valid {
+            let relayed = self.use_mempool(now, |mempool, conditions| {
+                mempool.receive_verified(batch, conditions)
+            });
+            let Some(batch) = relayed else { continue };
+            let (Route { peer: origin, .. }, class) = batch.lane_id;
+            let items: Vec<_> = batch.into_items().map(|item| (class, item)).collect();
+            if let Some(own_identity) = self.view.targets.own_identity {
+                self.enqueue_items(self.build_relayed_route(own_identity, origin), &items, host);
+            }
+            segments.entry(origin).or_default().extend(items);
+        }
+        if !segments.is_empty() {
+            Message::RelayedStreams(segments.into_iter().collect())
+                .send(&self.view.targets.proposers, host);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Sending this node's stream to the proposers, and applying the inclusion bound to it.
+
+use std::time::Duration;
+
+use handoff_mempool::{Class, Item, Lateness, Purpose, Route, Segment};
+use handoff_types::PublicKey;
+
+use super::{ConsensusView, PayloadActor, PayloadEvent, StreamTargets};
+use crate::{Host, Message, ReplicaInput};
+
+impl ConsensusView {
+    /// A node that cannot complain does not wait for its complaint's effect.
+    pub(super) fn is_appealable(&self, lateness: Lateness) -> bool {
+        lateness >= if self.can_complain { Lateness::Appealable } else { Lateness::Overdue }
+    }
+
+    pub(super) fn list_validators(&self) -> Vec<PublicKey> {
+        self.groups
+            .iter()
+            .take(1)
+            .flat_map(|(validators, _)| validators.iter_identities())
+            .collect()
+    }
+
+    /// Lists the gateways through which this node sends. A gateway sends its own stream directly.
+    fn list_own_gateways(&self, host: &dyn Host) -> Vec<PublicKey> {
+        let mut gateways: Vec<_> =
+            self.own_identities.iter().flat_map(|own| self.iter_gateways(*own)).collect();
+        let is_gateway = gateways.iter().any(|gateway| self.own_identities.contains(gateway));
+        gateways.retain(|gateway| !is_gateway && host.is_connected(gateway));
+        gateways
+    }
+}
+
+impl PayloadActor {
+    /// Sends the items that the credits cover, and returns when to send more.
+    pub(super) fn send_stream(&mut self, host: &mut dyn Host) -> Option<Duration> {
+        let (items, deadline) = self
+            .use_mempool(host.get_time(), |mempool, conditions| mempool.take_sendable(conditions));
+        if !items.is_empty() {
+            self.enqueue_own_items(&items, host);
+            let gateways = self.view.list_own_gateways(host);
+            let proposers =
+                if gateways.is_empty() { self.view.targets.proposers.as_slice() } else { &[] };
+            self.send_items(items, proposers, gateways, host);
+        }
+        deadline
+    }
+
+    /// Gives everything that is in flight to the targets that are not among `previous`.
+    pub(super) fn inform_new_targets(&mut self, previous: &StreamTargets, host: &mut dyn Host) {
+        if *previous == self.view.targets {
+            return;
+        }
+        let (items, mut proposers) =
+            (self.mempool.list_in_flight(), self.view.targets.proposers.clone());
+        if previous.own_identity.is_none() {
+            self.enqueue_own_items(&items, host);
+        }
+        proposers.retain(|proposer| !previous.proposers.contains(proposer));
+        self.command.iter().for_each(|command| command.send_to(&proposers, host));
+        self.send_items(items, &proposers, Vec::new(), host);
+    }
+
+    fn enqueue_own_items(&mut self, items: &[(Class, Item)], host: &dyn Host) {
+        if let Some(peer) = self.view.targets.own_identity {
+            let route =
+                Route { peer, is_staked: true, origin: Some(peer), purpose: Purpose::Propose };
+            self.enqueue_items(route, items, host);
+        }
+    }
+
+    pub(super) fn enqueue_items(&mut self, route: Route, items: &[(Class, Item)], host: &dyn Host) {
+        self.use_mempool(host.get_time(), |mempool, conditions| {
+            mempool.enqueue_items(route, items.iter().cloned(), conditions)
+        });
+    }
+
+    fn send_items(
+        &self,
+        items: Vec<(Class, Item)>,
+        proposers: &[PublicKey],
+        mut gateways: Vec<PublicKey>,
+        host: &mut dyn Host,
+    ) {
+        gateways.extend(self.view.targets.upstream_gateway);
+        let mut items = items.into_iter();
+        while items.len() > 0 {
+            let mut segment = Segment::default();
+            segment.extend(items.by_ref().take(self.mempool.tuning.max_job_length));
+            if !gateways.is_empty() {
+                Message::GatewayStream(segment.clone()).send(&gateways, host);
+            }
+            Message::Stream(segment).send(proposers, host);
+        }
+    }
+
+    /// After a block, resends what the leader has omitted, then complains, and then appeals.
+    pub(super) fn check_inclusion(&mut self, host: &mut dyn Host) {
+        let (now, bound) = (host.get_time(), self.view.bound);
+        let report =
+            self.use_mempool(now, |mempool, conditions| mempool.check_inclusion(bound, conditions));
+        self.enqueue_own_items(&report.resent_items, host);
+        self.send_items(report.resent_items, &self.view.targets.proposers, Vec::new(), host);
+        let is_overdue = self.check_command_inclusion(host) || report.lateness > Lateness::Timely;
+        let overdue_term = (is_overdue && self.view.can_complain).then_some(bound.term_started_at);
+        if std::mem::replace(&mut self.reported_overdue_term, overdue_term)
+            .or(overdue_term)
+            .is_some()
+        {
+            host.post(ReplicaInput::Payload(PayloadEvent::Overdue(overdue_term)));
+        }
+        if self.view.is_appealable(report.lateness) && now.monotonic >= self.next_appeal_at {
+            self.next_appeal_at = now.monotonic + bound.timeout;
+            tracing::debug!(
+                item_count = report.overdue.count_items(),
+                "appealing to the validators"
+            );
+            Message::Appeal(report.overdue).send(&self.view.list_validators(), host);
+        }
+    }
+}

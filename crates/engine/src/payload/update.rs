@@ -1,0 +1,92 @@
+//! What the replica and the payload actor tell each other.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use handoff_chain::ChainReader;
+use handoff_consensus::VoteGroup;
+use handoff_mempool::InclusionBound;
+use handoff_types::{Barrier, Block, Payload, PublicKey, ReconfigurationCommand, ValidatorSet};
+
+use crate::BlockOutcome;
+
+/// The events of one step of the replica, and its view after them.
+pub struct ReplicaUpdate {
+    pub view: ConsensusView,
+    pub events: Vec<ReplicaEvent>,
+}
+
+pub enum ReplicaEvent {
+    /// A block has arrived, or this node has proposed it.
+    Proposed(Box<Block>),
+    /// The next proposal extends these unexecuted blocks, so all others are orphaned.
+    BranchSelected(Vec<Block>),
+    /// There are no outcomes if the state is from a snapshot.
+    Executed {
+        outcomes: Vec<BlockOutcome>,
+        chain: Box<ChainReader>,
+    },
+    /// This node's recovery waits for the commit of this nonce.
+    NonceSampled(Barrier),
+    CommandVerified(ReconfigurationCommand),
+    /// It is answered by [`PayloadEvent::Built`].
+    PayloadRequested {
+        command: Option<ReconfigurationCommand>,
+        max_bytes: usize,
+    },
+}
+
+/// All that the payload actor knows of consensus and of this node's role.
+#[derive(Default)]
+pub struct ConsensusView {
+    pub own_identities: Vec<PublicKey>,
+    pub targets: StreamTargets,
+    /// The validators and the vote groups of each live epoch, newest first.
+    pub groups: Vec<(Arc<ValidatorSet>, Vec<VoteGroup>)>,
+    pub subscribers: Vec<PublicKey>,
+    pub is_current: bool,
+    pub is_aggregating: bool,
+    pub is_leading: bool,
+    /// It is false at a node that gets no proposals, which cannot tell which leader is at fault.
+    pub can_complain: bool,
+    pub bound: InclusionBound,
+    pub commit_timeout: Duration,
+}
+
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct StreamTargets {
+    /// The reachable proposers other than this node.
+    pub proposers: Vec<PublicKey>,
+    /// The identity with which this node is a proposer.
+    pub own_identity: Option<PublicKey>,
+    /// An observer's upstream, while it has to relay the stream to an unreachable proposer.
+    pub upstream_gateway: Option<PublicKey>,
+}
+
+impl ConsensusView {
+    /// Yields the gateways of `origin` in the newest live epoch that gives it any.
+    pub(super) fn iter_gateways(&self, origin: PublicKey) -> impl Iterator<Item = PublicKey> {
+        let gateways = self.groups.iter().find_map(|(validators, groups)| {
+            let index = validators.find_identity(&origin)?;
+            let group = groups.iter().find(|group| group.members.contains(index))?;
+            Some(group.aggregators.iter().map(|index| validators[*index].keys.identity_key))
+        });
+        gateways.into_iter().flatten()
+    }
+}
+
+pub enum PayloadEvent {
+    /// There is something to propose. It is not repeated until a payload has emptied the queue.
+    Available,
+    Built(BuiltPayload),
+    /// The start time of the term whose leader has omitted an item, or `None` if nothing is overdue.
+    Overdue(Option<Duration>),
+}
+
+#[derive(Default)]
+pub struct BuiltPayload {
+    pub payload: Arc<Payload>,
+    /// It is present if the payload will probably travel as shards.
+    pub compressed: Option<Vec<u8>>,
+    pub has_more_items: bool,
+}
