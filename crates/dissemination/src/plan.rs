@@ -112,7 +112,7 @@ pub fn assign_relays(
         groups.extend((0..group_count).map::<Vec<_>, _>(select_group));
     }
     let can_serve_others = |group: &Vec<_>| {
-        let copy_count = shard_count.div_ceil(group.len()) * (group.len() + groups.len());
+        let copy_count = shard_count.div_ceil(group.len()) * (group.len() + 2 * groups.len());
         group.len() >= 3 && copy_count <= MAX_COPIES_PER_BLOCK
     };
     let leader_bytes = shard_count * layout.shard_bytes * groups.len();
@@ -120,6 +120,13 @@ pub fn assign_relays(
     let near_group = near_group.filter(|group| {
         shard_count > 1 && leader_bytes > MAX_LEADER_BYTES && can_serve_others(group)
     });
+
+    // If the parity does not cover a silent relay in each hop, the first hop has two relays.
+    let count_relayed_shards = |group: &Vec<PublicKey>| shard_count.div_ceil(group.len());
+    let far_groups = groups.iter().filter(|group| group.len() >= 3 && Some(*group) != near_group);
+    let lost_count = far_groups.map(count_relayed_shards).max().unwrap_or(0)
+        + near_group.map_or(0, count_relayed_shards);
+    let needs_second_relay = lost_count > shard_count - layout.data_count;
 
     let mut duties = BTreeMap::<_, Vec<_>>::new();
     let mut all_first_relays = Vec::new();
@@ -145,7 +152,13 @@ pub fn assign_relays(
         let mut first_relays: Vec<_> = assignments.iter().map(|(relay, _)| *relay).collect();
         if let Some(group) = near_group {
             let first_relay = group[index % group.len()];
-            let others = first_relays.extract_if(.., |relay| *relay != first_relay);
+            let others: Vec<_> =
+                first_relays.extract_if(.., |relay| *relay != first_relay).collect();
+            if needs_second_relay {
+                let second_relay = group[(index + 1) % group.len()];
+                first_relays.push(second_relay);
+                assignments.push((second_relay, others.clone()));
+            }
             let (_, recipients) = assignments
                 .iter_mut()
                 .find(|(relay, _)| *relay == first_relay)

@@ -81,6 +81,16 @@ fn a_locality_rebuilds_the_payload_without_any_third_of_its_relays() {
 }
 
 #[test]
+fn a_large_payload_arrives_despite_a_silent_relay_in_each_locality() {
+    for sizes in [[3, 4, 4], [4, 12, 30], [6, 6, 3], [30, 4, 30]] {
+        let localities = build_localities(&sizes);
+        let failed_peers = [0, 1, 2].map(|index| localities[index][index]);
+        let actual = count_deliveries(1 << 20, &localities, &failed_peers);
+        assert_eq!(actual, sizes.iter().sum::<usize>() - failed_peers.len(), "{sizes:?}");
+    }
+}
+
+#[test]
 fn invalid_manifests_duties_and_shards_are_refused() {
     let Broadcast { manifest, shards, .. } =
         plan_broadcast(BLOCK_HASH, build_payload(1000), &build_localities(&[3]), None);
@@ -127,7 +137,7 @@ fn a_relay_with_too_many_copies_has_no_onward_relays() {
     let list_relays = |localities: &[_]| {
         assign_relays(MAX_PAYLOAD_BYTES, localities, Some(0)).list_onward_relays(&relay)
     };
-    assert_eq!(list_relays(&localities), [PublicKey([4; 32])]);
-    localities.extend(vec![vec![relay, other, other]; 50]);
+    assert_eq!(list_relays(&localities), [PublicKey([3; 32]), PublicKey([4; 32])]);
+    localities.extend(vec![vec![relay, other, other]; 28]);
     assert_eq!(list_relays(&localities), []);
 }
