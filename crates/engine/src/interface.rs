@@ -203,6 +203,8 @@ pub struct Options {
     /// Many validators run on this machine's cores. Work that is not urgent is then spread over
     /// time, which only adds delay for a validator that has its own cores.
     pub has_shared_cores: bool,
+    /// The number of threads over which a large batch of signatures is split.
+    pub verifier_thread_count: usize,
     pub dkg_profile: DkgProfile,
 }
 
@@ -217,6 +219,7 @@ impl Default for Options {
             snapshot_interval: 500_000,
             trusted_hash: None,
             has_shared_cores: false,
+            verifier_thread_count: 1,
             dkg_profile: DkgProfile::DEDICATED_CORES,
         }
     }

@@ -80,7 +80,11 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     if let Some((snapshot, checkpoint)) = offer {
         sync.restore_offer(snapshot, checkpoint);
     }
-    let verifier = Verifier::new(genesis.spec.get_chain_id(), randomness.fork());
+    let verifier = Verifier::new(
+        genesis.spec.get_chain_id(),
+        options.verifier_thread_count,
+        randomness.fork(),
+    );
     let payload = PayloadActor::new(ledger.clone(), &options, randomness.fork());
     let spec = Arc::new(genesis.spec.clone());
     let mut replica =

@@ -1,6 +1,8 @@
-//! The actor that verifies signatures for the replica, so that a peer cannot occupy its thread.
+//! The actor that verifies signatures for the replica and the payload actor, so that a peer cannot
+//! occupy their threads.
 //!
-//! Each job gets exactly one result, in the order of the jobs.
+//! The replica's jobs come first, since votes wait for them. The payload actor's waiting jobs are
+//! then verified together, since a larger batch costs less for each signature.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +52,8 @@ pub enum VerificationResult {
 }
 
 pub struct VerifiedBatches {
+    /// The number of jobs that this result answers.
+    pub job_count: usize,
     pub valid: Vec<Batch<VerifiedTransaction>>,
     /// The peer that sent each of the other batches.
     pub invalid: Vec<(PublicKey, TransactionError)>,
@@ -57,11 +61,15 @@ pub struct VerifiedBatches {
 
 pub(crate) struct Verifier {
     transactions: TransactionVerifier,
+    batch_jobs: Vec<Vec<Batch<HashedTransaction>>>,
 }
 
 impl Verifier {
-    pub fn new(chain_id: ChainId, randomness: Randomness) -> Self {
-        Self { transactions: TransactionVerifier::new(chain_id, randomness) }
+    pub fn new(chain_id: ChainId, thread_count: usize, randomness: Randomness) -> Self {
+        Self {
+            transactions: TransactionVerifier::new(chain_id, thread_count, randomness),
+            batch_jobs: Vec::new(),
+        }
     }
 
     fn run_job(&mut self, job: VerificationJob) -> VerificationResult {
@@ -82,7 +90,9 @@ impl Verifier {
         }
     }
 
-    fn verify_batches(&mut self, mut batches: Vec<Batch<HashedTransaction>>) -> VerifiedBatches {
+    fn verify_batches(&mut self) -> VerifiedBatches {
+        let job_count = self.batch_jobs.len();
+        let mut batches: Vec<_> = self.batch_jobs.drain(..).flatten().collect();
         let groups = batches.iter_mut().map(|batch| std::mem::take(&mut batch.transactions));
         let results = self.transactions.verify_groups(groups.collect());
         let (mut valid, mut invalid) = (Vec::new(), Vec::new());
@@ -92,7 +102,7 @@ impl Verifier {
                 Err(error) => invalid.push((lane_id.0.peer, error)),
             }
         }
-        VerifiedBatches { valid, invalid }
+        VerifiedBatches { job_count, valid, invalid }
     }
 
     fn verify_payload(
@@ -131,14 +141,15 @@ impl Actor for Verifier {
     ) -> Result<(), EngineError> {
         match input {
             VerifierInput::Verify(job) => host.post(ReplicaInput::Verified(self.run_job(job))),
-            VerifierInput::VerifyBatches(batches) => {
-                host.post(PayloadInput::Verified(self.verify_batches(batches)))
-            }
+            VerifierInput::VerifyBatches(batches) => self.batch_jobs.push(batches),
         }
         Ok(())
     }
 
-    fn poll(&mut self, _: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
+    fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
+        if !self.batch_jobs.is_empty() {
+            host.post(PayloadInput::Verified(self.verify_batches()));
+        }
         Ok(None)
     }
 }

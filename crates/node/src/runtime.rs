@@ -269,6 +269,8 @@ fn load_engine<A: Application>(
             message
         })
     };
+    let own_cores = std::thread::available_parallelism().ok().filter(|_| !config.shared_cores);
+    let own_core_count = own_cores.map_or(1, usize::from);
     let result = open_engine::<A>(Setup {
         disk: Arc::new(OsDisk::open(&config.data_directory)?),
         genesis,
@@ -279,6 +281,8 @@ fn load_engine<A: Application>(
             vote_counter,
             trusted_hash,
             has_shared_cores: config.shared_cores,
+            // The other actors need about half of the cores at the highest load.
+            verifier_thread_count: own_core_count.div_ceil(2),
             dkg_profile: handoff_dkg::DkgProfile::for_host(config.shared_cores),
             max_pending_transactions: config.limits.max_pending_transactions,
             retained_log_entries: config.retained_log_entries,

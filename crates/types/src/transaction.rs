@@ -242,16 +242,6 @@ pub(crate) fn verify_with_digests<'a>(
     if verify_batch(items, randomness) { Ok(()) } else { Err(TransactionError::Signature) }
 }
 
-/// Checks the form and the signature of all `transactions` in one batch.
-pub fn verify_all_transactions(
-    chain_id: &ChainId,
-    transactions: &[Transaction],
-    randomness: &mut Randomness,
-) -> Result<(), TransactionError> {
-    let digests: Vec<_> = transactions.iter().map(|t| t.body.compute_digest(chain_id)).collect();
-    verify_with_digests(transactions.iter().zip(&digests), randomness)
-}
-
 /// Returns one result for each transaction: one batch if all are valid, and bisection otherwise.
 pub fn verify_each_transaction(
     chain_id: &ChainId,

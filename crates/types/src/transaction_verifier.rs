@@ -11,10 +11,13 @@ use crate::{
 
 /// A generation of the cache takes 2 MiB, and covers half a second at 100,000 transfers/s.
 const GENERATION_LENGTH: usize = 50_000;
+/// This many signatures take about 1 ms, which is 30 times the start of a thread.
+const MIN_ITEMS_PER_THREAD: usize = 256;
 
 pub struct TransactionVerifier {
     chain_id: ChainId,
     randomness: Randomness,
+    thread_count: usize,
     /// The hashes of the digests and signatures that were valid, newest generation first.
     generations: [HashSet<Hash>; 2],
 }
@@ -24,8 +27,9 @@ fn compute_cache_key(transaction: &Transaction, digest: &Hash) -> Hash {
 }
 
 impl TransactionVerifier {
-    pub fn new(chain_id: ChainId, randomness: Randomness) -> Self {
-        Self { chain_id, randomness, generations: Default::default() }
+    /// A large batch is split over up to `thread_count` threads, including the caller's.
+    pub fn new(chain_id: ChainId, thread_count: usize, randomness: Randomness) -> Self {
+        Self { chain_id, randomness, thread_count, generations: Default::default() }
     }
 
     fn is_cached(&self, key: &Hash) -> bool {
@@ -46,7 +50,7 @@ impl TransactionVerifier {
                 self.start_generation();
             }
         }
-        verify_with_digests(items.into_iter(), &mut self.randomness)
+        self.verify_in_parallel(&items)
     }
 
     /// Returns one result for each group. It takes one batch if all are valid, and otherwise one more
@@ -76,12 +80,31 @@ impl TransactionVerifier {
                 items.push((hashed.get_transaction(), &hashed.digest));
             }
         }
-        verify_with_digests(items.into_iter(), &mut self.randomness)?;
+        self.verify_in_parallel(&items)?;
         if self.generations[0].len() >= GENERATION_LENGTH {
             self.start_generation();
         }
         self.generations[0].extend(new_keys);
         Ok(())
+    }
+
+    fn verify_in_parallel(
+        &mut self,
+        items: &[(&Transaction, &Hash)],
+    ) -> Result<(), TransactionError> {
+        let part_count = (items.len() / MIN_ITEMS_PER_THREAD).min(self.thread_count).max(1);
+        let mut tasks = items.chunks(items.len().div_ceil(part_count).max(1)).map(|part| {
+            let mut randomness = self.randomness.fork();
+            move || verify_with_digests(part.iter().copied(), &mut randomness)
+        });
+        let Some(mut own_task) = tasks.next() else { return Ok(()) };
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = tasks.map(|task| scope.spawn(task)).collect();
+            own_task()?;
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().expect("verification does not panic"))
+        })
     }
 
     fn start_generation(&mut self) {
@@ -114,17 +137,33 @@ mod tests {
     use super::*;
     use crate::{Action, Nonce, TransactionBody};
 
+    fn sign_leave(key: &SigningKey, chain_id: &ChainId) -> Transaction {
+        let (sender, action) = (key.get_public_key(), Action::Leave {});
+        TransactionBody { sender, nonce: Nonce(0), expires_at_ms: 1, action }.sign(chain_id, key)
+    }
+
+    #[test]
+    fn an_invalid_signature_is_found_in_the_part_of_any_thread() {
+        let (key, chain_id) = (SigningKey::from_seed(&[1; 32]), ChainId::from_name("test"));
+        let valid = vec![sign_leave(&key, &chain_id); 3 * MIN_ITEMS_PER_THREAD + 1];
+        let mut verifier = TransactionVerifier::new(chain_id, 3, Randomness::from_seed(1));
+        assert_eq!(verifier.verify_block(&valid), Ok(()));
+        for index in [0, valid.len() / 2, valid.len() - 1] {
+            let mut transactions = valid.clone();
+            transactions[index].body.nonce = Nonce(1);
+            assert_eq!(verifier.verify_block(&transactions), Err(TransactionError::Signature));
+        }
+    }
+
     #[test]
     fn a_cached_transaction_is_refused_with_another_signature_or_body() {
         let (key, chain_id) = (SigningKey::from_seed(&[1; 32]), ChainId::from_name("test"));
-        let (sender, action) = (key.get_public_key(), Action::Leave {});
-        let body = TransactionBody { sender, nonce: Nonce(0), expires_at_ms: 1, action };
-        let valid = body.sign(&chain_id, &key);
+        let valid = sign_leave(&key, &chain_id);
         let (mut other_signature, mut other_body) = (valid.clone(), valid.clone());
         other_signature.signature = key.sign(b"another message");
         other_body.body.nonce = Nonce(1);
         let transactions = [valid, other_signature, other_body];
-        let mut verifier = TransactionVerifier::new(chain_id, Randomness::from_seed(1));
+        let mut verifier = TransactionVerifier::new(chain_id, 1, Randomness::from_seed(1));
         for _ in 0..2 {
             let groups =
                 transactions.clone().map(|raw| vec![HashedTransaction::new(&chain_id, raw)]);

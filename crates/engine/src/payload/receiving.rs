@@ -76,11 +76,11 @@ impl PayloadActor {
 
     pub(super) fn receive_verified(
         &mut self,
-        VerifiedBatches { valid, invalid }: VerifiedBatches,
+        VerifiedBatches { job_count, valid, invalid }: VerifiedBatches,
         host: &mut dyn Host,
     ) {
         let (now, mut segments) = (host.get_time(), BTreeMap::<PublicKey, Segment>::new());
-        self.job_count -= 1;
+        self.job_count -= job_count;
         for (peer, error) in invalid {
             let sender = Sender::new(Peer::new([peer]), self.chain.get_view());
             self.penalties.penalize_peer(&sender, &error, now.monotonic);
