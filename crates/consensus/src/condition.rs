@@ -30,6 +30,8 @@ pub(crate) struct NetworkCondition {
     pub tuning: TuningProfile,
     /// The round trip within which the transport reaches a quorum.
     pub quorum_round_trip: Duration,
+    /// The round trip that a commit is proportional to. It is the same near and far from the leader.
+    pub commit_round_trip: Duration,
     /// The mean payload size of the recently committed blocks.
     pub block_bytes: usize,
     /// The factor by which late commits stretch the block interval.
@@ -46,6 +48,7 @@ impl NetworkCondition {
         Self {
             tuning,
             quorum_round_trip: Duration::ZERO,
+            commit_round_trip: Duration::ZERO,
             block_bytes: 0,
             slowdown: 1.0,
             samples: vec![Sample::Complete(Delays::default()); tuning.ping_sample_count].into(),
@@ -103,7 +106,7 @@ impl NetworkCondition {
     /// costs the same packets and pairings at any size, so fewer blocks drain that queue.
     pub fn record_commit_delay(&mut self, delay: Duration) {
         let max_slowdown = self.tuning.max_slowdown;
-        let expected_delay = 3 * self.quorum_round_trip
+        let expected_delay = 3 * self.commit_round_trip
             + 2 * self.median.sync
             + self.tuning.stage_margin.max(max_slowdown * self.tuning.block_interval);
         let step = delay.div_duration_f64(expected_delay).sqrt().clamp(0.8, 1.1);
@@ -140,7 +143,7 @@ impl NetworkCondition {
     /// Returns how long a commit of empty blocks may take. Validators that hang stay connected, so
     /// the quorum that votes may be twice as distant as the measured one.
     pub fn get_commit_timeout(&self) -> Duration {
-        self.get_base_timeout() + 2 * (self.quorum_round_trip + self.get_load_allowance())
+        self.tuning.processing_margin + 4 * self.commit_round_trip + 2 * self.get_load_allowance()
     }
 }
 

@@ -133,6 +133,7 @@ impl Consensus {
         if !self.core.store.adopt_certificate(certificate) {
             return;
         }
+        tracing::trace!(epoch = %self.context.epoch, round = %certificate.get_round(), kind = ?certificate.kind, "certified");
         self.new_certificates.push(certificate.clone());
         self.update_term(now);
         self.aggregator.retry_contributions((&self.core, &self.router));
@@ -147,7 +148,8 @@ impl Consensus {
         if certificate.kind == VoteKind::Commit {
             let delay = self.monitor.record_commit(&self.condition, (round, is_current_term), now);
             delay.into_iter().for_each(|delay| self.condition.record_commit_delay(delay));
-            if is_timely {
+            // A stall lasts while one term after another times out soon after its first commits.
+            if is_timely && self.is_term_settled(now) {
                 self.monitor.last_timely_commit_at = Some(now);
             }
         }

@@ -269,8 +269,10 @@ impl Consensus {
         &self.context.tuning
     }
 
-    /// Sets the round-trip time within which this node reaches a quorum.
-    pub fn set_quorum_round_trip(&mut self, round_trip: Duration) {
+    /// Sets the round-trip time within which this node reaches a quorum. `leader_round_trip` is the
+    /// same for the farthest preferred leader, as the chain records it, and may be outdated.
+    pub fn set_quorum_round_trip(&mut self, round_trip: Duration, leader_round_trip: Duration) {
+        self.condition.commit_round_trip = leader_round_trip.clamp(round_trip / 2, round_trip);
         self.condition.quorum_round_trip = round_trip;
     }
 

@@ -129,6 +129,12 @@ impl Consensus {
         }
     }
 
+    /// Whether the term began without a timeout, or has outlasted the backlog of that timeout.
+    pub(super) fn is_term_settled(&self, now: Duration) -> bool {
+        self.leadership.timeout_count == 0
+            || now >= self.monitor.term_started_at + self.context.tuning.short_term_duration
+    }
+
     /// Returns when the leader's next proposal is due.
     fn get_proposal_deadline(&self, get_round_trip: RoundTrips) -> Duration {
         let round_trip = self.get_leader().and_then(get_round_trip).unwrap_or_default();
@@ -151,6 +157,14 @@ impl Consensus {
         now: Duration,
     ) {
         let margin = self.context.tuning.takeover_margin * self.monitor.backoff_factor;
+        if self.outbox.is_own(self.leadership.leader) && !self.leadership.standbys.is_empty() {
+            // A block that left together with the standby's claim would split the votes. So a
+            // leader that is about that late first waits for the claim.
+            let deadline = self.get_proposal_deadline(get_round_trip);
+            if (deadline + margin / 2..deadline + 3 * margin).contains(&now) {
+                self.pacer.postpone_block(deadline + 3 * margin);
+            }
+        }
         let find_own_claim = || {
             let own_index =
                 self.outbox.own_index.filter(|_| self.get_pending_takeover_time().is_none())?;
@@ -257,13 +271,13 @@ impl Consensus {
         let has_standby = self.leadership.standbys.iter().any(has_standby);
         let is_disconnected =
             self.get_leader().is_some_and(|index| get_round_trip(index).is_none());
-        let takeover_time = u32::from(has_standby) * condition.quorum_round_trip;
-        let silence_timeout =
-            (condition.get_stage_timeout() + takeover_time) * monitor.backoff_factor;
-        let silence_deadline = match is_disconnected && !has_standby {
-            true => now,
-            false => self.get_proposal_deadline(get_round_trip) + silence_timeout,
-        };
+        // The standbys have failed too. Under overload, or soon after a view change, a silent leader
+        // is more likely busy, and only its commits count.
+        let is_calm = condition.get_wake_delay() <= condition.tuning.takeover_margin
+            && self.is_term_settled(now);
+        let silence_deadline = self.get_proposal_deadline(get_round_trip)
+            + (condition.commit_round_trip + condition.get_stage_timeout())
+                * monitor.backoff_factor;
         // A restart forgets timeout certificates, so the record may be terms ahead. A vote beyond a
         // handover that then timed out keeps this node from voting for the term's new first block.
         let cannot_vote = self.resumed_term >= Some(term)
@@ -277,8 +291,10 @@ impl Consensus {
             .get_pending_takeover_time()
             .map(|since| since + split_timeout * monitor.backoff_factor);
         let mut has_passed = |deadline| self.outbox.poll_deadline(deadline, now);
+        let is_silent =
+            (is_disconnected && !has_standby) || (is_calm && has_passed(silence_deadline));
         let faults = [
-            (expects_proposals && has_passed(silence_deadline), LeaderFault::Silent),
+            (expects_proposals && is_silent, LeaderFault::Silent),
             (
                 has_passed(monitor.get_commit_deadline(condition, voted_bytes)),
                 LeaderFault::NoCommit,

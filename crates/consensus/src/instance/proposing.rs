@@ -76,6 +76,11 @@ impl Consensus {
         // Once the switch has committed, the next epoch can take over, so the rest goes at once.
         let is_tail = self.core.boundary.is_some();
         let [busy_at, idle_at] = match is_tail || self.monitor.awaits_leader() {
+            // An earlier candidate's timeout may be on its way, and two leaders would split the votes.
+            _ if tip.is_none() && !self.leadership.list_unheard_candidates().is_empty() => {
+                let delay = self.condition.commit_round_trip + self.condition.get_load_allowance();
+                [self.monitor.term_started_at + delay; 2]
+            }
             true => [Duration::ZERO; 2],
             false => self.pacer.get_due_times(self.monitor.count_undecided()),
         };

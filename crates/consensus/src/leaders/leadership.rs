@@ -217,6 +217,14 @@ impl Leadership {
         self.requested_timeout_terms.get(&index).is_some_and(|requested| requested.next() >= term)
     }
 
+    /// Lists the candidates that precede the expected leader, and that may yet prove to be running.
+    pub fn list_unheard_candidates(&self) -> Vec<ValidatorIndex> {
+        let mut candidates = self.list_running_candidates();
+        candidates.pop();
+        candidates.retain(|index| Some(*index) != self.deposed_leader);
+        candidates
+    }
+
     /// Lists the candidates of a term that a timeout began, up to the first that is running.
     fn list_running_candidates(&self) -> Vec<ValidatorIndex> {
         self.list_candidates_up_to_running(self.term, self.timeout_count, self.deposed_leader)

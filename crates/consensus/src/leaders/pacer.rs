@@ -29,6 +29,10 @@ impl Pacer {
         [self.busy_at.max(min_at), self.idle_at.max(min_at)]
     }
 
+    pub fn postpone_block(&mut self, due_at: Duration) {
+        (self.busy_at, self.idle_at) = (due_at, due_at);
+    }
+
     /// Plans the next block after one of `payload_bytes`, and returns the longest gap before it.
     /// The undecided blocks include the new one, and the oldest is `undecided_age` old.
     pub fn plan_next_block(
@@ -50,7 +54,7 @@ impl Pacer {
             let interval = tuning.block_interval.mul_f64(condition.slowdown);
             let interval = interval.max(loaded_interval.min(max_interval * 3 / 4));
             let interval = interval.max((2 * condition.get_queue_delay()).min(max_interval));
-            let span = 4 * condition.quorum_round_trip + compute_transfer_time(payload_bytes);
+            let span = 4 * condition.commit_round_trip + compute_transfer_time(payload_bytes);
             self.window = (span.div_duration_f64(interval) as usize).saturating_add(1);
             interval
         };

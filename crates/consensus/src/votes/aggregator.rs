@@ -139,6 +139,7 @@ impl Aggregator {
                 let stakes = (1, stake - stake / NEGLIGIBLE_FRACTION);
                 if let Some(votes) = sum_largest(health, tally.iter_votes(group), stakes, sum_votes)
                 {
+                    tracing::trace!(epoch = %target.epoch, round = %target.round, ?kind, stake = %stake, "summed");
                     // The certificate then decodes one signature for the whole group.
                     let signers = votes.signers.list(&context.validators).unwrap_or_default();
                     let sum =

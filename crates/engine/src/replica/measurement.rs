@@ -34,9 +34,14 @@ impl Replica {
             missing_stake == 0
         });
         if let Some((round_trip, _)) = last_of_quorum {
-            self.epochs
-                .iter_mut()
-                .for_each(|live| live.consensus.set_quorum_round_trip(*round_trip));
+            let preference = &state.leader_preference;
+            let scores_ms =
+                preference.leaders.iter().map(|index| preference.scores_ms[usize::from(*index)]);
+            let leader_round_trip =
+                Duration::from_millis(scores_ms.max().unwrap_or_default().into());
+            self.epochs.iter_mut().for_each(|live| {
+                live.consensus.set_quorum_round_trip(*round_trip, leader_round_trip)
+            });
         }
 
         let by_identity =
