@@ -14,7 +14,7 @@ or dozens of times. When 150 validators share a machine, total CPU is the gate.
 - **Verify all.** The usual design: everyone deals to everyone and verifies dealings one by one. To favor it,
   each validator goes by descending stake and stops at the threshold.
 
-All three are in `crates/dkg/examples/aggregation` (`0d28fe5`, "Compare staggered aggregators, a tree and
+All three were in `crates/dkg/examples/aggregation`, from its first commit until 0.4.0 (`0d28fe5`, "Compare staggered aggregators, a tree and
 verifying every dealing"):
 
     cargo run --release -p handoff-dkg --example aggregation
@@ -67,4 +67,4 @@ which removes that wait there: see [the gate](gate.md).
 - The first version measured wall time, and under load reported 2,288 ms for a path of 725 ms.
 
 Not measured: 1,000 validators, where an aggregator receives over 100 dealings of about 200 KB and a tree's
-bandwidth may matter.
+bandwidth may matter. It does: see [the later measurement](dkg-without-timers.md#1000-validators).
