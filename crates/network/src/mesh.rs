@@ -182,7 +182,10 @@ impl Mesh {
             // Only the connection that an identity is routed to gets its status and its quota.
             if let Some(listed) = identities.iter().find(|identity| table.is_listed(identity)) {
                 let quota = quotas.entry(*listed).or_insert_with(|| Quota::new(false));
-                connection.quota.store(quota.clone());
+                // A store visits every thread, and this loop runs for each new connection.
+                if !Arc::ptr_eq(&connection.quota.load(), quota) {
+                    connection.quota.store(quota.clone());
+                }
             } else if !connection.is_observer() {
                 connection.quota.store(Quota::new(true));
             }
