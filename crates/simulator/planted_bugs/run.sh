@@ -5,56 +5,65 @@
 # it then searches the seeds of the same parity from the lowest. Exits with 1 if a bug is not found.
 #
 # Usage: run.sh [NAME...]     By default it runs every bug in seeds.txt.
-# Environment: SEED_COUNT (default 10000), THREADS (default: all cores), RECORD (if it is set, the
-# seed that was found replaces the one in seeds.txt)
+# Environment: SEED_COUNT (default 20000), THREADS (for each bug; default: a quarter of the cores),
+# RECORD (if it is set, the seed that was found replaces the one in seeds.txt)
 set -euo pipefail
 
 directory=$(cd "$(dirname "$0")" && pwd)
 root=$(git -C "$directory" rev-parse --show-toplevel)
 export CARGO_TARGET_DIR=$root/target/planted-bugs
 copy=$CARGO_TARGET_DIR/source
+programs=$CARGO_TARGET_DIR/programs
+max_search_count=4
 names=("$@")
 (($# > 0)) || mapfile -t names < <(cut -d ' ' -f 1 "$directory/seeds.txt")
 
+# Builds the copy, and stores the simulator under the name $1.
 build_simulator() {
   cargo build --quiet --locked --manifest-path "$copy/Cargo.toml" --profile planted-bugs \
     -p handoff-simulator --features memoize 2>"$CARGO_TARGET_DIR/build.log" ||
     { cat "$CARGO_TARGET_DIR/build.log" >&2; exit 2; }
+  cp "$CARGO_TARGET_DIR/planted-bugs/handoff-simulate" "$programs/$1"
 }
 
-# Prints the first line of each failure, in the order of the seeds.
-list_failures() {
-  { "$CARGO_TARGET_DIR/planted-bugs/handoff-simulate" "$@" ${THREADS:+--threads "$THREADS"} \
-    --max-failures 1 2>/dev/null || true; } | sed -n '/^seed /p' | sort -k2n
+# Runs the command, and prints the first line of its lowest failing seed.
+find_failure() {
+  { "$@" --max-failures 1 2>/dev/null || true; } | sed -n '/^seed /p' | sort -k2n | sed -n 1p
 }
 
+find_bug() {
+  local name=$1 seed failure
+  seed=$(sed -n "s/^$name //p" "$directory/seeds.txt")
+  seed=${seed:-0}
+  failure=$(find_failure "$programs/$name" --seed "$seed")
+  [[ $failure ]] || failure=$(find_failure "$programs/$name" --seed $((seed % 2)) --stride 2 \
+    --count "${SEED_COUNT:-20000}" --threads "${THREADS:-$((($(nproc) + 3) / 4))}")
+  rm "$programs/$name"
+  echo "$name: ${failure:-not found}"
+  [[ $failure =~ ^seed\ ([0-9]+) ]] || return 1
+  seed=${BASH_REMATCH[1]}
+  if ! "$programs/unpatched" --seed "$seed" >/dev/null; then
+    echo "$name: seed $seed also fails without the planted bug"
+    return 1
+  fi
+  [[ ! ${RECORD:-} ]] || flock "$directory" sed -i "s/^$name .*/$name $seed/" "$directory/seeds.txt"
+}
+
+trap wait EXIT
+mkdir -p "$programs"
 git init --quiet "$copy"
 git -C "$copy" fetch --quiet --update-shallow "$root" HEAD
 git -C "$copy" reset --quiet --hard FETCH_HEAD
-build_simulator
-cp "$CARGO_TARGET_DIR/planted-bugs/handoff-simulate" "$CARGO_TARGET_DIR/unpatched"
+build_simulator unpatched
 
-exit_code=0
+search_pids=()
 for argument in "${names[@]}"; do
   name=$(basename "$argument" .patch)
   git -C "$copy" reset --quiet --hard FETCH_HEAD
   git -C "$copy" apply "$directory/$name.patch"
-  build_simulator
-  seed=$(sed -n "s/^$name //p" "$directory/seeds.txt")
-  failures=$(list_failures --seed "${seed:=0}")
-  [[ $failures ]] ||
-    failures=$(list_failures --seed $((seed % 2)) --stride 2 --count "${SEED_COUNT:-10000}")
-  failure=${failures%%$'\n'*}
-  echo "$name: ${failure:-not found}"
-  seed=${failure#seed }
-  seed=${seed%%:*}
-  if [[ ! $failure ]]; then
-    exit_code=1
-  elif ! "$CARGO_TARGET_DIR/unpatched" --seed "$seed" >/dev/null; then
-    echo "$name: seed $seed also fails without the planted bug"
-    exit_code=1
-  elif [[ ${RECORD:-} ]]; then
-    sed -i "s/^$name .*/$name $seed/" "$directory/seeds.txt"
-  fi
+  build_simulator "$name"
+  while (($(jobs -pr | wc -l) >= max_search_count)); do sleep 0.2; done
+  find_bug "$name" &
+  search_pids+=($!)
 done
-exit "$exit_code"
+for pid in "${search_pids[@]}"; do wait "$pid"; done
