@@ -85,6 +85,12 @@ groups:
         annotations:
           summary: The remote signer keeps refusing requests, as it does for a second or a compromised node
           runbook: docs/runbook.md#a-remote-signer-fails
+      - alert: HandoffConflictingVotes
+        expr: increase(handoff_conflicting_votes_total[2h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A validator has signed conflicting votes, and the node has the proof
+          runbook: docs/participation.md#conflicting-votes
       - alert: HandoffClockFault
         expr: handoff_has_clock_fault == 1
         for: 30s

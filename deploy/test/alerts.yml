@@ -91,3 +91,27 @@ tests:
             exp_annotations:
               summary: The remote signer keeps refusing requests, as it does for a second or a compromised node
               runbook: docs/runbook.md#a-remote-signer-fails
+
+  - name: Counters that are scraped at the default interval of Prometheus
+    interval: 1m
+    input_series:
+      - series: handoff_signer_refusals_total
+        values: 0+400x10
+      - series: handoff_conflicting_votes_total
+        values: 0x4 1x5
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: HandoffSignerRefuses
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: The remote signer keeps refusing requests, as it does for a second or a compromised node
+              runbook: docs/runbook.md#a-remote-signer-fails
+      - { eval_time: 4m, alertname: HandoffConflictingVotes }
+      - eval_time: 8m
+        alertname: HandoffConflictingVotes
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: A validator has signed conflicting votes, and the node has the proof
+              runbook: docs/participation.md#conflicting-votes

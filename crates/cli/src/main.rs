@@ -9,6 +9,7 @@ mod governance;
 mod keys;
 mod nodes;
 mod output;
+mod participation;
 mod passphrases;
 mod preview;
 mod proofs;
@@ -123,8 +124,27 @@ enum ClientCommand {
         #[command(flatten)]
         nodes: Nodes,
     },
+    /// Show one node's record of each validator's votes, terms and version in an epoch
+    Participation {
+        /// The default is the node's current epoch
+        epoch: Option<Epoch>,
+        #[command(flatten)]
+        nodes: Nodes,
+    },
+    /// Verify the proofs of conflicting votes in the output of `participation --json`
+    VerifyConflicts {
+        file: PathBuf,
+        #[command(flatten)]
+        nodes: Nodes,
+    },
     /// Show one node's local state, and what a running handoff waits for
-    Status(Nodes),
+    Status {
+        /// Succeed whenever the node answers, as a liveness check should
+        #[arg(long)]
+        allow_not_ready: bool,
+        #[command(flatten)]
+        nodes: Nodes,
+    },
     /// Wait until a node is ready, has reached an epoch or has retired
     Wait(status::Wait),
     /// Show the hash of the statement that began a node's epoch, for --trusted-hash elsewhere
@@ -157,7 +177,15 @@ async fn run_client_command(command: ClientCommand, output: &Output) -> Result<(
         ClientCommand::Balance(command) => command.run_command(output).await,
         ClientCommand::VerifyBalance(command) => command.run_command(output).await,
         ClientCommand::Epoch { epoch, nodes } => queries::show_epoch(epoch, &nodes, output).await,
-        ClientCommand::Status(nodes) => status::show_status(&nodes, output).await,
+        ClientCommand::Participation { epoch, nodes } => {
+            participation::show_participation(epoch, &nodes, output).await
+        }
+        ClientCommand::VerifyConflicts { file, nodes } => {
+            participation::verify_conflicts(&file, &nodes, output).await
+        }
+        ClientCommand::Status { allow_not_ready, nodes } => {
+            status::show_status(allow_not_ready, &nodes, output).await
+        }
         ClientCommand::Wait(command) => command.run_command(output).await,
         ClientCommand::TrustedHash(nodes) => queries::show_trusted_hash(&nodes, output).await,
         ClientCommand::Receipt(command) => command.run_command(output).await,

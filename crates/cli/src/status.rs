@@ -121,10 +121,10 @@ fn print_status(status: &Status, output: &Output) -> Result<()> {
     output.print_with_summary(&result, &truncate_lists(summary))
 }
 
-pub async fn show_status(nodes: &Nodes, output: &Output) -> Result<()> {
+pub async fn show_status(allow_not_ready: bool, nodes: &Nodes, output: &Output) -> Result<()> {
     let status = nodes.query(async |node| node.get_status().await).await?;
     print_status(&status, output)?;
-    status.not_ready_reason.map_or(Ok(()), |reason| {
+    status.not_ready_reason.filter(|_| !allow_not_ready).map_or(Ok(()), |reason| {
         Err(Exit::Unavailable.create_error(format!("the node is not ready: {reason}")))
     })
 }

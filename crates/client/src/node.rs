@@ -10,7 +10,7 @@ use handoff_api::{
     AccountEntries, AccountInfo, ApiError, BalanceInfo, BalanceProofInfo, Batch, BatchItem,
     BatchResults, COMMIT_TIMEOUT_MS, CheckpointInfo, Commit, Entry, EpochInfo, EpochTranscript,
     EpochWeights, ErrorCode, HandoffPage, Health, LatencySamples, LogPage, NextValidators,
-    ReceiptInfo, Status, TransactionStatus,
+    Participation, ReceiptInfo, Status, TransactionStatus,
 };
 use handoff_types::{AccountId, Epoch, Genesis, Position, Transaction, TransactionId};
 use http_body_util::{BodyExt, Full, Limited};
@@ -309,6 +309,10 @@ impl NodeClient {
 
     pub async fn get_weights(&self, epoch: Epoch) -> Result<EpochWeights> {
         self.get_json(&format!("/v1/epochs/{epoch}/weights")).await
+    }
+
+    pub async fn get_participation(&self, epoch: Epoch) -> Result<Participation> {
+        self.get_json(&format!("/v1/epochs/{epoch}/participation")).await
     }
 
     pub async fn get_transcript(&self, epoch: Epoch) -> Result<EpochTranscript> {

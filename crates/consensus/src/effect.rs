@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use handoff_types::{Block, ValidatorIndex};
+use handoff_types::{Block, ConflictingVotes, ValidatorIndex};
 
 use crate::ConsensusMessage;
 
@@ -29,6 +29,8 @@ pub enum Effect {
     TermTimedOut,
     /// The first block of a standby has committed.
     TakeoverCommitted,
+    /// The signatures are unverified. Each validator is reported at most once.
+    ReportConflict(Box<ConflictingVotes>),
 }
 
 /// Collects the effects of the components, and the time at which they need the next poll.

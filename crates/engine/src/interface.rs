@@ -14,8 +14,9 @@ use handoff_signer::Keyring;
 use handoff_storage::StorageError;
 use handoff_sync::{Archives, SyncStatus};
 use handoff_types::{
-    AccountId, Amount, ChainHead, Epoch, EpochState, Genesis, Hash, Height, PublicKey, Randomness,
-    Round, SignedCheckpoint, Signers, Time, TransactionId, Transport, ValidatorIndex, ValidatorSet,
+    AccountId, Amount, ChainHead, ConflictingVotes, Epoch, EpochState, Genesis, Hash, Header,
+    Height, PublicKey, Randomness, Round, SignedCheckpoint, Signers, Time, TransactionId,
+    Transport, ValidatorIndex, ValidatorSet,
 };
 
 use crate::{
@@ -85,6 +86,14 @@ pub enum Notification {
     VoteCounter((Epoch, Round)),
     /// The safety record of a new prepare vote is durable.
     VoteRecorded,
+    /// These blocks of the epoch of `state` have committed, and follow the chain time `chain_time_ms`.
+    Committed {
+        state: Arc<EpochState>,
+        chain_time_ms: u64,
+        headers: Vec<Header>,
+    },
+    /// A member of this set has sent conflicting votes, whose signatures are unverified.
+    Conflict(Arc<ValidatorSet>, Box<ConflictingVotes>),
     /// The signers of the verified certificate of a new commit.
     CommitSigners(Arc<ValidatorSet>, Signers),
     DkgStatus(DkgStatus),

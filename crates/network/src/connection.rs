@@ -20,7 +20,7 @@ use tokio_rustls::TlsStream;
 use tokio_util::sync::CancellationToken;
 
 use crate::framing::{Outbox, STREAMS, Stream};
-use crate::handshake::{Binding, Proofs, Session};
+use crate::handshake::{Binding, Proofs, Session, SoftwareVersion};
 use crate::heartbeats::{Liveness, RoundTrips};
 use crate::inbound::Quota;
 use crate::presence::{Activity, Presence};
@@ -56,6 +56,7 @@ pub(crate) struct Connection {
     pub(crate) peer: ArcSwap<Peer>,
     pub(crate) binding: Binding,
     pub(crate) instance_id: u128,
+    pub(crate) software_version: SoftwareVersion,
     pub(crate) rank: (u128, u64),
     pub(crate) closed: CancellationToken,
     pub(crate) quota: ArcSwap<Quota>,
@@ -97,6 +98,7 @@ impl Connection {
             peer: ArcSwap::from_pointee(peer),
             binding,
             instance_id,
+            software_version: session.software_version,
             rank,
             closed: CancellationToken::new(),
             quota: ArcSwap::new(Quota::new(true)),

@@ -29,6 +29,8 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) type Proofs = Vec<(PublicKey, Signature)>;
+/// The major, minor and patch numbers. Only diagnostics may use a peer's.
+pub(crate) type SoftwareVersion = [u16; 3];
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello {
@@ -42,6 +44,7 @@ struct Hello {
     /// The identity that the dialer is looking for, unless it dials a seed.
     expected_identity: Option<PublicKey>,
     proofs: Proofs,
+    software_version: SoftwareVersion,
 }
 
 /// What an identity proof is bound to. The role stops one end from reflecting the other's proofs.
@@ -86,6 +89,7 @@ pub(crate) struct Session {
     pub(crate) binding: Binding,
     pub(crate) peer: Peer,
     pub(crate) instance_id: u128,
+    pub(crate) software_version: SoftwareVersion,
     /// Of two connections between the same processes, both ends keep the one of higher rank.
     pub(crate) rank: (u128, u64),
     pub(crate) round_trip: Duration,
@@ -164,7 +168,21 @@ impl Hello {
         let (chain_id, instance_id) = (mesh.settings.chain_id, mesh.instance_id);
         let dial_number = mesh.dial_count.fetch_add(1, Ordering::Relaxed);
         let genesis_hash = mesh.settings.genesis_hash;
-        Self { chain_id, genesis_hash, instance_id, dial_number, expected_identity, proofs }
+        let software_version = [
+            env!("CARGO_PKG_VERSION_MAJOR"),
+            env!("CARGO_PKG_VERSION_MINOR"),
+            env!("CARGO_PKG_VERSION_PATCH"),
+        ]
+        .map(|number| number.parse().expect("a version number fits 16 bits"));
+        Self {
+            chain_id,
+            genesis_hash,
+            instance_id,
+            dial_number,
+            expected_identity,
+            proofs,
+            software_version,
+        }
     }
 
     fn verify(&self, mesh: &Mesh, binding: &Binding) -> io::Result<Peer> {
@@ -205,8 +223,9 @@ pub(crate) async fn dial(
     if let Some(identity) = expected_identity.filter(|key| !peer.get_identities().contains(key)) {
         return Err(refuse(format!("the peer did not prove identity {identity}")));
     }
-    let rank = (hello.instance_id, hello.dial_number);
-    let session = Session { stream, binding, peer, instance_id, rank, round_trip, keyring };
+    let (rank, software_version) = ((hello.instance_id, hello.dial_number), reply.software_version);
+    let session =
+        Session { stream, binding, peer, instance_id, software_version, rank, round_trip, keyring };
     session.exclude_own_keys(mesh).await
 }
 
@@ -233,16 +252,17 @@ pub(crate) async fn accept(mesh: &Mesh, socket: TcpStream) -> io::Result<Option<
                 mesh.get_limits().max_observers
             )));
         }
-        Ok((peer, hello.instance_id, hello.dial_number))
+        Ok((peer, hello))
     });
     let reply = match &admission {
         Ok(_) => Ok(Hello::new(mesh, binding.prove_identities(&keyring), None)),
         Err(error) => Err(error.to_string()),
     };
     write_message(&mut stream, encode(&reply)).await?;
-    let (peer, instance_id, dial_number) = admission?;
+    let (peer, Hello { instance_id, dial_number, software_version, .. }) = admission?;
     let rank = (instance_id, dial_number);
-    let session = Session { stream, binding, peer, instance_id, rank, round_trip, keyring };
+    let session =
+        Session { stream, binding, peer, instance_id, software_version, rank, round_trip, keyring };
     session.exclude_own_keys(mesh).await
 }
 

@@ -194,6 +194,12 @@ impl Network {
         }
     }
 
+    /// Returns the version that a direct peer has stated in its handshake.
+    pub fn find_software_version(&self, identity: &PublicKey) -> Option<String> {
+        let [major, minor, patch] = self.mesh.find_connection(identity)?.software_version;
+        Some(format!("{major}.{minor}.{patch}"))
+    }
+
     /// Returns why the last handshake with a listed peer failed, if its address answered.
     pub fn get_refusal(&self, identity: &PublicKey) -> Option<String> {
         self.mesh.refusals.lock().get(identity).cloned()

@@ -19,7 +19,7 @@ use crate::disk_usage::{DiskMonitor, is_disk_filling};
 use crate::handle::Node;
 
 /// The shortest time without a commit that counts as a stop. It also applies after a start.
-const MIN_STOP_DURATION: Duration = Duration::from_secs(3);
+pub(crate) const MIN_STOP_DURATION: Duration = Duration::from_secs(3);
 const LATE_HANDOFF_DELAY_MS: u64 = 10_000;
 /// The warning begins at a sixth of the stake, which is half of what stops the chain.
 const MISSING_STAKE_WARNING_DIVISOR: u128 = 6;
@@ -36,6 +36,8 @@ pub(crate) struct Diagnosis {
     pub missing_validators: Vec<MissingValidator>,
     pub missing_stake: Amount,
     pub unconfirmed_validators: Vec<AccountId>,
+    /// The validators that are connected but report no activity, as a relayed peer does.
+    pub unreported_validators: Vec<AccountId>,
     pub total_stake: Amount,
     pub late_handoff: Option<LateHandoff>,
     pub disk: Option<DiskUsage>,
@@ -372,6 +374,10 @@ impl DiagnosisMonitor {
         let sets = [set].into_iter().chain(state.get_next_validators());
         let mut presences: HashMap<_, _> =
             sets.flat_map(|set| set.iter_identities()).map(get_presence).collect();
+        let unreported_validators = (set.get_members().iter())
+            .filter(|member| presences[&member.keys.identity_key] == Presence::Connected(None))
+            .map(|member| member.account)
+            .collect();
         let (votes, mut unconfirmed_validators) =
             (node.latest.vote_times.borrow().clone(), Vec::new());
         let expects_votes = replica.is_current && now.monotonic >= MIN_STOP_DURATION;
@@ -398,6 +404,7 @@ impl DiagnosisMonitor {
         let missing_validators = observation.list_missing_validators(set, |_| None);
         let mut diagnosis = Diagnosis {
             warnings: Vec::new(),
+            unreported_validators,
             chain_stopped_for_ms: observation.measure_chain_stop_ms(),
             missing_stake: sum_stake(&missing_validators),
             missing_validators,

@@ -25,6 +25,7 @@ use crate::diagnosis::Diagnosis;
 use crate::health::Findings;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
+use crate::participation::ParticipationStore;
 use crate::submissions::{Submission, Submissions};
 use crate::votes::VoteTimes;
 
@@ -105,6 +106,7 @@ pub struct Node {
     pub(crate) clients: Clients,
     pub(crate) clock: Clock,
     pub(crate) network: Network,
+    pub(crate) participation: ParticipationStore,
     pub(crate) signer: Option<RemoteSigner>,
 }
 

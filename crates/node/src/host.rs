@@ -207,7 +207,14 @@ impl Host for NodeHost {
                 let now = node.get_time().monotonic;
                 latest.vote_times.send_modify(|times| times.recorded_at = now);
             }
+            Notification::Committed { state, chain_time_ms, headers } => {
+                node.participation.add_headers(&state, chain_time_ms, &headers)
+            }
+            Notification::Conflict(validators, votes) => {
+                node.participation.add_conflict(validators, *votes)
+            }
             Notification::CommitSigners(validators, signers) => {
+                node.record_certificate(&validators, &signers);
                 let now = node.get_time().monotonic;
                 latest
                     .vote_times

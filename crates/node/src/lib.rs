@@ -13,6 +13,7 @@ mod key_retention;
 mod key_source;
 mod mailbox;
 pub mod metrics;
+mod participation;
 mod preflight;
 mod process;
 mod runtime;

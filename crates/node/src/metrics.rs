@@ -19,6 +19,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::handle::Node;
+use crate::participation::ValidatorCounts;
 use crate::process;
 use crate::stages::Stage;
 
@@ -152,6 +153,7 @@ impl Metrics {
         }
         register_traffic(registry, node);
         register_diagnosis(registry, node);
+        register_participation(registry, node, &status);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &root)
             .expect("a String takes any text");
@@ -243,6 +245,30 @@ fn register_diagnosis(registry: &mut Registry, node: &Node) {
     registry.register("missing_validator_stake", help, build_stake_family(&diagnosis.missing_validators));
     let help = "The stake of each validator that a late handoff waits for";
     registry.register("late_validator_stake", help, build_stake_family(late.map_or(&[], |it| &it.missing_validators)));
+}
+
+#[rustfmt::skip]
+fn register_participation(registry: &mut Registry, node: &Node, status: &ReplicaStatus) {
+    let members = status.view.get_validators().get_members();
+    let record = node.participation.find_record(status.view.get_epoch()).unwrap_or_default();
+    let mut register = |name, help, get_value: &dyn Fn(&ValidatorCounts) -> Option<f64>| {
+        let family = Family::<_, Gauge<f64, AtomicU64>>::default();
+        for (member, counts) in members.iter().zip(&record.validators) {
+            if let Some(value) = get_value(counts) {
+                family.get_or_create(&[("account", member.account.to_string())]).set(value);
+            }
+        }
+        registry.register(name, help, family);
+    };
+    register("validator_vote_ratio", "The part of this epoch's commits at which a validator was voting", &|counts| record.get_vote_fraction(counts));
+    register("validator_led_terms", "The terms that a validator has led in this epoch", &|counts| Some(counts.led_term_count as f64));
+    register("validator_failed_terms", "Its terms in this epoch that a standby took over or a timeout ended", &|counts| Some(counts.failed_term_count as f64));
+    let versions = Family::<_, Gauge>::default();
+    for version in members.iter().filter_map(|member| node.find_software_version(&member.keys.identity_key)) {
+        versions.get_or_create(&[("version", version)]).inc();
+    }
+    registry.register("validator_versions", "Directly connected validators, by the software version that they report", versions);
+    registry.register("conflicting_votes", "Verified proofs of conflicting votes", node.participation.conflict_count.clone());
 }
 
 fn register_traffic(registry: &mut Registry, node: &Node) {

@@ -1,8 +1,8 @@
 //! Starting, supervising and stopping a node.
 //!
 //! Threads: one for each actor, one each for the network, HTTP, health, the vote counter, the
-//! account index, the replay window and a remote signer, and the caller's, which waits for a signal
-//! or a fatal error and reloads the keys.
+//! account index, the replay window, the participation record and a remote signer, and the caller's,
+//! which waits for a signal or a fatal error and reloads the keys.
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -38,6 +38,7 @@ use crate::key_retention::retain_named_keys;
 use crate::key_source::{KeySource, SignerHost};
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
+use crate::participation::ParticipationStore;
 use crate::spiller::run_spiller;
 use crate::{NodeHandle, process};
 
@@ -137,6 +138,7 @@ pub fn run_application_node<A: Application>(
         storage,
         latest: Latest::default(),
         metrics: Metrics::default(),
+        participation: ParticipationStore::open(&config.data_directory),
         clients: Clients::new(mailboxes.payload.clone(), config.limits.max_pending_transactions),
         clock,
         signer,
@@ -178,6 +180,12 @@ pub fn run_application_node<A: Application>(
     }
     let (spiller_node, data_directory) = (node.clone(), config.data_directory.clone());
     spawn_thread("spiller".into(), &failures, move || run_spiller(&spiller_node, &data_directory))?;
+    let writer_node = node.clone();
+    let participation_thread = spawn_thread("participation".into(), &failures, move || {
+        process::lower_thread_priority();
+        writer_node.participation.run_writer(&writer_node.chain_id);
+        Ok::<_, Infallible>(())
+    })?;
     let monitor = HealthMonitor::new(node.clone(), config.data_directory.clone())?;
     spawn_thread("health".into(), &failures, move || monitor.run_checks())?;
     let (api_node, cors_origins) = (node.clone(), config.cors_origins.clone());
@@ -214,6 +222,8 @@ pub fn run_application_node<A: Application>(
     mailboxes.sync.close();
     sync_thread.join().ok();
     node.storage.journal.sync()?;
+    node.participation.stop_writer();
+    participation_thread.join().ok();
     tracing::info!("stopped");
     first_failure.try_recv().ok().map_or(Ok(()), Err)
 }

@@ -705,6 +705,8 @@ impl Simulation {
             }
             Notification::Archived { .. }
             | Notification::VoteRecorded
+            | Notification::Committed { .. }
+            | Notification::Conflict(..)
             | Notification::CommitSigners(..) => {}
         }
         Ok(())

@@ -11,7 +11,7 @@ use handoff_types::{Certificate, Round, Signers, TimeoutCertificate, ValidatorIn
 use super::Consensus;
 use crate::health::is_within;
 use crate::votes::Contribution;
-use crate::{Certificates, ConsensusError, ConsensusMessage, PartialAggregate, Vote};
+use crate::{Certificates, ConsensusError, ConsensusMessage, Effect, PartialAggregate, Vote};
 
 impl Consensus {
     /// `sender` is `None` for a peer outside the set, of which only certificates count.
@@ -163,6 +163,9 @@ impl Consensus {
 
     pub(super) fn handle_vote(&mut self, sender: ValidatorIndex, vote: &Vote, now: Duration) {
         let Vote { kind, target, signature } = *vote;
+        if let Some(conflict) = self.conflicts.check_vote(sender, vote) {
+            self.outbox.effects.push_back(Effect::ReportConflict(Box::new(conflict)));
+        }
         self.health[sender].active_at = Some(now);
         let is_addressee = |index: &ValidatorIndex| self.outbox.is_own(*index);
         if self.outbox.is_own(self.leadership.leader)

@@ -26,7 +26,7 @@ use crate::effect::Outbox;
 use crate::health::{PeerHealth, is_within};
 use crate::leaders::{LeaderMonitor, Leadership, Pacer, Succession, Tip, ViewChange};
 use crate::ordering::OwnVotes;
-use crate::votes::{Aggregator, RoutePlanner, VoteRouter};
+use crate::votes::{Aggregator, ConflictDetector, RoutePlanner, VoteRouter};
 use crate::{
     ConsensusError, Effect, MissingBlock, OrderingCore, RoundTrips, Routing, Schedule,
     TuningProfile,
@@ -62,6 +62,7 @@ pub struct Consensus {
     router: VoteRouter,
     aggregator: Aggregator,
     planner: RoutePlanner,
+    conflicts: ConflictDetector,
 
     leadership: Leadership,
     monitor: LeaderMonitor,
@@ -100,6 +101,7 @@ impl Consensus {
             router: VoteRouter::default(),
             aggregator: Aggregator::new(context.clone()),
             planner: RoutePlanner::new(context.clone()),
+            conflicts: ConflictDetector::default(),
             leadership: Leadership::new(schedule, &head, config.first_leader),
             monitor: LeaderMonitor::new(head.timestamp_ms, now),
             succession: Succession::default(),

@@ -1,12 +1,14 @@
 //! How votes become certificates. This module does not know the voting rules.
 
 mod aggregator;
+mod conflicts;
 mod planner;
 mod router;
 mod routing;
 mod signatures;
 
 pub(crate) use aggregator::Aggregator;
+pub(crate) use conflicts::ConflictDetector;
 pub(crate) use planner::{PlanningView, RoutePlanner};
 pub(crate) use router::VoteRouter;
 pub use routing::{Routing, VoteGroup};

@@ -3,6 +3,7 @@
 mod aggregation;
 mod committee;
 mod committing;
+mod conflicts;
 mod leadership;
 mod remote_votes;
 mod takeover;

@@ -144,6 +144,11 @@ impl Replica {
         tracing::trace!(%epoch, round = %last_header.round, "committing");
         let (block_hash, proof) = (last_header.compute_hash(), committed.proof.clone());
         self.unposted_records.push(JournalRecord::Commit { height, block_hash, proof });
+        host.notify(Notification::Committed {
+            state: self.get_state().clone(),
+            chain_time_ms: self.chain.get_head().timestamp_ms,
+            headers: committed.blocks.iter().map(|block| block.header.clone()).collect(),
+        });
         if origin != Origin::Synchronizer {
             let signers = committed.proof.get_commit().0.quorum.votes.signers;
             let validators = self.get_state().get_validators().clone();

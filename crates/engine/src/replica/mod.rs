@@ -31,7 +31,8 @@ use handoff_types::{Block, EpochState, GenesisSpec, PublicKey, Randomness, Safet
 
 use crate::penalties::Penalties;
 use crate::{
-    Actor, EngineError, Host, JournalInput, KeysInput, Message, Options, ReplicaInput, SyncInput,
+    Actor, EngineError, Host, JournalInput, KeysInput, Message, Notification, Options,
+    ReplicaInput, SyncInput,
 };
 use epochs::{Environment, LiveEpochs};
 use execution::Origin;
@@ -180,6 +181,8 @@ impl Replica {
                         (has_left_branch, self.timeout_count) = (true, self.timeout_count + 1)
                     }
                     Effect::TakeoverCommitted => self.takeover_count += 1,
+                    Effect::ReportConflict(votes) => host
+                        .notify(Notification::Conflict(live.state.get_validators().clone(), votes)),
                 }
             }
         }

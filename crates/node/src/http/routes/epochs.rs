@@ -7,12 +7,13 @@ use axum::response::Response;
 use borsh::BorshDeserialize;
 use handoff_api::{
     EpochInfo, EpochPhase, EpochTranscript, EpochWeights, ErrorCode, FutureSet, HandoffPage,
-    NextValidators,
+    NextValidators, Participation, ValidatorParticipation,
 };
 use handoff_chain::Snapshot;
 use handoff_crypto::{Transcript, Weights};
 use handoff_types::{
-    Amount, Epoch, EpochSummary, Genesis, Hash, Threshold, ValidatorSet, decode, get_encoded_size,
+    Amount, Epoch, EpochSummary, Genesis, Hash, Threshold, Validator, ValidatorSet, decode,
+    get_encoded_size,
 };
 
 use crate::http::request::{PathParameter, Query};
@@ -54,6 +55,41 @@ impl<'a> EpochReader<'a> {
             return Ok(view.transcript.clone());
         }
         self.read_blob("transcript", self.summary.transcript_hash)
+    }
+
+    fn read_participation(&self) -> Result<Participation> {
+        let (node, epoch) = (&self.api.node, self.summary.epoch);
+        let record = node.participation.read_record(epoch).map_err(Error::report_internal)?;
+        let record = record.unwrap_or_default();
+        let has_ended = self.state.get_epoch_summary(epoch.next()).is_some();
+        let dealers = match has_ended {
+            true => Self::new(self.api, self.state, epoch.next()).read_transcript()?.get_dealers(),
+            false => Vec::new(),
+        };
+        let describe_member = |(member, index): (&Validator, u16)| {
+            let counts = record.validators.get(usize::from(index)).copied().unwrap_or_default();
+            ValidatorParticipation {
+                account: member.account,
+                stake: member.stake,
+                vote_fraction: record.get_vote_fraction(&counts),
+                certified_fraction: record.get_certified_fraction(&counts),
+                led_term_count: counts.led_term_count,
+                failed_term_count: counts.failed_term_count,
+                has_dealt: dealers.contains(&index),
+                software_version: node.find_software_version(&member.keys.identity_key),
+            }
+        };
+        let set = self.read_validators()?;
+        Ok(Participation {
+            epoch,
+            has_ended,
+            block_count: record.block_count,
+            has_all_blocks: record.has_all_blocks,
+            certificate_count: record.certificate_count,
+            validators: set.get_members().iter().zip(0..).map(describe_member).collect(),
+            stops: record.stops,
+            conflicts: node.participation.read_conflicts(epoch).map_err(Error::report_internal)?,
+        })
     }
 
     fn read_info(&self) -> Result<EpochInfo> {
@@ -167,6 +203,21 @@ pub async fn get_weights(
         })
     })
     .await
+}
+
+/// Returns this node's record of each validator's work in a started epoch.
+#[utoipa::path(
+    get,
+    path = "/v1/epochs/{epoch}/participation",
+    params(("epoch" = u64, Path)),
+    responses((status = 200, body = Participation, description = "The record."))
+)]
+pub async fn get_participation(
+    State(api): ApiState,
+    PathParameter(epoch): PathParameter<Epoch>,
+) -> Result<Response> {
+    let state = api.read_epoch_state(epoch, epoch).await?;
+    api.encode_epoch(state, epoch, |reader| reader.read_participation()).await
 }
 
 /// Returns the DKG transcript that produced an epoch's key.

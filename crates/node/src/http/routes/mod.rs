@@ -83,6 +83,7 @@ pub(super) fn build_router(state: &Snapshot) -> Router<Arc<Api>> {
         .routes(routes!(epochs::get_current_epoch))
         .routes(routes!(epochs::get_epoch))
         .routes(routes!(epochs::get_weights))
+        .routes(routes!(epochs::get_participation))
         .routes(routes!(epochs::get_transcript))
         .routes(routes!(epochs::get_next_validators))
         .routes(routes!(epochs::get_handoffs))
