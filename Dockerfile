@@ -15,6 +15,8 @@ USER 10001
 WORKDIR /var/lib/handoff
 VOLUME /var/lib/handoff
 EXPOSE 7400 7480
-HEALTHCHECK --start-period=2m CMD ["handoff", "status", "--node", "http://127.0.0.1:7480"]
+# A restart does not help a stopped chain, so the check does not require readiness.
+HEALTHCHECK --start-period=2m \
+  CMD ["handoff", "status", "--allow-not-ready", "--node", "http://127.0.0.1:7480"]
 ENTRYPOINT ["handoff"]
 CMD ["node"]
