@@ -7,6 +7,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, request } from "node:http";
 import type { AddressInfo } from "node:net";
+import { json } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 
 import puppeteer, { type Page } from "puppeteer-core";
@@ -20,6 +21,8 @@ const PHONE = { width: 390, height: 844 };
 interface Gateway {
   targetUrl: string;
   failingPaths?: RegExp;
+  /** Changes a JSON response in place. A `code` in it makes it an error. */
+  editResponse?: (path: string, body: Record<string, unknown>) => void;
 }
 
 async function openPage(context: TestContext, gateway: Gateway): Promise<Page> {
@@ -30,14 +33,30 @@ async function openPage(context: TestContext, gateway: Gateway): Promise<Page> {
       return;
     }
     const forwarded = request(gateway.targetUrl + path, (answer) => {
-      answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers));
+      const { editResponse } = gateway;
+      if (!editResponse || answer.statusCode !== 200 || !path.startsWith("/v1/")) {
+        answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers));
+        return;
+      }
+      (json(answer) as Promise<Record<string, unknown>>).then(
+        (body) => {
+          editResponse(path, body);
+          response.writeHead(body.code ? 503 : 200).end(JSON.stringify(body));
+        },
+        () => response.destroy(),
+      );
     });
     forwarded.on("error", () => response.destroy()).end();
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   const browser = await puppeteer.launch({
     executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium",
-    args: ["--disable-component-update", ...(process.getuid?.() === 0 ? ["--no-sandbox"] : [])],
+    args: [
+      "--disable-component-update",
+      "--disable-quic",
+      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+      ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
+    ],
     defaultViewport: DESKTOP,
     pipe: true,
   });
@@ -121,6 +140,11 @@ test("the page shows keys, validators, past epochs and changes", TEST_OPTIONS, a
   await waitForText(page, "#epoch", groupKey, ...devnet.nodes.map((it) => it.account));
   await waitForText(page, "#changes", account, `→ ${(Math.floor(stake) + 7).toLocaleString("en")}`);
 
+  await waitForText(page, "#changes", `to epoch ${epoch}.`, "Show the latest changes");
+  await waitForText(page, "#participation", "Used", ...devnet.nodes.map((node) => node.account));
+  const latestEpoch = Number(await runCommand(devnet, "status --field local_epoch"));
+  await waitForText(page, "#timeline", `Epoch ${latestEpoch + 1}`);
+
   await page
     .browserContext()
     .setPermission("*", { permission: { name: "clipboard-read" }, state: "granted" });
@@ -175,6 +199,10 @@ test("the page names the validators that stop the chain", TEST_OPTIONS, async (c
   await waitUntil("the chart has a second line", async () =>
     /M.*M.*L/.test(await readLatencyPath()),
   );
+  await page.reload();
+  await waitForText(page, "#timeline", "stopped for");
+  await waitForText(page, "#participation", "The chain stopped for");
+  assert.ok(await page.$("rect.late"), "the latency chart does not mark the past outage");
   await checkLayouts(page, "resumed");
 });
 
@@ -220,6 +248,7 @@ test("the page marks old data, and never mixes two chains", TEST_OPTIONS, async 
   await waitForText(page, "#warnings", "Cannot read the status", "The data below is");
   assert.equal(await readText(page, "#readiness"), "Unreachable");
   assert.ok(await page.$("main.old"), "the old data is not marked");
+  assert.equal(await page.$eval("main.old", (main) => getComputedStyle(main).opacity), "1");
   assert.doesNotMatch(await readText(page, "#figures"), /Just now/);
   assert.doesNotMatch(await readText(page, "#gate"), /In \d|No new blocks/);
   await checkLayouts(page, "unreachable");
@@ -234,3 +263,113 @@ test("the page marks old data, and never mixes two chains", TEST_OPTIONS, async 
   process.kill(second.nodes[0].pid, "SIGKILL");
   await waitForText(page, "#warnings", "the node does not answer", "The data below is");
 });
+
+test("the epoch links keep their position and the focus", TEST_OPTIONS, async (context) => {
+  const devnet = await startDevnet(context, "--epoch-seconds 1 --rate 0");
+  await runCommand(devnet, "wait --epoch 7");
+  // A constant local epoch keeps the sections above the links constant.
+  let status: object | undefined;
+  const page = await openPage(context, {
+    targetUrl: devnet.nodes[0].api_url,
+    editResponse: (path, body) => {
+      if (path === "/v1/status") Object.assign(body, (status ??= { ...body, local_epoch: 6 }));
+    },
+  });
+  const listPositions = () =>
+    page.$$eval("#epoch-links a", (links) =>
+      links.map((link) => [
+        link.textContent,
+        link.getBoundingClientRect().x,
+        link.getBoundingClientRect().y,
+      ]),
+    );
+  for (const viewport of [DESKTOP, PHONE]) {
+    await page.setViewport(viewport);
+    await waitForText(page, "#epoch-title", "Epoch 6");
+    await page.focus("#epoch-links a");
+    const expected = await listPositions();
+    for (let epoch = 5; epoch >= 0; epoch--) {
+      await page.keyboard.press("Enter");
+      await waitForText(page, "#epoch-title", `Epoch ${epoch} (ended)`);
+      assert.deepEqual(await listPositions(), expected);
+      assert.equal(await page.evaluate(() => document.activeElement?.textContent), "Previous");
+      assert.doesNotMatch(await readText(page, "#changes"), /None since/);
+    }
+    await page.click("#epoch-links a:last-child");
+  }
+});
+
+test("the page shows the step at which a handoff is stuck", TEST_OPTIONS, async (context) => {
+  const { nodes } = await startDevnet(context, "--epoch-seconds 600 --rate 0");
+  const gateway: Gateway = { targetUrl: nodes[0].api_url };
+  const page = await openPage(context, gateway);
+  const steps = [
+    ["Dealings", "frozen", "dealer_stake_received", "dealer_stake_required"],
+    ["Attestations", "frozen", "attested_stake", "attested_stake_required"],
+    ["Readiness", "frozen", "ready_stake", "ready_stake_required"],
+    ["Endorsement", "key_committed", "endorsed_weight", "endorsed_weight_required"],
+  ] as const;
+  for (const [stuckIndex, [name, phase]] of steps.entries()) {
+    const dkg: Record<string, unknown> = { phase };
+    steps.forEach(([, , actual, required], index) => {
+      dkg[required] = 7;
+      dkg[actual] = index < stuckIndex ? 7 : Number(index === stuckIndex);
+    });
+    const lateHandoff = { delay_ms: 20_000, total_stake: "10", missing_validators: [] };
+    gateway.editResponse = (path, body) => {
+      if (path === "/v1/status") Object.assign(body, { phase, dkg, late_handoff: lateHandoff });
+    };
+    await waitForText(page, `#gate .step:nth-child(${stuckIndex + 2})`, name, "1 of 7");
+    assert.equal((await readText(page, "#gate")).match(/Done/g)?.length, stuckIndex + 1);
+    await waitForText(page, "#readiness", "Handoff late");
+    await checkLayouts(page, `stuck-${name.toLowerCase()}`);
+  }
+});
+
+test("the page says which history the node lacks", TEST_OPTIONS, async (context) => {
+  const devnet = await startDevnet(context, "--epoch-seconds 1 --rate 0");
+  await runCommand(devnet, "wait --epoch 2");
+  const page = await openPage(context, {
+    targetUrl: devnet.nodes[0].api_url,
+    editResponse: (path, body) => {
+      if (path === "/v1/status") body.oldest_position = 1_000_000;
+      else if (path.endsWith("/participation")) body.has_all_blocks = false;
+      else if (path.startsWith("/v1/epochs/"))
+        Object.assign(body, { code: "history_unavailable", message: "it awaits the backfill" });
+    },
+  });
+  await waitForText(page, "footer", "Its log begins at position 1,000,000.");
+  await waitForText(page, "#timeline", "Cannot be read");
+  await waitForText(page, "#changes", "it awaits the backfill");
+  await waitForText(page, "#participation", "This node has counted only");
+  assert.doesNotMatch(await readText(page, "#changes"), /None/);
+  await checkLayouts(page, "pruned");
+});
+
+test(
+  "the page lists 150 validators, and says that its tables scroll",
+  TEST_OPTIONS,
+  async (context) => {
+    const { nodes } = await startDevnet(context, "--epoch-seconds 600 --rate 0");
+    const accounts = Array.from({ length: 150 }, (_, index) => String(index).padEnd(64, "f"));
+    const page = await openPage(context, {
+      targetUrl: nodes[0].api_url,
+      editResponse: (_, body) => {
+        const set = (body.pending ?? body) as { validators?: object[] };
+        const template = set.validators?.[0];
+        if (template)
+          set.validators = accounts.map((account, index) => ({
+            ...template,
+            account,
+            vote_fraction: index === 149 ? 0.25 : 1,
+          }));
+        if (body.conflicts) body.conflicts = [{ account: accounts[7] }];
+      },
+    });
+    for (const selector of ["#epoch", "#participation"])
+      await waitForText(page, selector, "Scroll the table to see all 150 rows.", ...accounts);
+    await waitForText(page, "#participation tbody tr", "149f", "25.0%");
+    await waitForText(page, "#participation .failure", "7f", "signed conflicting votes");
+    await checkLayouts(page, "large");
+  },
+);

@@ -9,6 +9,12 @@
  * @typedef {ValidatorSet & {phase: string, group_key: string, total_stake: string,
  *   start_timestamp_ms: number, end_timestamp_ms: number | null,
  *   freeze_timestamp_ms: number | null, transcript_timestamp_ms: number | null}} Epoch
+ * @typedef {{account: string, vote_fraction: number | null, certified_fraction: number | null,
+ *   led_term_count: number, failed_term_count: number, has_dealt: boolean,
+ *   software_version: string | null}} ValidatorParticipation
+ * @typedef {{start_timestamp_ms: number, end_timestamp_ms: number}} ChainStop
+ * @typedef {{has_ended: boolean, has_all_blocks: boolean, block_count: number, stops: ChainStop[],
+ *   validators: ValidatorParticipation[], conflicts: {account: string}[]}} Participation
  * @typedef {{timestamp_ms: number, median_ms: number, max_ms: number}} LatencySample
  * @typedef {{dealer_stake_received: string, dealer_stake_required: string, attested_stake: string,
  *   attested_stake_required: string, endorsed_weight: number, endorsed_weight_required: number,
@@ -20,7 +26,7 @@
  *   epoch_duration_ms: number, leader: string | null, validator: string | null, warnings: string[],
  *   chain_stopped_for_ms: number | null, missing_validators: MissingValidator[],
  *   missing_stake: string, total_stake: string, late_handoff: LateHandoff | null,
- *   disk: {available_bytes: number} | null, dkg: DkgStatus}} Status
+ *   disk: {available_bytes: number} | null, dkg: DkgStatus, oldest_position: number}} Status
  */
 
 /**
@@ -32,9 +38,11 @@
 
 /**
  * Everything that one rendering shows. `nowMs` is the node's wall time, and `isLive` says that the
- * node committed at the time of `status`. `epochs` ends at `selectedEpoch`.
+ * node committed at the time of `status`. `epochs` ends at `selectedEpoch`, and `latestEpochs` at
+ * the local epoch.
  * @typedef {{status: Status, nowMs: number, isLive: boolean, isReachable: boolean,
  *   selectedEpoch: number, epochs: [number, Reading<Epoch>][], next: Reading<NextValidators>,
+ *   latestEpochs: [number, Reading<Epoch>][], records: Map<number, Reading<Participation>>,
  *   latency: Reading<{samples: LatencySample[]}>}} View
  */
 

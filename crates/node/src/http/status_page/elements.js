@@ -3,6 +3,8 @@
 /** @import {Reading} from "./api.js" */
 /** @typedef {Node | string} Child */
 
+const MAX_UNSCROLLED_ROWS = 14;
+
 /** @param {string} id */
 export function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
@@ -16,10 +18,20 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
-/** Keeps equal nodes, with their selection and focus. @type {(parent: Node, children: Node[]) => void} */
+/** @type {(element: Element, source: Element) => void} */
+function patchAttributes(element, source) {
+  for (const name of element.getAttributeNames())
+    if (!source.hasAttribute(name)) element.removeAttribute(name);
+  for (const { name, value } of source.attributes) element.setAttribute(name, value);
+}
+
+/** Keeps links and equal nodes, with their selection and focus.
+ * @type {(parent: Node, children: Node[]) => void} */
 function patchChildren(parent, children) {
   children.forEach((child, index) => {
     const old = parent.childNodes[index];
+    if (old instanceof HTMLAnchorElement && child instanceof HTMLAnchorElement)
+      patchAttributes(old, child);
     if (!old) parent.appendChild(child);
     else if (old.cloneNode().isEqualNode(child.cloneNode()))
       patchChildren(old, [...child.childNodes]);
@@ -53,11 +65,17 @@ export function createBar(segments) {
 /** @type {(headings: string[], rows: Child[][]) => HTMLElement} */
 export function createTable(headings, rows) {
   /** @type {(tag: string, cells: Child[]) => HTMLElement} */
-  const createRow = (tag, cells) =>
-    createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  const createRow = (tag, cells) => {
+    const elements = cells.map((cell) => createElement(tag, "", cell));
+    elements.forEach((element, index) => (element.dataset.heading = headings[index]));
+    return createElement("tr", "", ...elements);
+  };
   const head = createElement("thead", "", createRow("th", headings));
   const body = createElement("tbody", "", ...rows.map((cells) => createRow("td", cells)));
-  return createElement("div", "scroll", createElement("table", "", head, body));
+  const table = createElement("table", "", head, body);
+  if (rows.length <= MAX_UNSCROLLED_ROWS) return createElement("div", "scroll", table);
+  const hint = createElement("p", "muted", `Scroll the table to see all ${rows.length} rows.`);
+  return createElement("div", "", hint, createElement("div", "scroll limited", table));
 }
 
 /** @param {number | string} value */

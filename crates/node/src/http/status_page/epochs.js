@@ -1,6 +1,6 @@
 // The selected epoch's key and validators, and the timeline and membership changes up to it.
 
-/** @import {Epoch, ValidatorSet, View} from "./api.js" */
+/** @import {ChainStop, Epoch, ValidatorSet, View} from "./api.js" */
 import {
   createBar,
   createCopyButton,
@@ -17,10 +17,13 @@ import { REASON_NAMES } from "./overview.js";
 /** The node's own limit for a late handoff, which the page applies to past ones. */
 const LATE_HANDOFF_DELAY_MS = 10_000;
 
-/** @type {(epoch: number | null, label: string) => HTMLElement} */
-function createEpochLink(epoch, label) {
+/** @type {(epoch: number | null, label: string, isEnabled?: boolean) => HTMLElement} */
+function createEpochLink(epoch, label, isEnabled = true) {
   const link = createElement("a", "", label);
-  link.setAttribute("href", epoch === null ? "#latest" : `#epoch=${epoch}`);
+  // A disabled link keeps its position and the focus.
+  link.tabIndex = 0;
+  if (isEnabled) link.setAttribute("href", epoch === null ? "#latest" : `#epoch=${epoch}`);
+  else link.ariaDisabled = "true";
   return link;
 }
 
@@ -33,8 +36,20 @@ export function getEpochTimes(epoch, nowMs) {
   return { startMs, freezeMs, transcriptMs: epoch.transcript_timestamp_ms ?? endMs, endMs };
 }
 
+/** Splits a phase at the `stops` in it.
+ * @type {(className: string, fromMs: number, toMs: number, stops: ChainStop[]) =>
+ *   [className: string, durationMs: number][]} */
+function splitPhase(className, fromMs, toMs, stops) {
+  const stopTimesMs = stops.flatMap((stop) => [stop.start_timestamp_ms, stop.end_timestamp_ms]);
+  const endsMs = [...stopTimesMs.map((timeMs) => Math.min(Math.max(timeMs, fromMs), toMs)), toMs];
+  return endsMs.map((endMs, index) => [
+    index % 2 ? "late" : className,
+    endMs - (endsMs[index - 1] ?? fromMs),
+  ]);
+}
+
 /** @param {View} view */
-export function renderTimeline({ status, epochs, nowMs, isLive }) {
+export function renderTimeline({ status, latestEpochs: epochs, records, nowMs, isLive }) {
   const times = epochs.map(([, { value }]) => value && getEpochTimes(value, nowMs));
   const durationsMs = times.map((it) => (it ? it.endMs - it.startMs : 0));
   const scaleMs = Math.max(status.epoch_duration_ms, ...durationsMs);
@@ -49,17 +64,24 @@ export function renderTimeline({ status, epochs, nowMs, isLive }) {
     const isLate =
       endMs - freezeMs >= LATE_HANDOFF_DELAY_MS && (isEnded || status.late_handoff !== null);
     const idleMs = isEnded || isLive ? 0 : Math.max(freezeMs - (status.timestamp_ms || nowMs), 0);
-    const bar = createBar([
-      ["active", (freezeMs - idleMs - startMs) / scaleMs],
-      ["late", idleMs / scaleMs],
-      [isLate ? "late" : "frozen", (transcriptMs - freezeMs) / scaleMs],
-      [isLate ? "late" : "key_committed", (endMs - transcriptMs) / scaleMs],
-    ]);
+    const stops = records.get(number)?.value?.stops ?? [];
+    const segments = [
+      ...splitPhase("active", startMs, freezeMs - idleMs, stops),
+      ...splitPhase("late", freezeMs - idleMs, freezeMs, []),
+      ...splitPhase(isLate ? "late" : "frozen", freezeMs, transcriptMs, stops),
+      ...splitPhase(isLate ? "late" : "key_committed", transcriptMs, endMs, stops),
+    ];
+    const bar = createBar(segments.map(([name, durationMs]) => [name, durationMs / scaleMs]));
     const duration = formatDuration(endMs - freezeMs);
     let state = isLive ? "in progress" : "no new blocks";
     if (isEnded) state = `handoff in ${duration}`;
     else if (isLate) state = `handoff late, ${duration} so far`;
-    const className = isLate || idleMs > 0 ? "failure" : "muted";
+    const stoppedMs = stops.reduce(
+      (sum, stop) => sum + stop.end_timestamp_ms - stop.start_timestamp_ms,
+      0,
+    );
+    if (stoppedMs > 0) state += `, was stopped for ${formatDuration(stoppedMs)}`;
+    const className = isLate || idleMs + stoppedMs > 0 ? "failure" : "muted";
     const note = createElement(
       "span",
       className,
@@ -98,9 +120,9 @@ export function renderSelectedEpoch(view) {
   renderChildren("epoch-title", `Epoch ${number}${isPast ? " (ended)" : ""}`);
   renderChildren(
     "epoch-links",
-    ...(number > 0 ? [createEpochLink(number - 1, "Previous")] : []),
-    ...(isPast ? [createEpochLink(number + 1, "Next")] : []),
-    ...(number !== status.local_epoch ? [createEpochLink(null, "Latest")] : []),
+    createEpochLink(number - 1, "Previous", number > 0),
+    createEpochLink(number + 1 === status.local_epoch ? null : number + 1, "Next", isPast),
+    createEpochLink(null, "Latest", location.hash.startsWith("#epoch=")),
   );
   const details = reading.value && [
     createElement("p", "muted", "Group key", createCopyButton(reading.value.group_key, "key")),
@@ -156,6 +178,12 @@ export function renderChanges({ status, selectedEpoch, epochs, next }) {
   });
   const rows = rowsByEpoch.reverse().flat();
   const table = createTable(["Takes effect", "Change", "Validator", "Detail"], rows);
+  if (selectedEpoch < status.local_epoch) {
+    const range = `from epoch ${epochs[0][0]} to epoch ${selectedEpoch}`;
+    const subject = rows.length + notes.length > 0 ? "Changes" : "No changes";
+    const link = createEpochLink(null, "Show the latest changes");
+    notes.unshift(createElement("p", "muted", `${subject} ${range}. `, link));
+  }
   if (rows.length > 0) renderChildren("changes", ...notes, table);
   else if (notes.length > 0) renderChildren("changes", ...notes);
   else renderChildren("changes", `None since the start of epoch ${epochs[0][0]}`);

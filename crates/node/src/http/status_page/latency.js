@@ -17,7 +17,15 @@ function createShape(tag, attributes, text = "") {
 }
 
 /** @param {View} view */
-export function renderLatency({ status, epochs, latency, nowMs, isLive, isReachable }) {
+export function renderLatency({
+  status,
+  latestEpochs,
+  records,
+  latency,
+  nowMs,
+  isLive,
+  isReachable,
+}) {
   const [left, right, top, bottom] = [52, getElement("latency").clientWidth - 2, 10, 176];
   const startMs = nowMs - WINDOW_MS;
   const samples = (latency.value?.samples ?? []).filter((it) => it.timestamp_ms >= startMs);
@@ -40,7 +48,10 @@ export function renderLatency({ status, epochs, latency, nowMs, isLive, isReacha
       createShape("text", { x: left - 8, y: y + 4, "text-anchor": "end" }, label),
     ];
   });
-  for (const [, { value }] of epochs) {
+  for (const [number, { value }] of latestEpochs) {
+    for (const stop of records.get(number)?.value?.stops ?? [])
+      if (stop.end_timestamp_ms > startMs)
+        shapes.push(createBand("late", stop.start_timestamp_ms, stop.end_timestamp_ms));
     const times = value && getEpochTimes(value, nowMs);
     if (times && times.endMs > Math.max(times.freezeMs, startMs))
       shapes.push(createBand("frozen", times.freezeMs, times.endMs));

@@ -11,7 +11,7 @@ use super::Api;
 /// No inline script and nothing from another origin.
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/status-page.css", "text/css; charset=utf-8", include_str!("status-page.css")),
     ("/status-page.js", SCRIPT, include_str!("status-page.js")),
@@ -20,6 +20,7 @@ const FILES: [(&str, &str, &str); 8] = [
     ("/epochs.js", SCRIPT, include_str!("epochs.js")),
     ("/latency.js", SCRIPT, include_str!("latency.js")),
     ("/overview.js", SCRIPT, include_str!("overview.js")),
+    ("/participation.js", SCRIPT, include_str!("participation.js")),
 ];
 
 pub(super) fn build_router() -> Router<Arc<Api>> {

@@ -71,6 +71,11 @@ export function renderSummary({ status, nowMs, isLive, isReachable }) {
   );
   const version = `Version ${status.software_version}. Genesis `;
   renderChildren("version", version, createCopyButton(status.genesis_hash));
+  const oldestPosition = formatInteger(status.oldest_position);
+  renderChildren(
+    "retention",
+    status.oldest_position > 0 ? `Its log begins at position ${oldestPosition}.` : "",
+  );
   const blockAge = timestampMs ? `${formatDuration(Math.max(nowMs - timestampMs, 0))} ago` : "None";
   const blockTime = isLive ? "Just now" : blockAge;
   /** @type {[string, Node | string][]} */

@@ -1,15 +1,17 @@
 // Polls the node's API and renders it. Only the upcoming changes need a read barrier, so the rest
 // of the page works while the chain is stopped.
 
-/** @import {Epoch, NextValidators, Reading, Status, View} from "./api.js" */
+/** @import {Epoch, NextValidators, Participation, Reading, Status, View} from "./api.js" */
 import { fetchReading } from "./api.js";
 import { getElement } from "./elements.js";
 import { renderChanges, renderSelectedEpoch, renderTimeline } from "./epochs.js";
 import { renderLatency } from "./latency.js";
 import { renderGate, renderMissingValidators, renderSummary, renderWarnings } from "./overview.js";
+import { renderParticipation } from "./participation.js";
 
 const EPOCH_COUNT = 6;
 const POLL_INTERVAL_MS = 500;
+const MAX_RECORD_AGE_MS = 2000;
 const MAX_LIVE_BLOCK_AGE_MS = 1000;
 const COPY_NOTICE_MS = 1500;
 
@@ -21,10 +23,15 @@ let latency = {};
 let next = {};
 /** @type {Map<number, Reading<Epoch>>} */
 let epochReadings = new Map();
+/** @type {View["records"]} */
+let records = new Map();
 
-/** Returns the epochs up to that of the URL's fragment, or else up to the local one. @param {Status} status */
-function listShownEpochs(status) {
-  const lastEpoch = Number(/^#epoch=(\d{1,15})$/.exec(location.hash)?.[1] ?? status.local_epoch);
+/** Returns the epoch of the URL's fragment, or else the local one. @param {Status} status */
+const getSelectedEpoch = (status) =>
+  Number(/^#epoch=(\d{1,15})$/.exec(location.hash)?.[1] ?? status.local_epoch);
+
+/** @type {(lastEpoch: number, status: Status) => number[]} */
+function listEpochsUpTo(lastEpoch, status) {
   const count = lastEpoch > status.local_epoch ? 1 : Math.min(lastEpoch + 1, EPOCH_COUNT);
   return Array.from({ length: count }, (_, index) => lastEpoch - count + 1 + index);
 }
@@ -33,7 +40,12 @@ function renderPage() {
   renderWarnings(statusReading);
   const { value: status, sentAtMs = 0, error } = statusReading;
   if (!status) return;
-  const numbers = listShownEpochs(status);
+  /** @type {(lastEpoch: number) => View["epochs"]} */
+  const listReadings = (lastEpoch) =>
+    listEpochsUpTo(lastEpoch, status).map((number) => [
+      number,
+      epochReadings.get(number) ?? { error },
+    ]);
   // Without an answer the page knows nothing about the present, so it keeps the last state.
   const isLive = status.is_ready || sentAtMs - status.timestamp_ms < MAX_LIVE_BLOCK_AGE_MS;
   /** @type {View} */
@@ -42,8 +54,10 @@ function renderPage() {
     nowMs: isLive ? status.timestamp_ms : sentAtMs,
     isLive,
     isReachable: !error,
-    selectedEpoch: numbers[numbers.length - 1],
-    epochs: numbers.map((number) => [number, epochReadings.get(number) ?? { error }]),
+    selectedEpoch: getSelectedEpoch(status),
+    epochs: listReadings(getSelectedEpoch(status)),
+    latestEpochs: listReadings(status.local_epoch),
+    records,
     next,
     latency,
   };
@@ -53,6 +67,7 @@ function renderPage() {
   renderGate(view);
   renderLatency(view);
   renderSelectedEpoch(view);
+  renderParticipation(view);
   renderChanges(view);
 }
 
@@ -66,6 +81,17 @@ async function fetchEpoch(number, status) {
   const reading = await fetchReading(path, known);
   // The local epoch may have changed between the two requests.
   return [number, reading.value && reading.value.epoch !== number ? known : reading];
+}
+
+/** @type {(number: number, status: Status) => Promise<[number, Reading<Participation>]>} */
+async function fetchRecord(number, status) {
+  const known = records.get(number) ?? {};
+  const isRecent = performance.now() - (known.receivedAt ?? -Infinity) < MAX_RECORD_AGE_MS;
+  // The versions and the conflicts of an ended epoch may still change.
+  if (isRecent || (known.value?.has_ended && number !== getSelectedEpoch(status)))
+    return [number, known];
+  if (number > status.local_epoch) return [number, { error: "the epoch has not started" }];
+  return [number, await fetchReading(`v1/epochs/${number}/participation`, known)];
 }
 
 async function refreshStatus() {
@@ -82,8 +108,13 @@ async function refreshStatus() {
   }
   const [{ value: status, error }] = readings;
   if (status && !error) {
-    const requests = listShownEpochs(status).map((number) => fetchEpoch(number, status));
-    epochReadings = new Map(await Promise.all(requests));
+    const lastEpochs = [getSelectedEpoch(status), status.local_epoch];
+    const numbers = [...new Set(lastEpochs.flatMap((number) => listEpochsUpTo(number, status)))];
+    const [epochEntries, recordEntries] = await Promise.all([
+      Promise.all(numbers.map((number) => fetchEpoch(number, status))),
+      Promise.all(numbers.map((number) => fetchRecord(number, status))),
+    ]);
+    [epochReadings, records] = [new Map(epochEntries), new Map(recordEntries)];
   }
   [statusReading, latency] = readings;
   renderPage();
@@ -102,6 +133,12 @@ getElement("epoch-form").addEventListener("submit", (event) => {
   event.preventDefault();
   const input = /** @type {HTMLInputElement} */ (getElement("epoch-number"));
   location.hash = `epoch=${input.valueAsNumber}`;
+});
+
+addEventListener("hashchange", () => {
+  // A shorter page would scroll, and move the links under the pointer.
+  document.body.style.minHeight = `${scrollY + innerHeight}px`;
+  renderPage();
 });
 
 // `navigator.clipboard` does not exist on a page that is served over plain HTTP.
