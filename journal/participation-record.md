@@ -35,3 +35,16 @@ then continues two terms later from the middle of the honest leader's term. That
 Verifying on arrival would let 850 tiny validators put 1,700 verifications on the replica's thread at once. So consensus only compares
 hashes and reports each validator once in an epoch, and a thread of low priority verifies. The price is that a validator can spend its
 one report on an invalid pair. It could already evade detection by sending the two votes to different nodes.
+
+## A trial
+
+Seven equal validators ran on one busy machine, with two-hour epochs and 1,000 transfers/s. The leader was paused after about 6 s, and the
+record was read 20 s later. This is one run of a development build.
+
+| | `vote_fraction` | `certified_fraction` | Failed terms |
+| --- | --- | --- | --- |
+| The paused validator | 0.41 | 0.31 | 1 of 1 |
+| The six others | 0.98 to 1 | 0.59 to 0.88 | 1 of 5 |
+
+So certificates alone would have accused a healthy validator even without any distance, and one failed term means little. The new set ran
+0.7 s after the deciding `freeze-now` vote was sent, and three nodes reported the same terms and dealers.
