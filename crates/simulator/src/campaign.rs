@@ -172,6 +172,10 @@ impl Campaign {
 
     /// In most seeds, the leader becomes one of the adversaries.
     fn run_generative_adversaries(&mut self) -> Result<(), Violation> {
+        let (count, mut nodes) = (self.simulation.get_node_count(), Vec::new());
+        if self.randomness.sample_chance(30) {
+            self.simulation.add_observer()?;
+        }
         self.simulation.wait_until_current()?;
         let is_leader_replaced = self.randomness.sample_chance(50);
         if is_leader_replaced {
@@ -180,7 +184,6 @@ impl Campaign {
         let is_settled = !is_leader_replaced && self.simulation.are_all_nodes_voting();
         let leader = self.simulation.find_leader();
         let mut leader = leader.filter(|_| !is_settled || self.randomness.sample_chance(40));
-        let (count, mut nodes) = (self.simulation.get_node_count(), Vec::new());
         let is_honest = is_settled && self.randomness.sample_chance(15);
         for _ in 0..if is_honest { 0 } else { count / 2 } {
             let node = leader.take().unwrap_or_else(|| self.randomness.sample_index(count));
