@@ -53,6 +53,7 @@ The fixes came with a rewrite of consensus, so each planted bug removes the new 
 | With terms of one or two rounds, an honest leader voted two terms ahead, without any adversary | The proposer and the signer check the term |
 | Insolvent clients deposed an honest leader, in the 14th odd seed | Known, and fixed by the new mempool |
 | Early messages were retried after their sender's penalty: 130 pairings in one step | Fixed |
+| An observer's upstream could repeat an invalid page without a penalty: 918 pairings in one step. Found once observers were added to odd seeds | Fixed |
 | An aggregator verified and sent the same sum four times in a round | Fixed |
 | One faulty aggregator got an honest leader timed out | The leader now shares more certificates |
 

@@ -28,6 +28,8 @@ pub struct Checker {
     timeouts: BTreeMap<(Epoch, Term), Round>,
     /// The highest term of each epoch that a certificate or a timeout certificate leads into.
     current_terms: BTreeMap<Epoch, Term>,
+    /// The highest chain time of any executor. The model learns of that block one step later.
+    execution_time_ms: u64,
     /// The preferred leaders after each placement of each epoch.
     preferred_leaders: BTreeMap<(Epoch, u64), Vec<ValidatorIndex>>,
     checkpoints: BTreeMap<Height, Checkpoint>,
@@ -47,9 +49,14 @@ impl Checker {
             newest_certificate,
             timeouts,
             current_terms: BTreeMap::new(),
+            execution_time_ms: 0,
             preferred_leaders,
             checkpoints,
         }
+    }
+
+    pub fn record_execution_time(&mut self, timestamp_ms: u64) {
+        self.execution_time_ms = self.execution_time_ms.max(timestamp_ms);
     }
 
     pub fn record_term(&mut self, epoch: Epoch, term: Term) {
@@ -238,7 +245,7 @@ impl Checker {
             Resolution::Duplicate { position } => {
                 entry.is_some_and(|entry| entry.position == position)
             }
-            Resolution::Expired => id.get_expiry_ms() <= self.model.timestamp_ms,
+            Resolution::Expired => id.get_expiry_ms() <= self.execution_time_ms,
             Resolution::UnknownAccount => entry.is_none(),
             Resolution::ExpiryTooFar
             | Resolution::Evicted

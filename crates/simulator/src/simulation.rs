@@ -499,6 +499,9 @@ impl Simulation {
                         }
                     }
                 }
+                if let Input::Replica(ReplicaInput::Executed(result)) = &*input {
+                    self.checker.record_execution_time(result.chain.get_head().timestamp_ms);
+                }
                 if let Input::Replica(ReplicaInput::Command(step)) = &*input {
                     self.send_forged_steps(step);
                 }

@@ -87,6 +87,7 @@ impl Replica {
                     return true;
                 }
                 (Err(error), Origin::Upstream(peer)) => {
+                    self.execution.pages.retain(|(_, other, _)| *other != origin);
                     self.penalize_identity(peer, &error, now.monotonic)
                 }
                 (_, Origin::Synchronizer) => self.report_progress(host),
@@ -121,8 +122,14 @@ impl Replica {
             self.receive_fetched_blocks(page.blocks.into_iter().rev().collect(), now)?;
             return Ok(None);
         }
-        let result = consensus.handle_committed_blocks(page, now);
-        Ok(result.inspect_err(|error| tracing::debug!(%error, "discarding a page")).unwrap_or(None))
+        match consensus.handle_committed_blocks(page, now) {
+            // An honest peer may be at another height or in another epoch.
+            Err(error @ (ConsensusError::Epoch { .. } | ConsensusError::BrokenChain)) => {
+                tracing::debug!(%error, "discarding a page");
+                Ok(None)
+            }
+            result => result,
+        }
     }
 
     fn begin_job(&mut self, origin: Origin, blocks: Vec<Block>, host: &dyn Host) {

@@ -163,3 +163,29 @@ fn timeouts_of_an_earlier_launch_with_the_same_name_do_not_advance_the_term() ->
     }
     simulation.check_latency(&[1, 2, 3], SECOND, 2 * SECOND).map(drop)
 }
+
+#[test]
+fn invalid_pages_of_an_upstream_cost_an_observer_bounded_work() -> Outcome {
+    let mut simulation = start_default_network(1, vec![1; 4])?;
+    let observer = simulation.add_observer()?;
+    simulation.run_for(3 * SECOND)?;
+    let captured = filter_with_state(&mut simulation, |captured: &mut Option<_>, packet| {
+        let Content::Consensus(Message::Committed(page)) = packet.content else {
+            return Verdict::Deliver;
+        };
+        captured.get_or_insert((packet.sender, page.clone()));
+        Verdict::Drop
+    });
+    simulation.run_until(TIMEOUT, |_| captured.borrow().is_some())?;
+    let (upstream, mut page) = captured.take().unwrap();
+    Arc::make_mut(&mut page.blocks[0].payload).barriers.push(Default::default());
+    let bytes = encode(&Message::Committed(page));
+    for _ in 0..2000 {
+        simulation.inject_message(upstream, observer, Channel::Consensus, bytes.clone());
+    }
+    simulation.take_usage(observer);
+    simulation.run_for(SECOND / 10)?;
+    let pairing_count = simulation.take_usage(observer).unwrap().work.pairing_count;
+    assert!((1..20).contains(&pairing_count), "{pairing_count} pairings");
+    Ok(())
+}
