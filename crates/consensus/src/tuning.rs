@@ -58,6 +58,8 @@ pub struct TuningProfile {
     /// A validator shortens at most one term in this time, which bounds what a false claim gains.
     pub abstention_interval: Duration,
 
+    /// The validators within this round trip of a node form its locality.
+    pub max_near_round_trip: Duration,
     /// Up to this many validators in one locality vote directly to the leader, which saves two hops.
     pub max_direct_voters: usize,
     /// A larger locality is split. The limit grows with the square root of a large set, at which an
@@ -80,9 +82,14 @@ pub struct TuningProfile {
 
 impl TuningProfile {
     /// With `has_shared_cores`, all validators pay for each block on the same cores and may wait
-    /// long for one. So blocks are further apart, and margins are wider.
+    /// long for one. So blocks are further apart, and margins are wider. Round trips measure
+    /// only those waits, and aggregators would add pairings without adding a core or a link.
     pub fn new(parameters: &Parameters, validator_count: usize, has_shared_cores: bool) -> Self {
         let (min_interval_ms, margin_factor) = if has_shared_cores { (50, 3) } else { (0, 1) };
+        let (max_near_round_trip, max_direct_voters) = match has_shared_cores {
+            true => (Duration::MAX, 256),
+            false => (Duration::from_millis(15), 16),
+        };
         let min_timeout = Duration::from_millis(parameters.min_round_timeout_ms);
         let processing_margin = min_timeout * margin_factor;
         let interval_ms = parameters.block_interval_ms.max(validator_count as u64 / 10);
@@ -104,7 +111,8 @@ impl TuningProfile {
             short_term_duration: Duration::from_secs(2),
             abstention_percent: 2,
             abstention_interval: Duration::from_secs(600),
-            max_direct_voters: 16,
+            max_near_round_trip,
+            max_direct_voters,
             max_group_size: (validator_count * 5 / 2).isqrt().max(40),
             leader_window: Window { block_count: 32, payload_bytes: 16 << 20 },
             voter_window: Window { block_count: 64, payload_bytes: 20 << 20 },

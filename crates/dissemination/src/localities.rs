@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use handoff_types::PublicKey;
 
-/// Peers within this round trip of a node are near it.
-const MAX_NEAR_ROUND_TRIP: Duration = Duration::from_millis(15);
 /// An announcement may be lost, so it is repeated.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -49,11 +47,12 @@ impl Localities {
     pub fn update_own_anchor(
         &mut self,
         round_trips: impl Iterator<Item = (PublicKey, Duration)>,
+        max_near_round_trip: Duration,
         mut peers: Vec<PublicKey>,
         now: Duration,
     ) -> Option<(PublicKey, Vec<PublicKey>)> {
         let (near, distant): (Vec<_>, Vec<_>) =
-            round_trips.partition(|(_, it)| *it <= MAX_NEAR_ROUND_TRIP);
+            round_trips.partition(|(_, it)| *it <= max_near_round_trip);
         self.near_validators = near.into_iter().map(|(validator, _)| validator).collect();
         let anchor = *self.near_validators.iter().min()?;
         if distant.is_empty() && self.own_anchor.is_none() {

@@ -4,6 +4,7 @@
 //! or of an aggregator does not disturb the blocks in flight. Only if both aggregators of a group
 //! fail does a vote wait for a timer, and then go directly to the leader.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -141,9 +142,10 @@ impl VoteRouter {
             (is_proposer && routing.find_group(*index).is_none())
                 || bypassing_voters.binary_search(index).is_ok()
         };
-        let recipients =
-            members.into_iter().flatten().chain(context.iter_indices().filter(is_direct));
-        outbox.send_message(recipients, message.clone());
+        // The copies leave one after another, so the votes that count most should start first.
+        let mut direct_voters: Vec<_> = context.iter_indices().filter(is_direct).collect();
+        direct_voters.sort_by_key(|index| Reverse(context.validators[*index].stake));
+        outbox.send_message(members.into_iter().flatten().chain(direct_voters), message.clone());
         if is_proposer && certificate.kind == VoteKind::Commit {
             outbox.effects.push_back(Effect::Send(Recipients::NonVoters, message));
         }

@@ -46,12 +46,9 @@ impl Replica {
 
         let by_identity =
             connected.iter().map(|(it, index)| (validators[*index].keys.identity_key, *it));
-        // Round trips between processes that share cores measure only their waits for a core.
-        let by_identity = by_identity.map(|(identity, it)| {
-            (identity, if self.options.has_shared_cores { Duration::ZERO } else { it })
-        });
+        let max_round_trip = self.epochs.current.consensus.get_tuning().max_near_round_trip;
         let Some((anchor, peers)) =
-            self.localities.update_own_anchor(by_identity, host.list_peers(), now)
+            self.localities.update_own_anchor(by_identity, max_round_trip, host.list_peers(), now)
         else {
             // In one locality, a placement serves only to show which validators are inactive.
             let has_absent = connected.len() < round_trips.len();
