@@ -31,7 +31,7 @@ pub use hash::{Hash, Hasher, hash_parts};
 pub use memo::enable_memoization;
 pub use multisig::{
     ConsensusKey, ConsensusKeyProof, ConsensusKeyTable, ConsensusSecretKey, ConsensusSignature,
-    HashedMessage, aggregate_signatures,
+    aggregate_signatures,
 };
 pub use partial::{KeyShares, PartialSignature};
 #[cfg(any(test, feature = "adversary"))]

@@ -2,14 +2,16 @@
 //!
 //! Aggregation is safe only over keys that passed [`ConsensusKey::verify_possession`].
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::sync::OnceLock;
 
 use zeroize::Zeroizing;
 
-use crate::CryptoError;
 use crate::curve::{G1, G1Affine, G2, G2Affine, Scalar, check_pairing_equation};
 use crate::error::{Result, require, require_distinct, require_point};
 use crate::memo::memoize;
+use crate::{CryptoError, Hash, hash_parts};
 
 const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -30,20 +32,23 @@ crate::define_bytes!(
     48
 );
 
-/// A message's hash on the curve, for a caller that signs or verifies that message several times.
-#[derive(Clone, Copy)]
-pub struct HashedMessage(G1);
+/// It covers both votes on each block of a leader's window.
+const MAX_RECENT_MESSAGES: usize = 64;
 
-impl HashedMessage {
-    pub fn new(message: &[u8]) -> Self {
-        Self(G1::hash(SIGNATURE_DOMAIN, &[], message))
-    }
-}
-
-impl std::hash::Hash for HashedMessage {
-    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
-        hasher.write(&self.0.compress());
-    }
+/// Hashes `message` to the curve. A validator signs a vote and then verifies sums of signatures on
+/// the same message, so each thread keeps its latest results.
+fn hash_message(message: &[u8]) -> G1 {
+    thread_local!(static RECENT: RefCell<VecDeque<(Hash, G1)>> = RefCell::default());
+    let digest = hash_parts(&[message]);
+    RECENT.with_borrow_mut(|recent| {
+        if let Some((_, point)) = recent.iter().find(|(known, _)| *known == digest) {
+            return *point;
+        }
+        let point = G1::hash(SIGNATURE_DOMAIN, &[], message);
+        recent.truncate(MAX_RECENT_MESSAGES - 1);
+        recent.push_front((digest, point));
+        point
+    })
 }
 
 /// The secret key for consensus messages.
@@ -64,11 +69,7 @@ impl ConsensusSecretKey {
     }
 
     pub fn sign(&self, message: &[u8]) -> ConsensusSignature {
-        self.sign_hashed(&HashedMessage::new(message))
-    }
-
-    pub fn sign_hashed(&self, message: &HashedMessage) -> ConsensusSignature {
-        ConsensusSignature((message.0 * *self.secret).to_affine().serialize())
+        ConsensusSignature((hash_message(message) * *self.secret).to_affine().serialize())
     }
 
     /// Proves possession of this key. `context` names the chain and the owner.
@@ -147,16 +148,6 @@ impl ConsensusKeyTable {
         message: &[u8],
         signature: &ConsensusSignature,
     ) -> Result<()> {
-        self.verify_hashed(signers, &HashedMessage::new(message), signature)
-    }
-
-    /// Like [`Self::verify`], without the hash to the curve.
-    pub fn verify_hashed(
-        &self,
-        signers: &[usize],
-        message: &HashedMessage,
-        signature: &ConsensusSignature,
-    ) -> Result<()> {
         memoize("multi-signature", (self, signers, message, signature), || {
             verify_terms(&[self.get_term(signers, message)?], signature)
         })
@@ -169,9 +160,7 @@ impl ConsensusKeyTable {
         signature: &ConsensusSignature,
     ) -> Result<()> {
         require(!groups.is_empty(), CryptoError::NoSigners)?;
-        let terms = groups
-            .iter()
-            .map(|(signers, message)| self.get_term(signers, &HashedMessage::new(message)));
+        let terms = groups.iter().map(|(signers, message)| self.get_term(signers, message));
         memoize("groups", (self, groups, signature), || {
             verify_terms(&terms.collect::<Result<Vec<_>>>()?, signature)
         })
@@ -193,7 +182,7 @@ impl ConsensusKeyTable {
     }
 
     /// Returns the hash of `message` and the sum of the keys of `signers`.
-    fn get_term(&self, signers: &[usize], message: &HashedMessage) -> Result<(G1, G2Affine)> {
+    fn get_term(&self, signers: &[usize], message: &[u8]) -> Result<(G1, G2Affine)> {
         require(!signers.is_empty(), CryptoError::NoSigners)?;
         let is_signer = require_distinct("signer", signers.iter().copied(), self.keys.len())?;
         // In a quorum, the absent keys are fewer than the signers' keys.
@@ -204,7 +193,7 @@ impl ConsensusKeyTable {
         } else {
             self.sum_keys(signers.iter().copied())?
         };
-        Ok((message.0, key.to_affine()))
+        Ok((hash_message(message), key.to_affine()))
     }
 }
 
