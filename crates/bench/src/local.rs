@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use handoff_devnet::{
-    Event, EventKind, LoadShare, LocalCluster, NODES_DIRECTORY, Node, Usage, build_runtime,
-    check_free_space, run_monitor, wait_for_interrupt,
+    Event, EventKind, LoadShare, LocalCluster, MIN_SHARED_CORES_VALIDATORS, NODES_DIRECTORY, Node,
+    Usage, build_runtime, check_free_space, run_monitor, wait_for_interrupt,
 };
 use handoff_types::Epoch;
 
@@ -18,8 +18,6 @@ use crate::scenario::{Fault, FaultAction, Scenario};
 
 /// On a saturated machine the scheduler shares cores by thread, so few threads would starve.
 const THREAD_COUNT: usize = 8;
-/// A smaller network fits one machine with the default configuration.
-const MIN_SHARED_CORES_VALIDATORS: usize = 17;
 /// What one transfer adds to one node's journal and history.
 const DISK_BYTES_PER_TRANSFER: f64 = 400.0;
 const MIN_FREE_BYTES: u64 = 256 << 20;
@@ -120,7 +118,7 @@ pub fn run_locally(arguments: RunArguments) -> Result<ExitCode> {
             scenario.validators,
             directory.path().display()
         );
-        // A node that shares cores ignores its round trips, and so would see no regions.
+        // A node that shares cores takes every peer for near, and so would see no regions.
         let has_shared_cores = scenario.validators >= MIN_SHARED_CORES_VALIDATORS
             && scenario.faults.iter().all(|it| it.action != FaultAction::Regions);
         let cluster = LocalCluster::create_with_shared_cores(

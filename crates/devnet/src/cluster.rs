@@ -23,6 +23,8 @@ use crate::{
     get_node_directory,
 };
 
+/// A smaller network fits one machine with the default configuration.
+pub const MIN_SHARED_CORES_VALIDATORS: usize = 17;
 const STAYING_SEED_COUNT: usize = 3;
 /// A leaver holds its address for up to two epochs after its selection.
 const SEED_ADDRESS_COUNT: usize = 4 * STAYING_SEED_COUNT;
@@ -117,7 +119,8 @@ impl LocalCluster {
     /// Runs the ceremony and writes the files. Each node will run `program node --config FILE`,
     /// where `program` is an executable and its first arguments.
     pub fn create(spec: NetworkSpec, directory: &Path, program: &[PathBuf]) -> Result<Self> {
-        Self::create_with_shared_cores(spec, directory, program, true)
+        let has_shared_cores = spec.stakes.len() >= MIN_SHARED_CORES_VALIDATORS;
+        Self::create_with_shared_cores(spec, directory, program, has_shared_cores)
     }
 
     /// Like [`LocalCluster::create`], with `has_shared_cores` as each node's `shared_cores`.

@@ -22,7 +22,7 @@ mod usage;
 
 pub use accounts::KeySource;
 pub use churn::{ChurnSettings, LeaveOrder, NodePool, run_churn};
-pub use cluster::{LocalCluster, LocalNode};
+pub use cluster::{LocalCluster, LocalNode, MIN_SHARED_CORES_VALIDATORS};
 pub use command::{DevnetArguments, build_runtime, run_devnet, wait_for_interrupt};
 pub use distribution::{Generator, StakeDistribution, derive_generator, derive_seed};
 pub use generation::*;
