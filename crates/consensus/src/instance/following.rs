@@ -59,6 +59,9 @@ impl Consensus {
         self.view_change.enter_term(term);
         let timeout = self.core.get_certificates().timeout.clone();
         let Leadership { term: followed_term, timeout_count, .. } = self.leadership;
+        if term >= followed_term {
+            self.monitor.confirm_term();
+        }
         // A timeout certificate overrules a handover whose block has no certificate.
         let is_overruled = term == followed_term && timeout_count == 0 && certified_term < term;
         if term <= followed_term && !is_overruled {
@@ -74,7 +77,7 @@ impl Consensus {
         let observed_count = if is_consecutive { timeout_count + 1 } else { 1 };
         let collectors = self.leadership.list_collectors(timeout.term);
         self.start_term(term, observed_count.max(term.0 - certified_term.0), now);
-        (self.leadership.deposed_leader, self.leadership.standbys) = (deposed_leader, Vec::new());
+        self.leadership.deposed_leader = deposed_leader;
         for index in self.context.iter_indices() {
             if timeout.groups.iter().any(|(_, signers)| signers.contains(index)) {
                 self.leadership.record_timeout_request(index, timeout.term);
@@ -243,6 +246,7 @@ impl Consensus {
             if self.succession.check_handover(&self.leadership, &self.condition, next_leader, now) {
                 self.next_ping_at = now;
             }
+            self.monitor.record_handover(&self.condition, round, now);
             self.start_term(round.get_term().next(), 0, now);
             self.leadership.leader = Some(next_leader);
         } else {

@@ -240,10 +240,13 @@ impl Consensus {
         }
     }
 
-    /// A collector's own messages go to everyone, and show that it is running.
+    /// A collector's own messages go to everyone, and show that it is running. So does the complaint
+    /// of a leader that cannot begin its term.
     fn send_to_collectors(&mut self, message: ConsensusMessage, is_repeated: bool) {
         let mut recipients = self.leadership.list_collectors(self.core.get_term());
-        if is_repeated || recipients.iter().any(|index| self.outbox.is_own(*index)) {
+        let is_resigning = self.leadership.tip.is_none() && self.outbox.is_own(self.get_leader());
+        if is_repeated || is_resigning || recipients.iter().any(|index| self.outbox.is_own(*index))
+        {
             return self.outbox.effects.push_back(Effect::Send(Recipients::AllValidators, message));
         }
         recipients.extend(self.get_leader().filter(|leader| !recipients.contains(leader)));
@@ -290,9 +293,14 @@ impl Consensus {
         let split_deadline = self
             .get_pending_takeover_time()
             .map(|since| since + split_timeout * monitor.backoff_factor);
+        // A successor whose handover timed out has already used the term's first round.
+        let is_resigned =
+            |index| !self.outbox.is_own(index) && self.view_change.has_complaint(index);
+        let has_resigned = tip.is_none() && self.get_leader().is_some_and(is_resigned);
         let mut has_passed = |deadline| self.outbox.poll_deadline(deadline, now);
-        let is_silent =
-            (is_disconnected && !has_standby) || (is_calm && has_passed(silence_deadline));
+        let is_silent = has_resigned
+            || (is_disconnected && !has_standby)
+            || (is_calm && has_passed(silence_deadline));
         let faults = [
             (expects_proposals && is_silent, LeaderFault::Silent),
             (

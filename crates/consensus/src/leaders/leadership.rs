@@ -62,7 +62,7 @@ pub(crate) struct Leadership {
     pub tip: Option<Tip>,
     /// The successor that the leader has announced.
     pub successor: Option<ValidatorIndex>,
-    /// They outlast a handover and a switch, since the next leader may never propose.
+    /// They outlast a switch, since the next leader may never propose.
     pub standbys: Vec<ValidatorIndex>,
     pub takeovers: Takeovers,
     pub justification: Option<Box<Justification>>,
@@ -106,7 +106,11 @@ impl Leadership {
         }
     }
 
+    /// Until the successor proposes, its standby comes from the schedule. A leader that could name
+    /// it would hide each handover from the successor, and keep the lead as its standby.
     pub fn start_term(&mut self, term: Term, timeout_count: u64) {
+        let substitute = self.schedule.list_candidates(term, 0).get(1).copied();
+        self.standbys = substitute.filter(|_| timeout_count == 0).into_iter().collect();
         (self.term, self.timeout_count, self.takeovers) = (term, timeout_count, Default::default());
         (self.leader, self.tip, self.successor) = (None, None, None);
         (self.deposed_leader, self.justification) = (None, None);

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{Header, Round, Time, compute_transfer_time};
 
 use crate::MAX_CLOCK_DRIFT_MS;
@@ -14,6 +15,8 @@ use crate::condition::NetworkCondition;
 
 /// The backoff factor doubles at most this many times.
 const MAX_DOUBLINGS: u64 = 6;
+/// Every voter signs every third block, so the next commit waits for at most this many bytes.
+const MAX_BYTES_PER_COMMIT: usize = 3 * MAX_PAYLOAD_BYTES;
 
 /// Why a validator complains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +46,8 @@ pub(crate) struct LeaderMonitor {
     last_commit_at: Duration,
     /// The rounds of the accepted proposals without a commit, each with the time of its arrival.
     undecided: VecDeque<(Round, Duration)>,
+    /// The same for the previous term, until its handover has a certificate.
+    inherited: VecDeque<(Round, Duration)>,
     last_heard_at: Duration,
     /// The gap that the last proposal announced. It is `None` until the present leader proposes.
     announced_gap: Option<Duration>,
@@ -63,6 +68,7 @@ impl LeaderMonitor {
             last_timely_commit_at: None,
             last_commit_at: now,
             undecided: VecDeque::new(),
+            inherited: VecDeque::new(),
             last_heard_at: now,
             announced_gap: None,
             overrun_at: None,
@@ -86,7 +92,25 @@ impl LeaderMonitor {
             .map_or(u32::MAX, |at| compute_factor(condition, now.saturating_sub(at) / 2));
         let doubling_count = (timeout_count.saturating_sub(1) / 2).min(MAX_DOUBLINGS);
         let backoff_factor = max_factor.min(1 << doubling_count);
-        *self = Self { backoff_factor, last_timely_commit_at, ..Self::new(chain_time_ms, now) };
+        let inherited = std::mem::take(&mut self.inherited);
+        *self = Self {
+            backoff_factor,
+            last_timely_commit_at,
+            inherited,
+            ..Self::new(chain_time_ms, now)
+        };
+    }
+
+    /// Call it before the next term starts. The successor may be unable to extend the block of
+    /// `round`, so the present commit deadline stays until [`LeaderMonitor::confirm_term`].
+    pub fn record_handover(&mut self, condition: &NetworkCondition, round: Round, now: Duration) {
+        self.undecided.push_back((round, now.min(self.get_next_block_time(condition))));
+        self.inherited.append(&mut self.undecided);
+    }
+
+    /// Call it once the certificates justify the followed term.
+    pub fn confirm_term(&mut self) {
+        self.inherited.clear();
     }
 
     pub fn has_proposal(&self) -> bool {
@@ -138,7 +162,11 @@ impl LeaderMonitor {
         (round, is_current_term): (Round, bool),
         now: Duration,
     ) -> Option<Duration> {
-        self.last_commit_at = now;
+        // An earlier leader can withhold its commits, and release them one at a time.
+        if is_current_term || round == round.get_term().get_last_round() {
+            self.last_commit_at = now;
+        }
+        self.inherited.retain(|(inherited_round, _)| *inherited_round > round);
         if is_current_term {
             let factor = compute_factor(condition, 2 * now.saturating_sub(self.term_started_at));
             self.backoff_factor = self.backoff_factor.min(factor);
@@ -159,19 +187,28 @@ impl LeaderMonitor {
         self.last_heard_at + self.announced_gap.unwrap_or(first_gap * self.backoff_factor)
     }
 
+    /// Returns the latest time at which an honest leader follows the last commit with a block.
+    fn get_next_block_time(&self, condition: &NetworkCondition) -> Duration {
+        let tuning = &condition.tuning;
+        self.last_commit_at + tuning.idle_interval.max(tuning.block_interval * tuning.max_slowdown)
+    }
+
     /// Returns when the next commit is due. This node has stored `voted_bytes` of undecided payloads.
     pub fn get_commit_deadline(
         &self,
         condition: &NetworkCondition,
         voted_bytes: usize,
     ) -> Duration {
-        let tuning = &condition.tuning;
-        let max_interval = tuning.idle_interval.max(tuning.block_interval * tuning.max_slowdown);
-        let next_block_at = self.last_commit_at + max_interval;
-        let oldest_at = self.undecided.front().map_or(Duration::MAX, |(_, arrived_at)| *arrived_at);
-        let transfer_time = compute_transfer_time(voted_bytes + condition.block_bytes);
-        oldest_at.min(next_block_at)
-            + (condition.get_commit_timeout() + transfer_time) * self.backoff_factor
+        let compute_timeout = |payload_bytes| {
+            let transfer_time = compute_transfer_time(payload_bytes + condition.block_bytes);
+            (condition.get_commit_timeout() + transfer_time) * self.backoff_factor
+        };
+        let gap_deadline = self.get_next_block_time(condition)
+            + compute_timeout(voted_bytes.min(MAX_BYTES_PER_COMMIT));
+        let oldest = self.inherited.front().or(self.undecided.front());
+        oldest.map_or(gap_deadline, |(_, arrived_at)| {
+            gap_deadline.min(*arrived_at + compute_timeout(voted_bytes))
+        })
     }
 
     pub fn get_term_deadline(&self, condition: &NetworkCondition) -> Duration {
@@ -236,7 +273,7 @@ mod tests {
         assert_eq!(monitor.get_commit_deadline(&condition, 0), Duration::from_millis(250));
         let full_bytes = condition.tuning.voter_window.payload_bytes;
         let full_deadline = monitor.get_commit_deadline(&condition, full_bytes);
-        assert_eq!(full_deadline, Duration::from_millis(250 + 2560));
+        assert_eq!(full_deadline, Duration::from_millis(100 + 250 + 768));
         assert_eq!(monitor.get_term_deadline(&condition), Duration::from_millis(11_500));
     }
 }

@@ -85,6 +85,10 @@ impl ViewChange {
         }
     }
 
+    pub fn has_complaint(&self, sender: ValidatorIndex) -> bool {
+        self.complaints.contains_key(&sender)
+    }
+
     pub fn remove_complaint(&mut self, sender: ValidatorIndex) {
         self.complaints.remove(&sender);
     }
