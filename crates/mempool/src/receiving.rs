@@ -30,6 +30,8 @@ impl Mempool {
             self.appeals.insert(route.peer, Appeal { ids: Vec::new(), expires_at });
             segment.barriers.truncate(self.tuning.appeal_length);
             segment.transactions.truncate(2 * self.tuning.appeal_length);
+            // Execution skips a transaction that expires later, so this node would resend it forever.
+            segment.transactions.retain(|it| it.body.expires_at_ms <= conditions.max_expiry_ms);
             // These are the peer's adopted transfers, for which their origin appeals.
             segment.urgent.clear();
         }

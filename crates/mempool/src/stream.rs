@@ -21,6 +21,9 @@ use crate::{
 
 /// This fraction of a node's queue is reserved for the senders that have little in it.
 const RESERVE_DIVISOR: usize = 16;
+/// Once an item has been in this many orphaned blocks, only its commit acknowledges it. A leader
+/// could otherwise meet the inclusion bound with blocks that it never commits.
+const MAX_ORPHAN_COUNT: u8 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -35,9 +38,14 @@ struct Entry {
     stage: Stage,
     /// Whether a client of this node submitted it.
     is_submitted: bool,
+    orphan_count: u8,
 }
 
 impl Entry {
+    fn requires_commit(&self) -> bool {
+        self.orphan_count >= MAX_ORPHAN_COUNT
+    }
+
     fn get_submitted_id(&self) -> Option<TransactionId> {
         match &self.item {
             Item::Transaction(transaction) if self.is_submitted => Some(transaction.get_id()),
@@ -153,7 +161,13 @@ impl Stream {
             };
         let entry = self.entries.entry(id).or_insert_with(|| {
             self.queues[class as usize].unsent[usize::from(is_light)].push_back((id, now));
-            Box::new(Entry { item, class, stage: Stage::Unsent, is_submitted: false })
+            Box::new(Entry {
+                item,
+                class,
+                stage: Stage::Unsent,
+                is_submitted: false,
+                orphan_count: 0,
+            })
         });
         if let Some(key) =
             get_sender_key(&entry.item).filter(|_| is_submitted && !entry.is_submitted)
@@ -235,16 +249,28 @@ impl Stream {
         for ClassQueue { window, .. } in &mut self.queues {
             let in_flight = window.in_flight.iter().map(|(sequence, item)| (*sequence, item.id));
             for (sequence, id) in in_flight.filter(|(_, id)| is_in_block(id)).collect::<Vec<_>>() {
-                window.acknowledge_item(sequence, now);
-                self.entries.entry(id).and_modify(|entry| entry.stage = Stage::Proposed);
-                self.proposed_ids.push(id);
+                let entry = self.entries.get_mut(&id).expect("the item is in flight");
+                if !entry.requires_commit() {
+                    window.acknowledge_item(sequence, now);
+                    entry.stage = Stage::Proposed;
+                    self.proposed_ids.push(id);
+                }
             }
+        }
+    }
+
+    /// Records that a block with `id` will never commit.
+    pub fn record_orphan(&mut self, id: &ItemId) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.orphan_count = entry.orphan_count.saturating_add(1);
         }
     }
 
     /// Puts the items whose blocks are gone at the front of the unsent ones.
     pub fn requeue_dropped(&mut self, is_dropped: impl Fn(&ItemId) -> bool, now: Duration) {
-        let ids: Vec<_> = self.proposed_ids.extract_if(.., |id| is_dropped(id)).collect();
+        let requires_commit = |id: &_| self.entries.get(id).is_some_and(|it| it.requires_commit());
+        let ids: Vec<_> =
+            self.proposed_ids.extract_if(.., |id| is_dropped(id) || requires_commit(id)).collect();
         for id in ids.into_iter().rev() {
             if let Some(entry) =
                 self.entries.get_mut(&id).filter(|entry| entry.stage == Stage::Proposed)
@@ -279,7 +305,7 @@ impl Stream {
                 continue;
             }
             let entry = self.entries.get_mut(&id).expect("the item is unsent");
-            if proposed.contains(&id) {
+            if proposed.contains(&id) && !entry.requires_commit() {
                 entry.stage = Stage::Proposed;
                 self.proposed_ids.push(id);
             } else {

@@ -63,6 +63,7 @@ impl Mempool {
     /// Resends and requeues those items of `blocks` that are still pending and in no other block.
     fn return_items(&mut self, blocks: Vec<ProposedBlock>, conditions: Conditions) {
         if !blocks.is_empty() {
+            blocks.iter().flat_map(|block| &block.ids).for_each(|id| self.stream.record_orphan(id));
             self.stream.requeue_dropped(|id| !self.proposed.contains(id), conditions.now);
         }
         for ProposedBlock { mut held_items, .. } in blocks {
@@ -86,6 +87,7 @@ impl Mempool {
         let proposal = settled.iter_mut().find(|block| block.header == *header);
         let was_proposed = proposal.is_some();
         if let Some(proposal) = proposal {
+            proposal.ids.clear();
             proposal.held_items.clear();
             self.arrivals.committed_at = proposal.arrived_at;
         } else {

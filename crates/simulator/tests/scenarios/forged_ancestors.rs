@@ -11,8 +11,8 @@ use handoff_types::*;
 
 use crate::{Outcome, *};
 
-const BYZANTINE_NODE: NodeIndex = 0;
-const HONEST_NODE: NodeIndex = 1;
+pub const BYZANTINE_NODE: NodeIndex = 0;
+pub const HONEST_NODE: NodeIndex = 1;
 const PROPOSAL_INTERVAL: Duration = Duration::from_millis(60);
 const EPOCH_DURATION_MS: u64 = 60_000;
 
@@ -26,7 +26,7 @@ fn get_term(simulation: &Simulation, node: NodeIndex) -> Term {
     simulation.get_status(node).unwrap().round.get_term()
 }
 
-fn count_timeouts(simulation: &Simulation) -> u64 {
+pub fn count_timeouts(simulation: &Simulation) -> u64 {
     simulation.get_status(HONEST_NODE).unwrap().timeout_count
 }
 
@@ -34,31 +34,37 @@ fn count_committed(simulation: &Simulation, ids: &[TransactionId]) -> usize {
     ids.iter().filter(|id| simulation.get_model().positions.contains_key(id)).count()
 }
 
+pub fn build_schedule(simulation: &Simulation) -> Schedule {
+    let state = &simulation.get_status(HONEST_NODE).unwrap().view;
+    let seed = Domain::Leader.hash(&state.summary.group_key);
+    Schedule::new(state.get_validators().clone(), seed, state.get_preferred_leaders())
+}
+
 fn get_wall_ms(simulation: &Simulation) -> u64 {
     GENESIS_TIME_MS + simulation.get_time().as_millis() as u64
 }
 
 #[derive(Default)]
-struct LeaderInbox {
+pub struct LeaderInbox {
     is_engine_muted: bool,
     last_header: Option<Header>,
     votes: Vec<(NodeIndex, Vote)>,
-    forwarded: Payload,
+    pub forwarded: Payload,
 }
 
 /// Replaces the engine of [`BYZANTINE_NODE`], which has 4% of stake, at the start of its term.
-struct ScriptedLeader {
-    simulation: Simulation,
-    inbox: Rc<RefCell<LeaderInbox>>,
+pub struct ScriptedLeader {
+    pub simulation: Simulation,
+    pub inbox: Rc<RefCell<LeaderInbox>>,
     collectors: BTreeMap<(VoteKind, VoteTarget), SignatureCollector>,
     /// The last valid block.
-    parent: Header,
+    pub parent: Header,
     /// The round of the last proposal.
-    round: Round,
+    pub round: Round,
 }
 
 impl ScriptedLeader {
-    fn start_term() -> Result<Self, Violation> {
+    pub fn start_term() -> Result<Self, Violation> {
         let mut config = create_lan_config(vec![4, 24, 24, 24, 24]);
         config.chain.epoch_duration_ms = EPOCH_DURATION_MS;
         let mut simulation = start_configured_network(config)?;
@@ -96,7 +102,7 @@ impl ScriptedLeader {
         Ok(Self { simulation, inbox, collectors: BTreeMap::new(), round: parent.round, parent })
     }
 
-    fn broadcast_message(&mut self, message: &Message) {
+    pub fn broadcast_message(&mut self, message: &Message) {
         let bytes = encode(message);
         for node in 1..self.simulation.get_node_count() {
             self.simulation.inject_message(BYZANTINE_NODE, node, Channel::Consensus, bytes.clone());
@@ -104,7 +110,7 @@ impl ScriptedLeader {
     }
 
     /// The block names its own proposer as `next_leader`.
-    fn create_child(&self, parent: &Header, round: Round, payload: Arc<Payload>) -> Block {
+    pub fn create_child(&self, parent: &Header, round: Round, payload: Arc<Payload>) -> Block {
         let header = Header {
             round,
             height: parent.height.next(),
@@ -132,7 +138,19 @@ impl ScriptedLeader {
     }
 
     /// Broadcasts the certificates that the received votes complete, and returns them.
-    fn certify_votes(&mut self) -> Vec<Certificate> {
+    pub fn certify_votes(&mut self) -> Vec<Certificate> {
+        let certificates = self.collect_certificates();
+        certificates.iter().for_each(|certificate| self.broadcast_certificate(certificate));
+        certificates
+    }
+
+    pub fn broadcast_certificate(&mut self, certificate: &Certificate) {
+        let message = ConsensusMessage::Certificate(certificate.clone());
+        self.broadcast_message(&Message::Consensus(message));
+    }
+
+    /// Returns the certificates that the received votes complete.
+    pub fn collect_certificates(&mut self) -> Vec<Certificate> {
         let validators = self.simulation.get_model().get_current().validators.clone();
         let chain_id = self.simulation.get_genesis().spec.get_chain_id();
         let votes = std::mem::take(&mut self.inbox.borrow_mut().votes);
@@ -144,10 +162,8 @@ impl ScriptedLeader {
             let index = validators.find_identity(&self.simulation.get_identity(node)).unwrap();
             collector.add_signature(index, signature);
             if let Some(votes) = collector.try_finish(Threshold::TwoThirds) {
-                let certificate = Certificate { kind, quorum: QuorumCertificate { target, votes } };
-                let message = ConsensusMessage::Certificate(certificate.clone());
-                self.broadcast_message(&Message::Consensus(message));
-                certificates.push(certificate);
+                certificates
+                    .push(Certificate { kind, quorum: QuorumCertificate { target, votes } });
             }
         }
         certificates
@@ -189,7 +205,7 @@ fn sign_transfer(
 }
 
 /// Returns a payload of exactly `MAX_PAYLOAD_BYTES`.
-fn create_full_payload(simulation: &Simulation) -> Payload {
+pub fn create_full_payload(simulation: &Simulation) -> Payload {
     let key = SigningKey::from_seed(&[1; 32]);
     let transfer = sign_transfer(simulation, &key, (0, 1000), String::new());
     let free_bytes = MAX_PAYLOAD_BYTES - get_encoded_size(&Payload::default());
@@ -330,10 +346,7 @@ fn fetched_handovers_get_no_vote_two_terms_ahead() -> Outcome {
 #[test]
 fn a_second_handover_does_not_clear_the_complaint_about_the_first() -> Outcome {
     let mut leader = ScriptedLeader::start_term()?;
-    let state = leader.simulation.get_status(HONEST_NODE).unwrap().view.clone();
-    let (term, seed) = (leader.round.get_term(), Domain::Leader.hash(&state.summary.group_key));
-    let schedule =
-        Schedule::new(state.get_validators().clone(), seed, state.get_preferred_leaders());
+    let (term, schedule) = (leader.round.get_term(), build_schedule(&leader.simulation));
     assert_ne!(schedule.list_candidates(term.next(), 0)[0], leader.parent.proposer);
     let mut proposals = Vec::new();
     for round in

@@ -1,0 +1,204 @@
+//! A leader with 4% of stake simulates progress, and delays no transfer by more than one timeout.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use handoff_engine::Message;
+use handoff_types::{
+    Block, Certificate, Channel, Header, Payload, ReconfigurationCommand, Round, Switch, encode,
+};
+
+use crate::forged_ancestors::*;
+use crate::*;
+
+const HONEST_NODES: [NodeIndex; 4] = [1, 2, 3, 4];
+const STEP: Duration = Duration::from_millis(4);
+/// This is shorter than the commit timeout.
+const TOLERATED_DELAY: Duration = Duration::from_millis(240);
+const MAX_LATENCY: Duration = Duration::from_millis(1500);
+
+/// The proposal announces the longest gap, so its leader never counts as silent.
+fn create_message(header: Header, payload: Arc<Payload>) -> Message {
+    let mut message = create_proposal_message(header, payload);
+    if let Message::Proposal { proposal, .. } = &mut message {
+        proposal.max_gap_ms = u16::MAX;
+    }
+    message
+}
+
+impl ScriptedLeader {
+    fn propose_block(&mut self, payload: Arc<Payload>) {
+        let Block { header, payload } =
+            self.create_child(&self.parent, self.parent.round.next(), payload);
+        self.parent = header.clone();
+        self.broadcast_message(&create_message(header, payload));
+    }
+
+    /// Returns the term's last block, which is empty and names the scheduled successor.
+    fn create_handover(&self) -> Header {
+        let term = self.parent.round.get_term();
+        let next_leader = build_schedule(&self.simulation).list_candidates(term.next(), 0)[0];
+        assert_ne!(next_leader, self.parent.proposer);
+        let block = self.create_child(&self.parent, term.get_last_round(), Arc::default());
+        Header { next_leader, ..block.header }
+    }
+
+    /// No node can extend this handover, since its payload does not exist.
+    fn propose_unavailable_handover(&mut self) {
+        self.parent =
+            self.create_child(&self.parent, self.parent.round.next(), Arc::default()).header;
+        self.broadcast_message(&create_message(self.create_handover(), Arc::default()));
+    }
+
+    /// Proposes `block_count` empty blocks, and returns their commit certificates unsent.
+    fn withhold_commits(&mut self, block_count: usize) -> Result<Vec<Certificate>, Violation> {
+        let mut commits = BTreeMap::<Round, _>::new();
+        for step in 0..block_count + 10 {
+            if step < block_count {
+                self.propose_block(Arc::default());
+            }
+            self.simulation.run_for(STEP)?;
+            for certificate in self.collect_certificates() {
+                match certificate.kind {
+                    VoteKind::Prepare => self.broadcast_certificate(&certificate),
+                    VoteKind::Commit => _ = commits.insert(certificate.get_round(), certificate),
+                }
+            }
+        }
+        Ok(commits.into_values().collect())
+    }
+
+    fn commit_proposals(&mut self) -> Outcome {
+        self.withhold_commits(0)?.iter().for_each(|commit| self.broadcast_certificate(commit));
+        Ok(())
+    }
+
+    fn start_probes(&mut self) {
+        self.simulation.start_probes(&HONEST_NODES, Duration::from_millis(20));
+    }
+
+    fn finish_probes(mut self, max_latency: Duration) -> Outcome {
+        self.simulation.run_for(4 * SECOND)?;
+        println!("{}", self.simulation.finish_probes(max_latency)?);
+        Ok(())
+    }
+}
+
+#[test]
+fn withheld_commits_do_not_postpone_the_timeout_after_a_handover() -> Outcome {
+    let mut leader = ScriptedLeader::start_term()?;
+    let commits = leader.withhold_commits(45)?;
+    assert!(commits.len() >= 15, "expected at least 15 commits, found {}", commits.len());
+    leader.start_probes();
+    // An honest successor would certify the resent commit votes itself.
+    let successor = leader.simulation.find_node(leader.create_handover().next_leader).unwrap();
+    leader.simulation.cancel_probes(&[successor]);
+    leader.simulation.inject_fault(&[successor], Fault::Pause, INDEFINITELY)?;
+    // After a forged switch and its boundary, no node expects a proposal.
+    let view = &leader.simulation.get_status(HONEST_NODE).unwrap().view;
+    let switch =
+        Switch { handoff: view.summary.handoff.clone().unwrap(), readiness: Default::default() };
+    let command = Some(ReconfigurationCommand::Switch(Arc::new(switch)));
+    leader.propose_block(Arc::new(Payload { command, ..Payload::default() }));
+    let header = Header { height: leader.parent.get_switch_boundary(), ..leader.create_handover() };
+    leader.broadcast_message(&create_message(header, Arc::default()));
+    for commit in &commits {
+        leader.simulation.run_for(TOLERATED_DELAY)?;
+        leader.broadcast_certificate(commit);
+    }
+    leader.finish_probes(MAX_LATENCY)
+}
+
+/// A leader that only falls silent delays a transfer by less than this.
+const ONE_TIMEOUT_LATENCY: Duration = Duration::from_millis(550);
+
+#[test]
+fn a_silent_leader_without_standbys_costs_one_timeout() -> Outcome {
+    let mut leader = ScriptedLeader::start_term()?;
+    leader.propose_block(Arc::default());
+    leader.commit_proposals()?;
+    leader.start_probes();
+    leader.finish_probes(ONE_TIMEOUT_LATENCY)
+}
+
+#[test]
+fn a_handover_without_a_certificate_does_not_postpone_the_timeout() -> Outcome {
+    let mut leader = ScriptedLeader::start_term()?;
+    leader.propose_block(Arc::default());
+    leader.commit_proposals()?;
+    leader.start_probes();
+    leader.simulation.run_for(Duration::from_millis(320))?;
+    leader.propose_unavailable_handover();
+    leader.finish_probes(ONE_TIMEOUT_LATENCY)
+}
+
+#[test]
+fn a_handover_that_reaches_only_the_successor_costs_one_timeout() -> Outcome {
+    let mut leader = ScriptedLeader::start_term()?;
+    leader.propose_block(Arc::default());
+    leader.commit_proposals()?;
+    leader.start_probes();
+    let header = leader.create_handover();
+    let successor = leader.simulation.find_node(header.next_leader).unwrap();
+    let bytes = encode(&create_message(header, Arc::default()));
+    leader.simulation.inject_message(BYZANTINE_NODE, successor, Channel::Consensus, bytes);
+    leader.finish_probes(ONE_TIMEOUT_LATENCY)
+}
+
+#[test]
+fn full_blocks_without_a_certificate_do_not_postpone_the_timeout_by_seconds() -> Outcome {
+    let mut leader = ScriptedLeader::start_term()?;
+    let payload = Arc::new(create_full_payload(&leader.simulation));
+    leader.start_probes();
+    (0..10).for_each(|_| leader.propose_block(payload.clone()));
+    leader.finish_probes(MAX_LATENCY)
+}
+
+#[test]
+fn items_that_are_only_in_orphaned_blocks_become_overdue() -> Outcome {
+    let mut leader = ScriptedLeader::start_term()?;
+    let initial_timeout_count = count_timeouts(&leader.simulation);
+    let ends_at = leader.simulation.get_time() + 8 * SECOND;
+    leader.start_probes();
+    while leader.simulation.get_time() < ends_at
+        && count_timeouts(&leader.simulation) == initial_timeout_count
+    {
+        // The sibling arrives below the tip, so it gets no vote.
+        let payload = Arc::new(std::mem::take(&mut leader.inbox.borrow_mut().forwarded));
+        let sibling = leader.create_child(&leader.parent, leader.parent.round.next(), payload);
+        (0..2).for_each(|_| leader.propose_block(Arc::default()));
+        leader.broadcast_message(&create_message(sibling.header, sibling.payload));
+        leader.commit_proposals()?;
+        leader.simulation.run_for(Duration::from_millis(60))?;
+    }
+    leader.finish_probes(MAX_LATENCY)
+}
+
+#[test]
+fn a_leader_cannot_take_the_next_term_as_the_standby_of_an_uninformed_successor() -> Outcome {
+    let mut leader = ScriptedLeader::start_term()?;
+    leader.propose_block(Arc::default());
+    leader.commit_proposals()?;
+    let handover = leader.create_handover();
+    let successor = leader.simulation.find_node(handover.next_leader).unwrap();
+    let claim = leader.create_child(&handover, handover.round.next(), Arc::default()).header;
+    let mut messages =
+        [handover, claim.clone()].map(|it| create_message(it, Arc::default())).to_vec();
+    if let Message::Proposal { proposal, .. } = &mut messages[0] {
+        proposal.routing.standbys = vec![claim.proposer];
+    }
+    for _ in 0..150 {
+        for bytes in messages.drain(..).map(|message| encode(&message)) {
+            for node in HONEST_NODES.into_iter().filter(|node| *node != successor) {
+                let simulation = &mut leader.simulation;
+                simulation.inject_message(BYZANTINE_NODE, node, Channel::Consensus, bytes.clone());
+            }
+        }
+        leader.simulation.run_for(STEP)?;
+        for certificate in leader.collect_certificates() {
+            assert!(certificate.get_round() < claim.round, "the leader has kept the lead");
+            messages.push(Message::Consensus(ConsensusMessage::Certificate(certificate)));
+        }
+    }
+    commit_transfers(&mut leader.simulation, successor, 1)
+}
