@@ -17,6 +17,7 @@ use handoff_types::{Channel, Peer, PublicKey, Randomness};
 use crate::Event;
 use crate::budget::{Budget, Permit};
 use crate::framing::Stream;
+use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::mesh::Mesh;
 
 /// Limits this node's messages that wait for the router, on each channel.
@@ -102,6 +103,10 @@ impl Mesh {
             let is_change =
                 !matches!(input, Some(RelayInput::Packet { .. } | RelayInput::Send { .. }));
             match input {
+                // A node that has just started will soon have direct links. An answer to a probe
+                // would make its peers sign and relay every message to it until then.
+                Some(RelayInput::Packet { .. })
+                    if now < HANDSHAKE_TIMEOUT && !self.first_dials.lock().is_empty() => {}
                 Some(RelayInput::Packet { peer, bytes, permit }) => {
                     router.handle_packet(&peer, &bytes, now);
                     packet_permit = Some(permit);
