@@ -27,14 +27,15 @@ impl Fetcher {
 
     /// Calls `request_block` for each of the first `missing_blocks` that is overdue, with the number
     /// of earlier attempts. That returns the round trip to the peer that it asked. Each block comes
-    /// with the time for which it may still be on its way. `block_bytes` is the size of recent blocks.
+    /// with the time for which it may still be on its way. `block_bytes` is the size of recent blocks,
+    /// and `load_allowance` is the delay that a shortage of CPU time adds at the relays.
     ///
     /// Returns when to call this again.
     pub fn request_overdue_blocks(
         &mut self,
         missing_blocks: impl Iterator<Item = (Hash, Duration)>,
         assembler: &Assembler,
-        (block_bytes, quorum_round_trip): (usize, Duration),
+        (block_bytes, quorum_round_trip, load_allowance): (usize, Duration, Duration),
         now: Duration,
         mut request_block: impl FnMut(Hash, u32) -> Duration,
     ) -> Option<Duration> {
@@ -46,7 +47,9 @@ impl Fetcher {
         for (hash, first_delay) in missing_blocks.take(fetch_count) {
             let progress = assembler.get_progress(&hash);
             let payload_bytes = progress.map_or(0, |(_, payload_bytes)| payload_bytes);
-            let timeout = self.margin + compute_transfer_time(payload_bytes.max(block_bytes));
+            let timeout = self.margin
+                + load_allowance
+                + compute_transfer_time(payload_bytes.max(block_bytes));
             let (mut attempt_count, mut due_at) =
                 previous.get(&hash).copied().unwrap_or((0, now + first_delay));
             if attempt_count == 0 {

@@ -85,10 +85,8 @@ impl<T: Identified> Item<T> {
             Err(Resolution::Duplicate { position })
         } else if id.get_expiry_ms() <= state.get_chain_time_ms() {
             Err(Resolution::Expired)
-        } else if !state.is_acceptable(transaction.as_ref()) {
-            Err(Resolution::UnknownAccount)
         } else {
-            Ok(())
+            state.check_transaction(transaction.as_ref()).map_err(Resolution::Refused)
         }
     }
 }

@@ -20,6 +20,7 @@ mod window;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use handoff_chain::Refusal;
 use handoff_types::{
     ChainId, Epoch, Outcome, Position, PublicKey, Transaction, TransactionId, VerifiedTransaction,
 };
@@ -52,8 +53,8 @@ pub enum Resolution {
     Expired,
     /// It expires more than `max_expiry_ms` from now.
     ExpiryTooFar,
-    /// Its sender has never been credited and has no stake, or cannot pay the fee.
-    UnknownAccount,
+    /// The application refuses it, because its sender is unknown or cannot pay.
+    Refused(Refusal),
     /// It was pending when its sender became unable to pay the fee. A proposer may still hold it,
     /// so it may commit if the sender is credited.
     Evicted,
@@ -72,8 +73,8 @@ pub trait CommittedState {
     /// Knows every committed transaction that has not expired.
     fn find_position(&self, id: &TransactionId) -> Option<Position>;
 
-    /// Whether the application accepts the transaction in this state.
-    fn is_acceptable(&self, transaction: &Transaction) -> bool;
+    /// Asks the application whether the transaction would get a log entry in this state.
+    fn check_transaction(&self, transaction: &Transaction) -> Result<(), Refusal>;
 }
 
 /// This node's present situation.
@@ -170,7 +171,7 @@ impl Mempool {
             (Err(duplicate @ Resolution::Duplicate { .. }), _) => duplicate,
             _ if !is_current => Resolution::Stale,
             _ if id.get_expiry_ms() > max_expiry_ms => Resolution::ExpiryTooFar,
-            (Err(Resolution::UnknownAccount), Item::Transaction(transaction)) if can_wait => {
+            (Err(Resolution::Refused(_)), Item::Transaction(transaction)) if can_wait => {
                 return self
                     .unknown_senders
                     .push_back((self.barriers.request_barrier(), transaction));

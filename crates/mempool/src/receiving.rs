@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use handoff_types::{HashedTransaction, Payload, PublicKey, TransactionId, VerifiedTransaction};
+use handoff_types::{HashedTransaction, Payload, TransactionId, VerifiedTransaction};
 
 use crate::fair_queue::Capacity;
 use crate::item::ItemId;
@@ -12,6 +12,7 @@ use crate::{Batch, Class, Conditions, Item, Mempool, Purpose, Route, Segment};
 pub(crate) struct Appeal {
     ids: Vec<ItemId>,
     expires_at: Duration,
+    is_staked: bool,
 }
 
 impl Mempool {
@@ -23,11 +24,18 @@ impl Mempool {
     /// Queues a peer's segment for verification.
     pub fn receive_segment(&mut self, route: Route, mut segment: Segment, conditions: Conditions) {
         if route.purpose == Purpose::Adopt {
-            if self.appeals.contains_key(&route.peer) {
+            let unstaked_count =
+                || self.appeals.values().filter(|appeal| !appeal.is_staked).count();
+            if self.appeals.contains_key(&route.peer)
+                || (!route.is_staked && unstaked_count() >= self.tuning.max_unstaked_appeal_count)
+            {
                 return;
             }
             let expires_at = conditions.now + conditions.commit_timeout / 2;
-            self.appeals.insert(route.peer, Appeal { ids: Vec::new(), expires_at });
+            self.appeals.insert(
+                route.peer,
+                Appeal { ids: Vec::new(), expires_at, is_staked: route.is_staked },
+            );
             segment.barriers.truncate(self.tuning.appeal_length);
             segment.transactions.truncate(2 * self.tuning.appeal_length);
             // Execution skips a transaction that expires later, so this node would resend it forever.
@@ -73,14 +81,22 @@ impl Mempool {
             Purpose::Propose => {
                 self.enqueue_items(route, batch.into_items().map(|item| (class, item)), conditions)
             }
-            Purpose::Adopt => self.adopt_items(route.peer, batch.into_items(), conditions.now),
+            Purpose::Adopt => self.adopt_items(route, batch.into_items(), conditions.now),
         }
         None
     }
 
-    fn adopt_items(&mut self, peer: PublicKey, items: impl Iterator<Item = Item>, now: Duration) {
-        let appeal =
-            self.appeals.entry(peer).or_insert(Appeal { ids: Vec::new(), expires_at: now });
+    fn adopt_items(
+        &mut self,
+        Route { peer, is_staked, .. }: Route,
+        items: impl Iterator<Item = Item>,
+        now: Duration,
+    ) {
+        let appeal = self.appeals.entry(peer).or_insert(Appeal {
+            ids: Vec::new(),
+            expires_at: now,
+            is_staked,
+        });
         for item in items {
             appeal.ids.push(item.get_id());
             self.stream.add_item(item, false, now);

@@ -215,7 +215,7 @@ impl Stream {
     fn evict_if_invalid(&mut self, id: ItemId, state: &dyn CommittedState, now: Duration) -> bool {
         match self.entries[&id].item.check_validity(state) {
             Ok(()) => return false,
-            Err(Resolution::UnknownAccount) => self.resolve_item(id, Resolution::Evicted, now),
+            Err(Resolution::Refused(_)) => self.resolve_item(id, Resolution::Evicted, now),
             Err(resolution) => self.resolve_item(id, resolution, now),
         }
         true

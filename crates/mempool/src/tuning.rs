@@ -47,10 +47,21 @@ pub struct FlowTuning {
     pub gateway_interval: Duration,
     /// The number of items of each class in an appeal, which every validator then forwards.
     pub appeal_length: usize,
+    /// The number of unstaked peers with an appeal in the stream, which is twice as many as may connect.
+    pub max_unstaked_appeal_count: usize,
     /// The time between two barriers. Reads that arrive within it share one.
     pub barrier_interval: Duration,
     /// The number of uncommitted barriers that a node keeps, which covers a commit of 5 s.
     pub max_barrier_count: usize,
+    /// While commits are quick, a burst of blocks starts at this rate, which is 38,000 transfers/s.
+    pub initial_bytes_per_second: f64,
+    /// The factor by which blocks may exceed their recent peak rate.
+    pub max_rate_growth: f64,
+    /// The peak rate outlasts a pause, so that the backlog of a timeout or a switch drains at once.
+    pub peak_half_life: Duration,
+    /// A block makes up for at most this much time since the previous one, and its commit may take
+    /// this much longer than a small block's. It bounds the queues in the validators' links.
+    pub max_link_delay: Duration,
 }
 
 impl FlowTuning {
@@ -71,8 +82,13 @@ impl FlowTuning {
         max_batch_delay: Duration::from_millis(15),
         gateway_interval: Duration::from_millis(4),
         appeal_length: 4,
+        max_unstaked_appeal_count: 256,
         barrier_interval: Duration::from_millis(20),
         max_barrier_count: 256,
+        initial_bytes_per_second: (6 << 20) as f64,
+        max_rate_growth: 1.4,
+        peak_half_life: Duration::from_secs(4),
+        max_link_delay: Duration::from_millis(150),
     }
     .assert_valid();
 
@@ -97,6 +113,9 @@ impl FlowTuning {
         assert!(self.unstaked_share_divisor >= 2 && self.initial_unstaked_allowance > 0);
         assert!(self.max_job_length > 0 && self.appeal_length > 0 && self.max_barrier_count > 0);
         assert!(self.max_batch_delay.as_nanos() < self.max_queue_delay.as_nanos());
+        assert!(
+            self.max_job_count > 0 && self.max_rate_growth > 1.0 && !self.peak_half_life.is_zero()
+        );
         self
     }
 }

@@ -4,17 +4,19 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_crypto::SigningKey;
+use handoff_chain::Refusal;
+use handoff_crypto::{SigningKey, hash_parts};
 use handoff_mempool::{
-    Class, CommittedState, Conditions, FlowTuning, InclusionBound, Item, Lateness, Mempool,
+    Batch, Class, CommittedState, Conditions, FlowTuning, InclusionBound, Item, Lateness, Mempool,
     Purpose, Resolution, Route, Segment,
 };
 use handoff_types::{
-    Action, Amount, Block, ChainId, Header, Nonce, Payload, Position, PublicKey, Randomness, Round,
-    Transaction, TransactionBody, TransactionId, VerifiedTransaction,
+    Action, Amount, Barrier, Block, ChainId, Header, Nonce, Payload, Position, PublicKey,
+    Randomness, Round, Transaction, TransactionBody, TransactionId, VerifiedTransaction,
 };
 
 const TUNING: FlowTuning = FlowTuning::DEFAULT;
+const REFUSAL: Refusal = Refusal::UnpaidFee { balance: Amount(0), fee: Amount(1) };
 const VALIDATOR_COUNT: usize = 50;
 const TRANSFER_BYTES: usize = 165;
 const BASE_CREDIT_COUNT: usize =
@@ -47,8 +49,8 @@ impl CommittedState for State {
         None
     }
 
-    fn is_acceptable(&self, _: &Transaction) -> bool {
-        self.is_funded
+    fn check_transaction(&self, _: &Transaction) -> Result<(), Refusal> {
+        if self.is_funded { Ok(()) } else { Err(REFUSAL) }
     }
 }
 
@@ -239,6 +241,35 @@ fn a_flood_from_unstaked_peers_wastes_little_verification_and_leaves_a_validator
 }
 
 #[test]
+fn false_appeals_cost_bounded_memory_and_do_not_displace_the_nonce_of_a_validator() {
+    let mut mempool = create_mempool(0);
+    let mut randomness = Randomness::from_seed(1);
+    let mut send_appeal = |peer, is_staked| {
+        let barriers = vec![Barrier(randomness.sample_bytes())];
+        let route = Route { peer, is_staked, origin: Some(peer), purpose: Purpose::Adopt };
+        mempool.receive_segment(
+            route,
+            Segment { barriers: barriers.clone(), ..Segment::default() },
+            FUNDED,
+        );
+        for Batch { lane_id, barriers, .. } in mempool.take_verification_job(FUNDED) {
+            mempool.receive_verified(Batch { lane_id, barriers, transactions: Vec::new() }, FUNDED);
+        }
+        barriers[0]
+    };
+    for index in 0..1000_u64 {
+        send_appeal(PublicKey(hash_parts(&[&index.to_le_bytes()]).0), false);
+        send_appeal(PublicKey([1; 32]), true);
+    }
+    let nonce = send_appeal(PublicKey([2; 32]), true);
+    let barriers = take_segment(&mut mempool, Duration::ZERO).barriers;
+    assert_eq!(
+        (barriers.len(), barriers.last()),
+        (TUNING.max_unstaked_appeal_count + 2, Some(&nonce))
+    );
+}
+
+#[test]
 fn a_standby_proposes_each_transfer_once_unless_an_ancestor_has_it() {
     let (mut mempool, transfers) = (create_mempool(0), sign_transfers(1, 0..3));
     for gateway in [1, 2] {
@@ -264,7 +295,7 @@ fn an_unknown_sender_is_judged_only_after_a_barrier_commits() {
         commit_block(&mut mempool, &build_block(1, Segment::default()), UNFUNDED);
         assert!(mempool.take_resolutions().is_empty());
         commit_block(&mut mempool, &block, later_conditions);
-        let refusal = (sign_transfers(1, 0..1)[0].get_id(), Resolution::UnknownAccount);
+        let refusal = (sign_transfers(1, 0..1)[0].get_id(), Resolution::Refused(REFUSAL));
         assert_eq!(mempool.take_resolutions(), vec![refusal; refusal_count]);
         assert_eq!(mempool.count_pending(), 1 - refusal_count);
     }

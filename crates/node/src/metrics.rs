@@ -75,7 +75,7 @@ impl Metrics {
             Resolution::Duplicate { .. } => "duplicate",
             Resolution::Expired => "expired",
             Resolution::ExpiryTooFar => "expiry_too_far",
-            Resolution::UnknownAccount => "unknown_account",
+            Resolution::Refused(_) => "unknown_account",
             Resolution::Evicted => "evicted",
             Resolution::Overloaded | Resolution::SenderOverloaded => "overloaded",
             Resolution::Stale => "stale",

@@ -246,7 +246,7 @@ impl Checker {
                 entry.is_some_and(|entry| entry.position == position)
             }
             Resolution::Expired => id.get_expiry_ms() <= self.execution_time_ms,
-            Resolution::UnknownAccount => entry.is_none(),
+            Resolution::Refused(_) => entry.is_none(),
             Resolution::ExpiryTooFar
             | Resolution::Evicted
             | Resolution::Overloaded

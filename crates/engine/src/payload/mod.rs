@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use handoff_chain::ChainReader;
+use handoff_chain::{ChainReader, Refusal};
 use handoff_consensus::MAX_CLOCK_DRIFT_MS;
 use handoff_dissemination::compress_payload;
 use handoff_mempool::{CommittedState, Conditions, FlowTuning, Mempool};
@@ -61,8 +61,8 @@ impl CommittedState for ChainState<'_> {
         self.0.find_position(id)
     }
 
-    fn is_acceptable(&self, transaction: &Transaction) -> bool {
-        self.0.check_transaction(transaction).is_ok()
+    fn check_transaction(&self, transaction: &Transaction) -> Result<(), Refusal> {
+        self.0.check_transaction(transaction)
     }
 }
 

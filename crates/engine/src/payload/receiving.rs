@@ -61,6 +61,10 @@ impl PayloadActor {
         if now.monotonic < self.next_job_at && !self.view.is_leading {
             return (!self.mempool.intake.is_empty()).then_some(self.next_job_at);
         }
+        // This also bounds the allowances while nothing commits.
+        if self.job_count == 0 && !self.mempool.intake.is_empty() {
+            self.mempool.intake.retain_allowances(|peer| host.is_connected(peer));
+        }
         while self.job_count < self.mempool.tuning.max_job_count {
             let batches = self
                 .use_mempool(now, |mempool, conditions| mempool.take_verification_job(conditions));
@@ -86,6 +90,7 @@ impl PayloadActor {
             self.penalties.penalize_peer(&sender, &error, now.monotonic);
             self.mempool.intake.remove_peer(&peer);
         }
+        let mut item_count = 0;
         for batch in valid {
             let relayed = self.use_mempool(now, |mempool, conditions| {
                 mempool.receive_verified(batch, conditions)
@@ -96,8 +101,18 @@ impl PayloadActor {
             if let Some(own_identity) = self.view.targets.own_identity {
                 self.enqueue_items(self.build_relayed_route(own_identity, origin), &items, host);
             }
+            item_count += items.len();
             segments.entry(origin).or_default().extend(items);
+            // Two jobs of the largest transactions are within the size limit of a message.
+            if item_count >= self.mempool.tuning.max_job_length {
+                item_count = 0;
+                self.relay_segments(std::mem::take(&mut segments), host);
+            }
         }
+        self.relay_segments(segments, host);
+    }
+
+    fn relay_segments(&self, segments: BTreeMap<PublicKey, Segment>, host: &mut dyn Host) {
         if !segments.is_empty() {
             Message::RelayedStreams(segments.into_iter().collect())
                 .send(&self.view.targets.proposers, host);

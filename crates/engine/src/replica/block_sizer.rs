@@ -9,20 +9,9 @@ use std::time::Duration;
 
 use handoff_mempool::FlowTuning;
 
-const MIN_CONTENT_BYTES: usize = FlowTuning::DEFAULT.min_block_bytes;
+const TUNING: FlowTuning = FlowTuning::DEFAULT;
 const TRANSFER_BYTES: usize = 165;
 const SECOND: Duration = Duration::from_secs(1);
-/// While commits are quick, a burst starts at this rate, which is 38,000 transfers a second.
-const INITIAL_BYTES_PER_SECOND: f64 = (6 << 20) as f64;
-/// The most by which the stream may exceed its recent peak.
-const MAX_GROWTH: f64 = 1.4;
-/// The peak outlasts a pause, so that the backlog of a timeout or a switch drains at once.
-const PEAK_HALF_LIFE: Duration = Duration::from_secs(4);
-/// A block makes up for at most this much time since the previous one.
-const MAX_BLOCK_SPAN: Duration = Duration::from_millis(150);
-const MIN_BLOCK_SPAN: Duration = Duration::from_millis(25);
-/// How much longer than a small block's a commit may take, if that exceeds the commit timeout.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(super) struct BlockSizer {
@@ -36,17 +25,12 @@ pub(super) struct BlockSizer {
 }
 
 impl BlockSizer {
-    /// Returns the number of transactions that were proposed in the last second.
-    pub fn get_transaction_rate(&self, now: Duration) -> usize {
-        let recent = self.recent_counts.iter().filter(|(at, _)| now < *at + SECOND);
-        recent.map(|(_, count)| count).sum()
-    }
-
     /// Follows every leader's blocks.
     pub fn record_block(&mut self, transaction_count: usize, now: Duration) {
         while self.recent_counts.pop_front_if(|(at, _)| now >= *at + SECOND).is_some() {}
         self.recent_counts.push_back((now, transaction_count));
-        self.record_rate(self.get_transaction_rate(now) * TRANSFER_BYTES, now);
+        let recent_count: usize = self.recent_counts.iter().map(|(_, count)| count).sum();
+        self.record_rate(recent_count * TRANSFER_BYTES, now);
     }
 
     fn record_rate(&mut self, bytes_per_second: usize, now: Duration) {
@@ -55,14 +39,15 @@ impl BlockSizer {
     }
 
     /// Returns the highest recent rate, in bytes a second.
-    pub fn get_peak_rate(&self, now: Duration) -> f64 {
-        let half_lives = now.saturating_sub(self.last_block_at).div_duration_f64(PEAK_HALF_LIFE);
+    fn get_peak_rate(&self, now: Duration) -> f64 {
+        let half_lives =
+            now.saturating_sub(self.last_block_at).div_duration_f64(TUNING.peak_half_life);
         self.peak_bytes_per_second / half_lives.exp2()
     }
 
     /// Whether the previous block is too recent for the next to carry much.
-    pub fn has_just_sent(&self, now: Duration) -> bool {
-        now < self.last_block_at + MIN_BLOCK_SPAN
+    pub fn has_just_sent(&self, block_interval: Duration, now: Duration) -> bool {
+        now < self.last_block_at + block_interval
     }
 
     /// Returns the most bytes for the next block. `commit_delay` is the age of the oldest
@@ -73,16 +58,18 @@ impl BlockSizer {
         commit_timeout: Duration,
         now: Duration,
     ) -> usize {
-        let target_delay = commit_timeout.max(self.small_block_delay + MAX_QUEUE_DELAY);
-        let growth = target_delay.div_duration_f64(commit_delay).powi(2).min(MAX_GROWTH);
-        let span = now.saturating_sub(self.last_block_at).min(MAX_BLOCK_SPAN);
-        let min_rate = if growth < MAX_GROWTH { 0.0 } else { INITIAL_BYTES_PER_SECOND };
+        let target_delay = commit_timeout.max(self.small_block_delay + TUNING.max_link_delay);
+        let growth =
+            target_delay.div_duration_f64(commit_delay).powi(2).min(TUNING.max_rate_growth);
+        let span = now.saturating_sub(self.last_block_at).min(TUNING.max_link_delay);
+        let min_rate =
+            if growth < TUNING.max_rate_growth { 0.0 } else { TUNING.initial_bytes_per_second };
         let rate = self.get_peak_rate(now).max(min_rate);
         let limit_bytes = (rate * span.as_secs_f64() * growth) as usize;
-        if limit_bytes <= 2 * MIN_CONTENT_BYTES {
+        if limit_bytes <= 2 * TUNING.min_block_bytes {
             self.small_block_delay = (7 * self.small_block_delay + commit_delay) / 8;
         }
-        limit_bytes.max(MIN_CONTENT_BYTES)
+        limit_bytes.max(TUNING.min_block_bytes)
     }
 }
 
@@ -106,7 +93,7 @@ mod tests {
             .map(|delay| create_loaded_sizer().update_limit(delay, TIMEOUT, INTERVAL));
         assert!((BLOCK_BYTES * 5 / 4..BLOCK_BYTES * 3 / 2).contains(&quick), "{quick} bytes");
         assert!((BLOCK_BYTES / 5..BLOCK_BYTES / 4).contains(&late), "{late} bytes");
-        assert_eq!(stalled, MIN_CONTENT_BYTES);
+        assert_eq!(stalled, TUNING.min_block_bytes);
     }
 
     #[test]

@@ -295,7 +295,8 @@ impl Replica {
                     (block.hash, OVERTAKEN_PROPOSAL_DELAY + compute_transfer_time(block_bytes))
                 }
             });
-        let load = (block_bytes, self.epochs.current.consensus.get_quorum_round_trip());
+        let consensus = &self.epochs.current.consensus;
+        let load = (block_bytes, consensus.get_quorum_round_trip(), consensus.get_load_allowance());
         self.fetcher.request_overdue_blocks(hashes, &self.assembler, load, now, request_block)
     }
 

@@ -50,9 +50,12 @@ impl Replica {
         let (epoch, slot, accepts_command) = self.find_proposal_slot().ok_or(None)?;
         let (state, now) = (&self.epochs.current.state, host.get_time().monotonic);
         let has_command = accepts_command && self.commands.has_command(state, now);
+        let tuning = self.epochs.current.consensus.get_tuning();
         // Under load, the tail's first block takes what is queued, and the next epoch's the rest.
         let must_be_empty = slot.must_be_empty
-            || (slot.is_tail && self.is_loaded() && self.block_sizer.has_just_sent(now));
+            || (slot.is_tail
+                && self.is_loaded()
+                && self.block_sizer.has_just_sent(tuning.block_interval, now));
         let has_items = has_command || self.payloads.has_items;
         let (due_at, needs_request) = match self.payloads.next_payload {
             _ if must_be_empty => (slot.busy_at, false),
@@ -60,8 +63,7 @@ impl Replica {
             NextPayload::Unrequested => (slot.idle_at, false),
             // An empty block precedes a late payload, so that no standby takes this node for silent.
             NextPayload::Requested { at } => {
-                let margin = self.epochs.current.consensus.get_tuning().takeover_margin;
-                (at.max(slot.busy_at) + margin / 2, false)
+                (at.max(slot.busy_at) + tuning.takeover_margin / 2, false)
             }
             NextPayload::Built(_) => (slot.busy_at, false),
         };

@@ -123,15 +123,8 @@ impl Api {
                 Err(Error::new(ErrorCode::ExpiryTooFar, message))
             }
             // The replica has found that the transaction is neither expired nor in the log.
-            Resolution::UnknownAccount => {
-                let message = match self.node.get_snapshot().get_parameters().transaction_fee.0 {
-                    0 => "the sender has never been credited and has no stake".into(),
-                    fee => format!(
-                        "the sender's balance is below the transaction fee of {fee}, or its \
-                         validator must wait a minute for another free entry"
-                    ),
-                };
-                Err(Error::new(ErrorCode::UnknownAccount, message))
+            Resolution::Refused(refusal) => {
+                Err(Error::new(ErrorCode::UnknownAccount, refusal.to_string()))
             }
             Resolution::Evicted => {
                 let message = format!(
