@@ -11,8 +11,8 @@ use crate::{
 
 /// A generation of the cache takes 2 MiB, and covers half a second at 100,000 transfers/s.
 const GENERATION_LENGTH: usize = 50_000;
-/// This many signatures take about 1 ms, which is 30 times the start of a thread.
-const MIN_ITEMS_PER_THREAD: usize = 256;
+/// A smaller part costs much more for each signature, since fewer of them share a sender.
+const MIN_ITEMS_PER_THREAD: usize = 2048;
 
 pub struct TransactionVerifier {
     chain_id: ChainId,
