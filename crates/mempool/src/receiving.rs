@@ -8,11 +8,14 @@ use crate::fair_queue::Capacity;
 use crate::item::ItemId;
 use crate::{Batch, Class, Conditions, Item, Mempool, Purpose, Route, Segment};
 
-/// A peer may appeal again once its items have left the stream and `expires_at` has passed.
+/// A peer's recent appeals. They are forgotten once their items have left the stream and
+/// `expires_at` has passed.
 pub(crate) struct Appeal {
     ids: Vec<ItemId>,
     expires_at: Duration,
     is_staked: bool,
+    /// A validator may appeal twice, since its second appeal can precede the commit of its first.
+    remaining_count: usize,
 }
 
 impl Mempool {
@@ -26,18 +29,23 @@ impl Mempool {
         if route.purpose == Purpose::Adopt {
             let unstaked_count =
                 || self.appeals.values().filter(|appeal| !appeal.is_staked).count();
-            if self.appeals.contains_key(&route.peer)
-                || (!route.is_staked && unstaked_count() >= self.tuning.max_unstaked_appeal_count)
-            {
+            if !route.is_staked && unstaked_count() >= self.tuning.max_unstaked_appeal_count {
                 return;
             }
-            let expires_at = conditions.now + conditions.commit_timeout / 2;
-            self.appeals.insert(
-                route.peer,
-                Appeal { ids: Vec::new(), expires_at, is_staked: route.is_staked },
-            );
+            let appeal = self.find_appeal(route, conditions.now + conditions.commit_timeout / 2);
+            let Some(remaining_count) = appeal.remaining_count.checked_sub(1) else { return };
+            appeal.remaining_count = remaining_count;
+            // The counts are of transfers and of stake changes.
+            let mut free_counts = [self.tuning.appeal_length; 2];
+            if route.is_staked {
+                free_counts[0] = self.tuning.count_appealed_transfers(conditions.validator_count);
+            }
+            segment.transactions.retain(|transaction| {
+                let count =
+                    &mut free_counts[usize::from(transaction.body.action.is_stake_change())];
+                std::mem::replace(count, count.saturating_sub(1)) > 0
+            });
             segment.barriers.truncate(self.tuning.appeal_length);
-            segment.transactions.truncate(2 * self.tuning.appeal_length);
             // Execution skips a transaction that expires later, so this node would resend it forever.
             segment.transactions.retain(|it| it.body.expires_at_ms <= conditions.max_expiry_ms);
             // These are the peer's adopted transfers, for which their origin appeals.
@@ -86,19 +94,24 @@ impl Mempool {
         None
     }
 
-    fn adopt_items(
+    /// `expires_at` applies if the peer has no recent appeal.
+    fn find_appeal(
         &mut self,
         Route { peer, is_staked, .. }: Route,
-        items: impl Iterator<Item = Item>,
-        now: Duration,
-    ) {
-        let appeal = self.appeals.entry(peer).or_insert(Appeal {
+        expires_at: Duration,
+    ) -> &mut Appeal {
+        let remaining_count = 1 + usize::from(is_staked);
+        self.appeals.entry(peer).or_insert(Appeal {
             ids: Vec::new(),
-            expires_at: now,
+            expires_at,
             is_staked,
-        });
+            remaining_count,
+        })
+    }
+
+    fn adopt_items(&mut self, route: Route, items: impl Iterator<Item = Item>, now: Duration) {
         for item in items {
-            appeal.ids.push(item.get_id());
+            self.find_appeal(route, now).ids.push(item.get_id());
             self.stream.add_item(item, false, now);
         }
     }

@@ -350,9 +350,12 @@ impl Stream {
                 window.in_flight.values_mut().for_each(|item| item.timer.record_resend(now));
                 report.resent_items.extend(self.iter_in_flight(&self.queues[index]));
             }
-            if lateness > Lateness::Timely {
-                let oldest =
-                    self.iter_in_flight(&self.queues[index]).take(self.tuning.appeal_length);
+            if is_resend_due || lateness > Lateness::Timely {
+                let length = match index == Class::Transfer as usize {
+                    true => self.tuning.count_appealed_transfers(validator_count),
+                    false => self.tuning.appeal_length,
+                };
+                let oldest = self.iter_in_flight(&self.queues[index]).take(length);
                 report.overdue.extend(oldest);
             }
             report.lateness = report.lateness.max(lateness);
@@ -367,6 +370,6 @@ pub struct InclusionReport {
     pub lateness: Lateness,
     /// The items to send directly to the proposers.
     pub resent_items: Vec<(Class, Item)>,
-    /// The oldest overdue items, which an appeal carries.
+    /// The oldest resent or overdue items, which an appeal carries.
     pub overdue: Segment,
 }

@@ -47,6 +47,9 @@ pub struct FlowTuning {
     pub gateway_interval: Duration,
     /// The number of items of each class in an appeal, which every validator then forwards.
     pub appeal_length: usize,
+    /// A validator may instead appeal its share of this many transfers, which is its quota for half
+    /// a second. An appeal thus restores the rate that the leader owes.
+    pub total_appeal_length: usize,
     /// The number of unstaked peers with an appeal in the stream, which is twice as many as may connect.
     pub max_unstaked_appeal_count: usize,
     /// The time between two barriers. Reads that arrive within it share one.
@@ -82,6 +85,7 @@ impl FlowTuning {
         max_batch_delay: Duration::from_millis(15),
         gateway_interval: Duration::from_millis(4),
         appeal_length: 4,
+        total_appeal_length: 4000,
         max_unstaked_appeal_count: 256,
         barrier_interval: Duration::from_millis(20),
         max_barrier_count: 256,
@@ -100,6 +104,11 @@ impl FlowTuning {
             }
             false => Self::DEFAULT,
         }
+    }
+
+    /// Returns the number of transfers in a validator's appeal.
+    pub(crate) fn count_appealed_transfers(&self, validator_count: usize) -> usize {
+        (self.total_appeal_length / validator_count).max(self.appeal_length)
     }
 
     /// Panics if the numbers contradict each other. For a constant, that is a compile error.

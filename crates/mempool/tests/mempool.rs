@@ -265,7 +265,7 @@ fn false_appeals_cost_bounded_memory_and_do_not_displace_the_nonce_of_a_validato
     let barriers = take_segment(&mut mempool, Duration::ZERO).barriers;
     assert_eq!(
         (barriers.len(), barriers.last()),
-        (TUNING.max_unstaked_appeal_count + 2, Some(&nonce))
+        (TUNING.max_unstaked_appeal_count + 3, Some(&nonce))
     );
 }
 

@@ -16,13 +16,23 @@ use crate::{Host, Message};
 pub(super) struct PendingCommand {
     command: ReconfigurationCommand,
     timer: InclusionTimer,
+    /// Since when an uncommitted block has had the command.
+    proposed_at: Option<Duration>,
+    /// When the last two such blocks were found to be orphaned, oldest first.
+    orphaned_at: [Option<Duration>; 2],
     /// The validators get the command once for each leader that omits it.
     has_appealed: bool,
 }
 
 impl PendingCommand {
     pub fn new(command: ReconfigurationCommand, now: Duration) -> Self {
-        Self { command, timer: InclusionTimer::new(now), has_appealed: false }
+        Self {
+            command,
+            timer: InclusionTimer::new(now),
+            proposed_at: None,
+            orphaned_at: [None; 2],
+            has_appealed: false,
+        }
     }
 
     pub fn is_needed(&self, state: &EpochState) -> bool {
@@ -39,11 +49,15 @@ impl PayloadActor {
     pub(super) fn check_command_inclusion(&mut self, host: &mut dyn Host) -> bool {
         let Some(pending) = &mut self.command else { return false };
         let (state, now) = (self.chain.get_view(), host.get_time().monotonic);
-        if self
-            .mempool
-            .iter_proposed_commands()
-            .any(|command| match_command(state, command).is_ok())
+        if pending.proposed_at.take_if(|at| self.mempool.arrivals.committed_at > *at).is_some() {
+            pending.orphaned_at = [pending.orphaned_at[1], Some(now)];
+        }
+        // A leader could meet the bound with blocks that it never commits, so only two of them count.
+        let mut commands = self.mempool.iter_proposed_commands();
+        if pending.orphaned_at[0] <= Some(self.view.bound.term_started_at)
+            && commands.any(|command| match_command(state, command).is_ok())
         {
+            pending.proposed_at.get_or_insert(now);
             pending.timer = InclusionTimer::new(now);
         }
         let mut bound = self.view.bound;

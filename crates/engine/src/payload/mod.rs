@@ -46,7 +46,7 @@ pub(crate) struct PayloadActor {
     is_reported_available: bool,
     reported_overdue_term: Option<Duration>,
     next_job_at: Duration,
-    next_appeal_at: Duration,
+    last_appeal_at: Option<Duration>,
     job_count: usize,
 }
 
@@ -82,7 +82,7 @@ impl PayloadActor {
             is_reported_available: false,
             reported_overdue_term: None,
             next_job_at: Duration::ZERO,
-            next_appeal_at: Duration::ZERO,
+            last_appeal_at: None,
             job_count: 0,
         }
     }

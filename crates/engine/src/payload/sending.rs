@@ -100,6 +100,7 @@ impl PayloadActor {
         let (now, bound) = (host.get_time(), self.view.bound);
         let report =
             self.use_mempool(now, |mempool, conditions| mempool.check_inclusion(bound, conditions));
+        let has_resent = !report.resent_items.is_empty();
         self.enqueue_own_items(&report.resent_items, host);
         self.send_items(report.resent_items, &self.view.targets.proposers, Vec::new(), host);
         let is_overdue = self.check_command_inclusion(host) || report.lateness > Lateness::Timely;
@@ -110,8 +111,14 @@ impl PayloadActor {
         {
             host.post(ReplicaInput::Payload(PayloadEvent::Overdue(overdue_term)));
         }
-        if self.view.is_appealable(report.lateness) && now.monotonic >= self.next_appeal_at {
-            self.next_appeal_at = now.monotonic + bound.timeout;
+        // A leader that has just caused an appeal gets the next one with the first resend.
+        let last_appeal_at = self.last_appeal_at.filter(|at| *at >= bound.term_started_at);
+        let appeal_age = last_appeal_at.map_or(Duration::MAX, |at| now.monotonic - at);
+        let is_repeated = has_resent && appeal_age < 3 * bound.timeout;
+        if (is_repeated || self.view.is_appealable(report.lateness))
+            && appeal_age >= bound.timeout * 2 / 3
+        {
+            self.last_appeal_at = Some(now.monotonic);
             tracing::debug!(
                 item_count = report.overdue.count_items(),
                 "appealing to the validators"

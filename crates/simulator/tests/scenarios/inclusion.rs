@@ -114,6 +114,21 @@ fn a_leader_cannot_censor_by_proposing_40000_own_transfers_a_second() -> Outcome
     simulation.finish_probes(MAX_LATENCY).map(drop)
 }
 
+#[test]
+fn appeals_carry_100_transfers_a_second_past_a_leader_that_obeys_only_them() -> Outcome {
+    let (mut simulation, leader, victim) = start_censored_term()?;
+    simulation.heal_faults()?;
+    simulation.set_filter(move |packet| {
+        let is_stream =
+            matches!(packet.content, Content::Consensus(Message::Stream(_) | Message::Appeal(_)));
+        drop_if(is_stream && (packet.sender, packet.recipient) == (victim, leader))
+    });
+    simulation.start_probes(&[victim], SECOND / 100);
+    simulation.run_for(12 * SECOND)?;
+    assert_eq!(simulation.finish_probes(Duration::from_millis(1500))?.refusal_count, 0);
+    Ok(())
+}
+
 /// Counts the resends and the block requests under a load of sharded blocks, while the leader and
 /// all other nodes get no stream and no shard from one validator of each region.
 #[test]
