@@ -10,7 +10,9 @@ use handoff_dissemination::{Broadcast, Localities, compress_payload, plan_broadc
 use handoff_epoch::match_command;
 use handoff_mempool::FlowTuning;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
-use handoff_types::{Block, Epoch, PublicKey, Round, ValidatorIndex, encode, get_encoded_size};
+use handoff_types::{
+    Block, Epoch, PublicKey, Round, ValidatorIndex, compute_transfer_time, encode, get_encoded_size,
+};
 
 use super::Replica;
 use super::epochs::LiveEpoch;
@@ -63,7 +65,10 @@ impl Replica {
             NextPayload::Unrequested => (slot.idle_at, false),
             // An empty block precedes a late payload, so that no standby takes this node for silent.
             NextPayload::Requested { at } => {
-                (at.max(slot.busy_at) + tuning.takeover_margin / 2, false)
+                // The gap that the last proposal announced includes this transfer time.
+                let block_bytes = self.epochs.current.consensus.get_block_bytes();
+                let margin = tuning.takeover_margin + compute_transfer_time(block_bytes);
+                (at.max(slot.busy_at) + margin / 2, false)
             }
             NextPayload::Built(_) => (slot.busy_at, false),
         };
