@@ -90,23 +90,32 @@ fn mutate_number(field: &mut [u8], randomness: &mut Randomness) {
     field[..width].copy_from_slice(&result.to_le_bytes()[..width]);
 }
 
-/// Removes or repeats the first element of a list. The decoder shows where that element ends.
+/// Removes, repeats or splits the first element of a list. The decoder shows where it ends.
 fn resize_list<T: BorshDeserialize>(fields: &[Field], randomness: &mut Randomness) -> Option<T> {
     let read_length = |(index, field): (usize, &Field)| {
         Some((index, u32::from_le_bytes(field[..].try_into().ok()?).checked_sub(1)?))
     };
     let lists: Vec<_> = fields.iter().enumerate().filter_map(read_length).collect();
     let (index, other_count) = randomness.sample_item(&lists)?;
-    let decode_with_copies = |end: usize, copy_count: usize| {
-        let element = fields[index + 1..end].concat();
-        let copy_count = copy_count.min(MAX_PAYLOAD_BYTES / element.len());
-        let length = other_count.checked_add(copy_count as u32)?.to_le_bytes().to_vec();
+    let replace_element = |end: usize, element_count: usize, elements: Vec<u8>| {
+        let length = other_count.checked_add(element_count as u32)?.to_le_bytes().to_vec();
         let (prefix, suffix) = (fields[..index].concat(), fields[end..].concat());
-        decode::<T>(&[prefix, length, element.repeat(copy_count), suffix].concat()).ok()
+        decode::<T>(&[prefix, length, elements, suffix].concat()).ok()
     };
+    let get_element = |end: usize| fields[index + 1..end].concat();
     let mut ends = (index + 2..=fields.len()).take(MAX_ELEMENT_FIELDS);
-    let end = ends.find(|end| decode_with_copies(*end, 2).is_some())?;
-    decode_with_copies(end, randomness.sample_choice([0, 0, 0, 2, 2, 3, 17, 300, usize::MAX]))
+    let end = ends.find(|end| replace_element(*end, 2, get_element(*end).repeat(2)).is_some())?;
+    let element = get_element(end);
+    if randomness.sample_chance(25) {
+        // If the element ends in a bitmap, the two parts together mean the same as it did.
+        let ((last_byte, start), [mask]) = (element.split_last()?, randomness.sample_bytes());
+        let parts = [start, &[last_byte & mask], start, &[last_byte & !mask]];
+        return replace_element(end, 2, parts.concat());
+    }
+    let max_count = MAX_PAYLOAD_BYTES / element.len();
+    let copy_count =
+        randomness.sample_choice([0, 0, 0, 2, 2, 3, 17, 300, max_count]).min(max_count);
+    replace_element(end, copy_count, element.repeat(copy_count))
 }
 
 /// The fields of recently observed values.
