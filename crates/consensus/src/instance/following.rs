@@ -56,14 +56,15 @@ impl Consensus {
     /// Follows the certificates into a new term. Call it after adopting any certificate.
     pub(super) fn update_term(&mut self, now: Duration) {
         let (term, certified_term) = (self.core.get_term(), self.core.store.get_certified_term());
-        self.view_change.enter_term(term);
+        let is_new_term = self.view_change.enter_term(term);
         let timeout = self.core.get_certificates().timeout.clone();
         let Leadership { term: followed_term, timeout_count, .. } = self.leadership;
         if term >= followed_term {
             self.monitor.confirm_term();
         }
-        // A timeout certificate overrules a handover whose block has no certificate.
-        let is_overruled = term == followed_term && timeout_count == 0 && certified_term < term;
+        // A timeout certificate overrules the handovers whose blocks have no certificate.
+        let is_overruled =
+            (term == followed_term || is_new_term) && timeout_count == 0 && certified_term < term;
         if term <= followed_term && !is_overruled {
             return;
         }

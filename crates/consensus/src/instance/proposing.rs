@@ -159,14 +159,15 @@ impl Consensus {
     }
 
     /// Returns the longest time between this node's new block with `id` and its next one. A leader
-    /// that must wait for a commit cannot tell, and leaves it to the commit timeout.
+    /// that must wait for a certificate cannot tell, and leaves it to the commit timeout.
     fn plan_gap(&mut self, id: BlockId, now: Duration) -> Duration {
         let path = self.core.tree.find_path(id).expect("the new block extends the head");
         let payload_bytes = path.last().map_or(0, |node| node.payload_bytes);
         let age = now.saturating_sub(self.monitor.get_oldest_time().unwrap_or(now));
         let undecided = (self.monitor.count_undecided() + 1, age);
         let gap = self.pacer.plan_next_block(&self.condition, payload_bytes, undecided, now);
-        if self.is_window_full(&path) { Duration::MAX } else { gap }
+        let must_wait = self.is_window_full(&path) || !self.core.is_term_open(id.0);
+        if must_wait { Duration::MAX } else { gap }
     }
 
     fn is_window_full(&self, path: &[&Node]) -> bool {

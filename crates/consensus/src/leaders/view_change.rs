@@ -66,11 +66,13 @@ impl ViewChange {
         }
     }
 
-    /// Follows the term that the certificates justify.
-    pub fn enter_term(&mut self, term: Term) {
-        if std::mem::replace(&mut self.term, term) != term {
+    /// Follows the term that the certificates justify. Returns whether it is a new one.
+    pub fn enter_term(&mut self, term: Term) -> bool {
+        let is_new = std::mem::replace(&mut self.term, term) != term;
+        if is_new {
             (self.complaints, self.timeouts, self.cause, self.own_complaint) = Default::default();
         }
+        is_new
     }
 
     pub fn has_timed_out(&self, term: Term) -> bool {

@@ -88,6 +88,35 @@ fn a_timeout_certificate_overrules_an_uncertified_handover() {
 }
 
 #[test]
+fn a_timeout_certificate_overrules_two_uncertified_handovers() {
+    let (mut committee, mut parent) = (Committee::new(), None);
+    for round in [Term(1), Term(2)]
+        .into_iter()
+        .flat_map(|term| [term.get_first_round(), term.get_last_round()])
+    {
+        let block = build_block(parent.as_ref(), round);
+        assert!(committee.request_vote(&block, None));
+        parent = Some(block);
+    }
+    assert_eq!(committee.node.get_leadership().0, Term(3));
+    committee.deliver_timeout_certificate(1, None);
+    assert_eq!(committee.node.get_leadership(), (Term(2), None));
+}
+
+#[test]
+fn a_leader_that_must_wait_for_a_certificate_announces_no_gap() {
+    let mut committee = Committee::new();
+    let has_slot = |term: &u64| {
+        committee.deliver_timeout_certificate(*term, None);
+        committee.node.get_proposal_slot(&committee.safety).is_some()
+    };
+    (4..100).find(has_slot).expect("the node leads some term");
+    let proposal = committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now);
+    assert!(committee.node.get_proposal_slot(&committee.safety).is_none());
+    assert_eq!(proposal.max_gap_ms, u16::MAX);
+}
+
+#[test]
 fn splitting_a_stake_among_many_accounts_gains_no_terms() {
     // Validators 0 to 29 together hold 30% of the stake.
     let stakes = [vec![1; 30], vec![10; 7]].concat();
