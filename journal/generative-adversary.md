@@ -46,6 +46,13 @@ The fixes came with a rewrite of consensus, so each planted bug removes the new 
 | `fetched-handovers` | 39 | `HonestSigning` |
 | `unknown-parents` | 7 | `BoundedLatency` |
 
+A fourth, `repeated-justification`, took 778 odd seeds at a later commit. The mutation that splits a list's element was added with that fault
+in mind. Whether the failing seed needs it was not checked.
+
+The other 25 planted bugs are found too. 22 took at most 67 even seeds. `no-signature-check` survived 150 even seeds, since
+with default terms a scripted adversary rarely leads, and took 16 odd seeds once some of those had a scripted leader.
+`vote-for-legacy-transcript` survived 150 even seeds and took 17 at a later commit. `no-placement-check` took 585.
+
 ## What else it found
 
 | Finding | Outcome |
@@ -55,6 +62,7 @@ The fixes came with a rewrite of consensus, so each planted bug removes the new 
 | Early messages were retried after their sender's penalty: 130 pairings in one step | Fixed |
 | An observer's upstream could repeat an invalid page without a penalty: 918 pairings in one step. Found once observers were added to odd seeds | Fixed |
 | An aggregator verified and sent the same sum four times in a round | Fixed |
+| With terms of two rounds across regions, honest nodes prolonged an adversary's outage beyond 10 s. One stayed on two uncertified handovers after a timeout certificate. And a leader that had to wait for a certificate announced a short gap, so a standby split its votes | Both fixed. With the campaign restricted to five regions and terms of 1 to 3 rounds, 6 of 700 seeds failed before and none after. The fixes were not measured apart |
 | One faulty aggregator got an honest leader timed out | The leader now shares more certificates |
 
 ## Wrong checks
@@ -71,5 +79,4 @@ The fixes came with a rewrite of consensus, so each planted bug removes the new 
 
 ## Limits
 
-The adversary cannot split a list's element into equivalent ones, so it does not find regrouped timeout certificates. Several adversaries
-do not coordinate. It signs no mutated dealing or relay packet. No bound covers throughput, or the share of terms that an adversary leads.
+Several adversaries do not coordinate. It signs no mutated dealing or relay packet. No bound covers throughput, or the share of terms that an adversary leads.
