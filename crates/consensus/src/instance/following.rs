@@ -59,12 +59,12 @@ impl Consensus {
         let is_new_term = self.view_change.enter_term(term);
         let timeout = self.core.get_certificates().timeout.clone();
         let Leadership { term: followed_term, timeout_count, .. } = self.leadership;
-        if term >= followed_term {
-            self.monitor.confirm_term();
-        }
         // A timeout certificate overrules the handovers whose blocks have no certificate.
         let is_overruled =
             (term == followed_term || is_new_term) && timeout_count == 0 && certified_term < term;
+        if term >= followed_term || is_overruled {
+            self.monitor.confirm_term();
+        }
         if term <= followed_term && !is_overruled {
             return;
         }
