@@ -107,9 +107,18 @@ impl CommandPool {
         Ok(())
     }
 
+    /// Whether voters in `state` accept `command`. A freeze depends on the recovery plan.
+    pub fn is_proposable(&self, state: &EpochState, command: &ReconfigurationCommand) -> bool {
+        match command {
+            ReconfigurationCommand::Freeze => {
+                matches!(state.phase, Phase::Active) && state.get_epoch() < self.first_trusted_epoch
+            }
+            _ => match_command(state, command).is_ok(),
+        }
+    }
+
     fn is_freeze_due(&self, state: &EpochState, now: Duration) -> bool {
-        matches!(state.phase, Phase::Active)
-            && state.get_epoch() < self.first_trusted_epoch
+        self.is_proposable(state, &ReconfigurationCommand::Freeze)
             && (state.get_epoch(), now) >= self.next_freeze
     }
 

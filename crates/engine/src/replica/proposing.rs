@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use handoff_consensus::{Proposal, ProposalSlot, VoteGroup};
 use handoff_dissemination::{Broadcast, Localities, compress_payload, plan_broadcast};
-use handoff_epoch::match_command;
 use handoff_mempool::FlowTuning;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
@@ -109,7 +108,7 @@ impl Replica {
         let mut built = std::mem::take(built);
         self.payloads.next_payload = NextPayload::Unrequested;
         let is_valid =
-            |command| accepts_command && match_command(self.get_state(), command).is_ok();
+            |command| accepts_command && self.commands.is_proposable(self.get_state(), command);
         if !built.payload.command.as_ref().is_none_or(is_valid) {
             (Arc::make_mut(&mut built.payload).command, built.compressed) = (None, None);
         }
