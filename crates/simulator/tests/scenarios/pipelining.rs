@@ -109,7 +109,10 @@ fn a_backlog_commits_without_a_resend() -> Outcome {
     let ids = nodes.map(|node| simulation.submit_transfers(node, 16_000)).concat();
     wait_for_commits(&mut simulation, ids)?;
     let forwarded_count = state.take();
-    assert!(forwarded_count < 32_100, "{forwarded_count} transactions were forwarded");
+    assert!(
+        (32_000..32_100).contains(&forwarded_count),
+        "{forwarded_count} transactions were forwarded"
+    );
     simulation.finish().map(drop)
 }
 

@@ -1,17 +1,20 @@
 use crate::*;
 
+/// Only even seeds inject faults, so this runs 12 seeds of each kind.
 #[test]
 fn a_slice_of_seeds_has_no_violation() {
-    for seed in 0..12 {
+    for seed in 0..24 {
         run_seed(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }
 
 #[test]
 fn a_seed_determines_every_message() {
-    let [first, second, other] = [20, 20, 21].map(|seed| run_seed(seed, None).unwrap());
-    assert_eq!(first, second);
-    assert_ne!(first.trace_hash, other.trace_hash);
+    for seeds in [[20, 20, 22], [21, 21, 23]] {
+        let [first, second, other] = seeds.map(|seed| run_seed(seed, None).unwrap());
+        assert_eq!(first, second);
+        assert_ne!(first.trace_hash, other.trace_hash);
+    }
 }
 
 #[test]
