@@ -494,6 +494,8 @@ async fn a_lossy_recovery_retires_the_key_and_light_clients_refuse_the_other_log
     let position = cluster.commit_transfers(20..21).await?[0].position;
     run_command(root, &format!("receipt {position} --output lost.json --node {url}"), 0).await?;
     run_command(root, &format_update("old.json"), 0).await?;
+    let node = cluster.get_node(0);
+    let lost_height = retry_request(async || node.get_checkpoint().await).await?.height;
     cluster.local.stop_nodes().await?;
     restore_backups(&cluster.nodes)?;
 
@@ -501,6 +503,11 @@ async fn a_lossy_recovery_retires_the_key_and_light_clients_refuse_the_other_log
     resume_chain(&cluster, &format!("{} --accept-loss", format_apply_command(&plan))).await?;
     let position = cluster.commit_transfers(30..35).await?[4].position;
     run_command(root, &format!("receipt {position} --output kept.json --node {url}"), 0).await?;
+    // Up to `lost_height`, the two checkpoints conflict even without a consistency proof.
+    wait_until(async || {
+        node.get_checkpoint().await.is_ok_and(|checkpoint| checkpoint.height > lost_height)
+    })
+    .await?;
     assert_failure(root, &format_update("old.json"), 7, "does not extend").await?;
 
     assert_eq!(plan["first_trusted_epoch"], 1, "{plan}");
