@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Usage: scripts/test-upgrade.sh HANDOFF_BINARY [SEED [POINT...]]
-# For each POINT, kills a 0.3.0 devnet there under load, starts HANDOFF_BINARY on its files, and checks
-# the promises and the 0.3.0 clients. It builds 0.3.0 from this repository, unless OLD_BINARY is set.
+# For each POINT, kills a devnet of OLD_RELEASE (0.3.0 by default, or 0.4.0) there under load, starts
+# HANDOFF_BINARY on its files, and checks the promises and the old clients. It builds OLD_RELEASE from
+# this repository, unless OLD_BINARY is set.
 # Run checker/run.sh once first: it creates the Python environment.
 set -euo pipefail
 
@@ -15,8 +16,16 @@ points=("${@:3}")
 ((${#points[@]})) || points=(active frozen key_committed switch lagging)
 root=$(cd "$(dirname "$0")/.." && pwd)
 
-old_commit=c634743
-old_tree=$root/target/release-0.3.0/source
+old_release=${OLD_RELEASE:-0.3.0}
+case $old_release in
+  0.3.0) old_commit=c634743 old_package=handoff ;;
+  0.4.0) old_commit=ac56dab old_package=handoff-cli ;;
+  *)
+    echo "OLD_RELEASE: expected 0.3.0 or 0.4.0, actual $old_release" >&2
+    exit 2
+    ;;
+esac
+old_tree=$root/target/release-$old_release/source
 old_verifier=$old_tree/contracts/dist/tools/verify.js
 if [[ ! -f $old_verifier ]]; then
   mkdir -p "$old_tree"
@@ -24,7 +33,7 @@ if [[ ! -f $old_verifier ]]; then
   (cd "$old_tree" && npm ci --ignore-scripts && npm run build)
 fi
 if [[ -z ${OLD_BINARY:-} ]]; then
-  cargo build --locked --manifest-path "$old_tree/Cargo.toml" --target-dir "$old_tree/target" -p handoff
+  cargo build --locked --manifest-path "$old_tree/Cargo.toml" --target-dir "$old_tree/target" -p "$old_package"
   OLD_BINARY=$old_tree/target/debug/handoff
 fi
 
