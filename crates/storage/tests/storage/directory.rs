@@ -88,17 +88,30 @@ fn a_corrupt_blob_is_absent_until_it_is_stored_again() {
     assert_eq!(open_storage(&disk).blobs.get(key).unwrap().unwrap(), b"transcript");
 }
 
+fn set_format_version(disk: &MemoryDisk, path: &str, version: u8) {
+    disk.edit_file(path, |bytes| {
+        bytes[16] = version;
+        let body_length = u32::from_le_bytes(*bytes.first_chunk().unwrap()) as usize;
+        let checksum = crc32fast::hash(&bytes[8..][..body_length]);
+        bytes[4..8].copy_from_slice(&checksum.to_le_bytes());
+    });
+}
+
+fn list_segment_versions(disk: &MemoryDisk) -> Vec<u8> {
+    let mut versions = Vec::new();
+    for path in list_paths(disk, ".segment") {
+        disk.edit_file(&path, |bytes| versions.push(bytes[16]));
+    }
+    versions
+}
+
 #[test]
 fn a_newer_format_version_is_named_in_the_error() {
     let disk = MemoryDisk::new();
     open_storage(&disk).bind_genesis(Hash::default()).unwrap();
-    disk.edit_file("journal/genesis", |bytes| {
-        bytes[16] = 4;
-        let checksum = crc32fast::hash(&bytes[8..]);
-        bytes[4..8].copy_from_slice(&checksum.to_le_bytes());
-    });
+    set_format_version(&disk, "journal/genesis", 5);
     let result = open_storage(&disk).bind_genesis(Hash::default());
-    assert!(matches!(result, Err(StorageError::Version { expected: 3, actual: 4, .. })));
+    assert!(matches!(result, Err(StorageError::Version { expected: 4, actual: 5, .. })));
 }
 
 /// Copies the data directory that the storage of release 0.3.0 wrote.
@@ -119,7 +132,9 @@ fn load_version_2() -> MemoryDisk {
 
 #[test]
 fn a_directory_of_version_2_is_upgraded_whole_despite_a_crash_at_any_operation() {
-    let (chain, log) = (build_chain(5, 100), Log::new(30));
+    let (mut chain, log) = (build_chain(5, 100), Log::new(30));
+    // The stored payloads must keep the encoding of release 0.3.0, which their hashes cover.
+    chain.iter_mut().for_each(|block| Arc::make_mut(&mut block.payload).is_legacy = true);
     for seed in 0..300 {
         let disk = load_version_2();
         disk.fail_after(seed / 10);
@@ -138,10 +153,16 @@ fn a_directory_of_version_2_is_upgraded_whole_despite_a_crash_at_any_operation()
 
         // Release 0.3.0 reads the version of every segment before it changes any.
         disk.crash(0);
-        let mut versions = Vec::new();
-        for path in list_paths(&disk, ".segment") {
-            disk.edit_file(&path, |bytes| versions.push(bytes[16]));
-        }
-        assert_eq!(versions, [2, 3], "seed {seed}");
+        assert_eq!(list_segment_versions(&disk), [2, 4], "seed {seed}");
     }
+}
+
+/// Release 0.4.0 would report a current payload in a segment of version 3 as corruption.
+#[test]
+fn a_journal_of_version_3_continues_in_a_segment_that_release_0_4_0_refuses() {
+    let disk = load_version_2();
+    set_format_version(&disk, &list_paths(&disk, ".segment")[0], 3);
+    let (_, recovered) = try_open(&disk).unwrap();
+    assert_eq!(recovered.safety.unwrap().get_progress().1, Round(5));
+    assert_eq!(list_segment_versions(&disk), [3, 4]);
 }
