@@ -46,6 +46,8 @@ The fixes came with a rewrite of consensus, so each planted bug removes the new 
 | `fetched-handovers` | 39 | `HonestSigning` |
 | `unknown-parents` | 7 | `BoundedLatency` |
 
+These are single samples: at `d348616`, the last two took 296 and 287.
+
 A fourth, `repeated-justification`, took 778 odd seeds at a later commit. The mutation that splits a list's element was added with that fault
 in mind. Whether the failing seed needs it was not checked.
 
