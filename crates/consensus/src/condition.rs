@@ -106,9 +106,8 @@ impl NetworkCondition {
     /// costs the same packets and pairings at any size, so fewer blocks drain that queue.
     pub fn record_commit_delay(&mut self, delay: Duration) {
         let max_slowdown = self.tuning.max_slowdown;
-        let expected_delay = 3 * self.commit_round_trip
-            + 2 * self.median.sync
-            + self.tuning.stage_margin.max(max_slowdown * self.tuning.block_interval);
+        let expected_delay =
+            3 * self.commit_round_trip + 2 * self.median.sync + self.tuning.slowdown_margin;
         let step = delay.div_duration_f64(expected_delay).sqrt().clamp(0.8, 1.1);
         self.slowdown = (self.slowdown * step).clamp(1.0, max_slowdown.into());
     }

@@ -31,6 +31,8 @@ pub struct TuningProfile {
     pub idle_interval: Duration,
     /// Late commits stretch the block interval by up to this factor. The window does the rest.
     pub max_slowdown: u32,
+    /// A commit is late if it takes this much longer than its message delays and syncs.
+    pub slowdown_margin: Duration,
     /// A standby takes over once a proposal is this much later than its leader announced.
     pub takeover_margin: Duration,
     /// One stage of a commit may take this much longer than its message delays.
@@ -82,24 +84,21 @@ pub struct TuningProfile {
 
 impl TuningProfile {
     /// With `has_shared_cores`, all validators pay for each block on the same cores and may wait
-    /// long for one. So blocks are further apart, and margins are wider. Round trips measure
-    /// only those waits, and aggregators would add pairings without adding a core or a link.
+    /// long for one. So blocks are further apart, and margins are wider.
     pub fn new(parameters: &Parameters, validator_count: usize, has_shared_cores: bool) -> Self {
         let (min_interval_ms, margin_factor) = if has_shared_cores { (50, 3) } else { (0, 1) };
-        let (max_near_round_trip, max_direct_voters) = match has_shared_cores {
-            true => (Duration::MAX, 256),
-            false => (Duration::from_millis(15), 16),
-        };
         let min_timeout = Duration::from_millis(parameters.min_round_timeout_ms);
         let processing_margin = min_timeout * margin_factor;
         let interval_ms = parameters.block_interval_ms.max(validator_count as u64 / 10);
         let block_interval = Duration::from_millis(interval_ms.max(min_interval_ms));
-        let profile = Self {
+        let stage_margin = processing_margin * 2 / 5;
+        let mut profile = Self {
             block_interval,
             idle_interval: block_interval.max(min_timeout * 2 / 5),
             max_slowdown: 4,
+            slowdown_margin: stage_margin.max(4 * block_interval),
             takeover_margin: processing_margin / 10,
-            stage_margin: processing_margin * 2 / 5,
+            stage_margin,
             processing_margin,
             vote_linger: Duration::from_millis(3),
             ping_interval: Duration::from_millis(100),
@@ -111,8 +110,8 @@ impl TuningProfile {
             short_term_duration: Duration::from_secs(2),
             abstention_percent: 2,
             abstention_interval: Duration::from_secs(600),
-            max_near_round_trip,
-            max_direct_voters,
+            max_near_round_trip: Duration::from_millis(15),
+            max_direct_voters: 16,
             max_group_size: (validator_count * 5 / 2).isqrt().max(40),
             leader_window: Window { block_count: 32, payload_bytes: 16 << 20 },
             voter_window: Window { block_count: 64, payload_bytes: 20 << 20 },
@@ -120,6 +119,13 @@ impl TuningProfile {
             max_uncertified_terms: 3,
             max_pending_syncs: 8,
         };
+        if has_shared_cores {
+            // A commit occupies every core, so the DKG runs only in the rest of the interval.
+            (profile.max_slowdown, profile.slowdown_margin) = (2, block_interval * 4 / 5);
+            profile.takeover_margin = stage_margin;
+            // Round trips measure only waits for a core, and aggregators add pairings but no core.
+            (profile.max_near_round_trip, profile.max_direct_voters) = (Duration::MAX, 256);
+        }
         assert!(
             !profile.leader_window.exceeds(profile.voter_window)
                 && !profile.voter_window.exceeds(profile.tree_limit)
