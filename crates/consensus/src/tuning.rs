@@ -67,6 +67,8 @@ pub struct TuningProfile {
     /// A larger locality is split. The limit grows with the square root of a large set, at which an
     /// aggregator has as many packets from its peers as from its members.
     pub max_group_size: usize,
+    /// From this size, one pair of two-core aggregators cannot do all of a group's work in time.
+    pub min_shared_group_size: usize,
 
     /// A leader proposes nothing past this. At 25 ms a block, it covers a commit of 800 ms.
     pub leader_window: Window,
@@ -88,7 +90,9 @@ impl TuningProfile {
     pub fn new(parameters: &Parameters, validator_count: usize, has_shared_cores: bool) -> Self {
         let (min_interval_ms, margin_factor) = if has_shared_cores { (50, 3) } else { (0, 1) };
         let min_timeout = Duration::from_millis(parameters.min_round_timeout_ms);
-        let processing_margin = min_timeout * margin_factor;
+        // A leader's longest steps, such as the start of a term, grow with the validator set.
+        let size_factor = (validator_count as f64 / 200.0).max(1.0);
+        let processing_margin = (min_timeout * margin_factor).mul_f64(size_factor);
         let interval_ms = parameters.block_interval_ms.max(validator_count as u64 / 10);
         let block_interval = Duration::from_millis(interval_ms.max(min_interval_ms));
         let stage_margin = processing_margin * 2 / 5;
@@ -113,6 +117,7 @@ impl TuningProfile {
             max_near_round_trip: Duration::from_millis(15),
             max_direct_voters: 16,
             max_group_size: (validator_count * 5 / 2).isqrt().max(40),
+            min_shared_group_size: 14,
             leader_window: Window { block_count: 32, payload_bytes: 16 << 20 },
             voter_window: Window { block_count: 64, payload_bytes: 20 << 20 },
             tree_limit: Window { block_count: 384, payload_bytes: 64 << 20 },

@@ -155,9 +155,9 @@ impl Consensus {
         }
     }
 
-    /// Whether this node sums votes for any undecided block.
+    /// Whether this node leads, or is an aggregator of any undecided block.
     pub fn is_aggregating(&self) -> bool {
-        let has_role = |index| self.router.iter_routes().any(|route| route.is_collector(index));
+        let has_role = |index| self.router.iter_routes().any(|route| route.has_role(index));
         self.outbox.is_own(self.leadership.leader) || self.outbox.own_index.is_some_and(has_role)
     }
 
@@ -171,7 +171,7 @@ impl Consensus {
         if self.outbox.is_own(self.leadership.leader)
             && !self.outbox.is_own(sender)
             && let Some(route) = self.router.find_route(target.round)
-            && !route.list_collectors(sender).iter().any(is_addressee)
+            && !route.list_collectors(sender, target.round).iter().any(is_addressee)
         {
             self.health[sender].bypassed_at = Some(now);
         }
@@ -190,7 +190,9 @@ impl Consensus {
     ) -> Result<(), ConsensusError> {
         let signers = votes.signers.list(&self.context.validators)?;
         let route = self.router.find_route(target.round);
-        if let Some(group) = route.and_then(|route| route.routing.find_served_group(sender)) {
+        if let Some(group) =
+            route.and_then(|route| route.routing.find_served_group(sender, target.round))
+        {
             let members = signers.iter().copied().filter(|index| group.members.contains(*index));
             self.health.record_activity(members, now);
         }

@@ -136,8 +136,9 @@ impl Consensus {
         self.condition = previous.condition.carry_over(self.context.tuning);
         self.leadership.inherit_standbys(&previous.leadership, find_index);
         // Connections that carried the old epoch's blocks are already at full speed.
-        let aggregators = previous.planner.iter_aggregators().filter_map(find_index);
-        self.planner.reset_roles(aggregators, self.leadership.standbys.clone(), now);
+        let slots = previous.planner.iter_slots();
+        let slots = slots.filter_map(|(index, slot)| Some((find_index(index)?, slot)));
+        self.planner.reset_roles(slots, self.leadership.standbys.clone(), now);
         self.monitor.last_timely_commit_at = Some(now);
         // A leader gains no time by rotating its keys, or by passing the switch to a standby.
         let is_staying = |index| validators.find_account(&previous_validators[index].account);

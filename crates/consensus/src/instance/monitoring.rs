@@ -18,7 +18,8 @@ impl Consensus {
     /// Returns how long the leader may take to propose what it receives.
     pub fn get_inclusion_timeout(&self) -> Duration {
         let tuning = &self.context.tuning;
-        let timeout = tuning.block_interval + tuning.processing_margin;
+        let timeout =
+            tuning.block_interval.mul_f64(self.condition.slowdown) + tuning.processing_margin;
         (timeout + 2 * self.condition.get_load_allowance()) * self.monitor.backoff_factor
     }
 
@@ -187,7 +188,7 @@ impl Consensus {
                 return;
             }
             let routing = self.get_routing().cloned().unwrap_or_default();
-            self.planner.reset_roles(routing.iter_aggregators(), routing.standbys.clone(), now);
+            self.planner.reset_roles(routing.iter_slots(), routing.standbys.clone(), now);
         }
         let (epoch, leader) = (self.context.epoch, self.leadership.leader);
         tracing::info!(%epoch, %round, leader, standby, "a standby takes over");

@@ -108,11 +108,12 @@ impl Consensus {
         // leader for the next epoch's first term.
         let can_hand_over = parent.round.get_term() == term
             && !(self.core.boundary.is_some() || has_command(&path) || payload.command.is_some());
+        let mut round = self.leadership.get_next_round();
         let view = PlanningView {
             schedule: &self.leadership.schedule,
             condition: &self.condition,
             spent_standbys: &self.leadership.takeovers.spent_standbys,
-            term,
+            round,
             leader,
             localities,
             get_round_trip,
@@ -121,7 +122,6 @@ impl Consensus {
         let (next_leader, is_due) =
             self.succession.plan_handover(&view, (&self.leadership, &self.monitor, &self.health));
         let mut routing = self.planner.plan_routing(&view, &mut self.health);
-        let mut round = self.leadership.get_next_round();
         if is_due && can_hand_over {
             round = term.get_last_round();
             routing.abstainers = self.succession.abstainers.iter().copied().collect();

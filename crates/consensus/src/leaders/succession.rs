@@ -120,7 +120,7 @@ impl Succession {
     ) -> Option<ValidatorIndex> {
         let PlanningView { condition, now, .. } = *view;
         let probing_since = *self.probing_since.get_or_insert(now);
-        let candidates = view.schedule.list_candidates(view.term.next(), 0);
+        let candidates = view.schedule.list_candidates(view.round.get_term().next(), 0);
         for &candidate in &candidates {
             let Some(round_trip) = (view.get_round_trip)(candidate) else { continue };
             let heard_at = health[candidate].active_at.max(health[candidate].answered_at);

@@ -90,7 +90,11 @@ impl Aggregator {
         if contribution.signers == [sender] && !tally.votes.contains_key(&sender) {
             tally.votes.insert(sender, contribution);
             tally.is_changed = true;
-        } else if tally.route.routing.find_served_group(sender).is_some_and(is_within_group)
+        } else if tally
+            .route
+            .routing
+            .find_served_group(sender, target.round)
+            .is_some_and(is_within_group)
             && tally.partials.get(&sender).is_none_or(|known| contribution.stake > known.stake)
         {
             tally.partials.insert(sender, contribution);
@@ -123,8 +127,9 @@ impl Aggregator {
                 && (*kind == VoteKind::Commit || core.is_known_target(target))
         });
         for (&(kind, target), tally) in &mut self.tallies {
-            let route = tally.route.clone();
-            let group = outbox.own_index.and_then(|index| route.routing.find_served_group(index));
+            let (route, round) = (tally.route.clone(), target.round);
+            let group =
+                outbox.own_index.and_then(|index| route.routing.find_served_group(index, round));
             let sum_votes = |selection: &[&Contribution]| {
                 let message = target.encode_message(kind, &context.chain_id);
                 sum_verified(&context.validators, &message, selection)
@@ -145,7 +150,7 @@ impl Aggregator {
                     let sum =
                         Contribution::new(&context.validators, own_index, signers, votes.signature);
                     tally.partials.insert(own_index, sum);
-                    let peers = route.routing.iter_aggregators();
+                    let peers = route.routing.iter_collectors(round);
                     let peers = peers.filter(|peer| !group.aggregators.contains(peer));
                     let partial = PartialAggregate { kind, target, votes };
                     let message = ConsensusMessage::PartialAggregate(partial);
@@ -162,9 +167,9 @@ impl Aggregator {
                 let has_bypass = outbox.is_own(route.proposer)
                     && tally.votes.keys().any(|voter| {
                         *voter != route.proposer
-                            && route.routing.find_served_group(*voter).is_none()
+                            && route.routing.find_served_group(*voter, round).is_none()
                     });
-                let peers = route.routing.iter_aggregators().filter(|_| has_bypass);
+                let peers = route.routing.iter_collectors(round).filter(|_| has_bypass);
                 let message = ConsensusMessage::Certificate(certificate.clone());
                 outbox.send_message(peers.chain([route.proposer]), message);
                 certificates.push(certificate);

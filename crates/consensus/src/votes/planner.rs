@@ -2,16 +2,16 @@
 //!
 //! Roles are random by stake, so many small validators gain none. A *large* validator is one of
 //! those that hold the first third of the stake. When they stop, a quorum needs every region. So a
-//! group has at most one of them as an aggregator, and none is a standby while another can be.
+//! pair of aggregators has at most one of them, and none is a standby while another can be.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_types::{Signers, Term, Threshold, ValidatorIndex};
+use handoff_types::{Round, Signers, Threshold, ValidatorIndex};
 
-use super::routing::{MAX_GROUPS, REDUNDANCY};
+use super::routing::{MAX_AGGREGATORS, MAX_GROUPS, REDUNDANCY};
 use crate::condition::NetworkCondition;
 use crate::context::EpochContext;
 use crate::health::{PeerHealth, is_within};
@@ -21,7 +21,7 @@ use crate::{RoundTrips, Routing, Schedule, VoteGroup};
 pub(crate) struct PlanningView<'a> {
     pub schedule: &'a Schedule,
     pub condition: &'a NetworkCondition,
-    pub term: Term,
+    pub round: Round,
     pub leader: ValidatorIndex,
     /// The disjoint groups of validators that are near each other.
     pub localities: &'a [Vec<ValidatorIndex>],
@@ -49,6 +49,8 @@ impl PlanningView<'_> {
 
 #[derive(Clone, Copy)]
 struct Assignment {
+    /// The position in its group's list of aggregators.
+    slot: usize,
     named_at: Duration,
     /// The time of the first proposal since the aggregator last delivered most of its group's votes.
     awaited_since: Option<Duration>,
@@ -78,34 +80,36 @@ impl RoutePlanner {
     /// Starts from these roles: none in a new term, and the present ones after a takeover or a switch.
     pub fn reset_roles(
         &mut self,
-        aggregators: impl IntoIterator<Item = ValidatorIndex>,
+        slots: impl IntoIterator<Item = (ValidatorIndex, usize)>,
         standbys: Vec<ValidatorIndex>,
         now: Duration,
     ) {
-        let assignment = Assignment { named_at: now, awaited_since: None };
-        self.assignments = aggregators.into_iter().map(|index| (index, assignment)).collect();
+        let assign_slot = |slot| Assignment { slot, named_at: now, awaited_since: None };
+        self.assignments =
+            slots.into_iter().map(|(index, slot)| (index, assign_slot(slot))).collect();
         self.routing = Routing { standbys, ..Routing::default() };
     }
 
-    pub fn iter_aggregators(&self) -> impl Iterator<Item = ValidatorIndex> {
-        self.assignments.keys().copied()
+    pub fn iter_slots(&self) -> impl Iterator<Item = (ValidatorIndex, usize)> {
+        self.assignments.iter().map(|(index, assignment)| (*index, assignment.slot))
     }
 
-    /// `signers` are those of a partial aggregate or a certificate that `aggregator` sent.
+    /// `signers` are those of a partial aggregate or a certificate that `aggregator` sent. They
+    /// also show that the group gets its proposals, for which its active gateways are credited.
     pub fn record_delivery(
         &mut self,
         aggregator: ValidatorIndex,
         signers: &Signers,
         is_active: impl Fn(ValidatorIndex) -> bool,
     ) {
-        if let Some(assignment) = self.assignments.get_mut(&aggregator)
-            && assignment.awaited_since.is_some()
-            && let Some(group) = self.routing.find_served_group(aggregator)
+        if self.assignments.get(&aggregator).is_some_and(|it| it.awaited_since.is_some())
+            && let Some(group) = self.routing.find_group(aggregator)
+            && !is_majority(&self.context, group, &is_active, |index| !signers.contains(index))
         {
-            let is_missing = |index| !signers.contains(index);
-            assignment
-                .awaited_since
-                .take_if(|_| !is_majority(&self.context, group, is_active, is_missing));
+            let gateways = group.get_gateways().iter().copied().filter(|index| is_active(*index));
+            for index in gateways.chain([aggregator]) {
+                self.assignments.entry(index).and_modify(|it| it.awaited_since = None);
+            }
         }
     }
 
@@ -123,11 +127,13 @@ impl RoutePlanner {
             tracing::debug!(?aggregators, "naming the aggregators");
         }
         let previous = std::mem::take(&mut self.assignments);
-        for index in self.routing.iter_aggregators() {
-            let new = Assignment { named_at: view.now, awaited_since: None };
+        for (index, slot) in self.routing.iter_slots() {
+            let new = Assignment { slot, named_at: view.now, awaited_since: None };
             let assignment = previous.get(&index).copied().unwrap_or(new);
-            let awaited_since = assignment.awaited_since.or(Some(view.now));
-            self.assignments.insert(index, Assignment { awaited_since, ..assignment });
+            let has_turn =
+                slot < REDUNDANCY || self.routing.find_served_group(index, view.round).is_some();
+            let awaited_since = assignment.awaited_since.or(has_turn.then_some(view.now));
+            self.assignments.insert(index, Assignment { slot, awaited_since, ..assignment });
         }
         self.routing.standbys = self.select_standbys(view, health);
         self.routing.clone()
@@ -135,7 +141,7 @@ impl RoutePlanner {
 
     /// Aggregators can feign delivery, so they also fail when most of their group bypasses them.
     fn remove_failed_aggregators(&mut self, view: &PlanningView, health: &mut PeerHealth) {
-        self.assignments.retain(|&aggregator, Assignment { named_at, awaited_since }| {
+        self.assignments.retain(|&aggregator, Assignment { named_at, awaited_since, .. }| {
             let timeout = view.get_delivery_timeout(aggregator);
             // For a while, the votes for earlier blocks still bypass a new aggregator.
             let settled_at = *named_at + timeout + view.condition.get_commit_timeout();
@@ -147,7 +153,7 @@ impl RoutePlanner {
             let is_bypassed = |group| is_majority(&self.context, group, is_active, has_bypassed);
             let is_working = view.is_eligible(health, aggregator)
                 && awaited_since.is_none_or(|since| view.now < since + timeout)
-                && !self.routing.find_served_group(aggregator).is_some_and(is_bypassed);
+                && !self.routing.find_group(aggregator).is_some_and(is_bypassed);
             if !is_working {
                 tracing::debug!(validator_index = aggregator, "replacing an aggregator");
                 health[aggregator].failed_at = Some(view.now);
@@ -181,22 +187,28 @@ impl RoutePlanner {
         health: &PeerHealth,
         members: &[ValidatorIndex],
     ) -> Vec<ValidatorIndex> {
-        let current = members.iter().filter(|index| self.assignments.contains_key(index));
-        let mut aggregators: Vec<_> = current.copied().take(REDUNDANCY).collect();
-        for _ in aggregators.len()..REDUNDANCY {
-            let has_large = aggregators.iter().any(|index| self.is_large(*index));
+        let is_shared = members.len() >= self.context.tuning.min_shared_group_size;
+        let find_holder = |slot| {
+            let is_holder =
+                |index: &_| self.assignments.get(index).is_some_and(|it| it.slot == slot);
+            members.iter().copied().find(is_holder)
+        };
+        let slot_count = if is_shared { MAX_AGGREGATORS } else { REDUNDANCY };
+        let mut slots: Vec<_> = (0..slot_count).map(find_holder).collect();
+        for slot in 0..slot_count {
+            let has_large = slots[slot ^ 1].is_some_and(|partner| self.is_large(partner));
             let is_free =
-                |index: &_| !aggregators.contains(index) && view.is_eligible(health, *index);
-            let best = members.iter().copied().filter(is_free).min_by_key(|&index| {
-                let is_busy = self.routing.standbys.contains(&index);
-                let rank = view.schedule.rank_validator(view.term, index);
-                let preference = (has_large && self.is_large(index), is_busy, rank);
-                (!view.is_active(health, index), health[index].failed_at, preference)
+                |index: &_| !slots.contains(&Some(*index)) && view.is_eligible(health, *index);
+            slots[slot] = slots[slot].or_else(|| {
+                members.iter().copied().filter(is_free).min_by_key(|&index| {
+                    let is_busy = self.routing.standbys.contains(&index);
+                    let rank = view.schedule.rank_validator(view.round.get_term(), index);
+                    let preference = (has_large && self.is_large(index), is_busy, rank);
+                    (!view.is_active(health, index), health[index].failed_at, preference)
+                })
             });
-            aggregators.extend(best);
         }
-        aggregators.sort_unstable();
-        aggregators
+        slots.into_iter().flatten().collect()
     }
 
     /// The first standby is near the leader, so it notices silence at once. The second is in the
@@ -221,7 +233,7 @@ impl RoutePlanner {
                     let round_trip = (view.get_round_trip)(index).unwrap_or_default();
                     let distance = round_trip.div_duration_f64(self.context.tuning.takeover_margin);
                     let is_busy = self.assignments.contains_key(&index);
-                    let rank = view.schedule.rank_validator(view.term, index);
+                    let rank = view.schedule.rank_validator(view.round.get_term(), index);
                     let preference = (health[index].failed_at, self.is_large(index), is_busy, rank);
                     (is_misplaced(index), distance.round() as u64, preference)
                 })

@@ -24,15 +24,14 @@ pub(crate) struct Route {
 }
 
 impl Route {
-    /// Whether the validator sums any votes.
-    pub fn is_collector(&self, index: ValidatorIndex) -> bool {
-        self.proposer == index || self.routing.find_served_group(index).is_some()
+    pub fn has_role(&self, index: ValidatorIndex) -> bool {
+        self.proposer == index || self.routing.iter_aggregators().any(|it| it == index)
     }
 
     /// Lists the validators that sum the votes of `voter`.
-    pub fn list_collectors(&self, voter: ValidatorIndex) -> &[ValidatorIndex] {
+    pub fn list_collectors(&self, voter: ValidatorIndex, round: Round) -> &[ValidatorIndex] {
         let group = self.routing.find_group(voter);
-        group.map_or(std::slice::from_ref(&self.proposer), |group| &group.aggregators)
+        group.map_or(std::slice::from_ref(&self.proposer), |group| group.get_collectors(round))
     }
 }
 
@@ -84,7 +83,8 @@ impl VoteRouter {
         now: Duration,
     ) {
         let route = self.find_route(vote.target.round).zip(outbox.own_index);
-        let collectors = route.map_or(&[][..], |(route, voter)| route.list_collectors(voter));
+        let collectors =
+            route.map_or(&[][..], |(route, voter)| route.list_collectors(voter, vote.target.round));
         let should_bypass =
             now < self.bypass_until || collectors.iter().all(|index| health[*index].is_faulty());
         let leader = leader.filter(|leader| should_bypass && !collectors.contains(leader));
@@ -135,8 +135,10 @@ impl VoteRouter {
         };
         let (message, routing) =
             (ConsensusMessage::Certificate(certificate.clone()), &route.routing);
-        let (group, is_proposer) =
-            (routing.find_served_group(own_index), route.proposer == own_index);
+        let (group, is_proposer) = (
+            routing.find_served_group(own_index, certificate.get_round()),
+            route.proposer == own_index,
+        );
         let members = group.map(|group| group.list_members(&context.validators, own_index));
         let is_direct = |index: &ValidatorIndex| {
             (is_proposer && routing.find_group(*index).is_none())

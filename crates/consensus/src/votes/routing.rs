@@ -3,18 +3,20 @@
 use std::cmp::Reverse;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_types::{Signers, ValidatorIndex, ValidatorSet};
+use handoff_types::{Round, Signers, ValidatorIndex, ValidatorSet};
 
 use crate::ConsensusError;
 use crate::context::EpochContext;
 
 /// The validators of any further groups vote directly to the leader.
 pub(super) const MAX_GROUPS: usize = 32;
-/// Each group has this many aggregators, and a leader has this many standbys.
+/// This many validators share each role, so the failure of one costs no time.
 pub(super) const REDUNDANCY: usize = 2;
+/// A large group has a pair for proposals, one for even rounds' votes, and one for odd rounds'.
+pub(super) const MAX_AGGREGATORS: usize = 3 * REDUNDANCY;
 
-/// Validators that are near each other. Each aggregator passes every proposal and certificate on to
-/// all members, and sums all of their votes, so the failure of one costs no time.
+/// Validators that are near each other. Their aggregators pass proposals and certificates on to
+/// them, and sum their votes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct VoteGroup {
     pub members: Signers,
@@ -22,6 +24,17 @@ pub struct VoteGroup {
 }
 
 impl VoteGroup {
+    /// Returns the aggregators that pass on the proposals, and the members' transactions.
+    pub fn get_gateways(&self) -> &[ValidatorIndex] {
+        self.aggregators.chunks(REDUNDANCY).next().unwrap_or_default()
+    }
+
+    /// Returns the aggregators that sum the votes of `round`, and pass on its certificates.
+    pub fn get_collectors(&self, round: Round) -> &[ValidatorIndex] {
+        let pair = self.aggregators.chunks(REDUNDANCY).nth(1 + (round.0 % 2) as usize);
+        pair.unwrap_or(self.get_gateways())
+    }
+
     /// Lists the members in the order in which `aggregator` serves them. The copies leave one after
     /// another, so each aggregator begins with another half, and with the largest in it.
     pub fn list_members(
@@ -30,7 +43,7 @@ impl VoteGroup {
         aggregator: ValidatorIndex,
     ) -> Vec<ValidatorIndex> {
         let mut members = self.members.list(validators).unwrap_or_default();
-        let is_first = self.aggregators.first() == Some(&aggregator);
+        let is_first = self.aggregators.iter().step_by(REDUNDANCY).any(|it| *it == aggregator);
         members
             .sort_by_key(|index| ((index % 2 == 0) == is_first, Reverse(validators[*index].stake)));
         members
@@ -52,9 +65,18 @@ impl Routing {
         self.groups.iter().find(|group| group.members.contains(member))
     }
 
-    /// Returns the group that `aggregator` serves.
-    pub fn find_served_group(&self, aggregator: ValidatorIndex) -> Option<&VoteGroup> {
-        self.groups.iter().find(|group| group.aggregators.contains(&aggregator))
+    /// Returns the group whose votes of `round` the `collector` sums.
+    pub fn find_served_group(&self, collector: ValidatorIndex, round: Round) -> Option<&VoteGroup> {
+        self.groups.iter().find(|group| group.get_collectors(round).contains(&collector))
+    }
+
+    pub fn iter_collectors(&self, round: Round) -> impl Iterator<Item = ValidatorIndex> + '_ {
+        self.groups.iter().flat_map(move |group| group.get_collectors(round).iter().copied())
+    }
+
+    /// Yields each aggregator with its position in its group's list.
+    pub(crate) fn iter_slots(&self) -> impl Iterator<Item = (ValidatorIndex, usize)> + '_ {
+        self.groups.iter().flat_map(|group| group.aggregators.iter().copied().zip(0..))
     }
 
     pub fn iter_aggregators(&self) -> impl Iterator<Item = ValidatorIndex> + '_ {
@@ -63,7 +85,7 @@ impl Routing {
 
     pub(crate) fn check_form(&self, context: &EpochContext) -> Result<(), ConsensusError> {
         let has_valid_size =
-            |group: &VoteGroup| (1..=REDUNDANCY).contains(&group.aggregators.len());
+            |group: &VoteGroup| (1..=MAX_AGGREGATORS).contains(&group.aggregators.len());
         if self.groups.len() > MAX_GROUPS
             || self.standbys.len() > REDUNDANCY
             || !self.groups.iter().all(has_valid_size)

@@ -69,7 +69,7 @@ impl ConsensusView {
         let gateways = self.groups.iter().find_map(|(validators, groups)| {
             let index = validators.find_identity(&origin)?;
             let group = groups.iter().find(|group| group.members.contains(index))?;
-            Some(group.aggregators.iter().map(|index| validators[*index].keys.identity_key))
+            Some(group.get_gateways().iter().map(|index| validators[*index].keys.identity_key))
         });
         gateways.into_iter().flatten()
     }

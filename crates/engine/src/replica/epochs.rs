@@ -45,9 +45,10 @@ impl LiveEpoch {
         payload: &Delivery,
     ) -> Vec<PublicKey> {
         let (validators, own_index) = (self.state.get_validators(), self.consensus.get_own_index());
-        let group = own_index.and_then(|index| routing.find_served_group(index));
-        let members =
-            group.zip(own_index).map(|(group, index)| group.list_members(validators, index));
+        let members = own_index.and_then(|index| {
+            let group = routing.groups.iter().find(|it| it.get_gateways().contains(&index))?;
+            Some(group.list_members(validators, index))
+        });
         let mut members = members.unwrap_or_default();
         members.retain(|index| *index != header.proposer && Some(*index) != own_index);
         let mut recipients: Vec<_> =

@@ -195,7 +195,7 @@ fn split_recipients(
             Some((index, _)) if routing.standbys.contains(&index) => {
                 aggregators.insert(0, recipient)
             }
-            Some((index, group)) if group.aggregators.contains(&index) => {
+            Some((index, group)) if group.get_gateways().contains(&index) => {
                 aggregators.push(recipient)
             }
             Some((index, _)) if !bypassing_voters.contains(&index) => {}
