@@ -83,7 +83,7 @@ impl FlowTuning {
         max_queue_delay: Duration::from_secs(1),
         batch_delay_per_item: Duration::from_micros(100),
         max_batch_delay: Duration::from_millis(15),
-        gateway_interval: Duration::from_millis(4),
+        gateway_interval: Duration::from_millis(10),
         appeal_length: 4,
         total_appeal_length: 4000,
         max_unstaked_appeal_count: 256,

@@ -162,8 +162,8 @@ impl Consensus {
             // A block that left together with the standby's claim would split the votes. So a
             // leader that is about that late first waits for the claim.
             let deadline = self.get_proposal_deadline(get_round_trip);
-            if (deadline + margin / 2..deadline + 3 * margin).contains(&now) {
-                self.pacer.postpone_block(deadline + 3 * margin);
+            if (deadline + margin * 3 / 4..deadline + 2 * margin).contains(&now) {
+                self.pacer.postpone_block(deadline + 2 * margin);
             }
         }
         let find_own_claim = || {
@@ -171,7 +171,7 @@ impl Consensus {
                 self.outbox.own_index.filter(|_| self.get_pending_takeover_time().is_none())?;
             let rank = self.leadership.find_standby_rank(own_index)? as u32;
             let round_trip = get_round_trip(self.leadership.standbys[0]).unwrap_or_default();
-            let rank_delay = 2 * margin + round_trip + self.condition.get_load_allowance();
+            let rank_delay = margin * 3 / 2 + round_trip + self.condition.get_load_allowance();
             // A standby that wakes late was stalled itself, and has yet to read its sockets.
             let delay = margin + rank * rank_delay + self.condition.own_delay * 3 / 2;
             Some(((own_index, self.leadership.get_next_round()), delay))

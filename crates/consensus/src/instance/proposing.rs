@@ -18,6 +18,8 @@ pub struct ProposalSlot {
     /// When it is due if there is something to propose, and if there is not.
     pub busy_at: Duration,
     pub idle_at: Duration,
+    /// When it is due if it has a reconfiguration command, which is not paced.
+    pub command_at: Duration,
     pub must_be_empty: bool,
     /// Whether an uncommitted ancestor has a reconfiguration command, or the switch has committed.
     pub has_command: bool,
@@ -75,18 +77,29 @@ impl Consensus {
         }
         // Once the switch has committed, the next epoch can take over, so the rest goes at once.
         let is_tail = self.core.boundary.is_some();
-        let [busy_at, idle_at] = match is_tail || self.monitor.awaits_leader() {
+        let [command_at, busy_at, idle_at] = match is_tail || self.monitor.awaits_leader() {
             // An earlier candidate's timeout may be on its way, and two leaders would split the votes.
             _ if tip.is_none() && !self.leadership.list_unheard_candidates().is_empty() => {
                 let delay = self.condition.commit_round_trip + self.condition.get_load_allowance();
-                [self.monitor.term_started_at + delay; 2]
+                [self.monitor.term_started_at + delay; 3]
             }
-            true => [Duration::ZERO; 2],
-            false => self.pacer.get_due_times(self.monitor.count_undecided()),
+            true => [Duration::ZERO; 3],
+            false => {
+                let [busy_at, idle_at] = self.pacer.get_due_times(self.monitor.count_undecided());
+                [Duration::ZERO, busy_at, idle_at]
+            }
         };
         let (has_command, oldest_at) =
             (is_tail || has_command(&path), self.monitor.get_oldest_time());
-        Some(ProposalSlot { busy_at, idle_at, must_be_empty, has_command, is_tail, oldest_at })
+        Some(ProposalSlot {
+            busy_at,
+            idle_at,
+            command_at,
+            must_be_empty,
+            has_command,
+            is_tail,
+            oldest_at,
+        })
     }
 
     /// Builds the next proposal. It requires a [`ProposalSlot`], and a payload that the caller has

@@ -100,14 +100,18 @@ impl Succession {
         // A leader that got its term because the preferred ones failed keeps all of it.
         let is_misplaced =
             !is_preferred(leader) && leadership.timeout_count < MAX_PREFERRED_TIMEOUTS;
-        let successor = (is_ending || is_misplaced).then(|| self.select_successor(view, health));
-        let Some(successor) = successor.flatten().filter(|index| is_ending || is_preferred(*index))
+        // An absent candidate is known to be absent by the time of the notice.
+        let should_probe =
+            remaining_time <= tuning.handover_notice + condition.get_commit_timeout();
+        let successor = (should_probe || is_misplaced).then(|| self.select_successor(view, health));
+        let Some(successor) =
+            successor.flatten().filter(|index| is_ending || (is_misplaced && is_preferred(*index)))
         else {
             return (leader, false);
         };
         self.announcement.take_if(|(announced, _)| *announced != successor);
         let (_, announced_at) = *self.announcement.get_or_insert((successor, now));
-        let has_given_notice = now >= announced_at + tuning.handover_notice;
+        let has_given_notice = now >= announced_at.min(ends_at) + tuning.handover_notice;
         let is_due = has_given_notice && (is_misplaced || remaining_time.is_zero());
         (successor, is_due || remaining_rounds == 0)
     }

@@ -26,6 +26,9 @@ use crate::{ConsensusMessage, OrderingCore, PartialAggregate, VoteGroup};
 const NEGLIGIBLE_FRACTION: u128 = 1000;
 /// This many of each sender's contributions wait for a header that has not arrived.
 const MAX_EARLY_CONTRIBUTIONS: usize = 4;
+/// The leader gets two of this many rounds' certificates from every group, so that faulty
+/// aggregators cannot keep the commits from it alone.
+const REPORT_PERIOD: u64 = 8;
 
 type TallyKey = (VoteKind, VoteTarget);
 
@@ -162,8 +165,7 @@ impl Aggregator {
                 && let Some(votes) = sum_largest(health, contributions, (quorum, quorum), sum_votes)
             {
                 let certificate = Certificate { kind, quorum: QuorumCertificate { target, votes } };
-                // Faulty aggregators could otherwise keep the commits from the leader alone. A leader
-                // that has needed the votes which bypassed them is the only one with a certificate.
+                // A leader that has needed bypassing votes is the only one with the certificate.
                 let has_bypass = outbox.is_own(route.proposer)
                     && tally.votes.keys().any(|voter| {
                         *voter != route.proposer
@@ -171,7 +173,8 @@ impl Aggregator {
                     });
                 let peers = route.routing.iter_collectors(round).filter(|_| has_bypass);
                 let message = ConsensusMessage::Certificate(certificate.clone());
-                outbox.send_message(peers.chain([route.proposer]), message);
+                let is_reported = tally.partial_count == 0 || round.0 % REPORT_PERIOD < 2;
+                outbox.send_message(peers.chain(is_reported.then_some(route.proposer)), message);
                 certificates.push(certificate);
             }
         }

@@ -104,7 +104,8 @@ impl VoteRouter {
         now: Duration,
     ) {
         self.sent.retain(|(vote, _)| store.is_new(vote.kind, vote.target.round));
-        let delay = condition.quorum_round_trip + condition.get_stage_timeout();
+        // While validators hang, the quorum that votes may be twice as distant as the measured one.
+        let delay = 2 * condition.commit_round_trip + condition.get_stage_timeout();
         while let Some((vote, _)) =
             self.sent.pop_front_if(|(_, sent_at)| outbox.poll_deadline(*sent_at + delay, now))
         {

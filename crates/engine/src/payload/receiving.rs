@@ -54,11 +54,11 @@ impl PayloadActor {
         Route { peer, is_staked: true, origin, purpose: Purpose::Propose }
     }
 
-    /// Has the received items verified, and returns when to continue. A leader does so at once,
-    /// and any other node collects a batch first.
+    /// Has the received items verified, and returns when to continue. A node collects a batch
+    /// first, unless it leads and its verifier is idle.
     pub(super) fn request_verification(&mut self, host: &mut dyn Host) -> Option<Duration> {
         let now = host.get_time();
-        if now.monotonic < self.next_job_at && !self.view.is_leading {
+        if now.monotonic < self.next_job_at && !(self.view.is_leading && self.job_count == 0) {
             return (!self.mempool.intake.is_empty()).then_some(self.next_job_at);
         }
         // This also bounds the allowances while nothing commits.

@@ -48,10 +48,13 @@ impl Replica {
 
     /// Proposes an empty block or requests a payload, if one is due. Otherwise returns when it will be.
     pub(super) fn propose_if_due(&mut self, host: &mut dyn Host) -> Result<(), Option<Duration>> {
-        let (epoch, slot, accepts_command) = self.find_proposal_slot().ok_or(None)?;
+        let (epoch, mut slot, accepts_command) = self.find_proposal_slot().ok_or(None)?;
         let (state, now) = (&self.epochs.current.state, host.get_time().monotonic);
         let has_command = accepts_command && self.commands.has_command(state, now);
         let tuning = self.epochs.current.consensus.get_tuning();
+        if has_command {
+            slot.busy_at = slot.command_at;
+        }
         // Under load, the tail's first block takes what is queued, and the next epoch's the rest.
         let must_be_empty = slot.must_be_empty
             || (slot.is_tail
@@ -67,7 +70,7 @@ impl Replica {
                 // The gap that the last proposal announced includes this transfer time.
                 let block_bytes = self.epochs.current.consensus.get_block_bytes();
                 let margin = tuning.takeover_margin + compute_transfer_time(block_bytes);
-                (at.max(slot.busy_at) + margin / 2, false)
+                (at.max(slot.busy_at) + margin / 4, false)
             }
             NextPayload::Built(_) => (slot.busy_at, false),
         };
