@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use handoff_types::limits::MAX_STAKE_CHANGES_PER_BLOCK;
-use handoff_types::{AccountId, TransactionId};
+use handoff_types::{AccountId, TransactionId, compute_transfer_time};
 
 use crate::item::ItemId;
 use crate::proposed::ProposedBlocks;
@@ -334,12 +334,17 @@ impl Stream {
     /// so is the rest of its class.
     pub fn check_inclusion(
         &mut self,
-        bound: InclusionBound,
+        mut bound: InclusionBound,
         arrivals: BlockArrivals,
         Conditions { validator_count, now, .. }: Conditions,
     ) -> InclusionReport {
         let block_gap = arrivals.mean_gap.min(bound.timeout).max(bound.block_interval);
         let byte_time = block_gap * validator_count as u32 / self.tuning.total_quota_bytes as u32;
+        // If every node has as much in flight as this one, a new leader must first receive and
+        // verify all of it. Replacing that leader would only give the same backlog to the next.
+        let own_bytes = self.queues[Class::Transfer as usize].window.in_flight_bytes;
+        let intake_time = compute_transfer_time(2 * own_bytes * validator_count);
+        bound.timeout += intake_time.min(self.tuning.max_backlog_allowance);
         let mut report = InclusionReport::default();
         for index in 0..self.queues.len() {
             let window = &mut self.queues[index].window;

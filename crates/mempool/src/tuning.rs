@@ -45,6 +45,10 @@ pub struct FlowTuning {
     /// The time between two batches of a gateway. It limits a proposer to 250 messages a second
     /// from each gateway, and the earlier of two gateways adds 1.3 ms on average.
     pub gateway_interval: Duration,
+    /// Up to this rate of all streams, each takes two gateways and also reaches the standbys.
+    pub max_redundant_bytes_per_second: f64,
+    /// A node's own backlog extends the inclusion bound by at most this.
+    pub max_backlog_allowance: Duration,
     /// The number of items of each class in an appeal, which every validator then forwards.
     pub appeal_length: usize,
     /// A validator may instead appeal its share of this many transfers, which is its quota for half
@@ -84,6 +88,8 @@ impl FlowTuning {
         batch_delay_per_item: Duration::from_micros(100),
         max_batch_delay: Duration::from_millis(15),
         gateway_interval: Duration::from_millis(10),
+        max_redundant_bytes_per_second: 2e6,
+        max_backlog_allowance: Duration::from_millis(1500),
         appeal_length: 4,
         total_appeal_length: 4000,
         max_unstaked_appeal_count: 256,

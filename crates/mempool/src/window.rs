@@ -20,7 +20,7 @@ pub(crate) struct CreditWindow {
     /// The time in which the quota covers one more byte.
     pub quota_byte_time: Duration,
     next_sequence: u64,
-    in_flight_bytes: usize,
+    pub in_flight_bytes: usize,
     /// The time and the weight of the recent acknowledgements, and the sum of those weights.
     acknowledgements: VecDeque<(Duration, usize)>,
     acknowledged_bytes: usize,

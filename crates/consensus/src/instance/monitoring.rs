@@ -20,7 +20,7 @@ impl Consensus {
         let tuning = &self.context.tuning;
         let timeout =
             tuning.block_interval.mul_f64(self.condition.slowdown) + tuning.processing_margin;
-        (timeout + 2 * self.condition.get_load_allowance()) * self.monitor.backoff_factor
+        (timeout + 2 * self.condition.get_load_allowance()) * self.monitor.inclusion_factor
     }
 
     /// Whether this node has received a proposal of the leader's term, and expects another.

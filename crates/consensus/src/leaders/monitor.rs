@@ -40,6 +40,9 @@ pub(crate) struct LeaderMonitor {
     pub is_overdue: bool,
     /// The factor by which consecutive timeouts have extended the timeouts.
     pub backoff_factor: u32,
+    /// The same for the inclusion bound. Commits do not lower it, since an overloaded leader commits
+    /// empty blocks quickly, and its successor would start with a larger backlog.
+    pub inclusion_factor: u32,
     /// When a block last committed without a timeout after its proposal. It is `None` after a start,
     /// since a stall may be older than the process.
     pub last_timely_commit_at: Option<Duration>,
@@ -65,6 +68,7 @@ impl LeaderMonitor {
             term_started_at: now,
             is_overdue: false,
             backoff_factor: 1,
+            inclusion_factor: 1,
             last_timely_commit_at: None,
             last_commit_at: now,
             undecided: VecDeque::new(),
@@ -95,6 +99,7 @@ impl LeaderMonitor {
         let inherited = std::mem::take(&mut self.inherited);
         *self = Self {
             backoff_factor,
+            inclusion_factor: 1 << doubling_count.min(MAX_DOUBLINGS / 2),
             last_timely_commit_at,
             inherited,
             ..Self::new(chain_time_ms, now)

@@ -10,6 +10,7 @@ use crate::committee::{Committee, OWN_INDEX, build_block, build_round, get_round
 
 const STANDBY: ValidatorIndex = 1;
 const ANNOUNCED_GAP_MS: u16 = 25;
+const MARGIN_MS: u64 = 62;
 
 /// Delivers the leader's next block, which names `standbys`.
 fn deliver_leader_block(
@@ -53,7 +54,7 @@ fn a_voter_follows_only_a_named_standby_and_only_after_the_leaders_silence() {
         let claim = build_claim(&deliver_leader_block(&mut committee, None, &[STANDBY]), claimant);
         assert!(!committee.request_vote(&claim, None));
         assert_eq!(advance_time(&mut committee, ANNOUNCED_GAP_MS.into()), Some(0));
-        assert_eq!(advance_time(&mut committee, 25), Some(expected_leader));
+        assert_eq!(advance_time(&mut committee, MARGIN_MS), Some(expected_leader));
         assert_eq!(committee.request_vote(&claim, None), claimant == STANDBY);
     }
 }
@@ -74,7 +75,7 @@ fn a_voter_returns_to_the_leader_only_for_a_certificate_beyond_the_takeover() {
     let first = deliver_leader_block(&mut committee, None, &[STANDBY]);
     let claim = build_claim(&first, STANDBY);
     committee.request_vote(&claim, None);
-    advance_time(&mut committee, 50);
+    advance_time(&mut committee, 25 + MARGIN_MS);
     assert!(committee.request_vote(&claim, None));
     committee.deliver_certificate(VoteKind::Prepare, &first);
     assert_eq!(advance_time(&mut committee, 1), Some(STANDBY));
@@ -88,7 +89,7 @@ fn a_voter_returns_to_the_leader_only_for_a_certificate_beyond_the_takeover() {
 
 #[test]
 fn standbys_continue_the_term_in_the_order_of_their_ranks() {
-    for (standbys, expected_ms) in [([OWN_INDEX, STANDBY], 50), ([STANDBY, OWN_INDEX], 100)] {
+    for (standbys, expected_ms) in [([OWN_INDEX, STANDBY], 88), ([STANDBY, OWN_INDEX], 182)] {
         let mut committee = Committee::new();
         let first = deliver_leader_block(&mut committee, None, &standbys);
         assert_eq!(advance_time(&mut committee, expected_ms - 1), Some(0));

@@ -18,8 +18,7 @@ use handoff_consensus::MAX_CLOCK_DRIFT_MS;
 use handoff_dissemination::compress_payload;
 use handoff_mempool::{CommittedState, Conditions, FlowTuning, Mempool};
 use handoff_types::{
-    Payload, Position, Randomness, ReconfigurationCommand, Time, Transaction, TransactionId,
-    encode, get_encoded_size,
+    Payload, Position, Randomness, Time, Transaction, TransactionId, encode, get_encoded_size,
 };
 
 use crate::penalties::Penalties;
@@ -48,6 +47,8 @@ pub(crate) struct PayloadActor {
     next_job_at: Duration,
     last_appeal_at: Option<Duration>,
     job_count: usize,
+    /// Under load, each resend moves the stream to the other gateway.
+    resend_count: usize,
 }
 
 struct ChainState<'a>(&'a ChainReader);
@@ -84,6 +85,7 @@ impl PayloadActor {
             next_job_at: Duration::ZERO,
             last_appeal_at: None,
             job_count: 0,
+            resend_count: 0,
         }
     }
 
@@ -139,8 +141,8 @@ impl PayloadActor {
                 let command = self.command.insert(PendingCommand::new(command, now.monotonic));
                 command.send_to(&self.view.targets.proposers, host);
             }
-            ReplicaEvent::PayloadRequested { command, max_bytes } => {
-                let built = self.build_payload(command, max_bytes);
+            ReplicaEvent::PayloadRequested { max_bytes } => {
+                let built = self.build_payload(max_bytes);
                 host.post(ReplicaInput::Payload(PayloadEvent::Built(built)));
             }
         }
@@ -168,12 +170,8 @@ impl PayloadActor {
         self.mempool.intake.retain_allowances(|peer| host.is_connected(peer));
     }
 
-    fn build_payload(
-        &mut self,
-        command: Option<ReconfigurationCommand>,
-        max_bytes: usize,
-    ) -> BuiltPayload {
-        let mut payload = Payload { command, ..Payload::default() };
+    fn build_payload(&mut self, max_bytes: usize) -> BuiltPayload {
+        let mut payload = Payload::default();
         let ids = self.mempool.fill_payload(&mut payload, max_bytes);
         let payload = self.own_payload.insert((Arc::new(payload), ids)).0.clone();
         let is_large = get_encoded_size(&payload) > self.mempool.tuning.min_block_bytes;

@@ -23,11 +23,15 @@ impl ConsensusView {
     }
 
     /// Lists the gateways through which this node sends. A gateway sends its own stream directly.
-    fn list_own_gateways(&self, host: &dyn Host) -> Vec<PublicKey> {
+    fn list_own_gateways(&self, resend_count: usize, host: &dyn Host) -> Vec<PublicKey> {
         let mut gateways: Vec<_> =
             self.own_identities.iter().flat_map(|own| self.iter_gateways(*own)).collect();
         let is_gateway = gateways.iter().any(|gateway| self.own_identities.contains(gateway));
         gateways.retain(|gateway| !is_gateway && host.is_connected(gateway));
+        if self.is_loaded && gateways.len() > 1 {
+            let offset = usize::from(self.own_identities[0].0[0]) + resend_count;
+            gateways = vec![gateways[offset % gateways.len()]];
+        }
         gateways
     }
 }
@@ -39,7 +43,7 @@ impl PayloadActor {
             .use_mempool(host.get_time(), |mempool, conditions| mempool.take_sendable(conditions));
         if !items.is_empty() {
             self.enqueue_own_items(&items, host);
-            let gateways = self.view.list_own_gateways(host);
+            let gateways = self.view.list_own_gateways(self.resend_count, host);
             let proposers =
                 if gateways.is_empty() { self.view.targets.proposers.as_slice() } else { &[] };
             self.send_items(items, proposers, gateways, host);
@@ -101,6 +105,7 @@ impl PayloadActor {
         let report =
             self.use_mempool(now, |mempool, conditions| mempool.check_inclusion(bound, conditions));
         let has_resent = !report.resent_items.is_empty();
+        self.resend_count += usize::from(has_resent);
         self.enqueue_own_items(&report.resent_items, host);
         self.send_items(report.resent_items, &self.view.targets.proposers, Vec::new(), host);
         let is_overdue = self.check_command_inclusion(host) || report.lateness > Lateness::Timely;

@@ -31,7 +31,6 @@ pub enum ReplicaEvent {
     CommandVerified(ReconfigurationCommand),
     /// It is answered by [`PayloadEvent::Built`].
     PayloadRequested {
-        command: Option<ReconfigurationCommand>,
         max_bytes: usize,
     },
 }
@@ -47,6 +46,8 @@ pub struct ConsensusView {
     pub is_current: bool,
     pub is_aggregating: bool,
     pub is_leading: bool,
+    /// Whether the load is too high for a stream to take two gateways.
+    pub is_loaded: bool,
     /// It is false at a node that gets no proposals, which cannot tell which leader is at fault.
     pub can_complain: bool,
     pub bound: InclusionBound,

@@ -45,6 +45,10 @@ impl BlockSizer {
         self.peak_bytes_per_second / half_lives.exp2()
     }
 
+    pub fn is_loaded(&self, now: Duration) -> bool {
+        self.get_peak_rate(now) > TUNING.max_redundant_bytes_per_second
+    }
+
     /// Whether the previous block is too recent for the next to carry much.
     pub fn has_just_sent(&self, block_interval: Duration, now: Duration) -> bool {
         now < self.last_block_at + block_interval

@@ -107,22 +107,13 @@ impl CommandPool {
         Ok(())
     }
 
-    /// Whether voters in `state` accept `command`. A freeze depends on the recovery plan.
-    pub fn is_proposable(&self, state: &EpochState, command: &ReconfigurationCommand) -> bool {
-        match command {
-            ReconfigurationCommand::Freeze => {
-                matches!(state.phase, Phase::Active) && state.get_epoch() < self.first_trusted_epoch
-            }
-            _ => match_command(state, command).is_ok(),
-        }
-    }
-
     fn is_freeze_due(&self, state: &EpochState, now: Duration) -> bool {
-        self.is_proposable(state, &ReconfigurationCommand::Freeze)
+        matches!(state.phase, Phase::Active)
+            && state.get_epoch() < self.first_trusted_epoch
             && (state.get_epoch(), now) >= self.next_freeze
     }
 
-    pub fn has_command(&self, state: &EpochState, now: Duration) -> bool {
+    fn has_command(&self, state: &EpochState, now: Duration) -> bool {
         self.pending.is_some()
             || self.is_freeze_due(state, now)
             || (matches!(state.phase, Phase::Active)

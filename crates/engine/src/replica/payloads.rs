@@ -31,17 +31,21 @@ pub(super) struct PayloadLink {
     pub has_backlog: bool,
     pub next_payload: NextPayload,
     targets: StreamTargets,
+    is_loaded: bool,
 }
 
 impl Replica {
     /// Lists the nodes that propose now or are about to, in either live epoch.
-    pub(super) fn list_proposers(&self) -> Vec<PublicKey> {
+    pub(super) fn list_proposers(&self, with_standbys: bool) -> Vec<PublicKey> {
         let open_epochs = self
             .epochs
             .iter()
             .filter(|it| self.epochs.next.is_none() || !it.consensus.has_reached_boundary());
         let indices = open_epochs.flat_map(|live| {
-            live.consensus.list_expected_proposers().into_iter().map(|it| live.get_identity(it))
+            live.consensus
+                .list_expected_proposers(with_standbys)
+                .into_iter()
+                .map(|it| live.get_identity(it))
         });
         let mut proposers: Vec<_> = indices.chain(self.predicted_leader).collect();
         proposers.sort_unstable();
@@ -50,7 +54,7 @@ impl Replica {
     }
 
     pub(super) fn is_proposer(&self) -> bool {
-        self.list_proposers().iter().any(|proposer| self.keyring.has_identity(proposer))
+        self.list_proposers(true).iter().any(|proposer| self.keyring.has_identity(proposer))
     }
 
     /// `command` must be verified.
@@ -75,7 +79,10 @@ impl Replica {
     pub(super) fn update_payload_actor(&mut self, host: &mut dyn Host) {
         let nonce = self.recovery.sample_nonce(&self.safety, &mut self.randomness);
         self.payloads.events.extend(nonce.map(ReplicaEvent::NonceSampled));
-        let mut proposers = self.list_proposers();
+        // Under load, redundant copies would cost capacity. A standby gets its own when it leads.
+        self.payloads.is_loaded =
+            self.is_loaded() || self.block_sizer.is_loaded(host.get_time().monotonic);
+        let mut proposers = self.list_proposers(!self.payloads.is_loaded);
         self.observers.announce_proposers(&proposers, host);
         let own_identity = proposers.extract_if(.., |peer| self.keyring.has_identity(peer)).last();
         for proposer in self.observers.get_upstream_proposers() {
@@ -121,6 +128,7 @@ impl Replica {
             is_current: self.progress.is_current,
             is_aggregating: self.epochs.iter().any(|live| live.consensus.is_aggregating()),
             is_leading,
+            is_loaded: self.payloads.is_loaded,
             can_complain: round_trip.is_some(),
             bound,
             commit_timeout,

@@ -10,7 +10,8 @@ use handoff_dissemination::{Broadcast, Localities, compress_payload, plan_broadc
 use handoff_mempool::FlowTuning;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
-    Block, Epoch, PublicKey, Round, ValidatorIndex, compute_transfer_time, encode, get_encoded_size,
+    Block, Epoch, Payload, PublicKey, Round, ValidatorIndex, compute_transfer_time, encode,
+    get_encoded_size,
 };
 
 use super::Replica;
@@ -48,22 +49,27 @@ impl Replica {
 
     /// Proposes an empty block or requests a payload, if one is due. Otherwise returns when it will be.
     pub(super) fn propose_if_due(&mut self, host: &mut dyn Host) -> Result<(), Option<Duration>> {
-        let (epoch, mut slot, accepts_command) = self.find_proposal_slot().ok_or(None)?;
+        let (epoch, slot, accepts_command) = self.find_proposal_slot().ok_or(None)?;
         let (state, now) = (&self.epochs.current.state, host.get_time().monotonic);
-        let has_command = accepts_command && self.commands.has_command(state, now);
-        let tuning = self.epochs.current.consensus.get_tuning();
-        if has_command {
-            slot.busy_at = slot.command_at;
+        // A command has a block of its own, so a backlog at the payload actor cannot delay it.
+        if accepts_command
+            && !slot.must_be_empty
+            && now >= slot.command_at
+            && let Some(command) = self.commands.get_command(state, now)
+        {
+            let payload = Arc::new(Payload { command: Some(command), ..Payload::default() });
+            self.propose_block(epoch, BuiltPayload { payload, ..Default::default() }, host);
+            return Ok(());
         }
+        let tuning = self.epochs.current.consensus.get_tuning();
         // Under load, the tail's first block takes what is queued, and the next epoch's the rest.
         let must_be_empty = slot.must_be_empty
             || (slot.is_tail
                 && self.is_loaded()
                 && self.block_sizer.has_just_sent(tuning.block_interval, now));
-        let has_items = has_command || self.payloads.has_items;
         let (due_at, needs_request) = match self.payloads.next_payload {
             _ if must_be_empty => (slot.busy_at, false),
-            NextPayload::Unrequested if has_items => (slot.busy_at, true),
+            NextPayload::Unrequested if self.payloads.has_items => (slot.busy_at, true),
             NextPayload::Unrequested => (slot.idle_at, false),
             // An empty block precedes a late payload, so that no standby takes this node for silent.
             NextPayload::Requested { at } => {
@@ -76,20 +82,18 @@ impl Replica {
         };
         // With a backlog, nothing is gained by waiting for more items.
         if needs_request && (now >= due_at || self.payloads.has_backlog) {
-            self.request_payload(&slot, has_command, now);
+            self.request_payload(&slot, now);
         } else if now < due_at {
             return Err(Some(due_at));
         } else {
-            let built =
-                (!must_be_empty).then(|| self.take_built_payload(accepts_command)).flatten();
+            let built = (!must_be_empty).then(|| self.take_built_payload()).flatten();
             self.propose_block(epoch, built.unwrap_or_default(), host);
         }
         Ok(())
     }
 
-    fn request_payload(&mut self, slot: &ProposalSlot, has_command: bool, now: Duration) {
+    fn request_payload(&mut self, slot: &ProposalSlot, now: Duration) {
         let state = &self.epochs.current.state;
-        let command = has_command.then(|| self.commands.get_command(state, now)).flatten();
         let tuning = FlowTuning::new(self.options.has_shared_cores);
         let share_bytes = tuning.max_replicated_bytes / state.get_validators().get_members().len();
         let commit_delay = slot.oldest_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
@@ -99,22 +103,16 @@ impl Replica {
             now.max(slot.busy_at),
         );
         let content_bytes = limit_bytes.min(share_bytes).max(tuning.min_block_bytes);
-        let max_bytes = (get_encoded_size(&command) + content_bytes).min(MAX_BLOCK_BYTES);
+        let max_bytes = content_bytes.min(MAX_BLOCK_BYTES);
         self.follow_branch();
-        self.payloads.events.push(ReplicaEvent::PayloadRequested { command, max_bytes });
+        self.payloads.events.push(ReplicaEvent::PayloadRequested { max_bytes });
         self.payloads.next_payload = NextPayload::Requested { at: now };
     }
 
-    /// The payload loses its command if the branch or the phase has changed since the request.
-    fn take_built_payload(&mut self, accepts_command: bool) -> Option<BuiltPayload> {
+    fn take_built_payload(&mut self) -> Option<BuiltPayload> {
         let NextPayload::Built(built) = &mut self.payloads.next_payload else { return None };
-        let mut built = std::mem::take(built);
+        let built = std::mem::take(built);
         self.payloads.next_payload = NextPayload::Unrequested;
-        let is_valid =
-            |command| accepts_command && self.commands.is_proposable(self.get_state(), command);
-        if !built.payload.command.as_ref().is_none_or(is_valid) {
-            (Arc::make_mut(&mut built.payload).command, built.compressed) = (None, None);
-        }
         Some(built)
     }
 
