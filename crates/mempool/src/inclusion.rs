@@ -30,6 +30,8 @@ pub struct InclusionBound {
     pub timeout: Duration,
     pub block_interval: Duration,
     pub term_started_at: Duration,
+    /// Whether the other nodes may have backlogs too: the load is high, or a term has timed out.
+    pub expects_backlog: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -344,7 +344,9 @@ impl Stream {
         // verify all of it. Replacing that leader would only give the same backlog to the next.
         let own_bytes = self.queues[Class::Transfer as usize].window.in_flight_bytes;
         let intake_time = compute_transfer_time(2 * own_bytes * validator_count);
-        bound.timeout += intake_time.min(self.tuning.max_backlog_allowance);
+        if bound.expects_backlog {
+            bound.timeout += intake_time.min(self.tuning.max_backlog_allowance);
+        }
         let mut report = InclusionReport::default();
         for index in 0..self.queues.len() {
             let window = &mut self.queues[index].window;

@@ -25,6 +25,7 @@ const BOUND: InclusionBound = InclusionBound {
     timeout: Duration::from_millis(300),
     block_interval: Duration::from_millis(25),
     term_started_at: Duration::ZERO,
+    expects_backlog: false,
 };
 const FUNDED: Conditions = Conditions {
     state: &State { is_funded: true },
@@ -162,6 +163,14 @@ fn the_credit_grows_by_what_recent_blocks_have_acknowledged() {
 
 /// A leader includes `count` transfers of a backlog in each block. Returns when one is overdue.
 fn find_complaint_time(count: usize, block_gap: Duration) -> Option<Duration> {
+    find_complaint_time_under(BOUND, count, block_gap)
+}
+
+fn find_complaint_time_under(
+    bound: InclusionBound,
+    count: usize,
+    block_gap: Duration,
+) -> Option<Duration> {
     let (mut mempool, mut received) = (create_mempool(20_000), Vec::new());
     mempool.submit_transactions(sign_transfers(1, 0..2000), FUNDED);
     (0..200).map(|round| (round, round * block_gap)).find_map(|(round, now)| {
@@ -170,7 +179,7 @@ fn find_complaint_time(count: usize, block_gap: Duration) -> Option<Duration> {
         let block = build_block(round.into(), Vec::from_iter(received.drain(..count)).into());
         mempool.record_proposal(&block, None, now);
         mempool.arrivals.committed_at = now;
-        (mempool.check_inclusion(BOUND, conditions).lateness > Lateness::Timely).then_some(now)
+        (mempool.check_inclusion(bound, conditions).lateness > Lateness::Timely).then_some(now)
     })
 }
 
@@ -182,6 +191,14 @@ fn a_backlog_is_overdue_only_if_blocks_give_it_less_than_the_quota() {
     assert_eq!(find_complaint_time(2 * quota_count, 4 * interval), None);
     assert!(find_complaint_time(0, interval).is_some_and(|at| at < 2 * timeout));
     assert!(find_complaint_time(quota_count / 2, interval).is_some_and(|at| at < 5 * timeout));
+}
+
+#[test]
+fn a_loaded_leader_gets_a_limited_time_to_receive_a_backlog() {
+    let bound = InclusionBound { expects_backlog: true, ..BOUND };
+    let complaint_at = find_complaint_time_under(bound, 0, BOUND.block_interval).unwrap();
+    let expected = 2 * BOUND.timeout..2 * (BOUND.timeout + TUNING.max_backlog_allowance);
+    assert!(expected.contains(&complaint_at), "{complaint_at:?}");
 }
 
 #[test]

@@ -23,6 +23,11 @@ impl Consensus {
         (timeout + 2 * self.condition.get_load_allowance()) * self.monitor.inclusion_factor
     }
 
+    /// Whether a timeout began the followed term.
+    pub fn follows_timeout(&self) -> bool {
+        self.leadership.timeout_count > 0
+    }
+
     /// Whether this node has received a proposal of the leader's term, and expects another.
     pub fn is_receiving_proposals(&self) -> bool {
         self.monitor.has_proposal() && !self.has_reached_boundary()

@@ -268,6 +268,14 @@ mod tests {
     }
 
     #[test]
+    fn a_quick_commit_does_not_undo_the_backoff_of_the_inclusion_bound() {
+        let (condition, mut monitor) = (create_condition(), LeaderMonitor::new(0, Duration::ZERO));
+        monitor.start_term(&condition, 5, 0, Duration::ZERO);
+        monitor.record_commit(&condition, (Round(1 << 32), true), Duration::from_millis(10));
+        assert_eq!((monitor.backoff_factor, monitor.inclusion_factor), (1, 4));
+    }
+
+    #[test]
     fn neither_proposals_nor_their_announced_gaps_extend_the_deadlines() {
         let (condition, mut monitor) = (create_condition(), LeaderMonitor::new(0, Duration::ZERO));
         for index in 0..32 {

@@ -106,6 +106,7 @@ impl Replica {
     pub(super) fn post_update(&mut self, host: &mut dyn Host) {
         let commit_timeout =
             self.get_base_timeout() + self.epochs.current.consensus.get_load_allowance();
+        let is_loaded = self.payloads.is_loaded;
         let live = self.epochs.get_open_mut();
         let consensus = &live.consensus;
         let leader = consensus.get_leader().filter(|_| consensus.is_receiving_proposals());
@@ -114,6 +115,7 @@ impl Replica {
         let bound = InclusionBound {
             timeout: consensus.get_inclusion_timeout() + round_trip.unwrap_or(commit_timeout),
             block_interval: consensus.get_tuning().block_interval,
+            expects_backlog: is_loaded || consensus.follows_timeout(),
             term_started_at: round_trip.map_or(Duration::ZERO, |_| consensus.get_term_start_time()),
         };
         let is_leading = consensus.get_leader() == consensus.get_own_index();
@@ -128,7 +130,7 @@ impl Replica {
             is_current: self.progress.is_current,
             is_aggregating: self.epochs.iter().any(|live| live.consensus.is_aggregating()),
             is_leading,
-            is_loaded: self.payloads.is_loaded,
+            is_loaded,
             can_complain: round_trip.is_some(),
             bound,
             commit_timeout,
