@@ -114,6 +114,8 @@ def test_every_read_operation_returns_its_model(devnet: Devnet) -> None:
             identifier = RECIPIENT if path.startswith("/v1/accounts") else commit.id
             values = {"id": identifier, "epoch": 1, "position": commit.position}
             arguments = {name: values[name] for name in re.findall(r"{(\w+)}", path)}
+            if path == "/v1/consistency-proof":
+                arguments = {"old_size": 1, "new_size": commit.position + 1}
             result = devnet.call_operation(item["get"]["operationId"], **arguments)
             assert result is not None, path
             assert not isinstance(result, devnet.models.ApiError), path
