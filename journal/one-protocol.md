@@ -48,6 +48,10 @@ The releases ran alternately, with the same new seed in each pair. No run had a 
 | | Steady p50 | 94, 87, 71 | 127, 120, 119 | |
 | | Largest node, MiB | 113, 116, 105 | 134, 124, 121 | 150: met |
 | | Steal, s | 27, 2, 1 | 4, 1, 1 | |
+| `rivermark`, seeds 821 to 823, with about 1 s of steal | Handoff p99 | 218, 165, 193 | 315, 346, 327 | 1.0 times: missed |
+| | Steady p50 | 87, 71, 70 | 122, 121, 117 | 1.1 times: missed |
+| | Gate | 1,748, 1,424, 2,042 | 2,858, 2,639, 2,687 | |
+| | Largest node, MiB | 95, 95, 95 | 109, 109, 107 | 150: met |
 
 The p99s of 1,543 and 844 are those of the handoff in which the ten largest are killed. Both runs had a takeover, the first also a
 timeout, and their gaps were 1,025 and 697 ms. That is not diagnosed, and the wider takeover margin may contribute. The other ten
@@ -62,6 +66,10 @@ and precede the key's takeover margin and pacing. The network no longer collapse
 | Handoff p99 | 826, 567, 533 | 1,619, 1,490, 1,095 |
 | Worst window's p99, for which the target is twice | 826, 567, 534 | 1,619, 2,521, 1,100 |
 | Timeouts | 0, 0, 0 | 4, 3, 1 |
+
+In two runs, the smallest validators with 30% of the stake were killed, and returned after 5 and 15 s. The longest gaps were 585 and
+569 ms, against a target of 500. Both began at about the time of the kill, so they only bound the gap at the return. An earlier run
+of 15 s, in group 2, had 179 ms. An absence of 60 s was not run.
 
 ## The limit
 
