@@ -1,6 +1,6 @@
 //! Compares everything that a node reports with the [`Model`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use handoff_chain::{ExecutedBlock, Snapshot};
@@ -24,6 +24,8 @@ pub struct Checker {
     /// A certificate of each block that any engine has shown to be certified, and the last of them.
     pub certificates: BTreeMap<Hash, Certificate>,
     pub newest_certificate: Option<Certificate>,
+    /// The blocks with a quorum of observed votes whose certificate a node has used, but not sent.
+    pub unsent_certificates: BTreeSet<Hash>,
     /// The lowest lock round of any timeout certificate for each term.
     timeouts: BTreeMap<(Epoch, Term), Round>,
     /// The highest term of each epoch that a certificate or a timeout certificate leads into.
@@ -48,6 +50,7 @@ impl Checker {
             certificates,
             newest_certificate,
             timeouts,
+            unsent_certificates: BTreeSet::new(),
             current_terms: BTreeMap::new(),
             execution_time_ms: 0,
             preferred_leaders,

@@ -114,7 +114,9 @@ impl EpochHistory {
             };
             hash = header.get_parent_hash();
             let parent_round = header.parent.target.round;
-            let is_certified = checker.certificates.contains_key(&hash) || parent_round == Round(0);
+            let is_certified = checker.certificates.contains_key(&hash)
+                || checker.unsent_certificates.contains(&hash)
+                || parent_round == Round(0);
             let is_justified = is_certified && checker.follows_timeout(header);
             require!(
                 is_justified || is_regular_link(parent_round, header.round),
@@ -256,27 +258,25 @@ impl SigningHistory {
 
 impl Simulation {
     /// A node may form a certificate that it has nobody to send to. So if `message` has votes beyond
-    /// the known terms, a block counts as prepared once `sender` could have had a quorum for it.
+    /// the known terms, or on a sibling of the block that `sender` voted for, a block counts as
+    /// prepared once `sender` could have had a quorum for it.
     pub(crate) fn record_unsent_certificate(
         &mut self,
         sender: NodeIndex,
         message: &Message,
     ) -> Option<()> {
-        let VoteTarget { epoch, round, .. } = match message {
+        let VoteTarget { epoch, round, block_hash, .. } = match message {
             Message::Consensus(ConsensusMessage::Vote(vote)) => vote.target,
             Message::Consensus(ConsensusMessage::PartialAggregate(partial)) => partial.target,
             _ => return None,
         };
-        (round.get_term() > self.checker.get_current_term(epoch).next()).then_some(())?;
-        let validators = &self.get_model().find_epoch(epoch)?.validators;
         let find_history = |node: NodeIndex| self.nodes[node].signing.as_ref()?.epochs.get(&epoch);
+        let find_vote = |node, round| find_history(node)?.votes.get(&(VoteKind::Prepare, round));
+        let validators = &self.get_model().find_epoch(epoch)?.validators;
         let has_quorum = |target: &&VoteTarget| {
-            let key = (VoteKind::Prepare, target.round);
-            let may_have_voted = |node: &NodeIndex| {
-                *node == sender
-                    || self.nodes[*node].signing.is_none()
-                    || find_history(*node)
-                        .is_some_and(|history| history.votes.get(&key) == Some(target))
+            let may_have_voted = |node: &NodeIndex| match find_vote(*node, target.round) {
+                Some(vote) => vote == *target,
+                None => *node == sender || self.nodes[*node].signing.is_none(),
             };
             let voters = (0..self.nodes.len()).filter(may_have_voted);
             let members =
@@ -284,10 +284,17 @@ impl Simulation {
             let indices: BTreeSet<_> = members.map(|member| member.index).collect();
             check_stake(validators, indices, Threshold::TwoThirds).is_ok()
         };
-        let histories = (0..self.nodes.len()).filter_map(find_history);
-        let targets = histories.flat_map(|history| history.votes.values()).filter(has_quorum);
-        let prepared_round = targets.map(|target| target.round).max()?;
-        self.checker.record_term(epoch, prepared_round.next().get_term());
+        let parent = self.checker.blocks.get(&block_hash).map(|block| &block.header.parent.target);
+        let is_sibling =
+            |it: &&VoteTarget| find_vote(sender, it.round).is_some_and(|own| own != *it);
+        let prepared_parent = parent.filter(is_sibling).filter(has_quorum).map(|it| it.block_hash);
+        if round.get_term() > self.checker.get_current_term(epoch).next() {
+            let histories = (0..self.nodes.len()).filter_map(find_history);
+            let targets = histories.flat_map(|history| history.votes.values()).filter(has_quorum);
+            let prepared_round = targets.map(|target| target.round).max()?;
+            self.checker.record_term(epoch, prepared_round.next().get_term());
+        }
+        self.checker.unsent_certificates.extend(prepared_parent);
         Some(())
     }
 }
