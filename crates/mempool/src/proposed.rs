@@ -9,8 +9,8 @@ use handoff_types::{Header, ReconfigurationCommand};
 use crate::Item;
 use crate::item::ItemId;
 
-/// Past this, blocks are not recorded. Only a node that is behind holds so many.
-const MAX_ID_COUNT: usize = 1 << 19;
+/// Past this, blocks are not recorded. It is twice the transfers of a voter's window.
+const MAX_ID_COUNT: usize = 1 << 18;
 
 pub(crate) struct ProposedBlock {
     pub header: Header,
@@ -50,9 +50,11 @@ impl ProposedBlocks {
         self.blocks.push(block);
     }
 
-    pub fn remove_blocks(&mut self, predicate: impl Fn(&Header) -> bool) -> Vec<ProposedBlock> {
-        let removed: Vec<_> =
-            self.blocks.extract_if(.., |block| predicate(&block.header)).collect();
+    pub fn remove_blocks(
+        &mut self,
+        predicate: impl Fn(&ProposedBlock) -> bool,
+    ) -> Vec<ProposedBlock> {
+        let removed: Vec<_> = self.blocks.extract_if(.., |block| predicate(block)).collect();
         for id in removed.iter().flat_map(|block| &block.ids) {
             match self.id_counts.entry(*id) {
                 Entry::Occupied(entry) if *entry.get() == 1 => _ = entry.remove(),

@@ -55,7 +55,7 @@ impl Mempool {
     pub fn follow_branch(&mut self, blocks: &[Block], conditions: Conditions) {
         let orphans = self
             .proposed
-            .remove_blocks(|header| blocks.iter().all(|block| block.header != *header));
+            .remove_blocks(|other| blocks.iter().all(|block| block.header != other.header));
         blocks.iter().for_each(|block| self.record_proposal(block, None, conditions.now));
         self.return_items(orphans, conditions);
     }
@@ -83,7 +83,8 @@ impl Mempool {
         now: Duration,
     ) -> Option<u64> {
         let last = (header.epoch, header.round);
-        let mut settled = self.proposed.remove_blocks(|other| (other.epoch, other.round) <= last);
+        let mut settled =
+            self.proposed.remove_blocks(|it| (it.header.epoch, it.header.round) <= last);
         let proposal = settled.iter_mut().find(|block| block.header == *header);
         let was_proposed = proposal.is_some();
         if let Some(proposal) = proposal {
@@ -94,6 +95,8 @@ impl Mempool {
             self.arrivals.record_arrival(payload.is_empty(), now);
             self.arrivals.committed_at = now;
         }
+        let oldest_at = self.arrivals.committed_at.saturating_sub(self.tuning.max_proposal_age);
+        settled.extend(self.proposed.remove_blocks(|block| block.arrived_at < oldest_at));
         for (id, &LogEntry { position, epoch, outcome, .. }) in entries {
             let id = ItemId::from(*id);
             self.stream.resolve_item(id, Resolution::Committed { position, epoch, outcome }, now);
@@ -123,7 +126,7 @@ impl Mempool {
     /// Catches up with a state that skipped blocks, the last of which was `head`.
     pub fn record_snapshot(&mut self, head: (Epoch, Round), conditions: Conditions) {
         self.stream.evict_all_invalid(conditions.state, conditions.now);
-        let settled = self.proposed.remove_blocks(|header| (header.epoch, header.round) <= head);
+        let settled = self.proposed.remove_blocks(|it| (it.header.epoch, it.header.round) <= head);
         self.return_items(settled, conditions);
         // The skipped blocks may have had the outstanding barriers.
         self.barriers.request_barrier();

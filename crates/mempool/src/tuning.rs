@@ -49,6 +49,9 @@ pub struct FlowTuning {
     pub max_redundant_bytes_per_second: f64,
     /// A node's own backlog extends the inclusion bound by at most this.
     pub max_backlog_allowance: Duration,
+    /// A block that arrived this long before a committed one is orphaned. A forged block may have a
+    /// round that no commit passes for a whole term.
+    pub max_proposal_age: Duration,
     /// The number of items of each class in an appeal, which every validator then forwards.
     pub appeal_length: usize,
     /// A validator may instead appeal its share of this many transfers, which is its quota for half
@@ -90,6 +93,7 @@ impl FlowTuning {
         gateway_interval: Duration::from_millis(10),
         max_redundant_bytes_per_second: 2e6,
         max_backlog_allowance: Duration::from_millis(1500),
+        max_proposal_age: Duration::from_secs(3),
         appeal_length: 4,
         total_appeal_length: 4000,
         max_unstaked_appeal_count: 256,

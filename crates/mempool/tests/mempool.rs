@@ -319,6 +319,20 @@ fn an_unknown_sender_is_judged_only_after_a_barrier_commits() {
 }
 
 #[test]
+fn items_are_resent_once_commits_pass_the_arrival_of_a_block_with_a_high_round() {
+    let mut mempool = create_mempool(2);
+    mempool.submit_transactions(sign_transfers(1, 0..1), FUNDED);
+    let segment = take_segment(&mut mempool, Duration::ZERO);
+    mempool.record_proposal(&build_block(1000, segment.clone()), None, Duration::ZERO);
+    for (round, expected) in [(1, Segment::default()), (2, segment)] {
+        let (block, now) = (build_block(round, Segment::default()), Duration::from_secs(3 * round));
+        mempool.record_proposal(&block, None, now);
+        commit_block(&mut mempool, &block, Conditions { now, ..FUNDED });
+        assert_eq!(take_segment(&mut mempool, now + BOUND.timeout), expected);
+    }
+}
+
+#[test]
 fn items_are_resent_once_a_commit_passes_their_orphaned_block() {
     let mut mempool = create_mempool(2);
     mempool.submit_transactions(sign_transfers(1, 0..1), FUNDED);

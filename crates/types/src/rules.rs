@@ -60,7 +60,9 @@ impl BorshSerialize for Payload {
 
 impl BorshDeserialize for Payload {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let transactions = read_list::<_, MAX_TRANSACTIONS_PER_BLOCK>(reader)?;
+        let mut transactions = read_list::<_, MAX_TRANSACTIONS_PER_BLOCK>(reader)?;
+        // The limits on stored payloads count encoded bytes, and not spare capacity.
+        transactions.shrink_to_fit();
         let barriers = read_list::<_, MAX_BARRIERS_PER_BLOCK>(reader)?;
         let flags = u8::deserialize_reader(reader)?;
         let command = (flags & COMMAND_FLAG != 0)

@@ -171,9 +171,12 @@ impl Aggregator {
                         *voter != route.proposer
                             && route.routing.find_served_group(*voter, round).is_none()
                     });
-                let peers = route.routing.iter_collectors(round).filter(|_| has_bypass);
+                // The other groups may need the votes that no partial aggregate will now carry.
+                let has_unsent = tally.unsent_since.is_some();
+                let peers =
+                    route.routing.iter_collectors(round).filter(|_| has_bypass || has_unsent);
                 let message = ConsensusMessage::Certificate(certificate.clone());
-                let is_reported = tally.partial_count == 0 || round.0 % REPORT_PERIOD < 2;
+                let is_reported = has_unsent || round.0 % REPORT_PERIOD < 2;
                 outbox.send_message(peers.chain(is_reported.then_some(route.proposer)), message);
                 certificates.push(certificate);
             }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_consensus::{
-    ConsensusMessage, PartialAggregate, Proposal, Routing, Timeout, Vote, VoteGroup,
+    ConsensusMessage, Effect, PartialAggregate, Proposal, Recipients, Routing, Timeout, Vote,
+    VoteGroup,
 };
 use handoff_crypto::{ConsensusSignature, measure_verification_work};
 use handoff_types::{
@@ -195,4 +196,23 @@ fn an_aggregator_that_sends_an_invalid_certificate_is_replaced_at_once() {
         .unwrap_err();
     let aggregators = list_aggregators(&mut committee);
     assert!(aggregators.len() == 2 && !aggregators.contains(&faulty_index), "{aggregators:?}");
+}
+
+#[test]
+fn a_certificate_goes_to_the_other_groups_if_it_precedes_the_partial_aggregate() {
+    let mut committee = Committee::new();
+    let target = deliver_routing(&mut committee, &[(1, &[0, 1, 2]), (OWN_INDEX, &[3, 4, 5])]);
+    let (kind, message) =
+        (VoteKind::Prepare, target.encode_message(VoteKind::Prepare, &get_chain_id()));
+    let votes = committee.sign_message(&message, &[0, 1, 2]);
+    let partial = ConsensusMessage::PartialAggregate(PartialAggregate { kind, target, votes });
+    committee.deliver_message(1, partial).unwrap();
+    // This node counts as active, so the partial aggregate waits for its vote on `target`.
+    deliver_votes(&mut committee, VoteTarget { round: build_round(1, 1), ..target }, &[OWN_INDEX]);
+    deliver_votes(&mut committee, target, &[3, 4]);
+    let is_expected = |effect: &Effect| {
+        matches!(effect, Effect::Send(Recipients::Validators(peers), ConsensusMessage::Certificate(_))
+            if peers.contains(&1))
+    };
+    assert!(committee.poll_node().iter().any(is_expected));
 }

@@ -34,6 +34,8 @@ pub(super) enum Origin {
 pub(super) struct ExecutionQueue {
     /// The executor's job, which has no blocks if it installs a state.
     running: Option<(Origin, Vec<Block>)>,
+    /// The job's record. It is journaled with the result, so a start replays only what has executed.
+    commit_record: Option<JournalRecord>,
     /// The pages that wait for the executor or the storage, each with its size in bytes.
     pages: VecDeque<(CommittedBlocks, Origin, usize)>,
     pub fetched_chain: Option<Box<Chain>>,
@@ -150,7 +152,7 @@ impl Replica {
         let (epoch, height) = (last_header.epoch, last_header.height);
         tracing::trace!(%epoch, round = %last_header.round, "committing");
         let (block_hash, proof) = (last_header.compute_hash(), committed.proof.clone());
-        self.unposted_records.push(JournalRecord::Commit { height, block_hash, proof });
+        self.execution.commit_record = Some(JournalRecord::Commit { height, block_hash, proof });
         host.notify(Notification::Committed {
             state: self.get_state().clone(),
             chain_time_ms: self.chain.get_head().timestamp_ms,
@@ -178,6 +180,7 @@ impl Replica {
         host: &mut dyn Host,
     ) {
         let (origin, _) = self.execution.running.take().expect("each result answers a job");
+        self.unposted_records.extend(self.execution.commit_record.take());
         self.chain = chain;
         self.progress.record_commit(origin != Origin::Synchronizer, host.get_time().monotonic);
         self.recovery.clear_answers();
