@@ -44,3 +44,12 @@ fn a_transfer_between_regions_takes_at_least_a_round_trip_to_a_quorum() -> Outco
     assert!((SECOND / 10..SECOND).contains(&summary.transfers.p50), "{summary}");
     Ok(())
 }
+
+#[test]
+fn honest_leaders_keep_their_terms_while_every_node_lacks_cpu_time() -> Outcome {
+    let (regions, study) = (Regions::load_benchmark(), Study::default());
+    let (report, _) = run_study(1, 20, &regions, StudyFault::CpuShortage, &study)?;
+    assert_eq!(report.timeout_count, 0, "{}", report.summary);
+    assert!(report.summary.transfers.p99 < 3 * SECOND, "{}", report.summary);
+    Ok(())
+}
