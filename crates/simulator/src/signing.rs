@@ -275,7 +275,7 @@ impl Simulation {
         let validators = &self.get_model().find_epoch(epoch)?.validators;
         let has_quorum = |target: &&VoteTarget| {
             let may_have_voted = |node: &NodeIndex| match find_vote(*node, target.round) {
-                Some(vote) => vote == *target,
+                Some(vote) => vote.block_hash == target.block_hash,
                 None => *node == sender || self.nodes[*node].signing.is_none(),
             };
             let voters = (0..self.nodes.len()).filter(may_have_voted);
@@ -285,8 +285,9 @@ impl Simulation {
             check_stake(validators, indices, Threshold::TwoThirds).is_ok()
         };
         let parent = self.checker.blocks.get(&block_hash).map(|block| &block.header.parent.target);
-        let is_sibling =
-            |it: &&VoteTarget| find_vote(sender, it.round).is_some_and(|own| own != *it);
+        let is_sibling = |it: &&VoteTarget| {
+            find_vote(sender, it.round).is_some_and(|own| own.block_hash != it.block_hash)
+        };
         let prepared_parent = parent.filter(is_sibling).filter(has_quorum).map(|it| it.block_hash);
         if round.get_term() > self.checker.get_current_term(epoch).next() {
             let histories = (0..self.nodes.len()).filter_map(find_history);
