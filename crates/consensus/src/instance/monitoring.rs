@@ -20,7 +20,9 @@ impl Consensus {
         let tuning = &self.context.tuning;
         let timeout =
             tuning.block_interval.mul_f64(self.condition.slowdown) + tuning.processing_margin;
-        (timeout + 2 * self.condition.get_load_allowance()) * self.monitor.inclusion_factor
+        let timeout = timeout + 2 * self.condition.get_load_allowance();
+        // An appeal takes four timeouts, which the backoff keeps within half a term.
+        (timeout * self.monitor.inclusion_factor).min(tuning.term_duration / 8).max(timeout)
     }
 
     /// Whether a timeout began the followed term.

@@ -230,3 +230,17 @@ fn nodes_expect_the_same_leader_whether_or_not_they_followed_an_uncertified_one(
         assert_eq!(follower_leader, other_leader, "with preferred leader {preferred_leader}");
     }
 }
+
+#[test]
+fn consecutive_timeouts_leave_time_for_an_appeal_within_a_term() {
+    let mut committee = Committee::new();
+    let initial_timeout = committee.node.get_inclusion_timeout();
+    for term in 1..=12 {
+        committee.deliver_timeout_certificate(term, None);
+    }
+    let (timeout, tuning) = (committee.node.get_inclusion_timeout(), committee.node.get_tuning());
+    assert!(
+        timeout > 2 * initial_timeout && 4 * timeout <= tuning.term_duration / 2,
+        "{timeout:?}"
+    );
+}
