@@ -258,7 +258,7 @@ impl SigningHistory {
 
 impl Simulation {
     /// A node may form a certificate that it has nobody to send to. So if `message` has votes beyond
-    /// the known terms, or on a sibling of the block that `sender` voted for, a block counts as
+    /// the known terms, or on a parent that `sender` did not vote for, a block counts as
     /// prepared once `sender` could have had a quorum for it.
     pub(crate) fn record_unsent_certificate(
         &mut self,
@@ -285,10 +285,10 @@ impl Simulation {
             check_stake(validators, indices, Threshold::TwoThirds).is_ok()
         };
         let parent = self.checker.blocks.get(&block_hash).map(|block| &block.header.parent.target);
-        let is_sibling = |it: &&VoteTarget| {
-            find_vote(sender, it.round).is_some_and(|own| own.block_hash != it.block_hash)
+        let is_unvoted = |it: &&VoteTarget| {
+            find_vote(sender, it.round).is_none_or(|own| own.block_hash != it.block_hash)
         };
-        let prepared_parent = parent.filter(is_sibling).filter(has_quorum).map(|it| it.block_hash);
+        let prepared_parent = parent.filter(is_unvoted).filter(has_quorum).map(|it| it.block_hash);
         if round.get_term() > self.checker.get_current_term(epoch).next() {
             let histories = (0..self.nodes.len()).filter_map(find_history);
             let targets = histories.flat_map(|history| history.votes.values()).filter(has_quorum);
