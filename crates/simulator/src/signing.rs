@@ -258,8 +258,8 @@ impl SigningHistory {
 
 impl Simulation {
     /// A node may form a certificate that it has nobody to send to. So if `message` has votes beyond
-    /// the known terms, or on a parent that `sender` did not vote for, a block counts as
-    /// prepared once `sender` could have had a quorum for it.
+    /// the known terms, a term counts as begun once `sender` could have had a quorum that leads into
+    /// it. A parent that `sender` did not vote for counts as prepared only by observed votes.
     pub(crate) fn record_unsent_certificate(
         &mut self,
         sender: NodeIndex,
@@ -273,10 +273,10 @@ impl Simulation {
         let find_history = |node: NodeIndex| self.nodes[node].signing.as_ref()?.epochs.get(&epoch);
         let find_vote = |node, round| find_history(node)?.votes.get(&(VoteKind::Prepare, round));
         let validators = &self.get_model().find_epoch(epoch)?.validators;
-        let has_quorum = |target: &&VoteTarget| {
+        let has_quorum = |target: &VoteTarget, with_unobserved: bool| {
             let may_have_voted = |node: &NodeIndex| match find_vote(*node, target.round) {
                 Some(vote) => vote.block_hash == target.block_hash,
-                None => *node == sender || self.nodes[*node].signing.is_none(),
+                None => with_unobserved && (*node == sender || self.nodes[*node].signing.is_none()),
             };
             let voters = (0..self.nodes.len()).filter(may_have_voted);
             let members =
@@ -288,10 +288,13 @@ impl Simulation {
         let is_unvoted = |it: &&VoteTarget| {
             find_vote(sender, it.round).is_none_or(|own| own.block_hash != it.block_hash)
         };
-        let prepared_parent = parent.filter(is_unvoted).filter(has_quorum).map(|it| it.block_hash);
+        let prepared_parent =
+            parent.filter(is_unvoted).filter(|it| has_quorum(it, false)).map(|it| it.block_hash);
         if round.get_term() > self.checker.get_current_term(epoch).next() {
             let histories = (0..self.nodes.len()).filter_map(find_history);
-            let targets = histories.flat_map(|history| history.votes.values()).filter(has_quorum);
+            let targets = histories
+                .flat_map(|history| history.votes.values())
+                .filter(|it| has_quorum(it, true));
             let prepared_round = targets.map(|target| target.round).max()?;
             self.checker.record_term(epoch, prepared_round.next().get_term());
         }

@@ -53,8 +53,8 @@ fn a_voter_follows_only_a_named_standby_and_only_after_the_leaders_silence() {
         let mut committee = Committee::new();
         let claim = build_claim(&deliver_leader_block(&mut committee, None, &[STANDBY]), claimant);
         assert!(!committee.request_vote(&claim, None));
-        assert_eq!(advance_time(&mut committee, ANNOUNCED_GAP_MS.into()), Some(0));
-        assert_eq!(advance_time(&mut committee, MARGIN_MS), Some(expected_leader));
+        assert_eq!(advance_time(&mut committee, 25 + MARGIN_MS / 2 - 1), Some(0));
+        assert_eq!(advance_time(&mut committee, 1), Some(expected_leader));
         assert_eq!(committee.request_vote(&claim, None), claimant == STANDBY);
     }
 }
