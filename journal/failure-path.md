@@ -63,6 +63,7 @@ start still costs 812 and 896 ms: the lead went back and forth between two nodes
 The same build ran for ten minutes without faults (seed 9310). It had **four false takeovers**, no timeout, and a worst window of 1,121 ms.
 `4f4e9db` ran under jitter and loss (seed 9313), which also applied to the drivers. Its steady p99 of 1,045 ms and worst window of 1,256 are no better than an
 earlier run of 0.4.0 on other hosts, with 607 and 1,142. The lead again went back and forth in two handoffs. **That is the next thing to trace.**
+With US east cut off (seed 9314), the worst window came about 10 s after the partition had ended. A second host was lost during that run.
 
 ## Overload deposed every leader
 
