@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use handoff_consensus::{ConsensusMessage, Timeout};
-use handoff_engine::Message;
+use handoff_engine::{Message, RecoveryState};
 use handoff_types::{
     Epoch, Hash, Header, Round, SafetyRecord, Term, Threshold, ValidatorIndex, VoteKind,
     VoteTarget, check_stake, is_regular_link,
 };
 
 use crate::checker::Checker;
-use crate::violation::require;
+use crate::process::Node;
+use crate::violation::{describe, require};
 use crate::{NodeIndex, Simulation, Violation};
 
 /// What the safety record on the current disk must cover.
@@ -106,7 +107,7 @@ impl EpochHistory {
             let header = checker.blocks.get(&hash).map(|block| &block.header);
             let header = header.filter(|it| it.epoch == epoch && it.round > previous.round);
             let Some(header) = header else {
-                return Err(crate::violation::describe!(
+                return Err(describe!(
                     HonestSigning,
                     "the vote in round {round} of epoch {epoch} has no anchor above its vote in round {}",
                     previous.round
@@ -257,14 +258,50 @@ impl SigningHistory {
 }
 
 impl Simulation {
-    /// A node may form a certificate that it has nobody to send to. So if `message` has votes beyond
-    /// the known terms, a term counts as begun once `sender` could have had a quorum that leads into
-    /// it. A parent that `sender` did not vote for counts as prepared only by observed votes.
-    pub(crate) fn record_unsent_certificate(
+    pub(crate) fn check_signing(
         &mut self,
         sender: NodeIndex,
         message: &Message,
-    ) -> Option<()> {
+    ) -> Result<(), Violation> {
+        self.record_unsent_certificate(sender, message);
+        let Node {
+            signing: Some(signing), keyring, lost_disk_at, is_nonce_required, process, ..
+        } = &mut self.nodes[sender]
+        else {
+            return Ok(());
+        };
+        let Some(epoch) = message.get_epoch() else { return Ok(()) };
+        let record = self.checker.model.find_epoch(epoch);
+        let record =
+            record.ok_or_else(|| describe!(GatedSwitch, "epoch {epoch} acts before its switch"))?;
+        let own_index = keyring.find_membership(&record.validators).map(|member| member.index);
+        if let Some(height) = *lost_disk_at
+            && let Message::Consensus(ConsensusMessage::Vote(_) | ConsensusMessage::Timeout(_)) =
+                message
+        {
+            let has_committed = self.checker.model.get_height() > height;
+            require!(
+                has_committed || !*is_nonce_required,
+                HonestSigning,
+                "it signs after a lost disk, without a nonce"
+            );
+            // A nonce in the tail of an epoch does not recover the next one.
+            let status = process.as_ref().and_then(|process| process.status.as_ref());
+            let status = status.filter(|it| it.view.get_next_epoch().is_none());
+            lost_disk_at
+                .take_if(|_| status.is_some_and(|it| it.recovery == RecoveryState::Recovered));
+        }
+        match message {
+            Message::Proposal { proposal, .. } => signing.check_proposal(&proposal.header),
+            Message::Consensus(message) => signing.check_message(message, own_index, &self.checker),
+            _ => Ok(()),
+        }
+    }
+
+    /// A node may form a certificate that it has nobody to send to. So if `message` has votes beyond
+    /// the known terms, a term counts as begun once `sender` could have had a quorum that leads into
+    /// it. A parent that `sender` did not vote for counts as prepared only by observed votes.
+    fn record_unsent_certificate(&mut self, sender: NodeIndex, message: &Message) -> Option<()> {
         let VoteTarget { epoch, round, block_hash, .. } = match message {
             Message::Consensus(ConsensusMessage::Vote(vote)) => vote.target,
             Message::Consensus(ConsensusMessage::PartialAggregate(partial)) => partial.target,

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use handoff_consensus::ConsensusMessage;
 use handoff_engine::*;
 use handoff_signer::Keyring;
 use handoff_storage::JournalRecord;
@@ -26,7 +25,7 @@ use crate::process::{Node, Output, StepHost};
 use crate::relay::RelayEvent;
 use crate::resources::copy_message_bytes;
 use crate::sampler::Sampler;
-use crate::violation::{describe, require};
+use crate::violation::require;
 use crate::{Content, Model, NodeIndex, Packet, Regions, Verdict, Violation};
 
 const MIN_STEP_DELAY: Duration = Duration::from_micros(50);
@@ -518,42 +517,6 @@ impl Simulation {
         let member =
             record.and_then(|it| self.nodes[sender].keyring.find_membership(&it.validators));
         member.is_some_and(|member| member.index == proposal.header.proposer)
-    }
-
-    fn check_signing(&mut self, sender: NodeIndex, message: &Message) -> Result<(), Violation> {
-        self.record_unsent_certificate(sender, message);
-        let Node {
-            signing: Some(signing), keyring, lost_disk_at, is_nonce_required, process, ..
-        } = &mut self.nodes[sender]
-        else {
-            return Ok(());
-        };
-        let Some(epoch) = message.get_epoch() else { return Ok(()) };
-        let record = self.checker.model.find_epoch(epoch);
-        let record =
-            record.ok_or_else(|| describe!(GatedSwitch, "epoch {epoch} acts before its switch"))?;
-        let own_index = keyring.find_membership(&record.validators).map(|member| member.index);
-        if let Some(height) = *lost_disk_at
-            && let Message::Consensus(ConsensusMessage::Vote(_) | ConsensusMessage::Timeout(_)) =
-                message
-        {
-            let has_committed = self.checker.model.get_height() > height;
-            require!(
-                has_committed || !*is_nonce_required,
-                HonestSigning,
-                "it signs after a lost disk, without a nonce"
-            );
-            // A nonce in the tail of an epoch does not recover the next one.
-            let status = process.as_ref().and_then(|process| process.status.as_ref());
-            let status = status.filter(|it| it.view.get_next_epoch().is_none());
-            lost_disk_at
-                .take_if(|_| status.is_some_and(|it| it.recovery == RecoveryState::Recovered));
-        }
-        match message {
-            Message::Proposal { proposal, .. } => signing.check_proposal(&proposal.header),
-            Message::Consensus(message) => signing.check_message(message, own_index, &self.checker),
-            _ => Ok(()),
-        }
     }
 
     fn send_message(

@@ -113,13 +113,6 @@ impl CommandPool {
             && (state.get_epoch(), now) >= self.next_freeze
     }
 
-    fn has_command(&self, state: &EpochState, now: Duration) -> bool {
-        self.pending.is_some()
-            || self.is_freeze_due(state, now)
-            || (matches!(state.phase, Phase::Active)
-                && self.placement_due_at.is_some_and(|at| now >= at))
-    }
-
     /// Returns the command for a block whose uncommitted ancestors have none.
     pub fn get_command(
         &mut self,
@@ -134,6 +127,8 @@ impl CommandPool {
             let placement = Placement::new(state, self.reports.values().cloned());
             ReconfigurationCommand::Placement(Arc::new(placement))
         };
-        self.has_command(state, now).then(|| self.pending.clone().unwrap_or_else(build_placement))
+        let is_placement_due = matches!(state.phase, Phase::Active)
+            && self.placement_due_at.is_some_and(|at| now >= at);
+        self.pending.clone().or_else(|| is_placement_due.then(build_placement))
     }
 }
