@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::limits::MAX_STAKE_CHANGES_PER_BLOCK;
+use handoff_types::merkle::hash_leaf;
 use handoff_types::{
     Barrier, HashedTransaction, Transaction, TransactionId, VerifiedTransaction, get_encoded_size,
 };
@@ -18,7 +19,7 @@ pub enum Item<T = VerifiedTransaction> {
     Transaction(T),
 }
 
-/// 127 bits of a transaction's digest or of a barrier, and one bit that tells which. A leader looks
+/// 127 bits of a transaction's or a barrier's digest, and one bit that tells which. A leader looks
 /// up each item several times, and keys of this size keep its tables in the CPU cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ItemId(u64, u64);
@@ -38,7 +39,8 @@ impl From<TransactionId> for ItemId {
 
 impl From<Barrier> for ItemId {
     fn from(barrier: Barrier) -> Self {
-        Self::new(barrier.0, true)
+        // A leader can invert a bit that the id omits, but cannot find a second preimage.
+        Self::new(*hash_leaf(&barrier.0).0.last_chunk().expect("a hash has 32 bytes"), true)
     }
 }
 
@@ -156,5 +158,18 @@ impl Extend<(Class, Item)> for Segment {
 impl From<Vec<Transaction>> for Segment {
     fn from(transactions: Vec<Transaction>) -> Self {
         Self { transactions, ..Self::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Barrier, ItemId};
+
+    #[test]
+    fn barriers_that_differ_in_one_bit_have_different_ids() {
+        for bit_index in 0..128 {
+            let altered = Barrier((1_u128 << bit_index).to_le_bytes());
+            assert_ne!(ItemId::from(altered), ItemId::from(Barrier([0; 16])), "bit {bit_index}");
+        }
     }
 }
