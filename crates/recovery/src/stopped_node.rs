@@ -84,7 +84,7 @@ impl StoppedNode {
         let (state, head) = (self.chain.get_view(), self.chain.get_head());
         let summaries = self.chain.iter_epoch_summaries(Default::default());
         let summaries = summaries.chain(state.get_next_epoch().map(|(next, _)| &next.summary));
-        let Recovered { safety, blocks, last_commit } = self.recovered.clone();
+        let Recovered { safety, blocks, last_commit, .. } = self.recovered.clone();
         let uncovered = SafetyRecord { covered_keys: Some(Vec::new()), ..SafetyRecord::default() };
         let mut record = safety.unwrap_or(uncovered);
         let metadata = self.storage.read_recovery_metadata()?;
@@ -139,7 +139,9 @@ impl StoppedNode {
                 })?;
             }
             let blocks = plan.blocks.iter().cloned().map(JournalRecord::Block);
-            for entry in blocks.chain([JournalRecord::Safety(record.clone())]) {
+            // The plan may discard the history that raised the floor.
+            let floor = JournalRecord::ResumeFloor(Default::default());
+            for entry in blocks.chain([floor, JournalRecord::Safety(record.clone())]) {
                 self.storage.journal.append(&entry)?;
             }
             self.storage.journal.sync()?;

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{Hash, PublicKey};
 
-use crate::{Certificate, Epoch, Round, Term};
+use crate::{Certificate, Epoch, Height, Round, Term};
 
 /// What a validator has promised in one epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,4 +74,14 @@ impl SafetyRecord {
             round => (self.first_epoch.next(), round),
         }
     }
+}
+
+/// How far threshold signatures show the chain to have advanced. A validator's record may be old,
+/// so it does not resume from it before it has reached this point.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ResumeFloor {
+    /// The newest epoch whose key has endorsed a successor.
+    pub epoch: Epoch,
+    /// The height of the highest signed checkpoint.
+    pub height: Height,
 }

@@ -1,8 +1,9 @@
 //! The consensus journal: blocks, safety records and commits, in the order of their appending.
 //!
-//! It is a sequence of segments. Each begins with a copy of the newest safety record, the highest
-//! commit and the uncommitted blocks, so a segment depends on no other and pruning loses none of
-//! those. Memory holds the uncommitted blocks and about 50 bytes for each unpruned height.
+//! It is a sequence of segments. Each begins with a copy of the newest safety record, checkpoint
+//! and resume floor, the highest commit and the uncommitted blocks, so a segment depends on no other
+//! and pruning loses none of those. Memory holds the uncommitted blocks and about 50 bytes for each
+//! unpruned height.
 
 pub(crate) mod segment;
 mod state;
@@ -13,7 +14,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::{
-    Block, CommitProof, CommittedBlocks, Hash, Height, LegacySafetyRecord, SafetyRecord,
+    Block, CommitProof, CommittedBlocks, Hash, Height, LegacySafetyRecord, ResumeFloor,
+    SafetyRecord, SignedCheckpoint,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -38,6 +40,9 @@ pub enum JournalRecord {
         proof: CommitProof,
     },
     Safety(SafetyRecord),
+    /// The newest signed checkpoint of an executed block.
+    Checkpoint(SignedCheckpoint),
+    ResumeFloor(ResumeFloor),
 }
 
 /// What the journal held when it was opened. All of it is durable.
@@ -49,6 +54,10 @@ pub struct Recovered {
     pub blocks: Vec<Block>,
     /// The highest commit. Heights below it may be missing after a snapshot catch-up.
     pub last_commit: Option<(Height, CommitProof)>,
+    /// The last checkpoint appended.
+    pub checkpoint: Option<SignedCheckpoint>,
+    /// The last floor appended.
+    pub resume_floor: ResumeFloor,
 }
 
 #[derive(Clone)]

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::num::NonZero;
 
-use handoff_types::{Block, CommitProof, Epoch, Hash, Height, SafetyRecord};
+use handoff_types::{
+    Block, CommitProof, Epoch, Hash, Height, ResumeFloor, SafetyRecord, SignedCheckpoint,
+};
 
 use super::{JournalRecord, Recovered};
 
@@ -27,6 +29,8 @@ pub struct Location {
 #[derive(Default)]
 pub struct State {
     safety: Option<SafetyRecord>,
+    checkpoint: Option<SignedCheckpoint>,
+    resume_floor: Option<ResumeFloor>,
     highest_commit: Option<(Height, Hash, CommitProof)>,
     /// All in the current segment.
     uncommitted: BTreeMap<Hash, (Block, Extent)>,
@@ -46,6 +50,8 @@ impl State {
             }
             JournalRecord::LegacySafety(legacy) => self.safety = Some(legacy.into()),
             JournalRecord::Safety(safety) => self.safety = Some(safety),
+            JournalRecord::Checkpoint(checkpoint) => self.checkpoint = Some(checkpoint),
+            JournalRecord::ResumeFloor(floor) => self.resume_floor = Some(floor),
             JournalRecord::Commit { height, block_hash, proof } => {
                 let epoch = proof.certificate.target.epoch;
                 self.commit_chain(block_hash, extent);
@@ -99,7 +105,9 @@ impl State {
             .clone()
             .map(|(height, block_hash, proof)| JournalRecord::Commit { height, block_hash, proof });
         let blocks = self.list_blocks().into_iter().map(JournalRecord::Block);
-        safety.into_iter().chain(commit).chain(blocks).collect()
+        let checkpoint = self.checkpoint.clone().map(JournalRecord::Checkpoint);
+        let floor = self.resume_floor.map(JournalRecord::ResumeFloor);
+        safety.into_iter().chain(commit).chain(checkpoint).chain(floor).chain(blocks).collect()
     }
 
     pub fn get_recovered(&self) -> Recovered {
@@ -107,6 +115,8 @@ impl State {
             safety: self.safety.clone(),
             blocks: self.list_blocks(),
             last_commit: self.highest_commit.clone().map(|(height, _, proof)| (height, proof)),
+            checkpoint: self.checkpoint.clone(),
+            resume_floor: self.resume_floor.unwrap_or_default(),
         }
     }
 }
