@@ -145,6 +145,11 @@ impl History {
         self.lock_writer()?.prune_below(position.0)
     }
 
+    /// Turns the pruned positions into a gap, which backfill fetches.
+    pub fn clear_floor(&self) -> Result<(), StorageError> {
+        self.lock_writer()?.clear_floor()
+    }
+
     pub fn get_entry(&self, position: Position) -> Result<LogEntry, ReadError> {
         self.run_query(|reader| reader.read_entry(position.0))
     }
@@ -253,7 +258,7 @@ impl History {
                 Ok(page) => return Ok(Some(page)),
                 Err(ReadError::Storage(error)) => return Err(error),
                 Err(ReadError::Gap { position }) => {
-                    from = self.0.state.read().find_next_start(position.0.max(from));
+                    from = self.0.state.read().find_gap_end(position.0.max(from));
                 }
                 Err(_) => break,
             }

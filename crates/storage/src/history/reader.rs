@@ -42,6 +42,12 @@ impl State {
         next.map_or(u64::MAX, |(start, _)| *start)
     }
 
+    /// Returns the end of the damaged group with `position`, or else the next segment's start.
+    pub fn find_gap_end(&self, position: u64) -> u64 {
+        let damaged_end = self.damaged_groups.range(..=position).next_back().map(|(_, end)| *end);
+        damaged_end.filter(|end| position < *end).unwrap_or_else(|| self.find_next_start(position))
+    }
+
     /// Returns the first run of unpruned positions from `position` that one sealed segment holds.
     pub fn find_sealed_positions(&self, position: u64) -> Option<Range<u64>> {
         let position = position.max(self.floor);
@@ -287,11 +293,22 @@ impl<'a> Reader<'a> {
         if from >= size {
             return Err(ReadError::PastEnd { position: Position(from), size });
         }
-        let entries = self.read_entries(from..size, max_bytes)?;
-        let last = from + entries.len() as u64 - 1;
-        let right_siblings =
-            self.read_roots(list_siblings(last, size).filter(|leaves| leaves.start > last))?;
+        let mut entries = self.read_entries(from..size, max_bytes)?;
+        let end = from + entries.len() as u64;
+        let group_start = end >> GROUP_LEVEL << GROUP_LEVEL;
+        let right_siblings = match self.read_right_siblings(end - 1, size) {
+            // The rest of the last group may be in the next segment, and damaged there.
+            Err(ReadError::Gap { .. }) if from < group_start => {
+                entries.truncate((group_start - from) as usize);
+                self.read_right_siblings(group_start - 1, size)?
+            }
+            result => result?,
+        };
         Ok(LogPage { frontier: self.read_frontier(from)?, entries, right_siblings })
+    }
+
+    fn read_right_siblings(&mut self, position: u64, size: u64) -> Result<Vec<Hash>, ReadError> {
+        self.read_roots(list_siblings(position, size).filter(|leaves| leaves.start > position))
     }
 
     pub fn find_transaction(

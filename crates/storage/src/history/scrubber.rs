@@ -2,7 +2,10 @@
 //!
 //! Each step does a bounded amount of I/O. What it finds appears in [`History::list_gaps`].
 
+use std::ops::Range;
+
 use super::History;
+use super::segment::get_group_end;
 use crate::{ReadError, StorageError};
 
 /// The number of segments whose file length one step checks.
@@ -25,6 +28,26 @@ fn ignore_gap(result: Result<(), ReadError>) -> Result<(), StorageError> {
     match result {
         Err(ReadError::Storage(error)) => Err(error),
         _ => Ok(()),
+    }
+}
+
+impl History {
+    /// Reads the present entries among `positions` from the disk and verifies their checksums.
+    /// [`History::list_present`] then omits the damaged ones.
+    pub fn verify_entries(&self, positions: Range<u64>) -> Result<(), StorageError> {
+        for present in self.list_present() {
+            let mut position = present.start.max(positions.start);
+            while position < present.end.min(positions.end) {
+                self.verify_group(position)?;
+                let next_start = self.0.state.read().find_next_start(position);
+                position = get_group_end(position).min(next_start);
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_group(&self, position: u64) -> Result<(), StorageError> {
+        ignore_gap(self.run_query(|reader| reader.read_entry(position).map(drop)))
     }
 }
 
@@ -61,9 +84,8 @@ impl Scrubber {
                 (self.checksum_position, self.remaining_pause_steps) = (0, PAUSE_STEP_COUNT);
                 break;
             };
-            let position = positions.start;
-            ignore_gap(self.history.run_query(|reader| reader.read_entry(position).map(drop)))?;
-            self.checksum_position = super::segment::get_group_end(position).min(positions.end);
+            self.history.verify_group(positions.start)?;
+            self.checksum_position = get_group_end(positions.start).min(positions.end);
         }
         Ok(())
     }

@@ -45,10 +45,16 @@ impl Writer<'_> {
     pub fn load_segments(&mut self) -> Result<(), StorageError> {
         let floor = ignore_damage(self.volume.read_value(FLOOR_PATH, Format::Floor))?;
         self.state.write().floor = floor.flatten().unwrap_or(0);
-        let starts = self.volume.list_numbers(DIRECTORY, ENTRIES_EXTENSION)?;
+        let mut starts = self.volume.list_numbers(DIRECTORY, ENTRIES_EXTENSION)?;
+        let mut damaged_positions = Vec::new();
         for start in self.volume.list_numbers(DIRECTORY, INDEX_EXTENSION)? {
-            if starts.binary_search(&start).is_err() {
-                self.volume.remove_file(&get_index_path(start))?;
+            let next_index = starts.partition_point(|other| *other <= start);
+            let damaged_position = self.pad_entries_file(start, starts.get(next_index).copied())?;
+            damaged_positions.extend(damaged_position);
+            match (starts.binary_search(&start), damaged_position) {
+                (Ok(_), _) => {}
+                (Err(index), Some(_)) => starts.insert(index, start),
+                (Err(_), None) => self.volume.remove_file(&get_index_path(start))?,
             }
         }
         for start in starts {
@@ -67,7 +73,39 @@ impl Writer<'_> {
         while let Some(start) = self.find_sealed_last_segment() {
             self.scan_segment(start)?;
         }
-        self.remove_pruned()
+        self.remove_pruned()?;
+        damaged_positions.into_iter().try_for_each(|position| self.record_damaged_groups(position))
+    }
+
+    /// Restores the length of a missing or truncated entries file with zeros, if its index is intact
+    /// and a segment follows at `next_start`. The index then stays, because the proofs of earlier
+    /// entries require its Merkle nodes. Returns the first position of a padded file's last group.
+    fn pad_entries_file(
+        &self,
+        start: u64,
+        next_start: Option<u64>,
+    ) -> Result<Option<u64>, StorageError> {
+        let Some(index) = ignore_damage(IndexFile::open(self.volume, start))? else {
+            return Ok(None);
+        };
+        let segment = Segment { summary: index.into_summary(), open: None };
+        let summary = &segment.summary;
+        if next_start < Some(summary.positions.end)
+            || ignore_damage(summary.check_length(self.volume))?.is_some()
+        {
+            return Ok(None);
+        }
+        let Some(frontier) = ignore_damage(segment.read_first_frontier(self.volume))? else {
+            return Ok(None);
+        };
+        let (path, header) = (get_entries_path(start), Format::Entries.encode_header(&frontier));
+        let file = match self.volume.find_file(&path)? {
+            Some(file) if file.get_length()? >= header.len() as u64 => file,
+            _ => self.volume.create_file(&path, [header])?,
+        };
+        file.write_bytes(u64::from(summary.file_length) - 1, &[0])?;
+        file.sync()?;
+        Ok(Some(summary.get_group_positions(summary.positions.end - 1).start))
     }
 
     fn read_summary(&self, start: u64) -> Result<Summary, StorageError> {
@@ -157,6 +195,11 @@ impl Writer<'_> {
         match damage {
             Damage::Group(positions) => self.record_damaged_groups(positions.start),
             Damage::Segment(start) if self.state.read().segments.contains_key(&start) => {
+                let next_start = Some(self.state.read().find_next_start(start));
+                let next_start = next_start.filter(|next_start| *next_start < u64::MAX);
+                if let Some(position) = self.pad_entries_file(start, next_start)? {
+                    return self.record_damaged_groups(position);
+                }
                 tracing::warn!(start, "rebuilding the index of a history segment");
                 self.scan_segment(start)
             }
@@ -339,6 +382,14 @@ impl Writer<'_> {
             self.state.write().floor = floor;
         }
         self.remove_pruned()
+    }
+
+    pub fn clear_floor(&mut self) -> Result<(), StorageError> {
+        if self.state.read().floor > 0 {
+            self.volume.write_value(FLOOR_PATH, Format::Floor, &0u64)?;
+            self.state.write().floor = 0;
+        }
+        Ok(())
     }
 
     /// Removes the segments below the floor, except the last, which has the frontier.

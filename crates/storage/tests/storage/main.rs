@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod account_index;
+mod damaged_source;
 mod directory;
 mod fixtures;
 mod history;
