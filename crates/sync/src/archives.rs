@@ -1,38 +1,73 @@
 //! What a node that keeps its whole log confirms to the nodes that prune.
 //!
-//! Only synced entries are confirmed. Queries cause at most one sync in each [`SYNC_INTERVAL`].
+//! Only synced entries are confirmed, and only after their checksums were read from the disk.
+//! Queries cause at most one sync in each [`SYNC_INTERVAL`].
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::time::Duration;
 
 use handoff_storage::{History, StorageError};
-use handoff_types::Position;
 
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// Entries are verified in aligned batches of this length.
+const BATCH_LENGTH: u64 = 1024;
+/// One query reads at most this many entries, which are about 28 MB of transfers.
+const MAX_CONFIRMED_ENTRIES: u64 = 128 * BATCH_LENGTH;
+/// How long the verification of a batch also answers the queries of other peers.
+const VERIFICATION_LIFETIME: Duration = Duration::from_secs(3);
 
 pub struct DurableRanges {
     history: History,
     ranges: Vec<Range<u64>>,
     next_sync_at: Duration,
+    /// When the verification of each batch expires, by the batch's index.
+    verification_expiries: BTreeMap<u64, Duration>,
+}
+
+pub struct Confirmation {
+    /// The prefix of the queried positions that is durable and intact. It may be empty.
+    pub positions: Range<u64>,
+    pub read_entry_count: u64,
+}
+
+/// Returns the prefix of `positions` that one of `ranges` contains.
+fn find_covered_prefix(positions: Range<u64>, ranges: &[Range<u64>]) -> Range<u64> {
+    let range = ranges.iter().find(|range| range.contains(&positions.start));
+    positions.start..range.map_or(positions.start, |range| range.end.min(positions.end))
 }
 
 impl DurableRanges {
     pub fn new(history: History) -> Self {
-        Self { history, ranges: Vec::new(), next_sync_at: Duration::ZERO }
+        let (ranges, verification_expiries) = Default::default();
+        Self { history, ranges, next_sync_at: Duration::ZERO, verification_expiries }
     }
 
-    /// Returns the consecutive durable positions that include `position`.
-    pub fn find_range(
+    /// `queried` may come from a peer.
+    pub fn confirm_positions(
         &mut self,
-        position: Position,
+        queried: Range<u64>,
         now: Duration,
-    ) -> Result<Option<Range<u64>>, StorageError> {
+    ) -> Result<Confirmation, StorageError> {
         if now >= self.next_sync_at {
             // Entries that are appended during the sync may not be durable, so the list comes first.
             let ranges = self.history.list_present();
             self.history.sync()?;
             (self.ranges, self.next_sync_at) = (ranges, now + SYNC_INTERVAL);
+            self.verification_expiries.retain(|_, expires_at| now < *expires_at);
         }
-        Ok(self.ranges.iter().find(|range| range.contains(&position.0)).cloned())
+        let Range { start, end } = find_covered_prefix(queried, &self.ranges);
+        let end = end.clamp(start, start.saturating_add(MAX_CONFIRMED_ENTRIES));
+        let mut read_entry_count = 0;
+        for index in (start / BATCH_LENGTH..end.div_ceil(BATCH_LENGTH)).filter(|_| start < end) {
+            if let Entry::Vacant(entry) = self.verification_expiries.entry(index) {
+                self.history.verify_entries(index * BATCH_LENGTH..(index + 1) * BATCH_LENGTH)?;
+                entry.insert(now + VERIFICATION_LIFETIME);
+                read_entry_count += BATCH_LENGTH;
+            }
+        }
+        let positions = find_covered_prefix(start..end, &self.history.list_present());
+        Ok(Confirmation { positions, read_entry_count })
     }
 }

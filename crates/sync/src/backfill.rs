@@ -1,19 +1,20 @@
 //! Fetching the history that a snapshot skipped, or that corruption destroyed.
 //!
-//! Log pages are verified against this node's own log root, and blobs against the hashes in its
-//! epoch summaries. At most one page is requested in each [`PAGE_INTERVAL`]. Blobs are small, so
-//! [`MAX_BLOB_REQUESTS`] of them are requested at a time, and each one that arrives makes room.
+//! Log pages are verified against this node's own log root or that of a handoff, and blobs against
+//! the hashes in its epoch summaries. At most one page is requested in each [`PAGE_INTERVAL`]. Blobs
+//! are small, so [`MAX_BLOB_REQUESTS`] of them are requested at a time, and each one that arrives
+//! makes room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use handoff_crypto::Transcript;
-use handoff_storage::{Gap, PageError, Scrubber, Storage, StorageError};
+use handoff_storage::{Gap, LogPage, PageError, Scrubber, Storage, StorageError};
 use handoff_types::*;
 
 use crate::gap_search::GapSearch;
-use crate::message::LOG_PAGE_BYTES;
+use crate::message::{HistoryExtent, LOG_PAGE_BYTES};
 use crate::requests::{Context, Requests, SentRequest};
 use crate::synchronizer::LocalState;
 use crate::{HistoryReport, Request, Response};
@@ -94,13 +95,16 @@ impl Backfill {
         permanent.map(|(gap, _)| gap.positions.clone()).collect()
     }
 
-    /// Reports the epoch before which this node has every blob and every unpruned entry, or 0.
+    /// Reports how far this node's history extends, if it has every blob and every unpruned entry.
     pub fn build_report(
-        &self,
+        &mut self,
         local: &LocalState,
         queried_at_ms: u64,
     ) -> Result<HistoryReport, StorageError> {
+        self.scan_blobs(local)?;
         let history = &self.storage.history;
+        // A snapshot that is installed meanwhile raises the size and adds a gap, so the size comes first.
+        let extent = HistoryExtent { epoch: self.scanned_epoch, log_size: history.get_size() };
         let (first_retained, gaps) = (history.get_first_retained(), history.list_gaps()?);
         // The log of a node that joined after every peer had pruned begins at their horizon.
         let has_pruned_peers = matches!(&gaps[..], [gap] if gap.positions.start <= first_retained.0
@@ -110,9 +114,8 @@ impl Backfill {
             && self.missing_blobs.is_empty()
             && !self.has_unsynced_pages
             && (gaps.is_empty() || has_pruned_peers);
-        let epoch = if is_complete { self.scanned_epoch } else { Epoch(0) };
         let is_pruning = first_retained > Position(0) || has_pruned_peers;
-        Ok(HistoryReport { queried_at_ms, epoch, is_pruning })
+        Ok(HistoryReport { queried_at_ms, extent: is_complete.then_some(extent), is_pruning })
     }
 
     /// Looks for missing data and, unless `is_paused`, requests some. Returns when to call again.
@@ -157,6 +160,10 @@ impl Backfill {
     /// The archive stores the current epoch's blobs. Returns whether ended epochs remain.
     fn scan_blobs(&mut self, local: &LocalState) -> Result<bool, StorageError> {
         let (epoch, mut read_count) = (local.snapshot.get_view().get_epoch(), 0);
+        for key in self.storage.blobs.take_lost_keys() {
+            // The read that missed the blob may have preceded its write.
+            self.missing_blobs.extend((!self.storage.blobs.contains(key)?).then_some(key));
+        }
         let mut scanned_keys = BTreeSet::new();
         let summaries = local.snapshot.iter_epoch_summaries(self.scanned_epoch);
         for summary in summaries.take_while(|it| it.epoch < epoch).take(MAX_SCANNED_EPOCHS) {
@@ -224,11 +231,45 @@ impl Backfill {
         }
     }
 
+    /// Returns whether `page` answers `sent` and belongs to the log of `size` entries with `root`.
+    fn store_page(
+        &mut self,
+        (peer, sent): (&Peer, &SentRequest),
+        page: &LogPage,
+        (size, root): (u64, Hash),
+        local: &LocalState,
+    ) -> Result<bool, StorageError> {
+        let Request::LogPage { from, size: requested_size, is_exact } = sent.request else {
+            return Ok(false);
+        };
+        if size > requested_size || (is_exact && page.frontier.get_size() != from.0) {
+            return Ok(false);
+        }
+        let history = &self.storage.history;
+        let list_gap_ranges = || -> Result<Vec<_>, StorageError> {
+            Ok(history.list_gaps()?.into_iter().map(|gap| gap.positions).collect())
+        };
+        let previous_gaps = list_gap_ranges()?;
+        match history.insert_page(&local.view.session.chain_id, page, size, root) {
+            Err(PageError::Storage(error)) => return Err(error),
+            Err(PageError::Invalid { .. }) => return Ok(false),
+            Ok(()) => {}
+        }
+        let gaps = list_gap_ranges()?;
+        self.has_unsynced_pages |= gaps != previous_gaps;
+        if gaps.iter().any(|gap| gap.start == from.0 && previous_gaps.contains(gap)) {
+            self.record_refusal(from, peer);
+        } else if sent.response_bytes >= LOG_PAGE_BYTES / 2 {
+            self.preferred_peer = Some(sent.peer);
+        }
+        Ok(true)
+    }
+
     pub fn handle_response(
         &mut self,
         (peer, sent): (&Peer, &SentRequest),
         response: Response,
-        chain_id: &ChainId,
+        local: &LocalState,
         requests: &mut Requests,
         context: &mut Context,
     ) -> Result<(), StorageError> {
@@ -252,31 +293,19 @@ impl Backfill {
                 }
                 blob.is_some()
             }
-            (Request::LogPage { from, size, is_exact }, Response::LogPage(page)) => {
+            (Request::LogPage { size, .. }, Response::LogPage(page)) => {
                 let gap = self.requested_gap.as_ref().filter(|gap| gap.trusted_size == size);
-                let Some(gap) = gap else { return Ok(()) };
-                let start = page.frontier.get_size();
-                if is_exact && start != from.0 {
-                    false
-                } else {
-                    match self.storage.history.insert_page(chain_id, &page, size, gap.trusted_root)
-                    {
-                        Err(PageError::Storage(error)) => return Err(error),
-                        Err(PageError::Invalid { .. }) => false,
-                        Ok(()) => {
-                            let end = start + page.entries.len() as u64;
-                            self.has_unsynced_pages |= self
-                                .gaps
-                                .iter()
-                                .any(|gap| start < gap.positions.end && gap.positions.start < end);
-                            if !gap.positions.contains(&start) {
-                                self.record_refusal(from, peer);
-                            } else if sent.response_bytes >= LOG_PAGE_BYTES / 2 {
-                                self.preferred_peer = Some(sent.peer);
-                            }
-                            true
-                        }
+                let Some(root) = gap.map(|gap| gap.trusted_root) else { return Ok(()) };
+                self.store_page((peer, sent), &page, (size, root), local)?
+            }
+            (Request::LogPage { .. }, Response::HandoffLogPage { epoch, page }) => {
+                let summary = local.snapshot.get_epoch_summary(epoch);
+                match summary.and_then(|summary| summary.handoff.as_ref()) {
+                    Some(SignedHandoff { statement, .. }) => {
+                        let log = (statement.log_size, statement.log_root);
+                        self.store_page((peer, sent), &page, log, local)?
                     }
+                    None => false,
                 }
             }
             _ => false,

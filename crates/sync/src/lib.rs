@@ -20,7 +20,9 @@ mod status;
 mod synchronizer;
 mod trust;
 
-pub use message::{CatchUpRequest, HistoryReport, Message, Offer, Request, Response};
+pub use message::{
+    CatchUpRequest, HistoryExtent, HistoryReport, Message, Offer, Request, Response,
+};
 pub use pruning::{Archives, PruningPolicy};
 pub use status::{SyncStage, SyncStatus};
 pub use synchronizer::{SyncEvent, Synchronizer};

@@ -28,18 +28,31 @@ pub enum Message {
         sent_at_ms: u64,
     },
     HistoryReport(HistoryReport),
-    /// The sender would prune its entries from this position.
-    ArchiveQuery(Position),
-    /// The sender never prunes, and these positions are durable on its disk.
-    ArchiveReport(Range<u64>),
+    /// The sender would prune `positions`.
+    ArchiveQuery {
+        sent_at_ms: u64,
+        positions: Range<u64>,
+    },
+    /// The sender never prunes, and has just verified that `positions` are durable on its disk.
+    ArchiveReport {
+        queried_at_ms: u64,
+        positions: Range<u64>,
+    },
+}
+
+/// The sets and transcripts of the epochs before `epoch`, and the entries below `log_size`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HistoryExtent {
+    pub epoch: Epoch,
+    pub log_size: u64,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct HistoryReport {
     /// The `sent_at_ms` of the query, which bounds the age of this report.
     pub queried_at_ms: u64,
-    /// The sender holds every set, transcript and unpruned entry of the epochs before this one.
-    pub epoch: Epoch,
+    /// What the sender holds, apart from pruned entries. `None` while it lacks any part of it.
+    pub extent: Option<HistoryExtent>,
     /// Whether the sender's log begins at a pruning horizon, or is configured to.
     pub is_pruning: bool,
 }
@@ -84,6 +97,12 @@ pub enum Response {
     /// A chunk or a blob.
     Bytes(Vec<u8>),
     LogPage(LogPage),
+    /// A page that is proved against the log of the handoff to `epoch`, because a proof against the
+    /// requested size would cross a gap of the sender.
+    HandoffLogPage {
+        epoch: Epoch,
+        page: LogPage,
+    },
 }
 
 /// A snapshot that the sender serves, and the proof of its manifest.

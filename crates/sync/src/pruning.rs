@@ -2,8 +2,9 @@
 //!
 //! Confirmations are claims, and identities are free. So they count only from addresses that the
 //! operator has configured, or from more than 1/3 of the stake, which includes an honest validator.
+//! Unless the operator lists the archives, two nodes must confirm, so that one may lose its disk.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ use crate::requests::Context;
 
 /// Pruning counts as suspended after this many rounds of queries that confirm nothing.
 const MAX_UNCONFIRMED_ROUNDS: u32 = 5;
+/// The default number of nodes that must hold an entry before another node deletes it.
+pub const MIN_COPY_COUNT: usize = 2;
 
 #[derive(Clone, Debug)]
 pub struct PruningPolicy {
@@ -25,10 +28,16 @@ pub struct PruningPolicy {
 /// Who must hold an entry before this node deletes it. Each string is the `host:port` of a seed.
 #[derive(Clone, Debug)]
 pub enum Archives {
-    /// Any one of these seeds, or validators with more than 1/3 of the stake.
+    /// Two of these seeds, or two or more seeds and validators that have more than 1/3 of the stake.
     SeedsOrValidators(Vec<String>),
     /// Every one of these nodes. An empty list is the operator's choice to keep no archive.
     Listed(Vec<String>),
+}
+
+/// A node that holds the queried entries up to `end`.
+struct Holder {
+    peer: Peer,
+    end: u64,
 }
 
 pub struct Pruner {
@@ -38,8 +47,11 @@ pub struct Pruner {
     target_position: u64,
     /// The lowest position that this node held at the last round of queries.
     queried_position: u64,
-    /// For each recipient of that round, the end of the entries that it holds from that position.
-    confirmed_ends: BTreeMap<PublicKey, u64>,
+    queried_at: Duration,
+    /// The recipients of that round that have not confirmed any entry.
+    unconfirmed_recipients: BTreeSet<PublicKey>,
+    /// The other recipients. A node appears once, however many identities and addresses it has.
+    holders: Vec<Holder>,
     unconfirmed_round_count: u32,
     next_round_at: Duration,
     /// Why pruning is suspended.
@@ -53,7 +65,9 @@ impl Pruner {
             history,
             target_position: 0,
             queried_position: 0,
-            confirmed_ends: BTreeMap::new(),
+            queried_at: Duration::ZERO,
+            unconfirmed_recipients: BTreeSet::new(),
+            holders: Vec::new(),
             unconfirmed_round_count: 0,
             next_round_at: Duration::ZERO,
             error: None,
@@ -65,13 +79,14 @@ impl Pruner {
         self.target_position = log_size.saturating_sub(self.policy.retained_log_entries);
     }
 
-    pub fn record_report(&mut self, peer: &Peer, positions: Range<u64>) {
-        for identity in peer.get_identities() {
-            if let Some(end) = self.confirmed_ends.get_mut(identity)
-                && positions.contains(&self.queried_position)
-            {
-                *end = positions.end;
-            }
+    pub fn record_report(&mut self, peer: &Peer, queried_at_ms: u64, positions: Range<u64>) {
+        let (identities, recipients) = (peer.get_identities(), &mut self.unconfirmed_recipients);
+        if queried_at_ms == self.queried_at.as_millis() as u64
+            && positions.contains(&self.queried_position)
+            && identities.iter().any(|identity| recipients.contains(identity))
+        {
+            recipients.retain(|identity| !identities.contains(identity));
+            self.holders.push(Holder { peer: peer.clone(), end: positions.end });
         }
     }
 
@@ -82,6 +97,10 @@ impl Pruner {
             return Ok(());
         }
         self.next_round_at = now + context.get_query_interval();
+        self.holders.retain(|holder| {
+            now < self.queried_at + context.get_report_lifetime()
+                && context.transport.is_connected(&holder.peer.get_identity())
+        });
         // A gap at the start of the log needs no confirmation, since no entry is deleted with it.
         let first_held = self.find_first_held_position();
         let is_covered = self.queried_position <= first_held;
@@ -95,7 +114,7 @@ impl Pruner {
             if is_unconfirmed { self.unconfirmed_round_count.saturating_add(1) } else { 0 };
         self.error = (self.unconfirmed_round_count > MAX_UNCONFIRMED_ROUNDS)
             .then(|| self.describe_suspension(position, context));
-        self.confirmed_ends.clear();
+        (self.holders, self.unconfirmed_recipients) = Default::default();
         if !is_complete {
             self.send_queries(context);
         }
@@ -115,38 +134,50 @@ impl Pruner {
         };
         recipients.extend(addresses.iter().filter_map(|seed| context.transport.find_seed(seed)));
         self.queried_position = self.find_first_held_position();
-        self.confirmed_ends = recipients.iter().map(|identity| (*identity, 0)).collect();
-        let query = Message::ArchiveQuery(Position(self.queried_position));
+        self.queried_at = context.now.monotonic;
+        self.unconfirmed_recipients = recipients.iter().copied().collect();
+        let query = Message::ArchiveQuery {
+            sent_at_ms: self.queried_at.as_millis() as u64,
+            positions: self.queried_position..self.target_position,
+        };
         context.transport.send(&recipients, Channel::Sync, query.to_bytes());
     }
 
     fn get_confirmed_end(&self, identity: Option<PublicKey>) -> u64 {
-        identity.and_then(|identity| self.confirmed_ends.get(&identity).copied()).unwrap_or(0)
+        let find_holder = |identity| {
+            self.holders.iter().find(|holder| holder.peer.get_identities().contains(&identity))
+        };
+        identity.and_then(find_holder).map_or(0, |holder| holder.end)
     }
 
     fn compute_confirmed_end(&self, context: &Context) -> u64 {
-        let get_end = |seed: &String| self.get_confirmed_end(context.transport.find_seed(seed));
+        let find_seed = |address: &String| context.transport.find_seed(address);
         match &self.policy.archives {
-            Archives::Listed(addresses) => addresses.iter().map(get_end).fold(u64::MAX, u64::min),
-            Archives::SeedsOrValidators(seeds) => {
-                let validator_end = self.compute_validator_end(context.validators);
-                seeds.iter().map(get_end).fold(validator_end, u64::max)
+            Archives::Listed(addresses) => (addresses.iter())
+                .map(|address| self.get_confirmed_end(find_seed(address)))
+                .fold(u64::MAX, u64::min),
+            Archives::SeedsOrValidators(addresses) => {
+                let seeds: Vec<_> = addresses.iter().filter_map(find_seed).collect();
+                let ends: BTreeSet<_> = self.holders.iter().map(|holder| holder.end).collect();
+                let is_confirmed =
+                    |end: &u64| self.has_enough_copies(*end, &seeds, context.validators);
+                ends.into_iter().rfind(is_confirmed).unwrap_or(0)
             }
         }
     }
 
-    /// Returns the highest end that more than 1/3 of the stake has confirmed.
-    fn compute_validator_end(&self, validators: &ValidatorSet) -> u64 {
-        let mut ends: Vec<_> = (validators.get_members().iter())
-            .map(|member| (self.get_confirmed_end(Some(member.keys.identity_key)), member.stake.0))
-            .collect();
-        ends.sort_unstable();
-        let mut missing_stake = validators.get_required_stake(Threshold::OneThird);
-        let decisive = ends.into_iter().rev().find(|(_, stake)| {
-            missing_stake = missing_stake.saturating_sub(u128::from(*stake));
-            missing_stake == 0
-        });
-        decisive.map_or(0, |(end, _)| end)
+    /// Whether the holders of the entries up to `end` satisfy [`Archives::SeedsOrValidators`].
+    fn has_enough_copies(&self, end: u64, seeds: &[PublicKey], validators: &ValidatorSet) -> bool {
+        let holders = self.holders.iter().filter(|holder| holder.end >= end);
+        let nodes: Vec<_> = holders.map(|holder| holder.peer.get_identities()).collect();
+        let seed_nodes = nodes.iter().filter(|node| seeds.iter().any(|seed| node.contains(seed)));
+        let identities = nodes.iter().copied().flatten();
+        let members: BTreeSet<_> =
+            identities.filter_map(|identity| validators.find_identity(identity)).collect();
+        let has_honest_validator =
+            validators.sum_stake(members) >= validators.get_required_stake(Threshold::OneThird);
+        seed_nodes.count() >= MIN_COPY_COUNT
+            || (has_honest_validator && nodes.len() >= MIN_COPY_COUNT)
     }
 
     fn describe_suspension(&self, position: u64, context: &Context) -> String {
@@ -158,8 +189,12 @@ impl Pruner {
                 });
                 format!("these archives have not confirmed them: {}", addresses.join(", "))
             }
-            Archives::SeedsOrValidators(_) => "no archive has confirmed them: list the archives'                  addresses in `archives`, or set `archives = []` to give the entries up"
-                .into(),
+            Archives::SeedsOrValidators(_) => {
+                "neither two seeds nor two or more nodes with over 1/3 of the stake have confirmed \
+                 them: list the archives' addresses in `archives`, or set `archives = []` to give \
+                 the entries up"
+                    .into()
+            }
         };
         let count = self.target_position - position;
         format!(

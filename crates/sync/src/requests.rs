@@ -44,6 +44,11 @@ impl Context<'_> {
         Duration::from_millis(20) * self.validators.get_members().len().max(50) as u32
     }
 
+    /// How long after its query a peer's report of its history counts.
+    pub fn get_report_lifetime(&self) -> Duration {
+        3 * self.get_query_interval()
+    }
+
     fn get_budget_key(&self, peer: &PublicKey) -> BudgetKey {
         self.validators.find_identity(peer).map(|_| *peer)
     }

@@ -1,7 +1,7 @@
 //! Deciding when a node that has left the set may delete its disk.
 //!
 //! Reports are claims. More than 2/3 of the current stake includes more than 1/3 that is honest.
-//! A node that restarts does not know when it left, so it requires the history up to its restart.
+//! A node outside the set keeps following the chain, so the history that it requires keeps growing.
 //!
 //! A node that prunes has declared old entries disposable, so it also counts validators that prune.
 //! A node that keeps the whole log may have the last copy, so it does not.
@@ -14,14 +14,13 @@ use std::time::Duration;
 
 use handoff_types::*;
 
+use crate::message::HistoryExtent;
+use crate::pruning::MIN_COPY_COUNT;
 use crate::requests::Context;
 use crate::synchronizer::LocalState;
 use crate::{HistoryReport, Message, SyncStage, SyncStatus};
 
-/// A report expires this many query intervals after its query.
-const REPORT_LIFETIME_INTERVALS: u32 = 3;
-
-/// How much of the log before a leaver's epoch a validator holds.
+/// How much of a leaver's log a validator holds.
 struct Holding {
     /// Whether it holds only the entries from a pruning horizon.
     is_pruning: bool,
@@ -31,34 +30,45 @@ struct Holding {
 #[derive(Default)]
 pub struct Retirement {
     pub is_pruning: bool,
-    /// The first epoch that this node saw while it was in neither the current nor the next set.
-    required_epoch: Option<Epoch>,
-    /// The identity keys of the validators that hold the history before `required_epoch`.
+    /// What this node held at its last two queries, oldest first. Reports must cover the older one,
+    /// because a validator may execute the newest blocks slightly later than this node.
+    own_extents: Option<[HistoryExtent; 2]>,
+    /// The identity keys of the validators that hold this node's history.
     holders: BTreeMap<PublicKey, Holding>,
     next_query_at: Duration,
 }
 
 impl Retirement {
-    /// Sums the stake of the holders whose holding is sufficient, or of those whose holding is not.
-    fn sum_holder_stake(&self, is_sufficient: bool, validators: &ValidatorSet) -> u128 {
+    /// Yields the holders whose holding is sufficient, or those whose holding is not.
+    fn iter_holders(
+        &self,
+        is_sufficient: bool,
+        validators: &ValidatorSet,
+    ) -> impl Iterator<Item = ValidatorIndex> {
         let holders = (self.holders.iter())
-            .filter(|(_, holding)| (self.is_pruning || !holding.is_pruning) == is_sufficient);
-        validators.sum_stake(holders.filter_map(|(identity, _)| validators.find_identity(identity)))
+            .filter(move |(_, holding)| (self.is_pruning || !holding.is_pruning) == is_sufficient);
+        holders.filter_map(|(identity, _)| validators.find_identity(identity))
+    }
+
+    fn sum_holder_stake(&self, is_sufficient: bool, validators: &ValidatorSet) -> u128 {
+        validators.sum_stake(self.iter_holders(is_sufficient, validators))
     }
 
     /// Discards the reports that are no longer current, and periodically asks for new ones.
-    pub fn query_validators(&mut self, local: &LocalState, context: &mut Context) {
+    /// `log_size` is the size of this node's history.
+    pub fn query_validators(&mut self, local: &LocalState, log_size: u64, context: &mut Context) {
         let now = context.now.monotonic;
         if local.is_member() {
             *self = Self { is_pruning: self.is_pruning, ..Self::default() };
             return;
         }
-        self.required_epoch.get_or_insert(local.view.get_epoch());
         self.holders.retain(|identity, holding| {
             now < holding.expires_at && context.transport.is_connected(identity)
         });
         if now >= self.next_query_at {
             self.next_query_at = now + context.get_query_interval();
+            let extent = HistoryExtent { epoch: local.view.get_epoch(), log_size };
+            self.own_extents = Some([self.own_extents.map_or(extent, |[_, last]| last), extent]);
             let recipients: Vec<_> = context.validators.iter_identities().collect();
             let query = Message::HistoryQuery { sent_at_ms: now.as_millis() as u64 };
             context.transport.send(&recipients, Channel::Sync, query.to_bytes());
@@ -68,9 +78,12 @@ impl Retirement {
     pub fn record_report(&mut self, peer: &Peer, report: HistoryReport, context: &Context) {
         let Some(index) = context.validators.find_peer(peer) else { return };
         let identity = context.validators[index].keys.identity_key;
-        if self.required_epoch.is_some_and(|required_epoch| report.epoch >= required_epoch) {
+        if let (Some(actual), Some([required, _])) = (report.extent, self.own_extents)
+            && actual.epoch >= required.epoch
+            && actual.log_size >= required.log_size
+        {
             let queried_at = Duration::from_millis(report.queried_at_ms).min(context.now.monotonic);
-            let expires_at = queried_at + REPORT_LIFETIME_INTERVALS * context.get_query_interval();
+            let expires_at = queried_at + context.get_report_lifetime();
             self.holders.insert(identity, Holding { is_pruning: report.is_pruning, expires_at });
         } else {
             self.holders.remove(&identity);
@@ -83,7 +96,9 @@ impl Retirement {
         status.history_stake = Amount(self.sum_holder_stake(true, validators));
         status.history_stake_required = Amount(required_stake);
         status.is_safe_to_remove = status.stage == SyncStage::Idle
-            && status.history_stake >= status.history_stake_required;
+            && status.history_stake >= status.history_stake_required
+            && self.iter_holders(true, validators).count()
+                >= MIN_COPY_COUNT.min(validators.get_members().len());
         let expiries = self.holders.values().map(|holding| holding.expires_at);
         status.removal_expires_at = expiries.min().filter(|_| status.is_safe_to_remove);
         let (pruned_stake, total_stake) =

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use handoff_chain::Snapshot;
-use handoff_storage::{SPLIT_PAGE_BYTES, Storage, StorageError};
+use handoff_storage::{LogPage, SPLIT_PAGE_BYTES, Storage, StorageError};
 use handoff_types::*;
 
 use crate::budget::Budgets;
@@ -68,6 +68,24 @@ impl Server {
         is_admitted
     }
 
+    fn charge_bytes(&mut self, peer: &Peer, byte_count: usize, local: &LocalState, now: Duration) {
+        // A single peer gets the whole rate. Many leave half of it to the commit path.
+        let share_count = 2 * self.budgets.count_active_budgets() as u32 - 1;
+        let cost = TIME_PER_BYTE * byte_count as u32 * share_count;
+        self.budgets.charge_cost(local.find_budget_key(peer.get_identities()), cost, now);
+    }
+
+    /// Charges an admitted query for the `entry_count` entries that it read.
+    pub fn charge_entries(
+        &mut self,
+        peer: &Peer,
+        entry_count: u64,
+        local: &LocalState,
+        now: Duration,
+    ) {
+        self.charge_bytes(peer, (entry_count * TRANSACTION_BYTES) as usize, local, now);
+    }
+
     pub fn answer_request(
         &mut self,
         peer: &Peer,
@@ -76,11 +94,12 @@ impl Server {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         let now = context.now.monotonic;
-        let key = local.find_budget_key(peer.get_identities());
+        let is_validator = local.find_budget_key(peer.get_identities()).is_some();
         let is_admitted = self.admit_request(peer, local, now);
         let response = match is_admitted {
             true => {
-                self.build_response(request, key.is_some(), now)?.unwrap_or(Response::Unavailable)
+                let response = self.build_response(request, is_validator, local, now)?;
+                response.unwrap_or(Response::Unavailable)
             }
             false => Response::Busy,
         };
@@ -88,13 +107,7 @@ impl Server {
         if is_admitted {
             // The search for a log page may read a whole page and return nothing.
             let read_bytes = if let Request::LogPage { .. } = request { LOG_PAGE_BYTES } else { 0 };
-            // A single peer gets the whole rate. Many leave half of it to the commit path.
-            let share_count = 2 * self.budgets.count_active_budgets() as u32 - 1;
-            self.budgets.charge_cost(
-                key,
-                TIME_PER_BYTE * message.len().max(read_bytes) as u32 * share_count,
-                now,
-            );
+            self.charge_bytes(peer, message.len().max(read_bytes), local, now);
         }
         context.transport.send(&[peer.get_identity()], Channel::Sync, message);
         Ok(())
@@ -104,6 +117,7 @@ impl Server {
         &mut self,
         request: Request,
         is_validator: bool,
+        local: &LocalState,
         now: Duration,
     ) -> Result<Option<Response>, StorageError> {
         let Storage { history, blobs, .. } = &self.storage;
@@ -127,13 +141,41 @@ impl Server {
                 None
             }
             Request::LogPage { from, size, is_exact } => {
-                // The page also starts later if the proof of `from` needs entries of a later gap.
-                let page = history.read_page(from, size, LOG_PAGE_BYTES)?;
-                page.filter(|page| !is_exact || page.frontier.get_size() == from.0)
-                    .map(Response::LogPage)
+                self.build_log_page(from, size, is_exact, &local.snapshot)?
             }
             Request::Blob(key) => blobs.get(key)?.map(Response::Bytes),
         })
+    }
+
+    fn build_log_page(
+        &self,
+        from: Position,
+        size: u64,
+        is_exact: bool,
+        snapshot: &Snapshot,
+    ) -> Result<Option<Response>, StorageError> {
+        let history = &self.storage.history;
+        let is_requested = |page: &LogPage| !is_exact || page.frontier.get_size() == from.0;
+        let page = history.read_page(from, size, LOG_PAGE_BYTES)?;
+        // That page skips the entries whose proof crosses a gap. A handoff before the gap proves them.
+        let skipped = from.0..page.as_ref().map_or(size, |page| page.frontier.get_size());
+        let anchor = history.list_present().into_iter().find_map(|present| {
+            let start = Some(present.start.max(from.0))
+                .filter(|start| skipped.contains(start) && present.contains(start))?;
+            let summaries = snapshot.iter_epoch_summaries(Epoch(1));
+            let statement = (summaries.filter_map(|summary| summary.handoff.as_ref()))
+                .map(|handoff| &handoff.statement)
+                .take_while(|statement| statement.log_size <= present.end.min(size))
+                .last()?;
+            (start < statement.log_size).then_some((Position(start), statement))
+        });
+        if let Some((start, statement)) = anchor
+            && let Some(page) = history.read_page(start, statement.log_size, LOG_PAGE_BYTES)?
+            && is_requested(&page)
+        {
+            return Ok(Some(Response::HandoffLogPage { epoch: statement.epoch, page }));
+        }
+        Ok(page.filter(is_requested).map(Response::LogPage))
     }
 
     fn build_catch_up(&self, request: &CatchUpRequest) -> Result<Option<Response>, StorageError> {

@@ -9,7 +9,7 @@ use handoff_signer::Keyring;
 use handoff_storage::{Storage, StorageError};
 use handoff_types::*;
 
-use crate::archives::DurableRanges;
+use crate::archives::{Confirmation, DurableRanges};
 use crate::backfill::Backfill;
 use crate::budget::BudgetKey;
 use crate::catch_up::CatchUp;
@@ -191,11 +191,10 @@ impl Synchronizer {
                 self.catch_up.handle_response(&sent, response, local, requests, context);
                 return Ok(());
             }
-            let chain_id = &local.view.session.chain_id;
             return self.backfill.handle_response(
                 (peer, &sent),
                 response,
-                chain_id,
+                local,
                 requests,
                 context,
             );
@@ -204,7 +203,7 @@ impl Synchronizer {
             Ok(Message::Request { id, request }) => {
                 self.server.answer_request(peer, (id, request), local, context)?;
             }
-            Ok(Message::HistoryQuery { .. } | Message::ArchiveQuery(_))
+            Ok(Message::HistoryQuery { .. } | Message::ArchiveQuery { .. })
                 if !self.server.admit_request(peer, local, now.monotonic) => {}
             Ok(Message::HistoryQuery { sent_at_ms }) => {
                 let mut report = self.backfill.build_report(local, sent_at_ms)?;
@@ -215,17 +214,18 @@ impl Synchronizer {
             Ok(Message::HistoryReport(report)) => {
                 self.retirement.record_report(peer, report, context);
             }
-            Ok(Message::ArchiveQuery(position)) => {
-                if let LogRole::Archive(durable) = &mut self.log_role
-                    && let Some(positions) = durable.find_range(position, now.monotonic)?
-                {
-                    let bytes = Message::ArchiveReport(positions).to_bytes();
-                    transport.send(&[peer.get_identity()], Channel::Sync, bytes);
+            Ok(Message::ArchiveQuery { sent_at_ms, positions }) => {
+                if let LogRole::Archive(durable) = &mut self.log_role {
+                    let Confirmation { positions, read_entry_count } =
+                        durable.confirm_positions(positions, now.monotonic)?;
+                    self.server.charge_entries(peer, read_entry_count, local, now.monotonic);
+                    let report = Message::ArchiveReport { queried_at_ms: sent_at_ms, positions };
+                    transport.send(&[peer.get_identity()], Channel::Sync, report.to_bytes());
                 }
             }
-            Ok(Message::ArchiveReport(positions)) => {
+            Ok(Message::ArchiveReport { queried_at_ms, positions }) => {
                 if let LogRole::Pruning(pruner) = &mut self.log_role {
-                    pruner.record_report(peer, positions);
+                    pruner.record_report(peer, queried_at_ms, positions);
                 }
             }
             Ok(Message::Response { .. }) => {}
@@ -252,7 +252,7 @@ impl Synchronizer {
         let catch_up_deadline = self.catch_up.advance_state(local, requests, context);
         let is_paused = self.catch_up.is_fetching_snapshot();
         let backfill_deadline = self.backfill.run_pass(is_paused, local, requests, context)?;
-        self.retirement.query_validators(local, context);
+        self.retirement.query_validators(local, self.server.storage.history.get_size(), context);
         if let LogRole::Pruning(pruner) = &mut self.log_role {
             pruner.run_round(context)?;
         }

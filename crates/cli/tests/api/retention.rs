@@ -34,12 +34,13 @@ async fn restart_with_pruning(local: &LocalNode) -> Result<()> {
         .map(drop)
 }
 
-/// Stops node 3, the only archive, while the others commit positions 300 to 599 and two handoffs.
+/// Stops node 3, an archive, while the others commit positions 300 to 599 and two handoffs.
 async fn run_archive_outage(
+    pruning_count: usize,
     list_archives: impl Fn(&str) -> Option<Vec<String>>,
 ) -> Result<Cluster> {
     let cluster = Cluster::create(SHORT_EPOCH_MS, |_| {})?;
-    for local in &cluster.nodes[..3] {
+    for local in &cluster.nodes[..pruning_count] {
         enable_pruning(local, list_archives(&cluster.nodes[3].node.peer_address))?;
     }
     cluster.local.start_nodes(TIMEOUT).await?;
@@ -75,20 +76,20 @@ async fn assert_pruning_waits(cluster: &Cluster, expected_cause: &str) -> Result
 
 #[tokio::test(flavor = "multi_thread")]
 async fn pruning_waits_for_a_stopped_archive_by_default() -> Result<()> {
-    let cluster = run_archive_outage(|_| None).await?;
-    assert_pruning_waits(&cluster, "no archive has confirmed them").await
+    let cluster = run_archive_outage(2, |_| None).await?;
+    assert_pruning_waits(&cluster, "neither two seeds nor").await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn pruning_waits_for_a_listed_archive_and_names_it() -> Result<()> {
-    let cluster = run_archive_outage(|address| Some(vec![address.into()])).await?;
+    let cluster = run_archive_outage(3, |address| Some(vec![address.into()])).await?;
     let cause = format!("have not confirmed them: {}", cluster.nodes[3].node.peer_address);
     assert_pruning_waits(&cluster, &cause).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn entries_that_every_peer_has_pruned_are_reported_as_a_permanent_gap() -> Result<()> {
-    let cluster = run_archive_outage(|_| Some(Vec::new())).await?;
+    let cluster = run_archive_outage(3, |_| Some(Vec::new())).await?;
     for index in 0..3 {
         wait_for_status(cluster.get_node(index), |status| status.oldest_position.0 == 590).await?;
     }

@@ -169,3 +169,61 @@ fn validators_that_prune_release_a_leaver_that_prunes_and_not_an_archive() {
     let status = cluster.nodes[0].synchronizer.get_status();
     assert_eq!((status.is_safe_to_remove, status.removal_error), (true, None));
 }
+
+#[test]
+fn a_node_that_never_validated_keeps_its_disk_while_the_validators_lack_its_entries() {
+    for (epoch_count, has_gap) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut cluster = Cluster::new(1, 20);
+        cluster.run_for(100);
+        cluster.commit_transfers(40);
+        cluster.run_epochs(epoch_count);
+        cluster.run_for(5000);
+        assert!(cluster.is_client_current() && cluster.get_client_status().is_safe_to_remove);
+        cluster.fault = Box::new(|_, _| None);
+        for index in 0..CLIENT {
+            cluster.nodes[index] = cluster.create_node(index, None);
+            if has_gap {
+                let history = &cluster.nodes[index].storage.history;
+                history.skip_to(cluster.chain.ledger.get_frontier()).unwrap();
+            }
+        }
+        cluster.run_for(1100);
+        let status = cluster.get_client_status();
+        assert_eq!((status.is_safe_to_remove, status.history_stake), (false, Amount(0)));
+    }
+}
+
+#[test]
+fn entries_before_a_gap_of_the_only_archive_are_verified_by_a_handoff() {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.run_epochs(3);
+    cluster.fault =
+        Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
+    cluster.run_until(1000, Cluster::is_client_current);
+    for node in &cluster.nodes[..3] {
+        node.storage.history.prune_below(Position(120)).unwrap();
+    }
+    // The archive executes the 80 entries of two epochs, and then installs a snapshot.
+    let mut archive = cluster.create_node(3, None);
+    let history = &archive.storage.history;
+    for (_, executed) in cluster.chain.history.iter().take_while(|_| history.get_size() < 80) {
+        history.append(&executed.entries, &executed.ids, &executed.leaf_hashes).unwrap();
+    }
+    history.skip_to(cluster.chain.ledger.get_frontier()).unwrap();
+    archive.synchronizer.update_snapshot(cluster.chain.ledger.take_snapshot());
+    (cluster.nodes[3], cluster.fault) = (archive, build_mutation_fault(0, 1));
+    cluster.run_until(30_000, |cluster| cluster.get_client_status().count_lost_entries() > 0);
+    assert_eq!(cluster.get_client_status().count_lost_entries(), 40);
+}
+
+#[test]
+fn a_blob_that_is_damaged_after_its_scan_is_fetched_again() {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.run_epochs(3);
+    cluster.run_for(3000);
+    let key = cluster.chain.ledger.iter_epoch_summaries(Epoch(1)).next().unwrap().transcript_hash;
+    cluster.nodes[0].disk.edit_file(&format!("blobs/{key}"), |bytes| bytes[100] ^= 1);
+    let has_blob = |cluster: &Cluster| cluster.nodes[0].storage.blobs.contains(key).unwrap();
+    assert!(!has_blob(&cluster));
+    cluster.run_until(3000, has_blob);
+}

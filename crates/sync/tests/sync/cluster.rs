@@ -49,6 +49,7 @@ impl Transport for MockTransport {
 pub struct Node {
     pub synchronizer: Synchronizer,
     pub storage: Storage,
+    pub disk: MemoryDisk,
     pub ledger: Chain,
     pub transport: MockTransport,
 }
@@ -120,8 +121,8 @@ impl Cluster {
     /// A node with an empty disk.
     pub fn create_node(&self, index: usize, trusted_hash: Option<Hash>) -> Node {
         let genesis = &self.chain.genesis;
-        let (storage, _) =
-            Storage::open(Arc::new(MemoryDisk::with_segment_bytes(1 << 16))).unwrap();
+        let disk = MemoryDisk::with_segment_bytes(1 << 16);
+        let (storage, _) = Storage::open(Arc::new(disk.clone())).unwrap();
         let ledger = Chain::from_genesis::<Ledger>(genesis, &self.chain.balances).unwrap();
         let synchronizer = Synchronizer::new(
             genesis,
@@ -134,7 +135,7 @@ impl Cluster {
         let mut peers = self.identities.clone();
         peers.remove(index);
         let transport = MockTransport { peers, round_trip: self.round_trip, sent: Vec::new() };
-        Node { synchronizer, storage, ledger, transport }
+        Node { synchronizer, storage, disk, ledger, transport }
     }
 
     /// Gives the servers the chain's new blocks, and a signature for the newest checkpoint.

@@ -1,9 +1,14 @@
 use handoff_sync::{Archives, Response};
+use handoff_types::{Action, Position};
 
 use crate::cluster::{CLIENT, Cluster, build_mutation_fault};
 
 fn get_first_retained(cluster: &Cluster) -> u64 {
     cluster.nodes[0].storage.history.get_first_retained().0
+}
+
+fn list_seeds(indices: &[usize]) -> Archives {
+    Archives::SeedsOrValidators(indices.iter().map(usize::to_string).collect())
 }
 
 #[test]
@@ -26,12 +31,14 @@ fn a_node_prunes_only_what_every_listed_archive_holds() {
 
 /// The client holds the whole log, but has no stake.
 #[test]
-fn a_confirmation_counts_from_a_seed_or_from_more_than_a_third_of_stake() {
-    let list_seeds = |index: usize| Archives::SeedsOrValidators(vec![index.to_string()]);
+fn the_default_requires_two_seeds_or_two_nodes_with_more_than_a_third_of_stake() {
     for (pruning_count, archives, expected) in [
-        (2, list_seeds(1), 110),
-        (3, list_seeds(1), 0),
-        (4, list_seeds(CLIENT), 110),
+        (2, list_seeds(&[1]), 110),
+        (3, list_seeds(&[1]), 0),
+        (3, list_seeds(&[3]), 0),
+        (3, list_seeds(&[3, CLIENT]), 110),
+        (4, list_seeds(&[CLIENT]), 0),
+        (4, list_seeds(&[CLIENT, CLIENT]), 0),
         (4, Archives::Listed(Vec::new()), 110),
     ] {
         let mut cluster = Cluster::new(1, 20);
@@ -41,5 +48,43 @@ fn a_confirmation_counts_from_a_seed_or_from_more_than_a_third_of_stake() {
         assert_eq!(get_first_retained(&cluster), expected, "{pruning_count} with {archives:?}");
         let error = cluster.nodes[0].synchronizer.get_status().pruning_error;
         assert_eq!(error.is_some(), expected == 0);
+    }
+}
+
+#[test]
+fn one_validator_with_half_of_the_stake_permits_no_pruning() {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.chain.commit_action(3, Action::SetStake { stake: handoff_types::Stake(300) });
+    cluster.run_epochs(3);
+    assert_eq!(cluster.chain.ledger.get_view().get_validators().get_total_stake(), 600);
+    (0..3).for_each(|index| cluster.enable_pruning(index, list_seeds(&[3])));
+    cluster.run_for(10_000);
+    assert_eq!(get_first_retained(&cluster), 0);
+}
+
+#[test]
+fn an_archive_repairs_unnoticed_damage_before_it_confirms_the_entries() {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.run_epochs(3);
+    cluster.nodes[CLIENT].transport.peers.clear();
+    cluster.nodes[3].disk.edit_file(&format!("history/{:020}.entries", 0), |bytes| bytes[500] ^= 1);
+    (0..3).for_each(|index| cluster.enable_pruning(index, Archives::Listed(vec!["3".into()])));
+    cluster.run_until(15_000, |cluster| get_first_retained(cluster) == 110);
+    let entries = cluster.nodes[3].storage.history.read_entries(Position(0), usize::MAX);
+    assert_eq!(entries.unwrap().len(), 120);
+}
+
+#[test]
+fn a_confirmation_from_before_a_pause_permits_no_pruning() {
+    // The pause begins while the confirmation is in transit, or after it has arrived.
+    for pause_start_ms in [15, 100] {
+        let mut cluster = Cluster::new(1, 20);
+        cluster.run_epochs(3);
+        cluster.enable_pruning(0, Archives::Listed(vec!["1".into()]));
+        cluster.run_for(pause_start_ms);
+        cluster.elapsed += std::time::Duration::from_secs(60);
+        cluster.nodes[1] = cluster.create_node(1, None);
+        cluster.run_for(5000);
+        assert_eq!(get_first_retained(&cluster), 0, "pause at {pause_start_ms} ms");
     }
 }
