@@ -3,18 +3,20 @@
 //! One provider that answers correctly is enough for progress. A provider that fails or sends an
 //! invalid proof is skipped. Two valid proofs that conflict stop the client, with evidence.
 //! The client relies on a checkpoint only after a proof that it shares one log with the trusted one.
+//! Only proofs whose signatures this client has verified are returned or compared.
 
+use std::cmp::Reverse;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use handoff_api::{ErrorCode, MAX_PAGE_SIZE};
+use handoff_api::{ApiError, ErrorCode, MAX_PAGE_SIZE};
 use handoff_types::{
     AccountId, BalanceProof, DecodeError, Epoch, Hash, Position, Receipt, SignedCheckpoint,
     SignedHandoff,
 };
 use handoff_verifier::{
-    Evidence, TrustedState, VerifyError, get_consistency_sizes, verify_consistency,
+    Evidence, HandoffHistory, TrustedState, VerifyError, get_consistency_sizes, verify_consistency,
 };
 
 use crate::{ClientError, NodeClient, get_unix_time_ms};
@@ -46,15 +48,63 @@ pub enum LightClientError {
 
 type Result<T> = std::result::Result<T, LightClientError>;
 
-/// What one provider has proved: the handoffs from the trusted state to a checkpoint.
-struct Update {
+/// What one provider has proved. The proofs remain comparable even if a later step fails.
+struct Update<'a> {
+    provider: &'a NodeClient,
+    /// They are consecutive, and begin after the trusted state's latest epoch.
     handoffs: Vec<SignedHandoff>,
-    checkpoint: SignedCheckpoint,
+    checkpoint: Option<SignedCheckpoint>,
     state: TrustedState,
+}
+
+/// A response that is valid only with its checkpoint.
+trait Proof {
+    /// Whether the caller relies on the checkpoint even if it does not advance the trusted state.
+    const IS_RETURNED: bool = true;
+
+    fn get_checkpoint(&self) -> &SignedCheckpoint;
+
+    /// `state` has verified the checkpoint.
+    fn verify_content(&self, state: &TrustedState) -> Result<()>;
+}
+
+impl Proof for SignedCheckpoint {
+    const IS_RETURNED: bool = false;
+
+    fn get_checkpoint(&self) -> &SignedCheckpoint {
+        self
+    }
+
+    fn verify_content(&self, _: &TrustedState) -> Result<()> {
+        Ok(())
+    }
+}
+
+impl Proof for Receipt {
+    fn get_checkpoint(&self) -> &SignedCheckpoint {
+        &self.checkpoint
+    }
+
+    fn verify_content(&self, state: &TrustedState) -> Result<()> {
+        Ok(state.verify_receipt(self, get_unix_time_ms()).map(drop)?)
+    }
+}
+
+impl Proof for BalanceProof {
+    fn get_checkpoint(&self) -> &SignedCheckpoint {
+        &self.checkpoint
+    }
+
+    fn verify_content(&self, state: &TrustedState) -> Result<()> {
+        Ok(state.verify_balance(self, get_unix_time_ms()).map(drop)?)
+    }
 }
 
 pub struct LightClient {
     state: TrustedState,
+    history: HandoffHistory,
+    /// Once it is set, every call fails with it.
+    conflict: Option<Evidence>,
     providers: Vec<NodeClient>,
 }
 
@@ -67,52 +117,55 @@ pub(crate) async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Se
 }
 
 /// Fetches one page of the handoffs from epoch `from` to epoch `last`. It is never empty.
+///
+/// The epochs are consecutive, because the verifier skips a known epoch without verifying it.
 async fn fetch_page(provider: &NodeClient, from: Epoch, last: Epoch) -> Result<Vec<SignedHandoff>> {
     let limit = last.0.saturating_sub(from.0).saturating_add(1).min(MAX_PAGE_SIZE as u64) as usize;
     let mut page = provider.get_handoffs(from, limit, Duration::from_secs(1)).await?.decode()?;
     page.truncate(limit);
-    match page.first().map(|handoff| handoff.statement.epoch) {
-        Some(actual) if actual == from => Ok(page),
-        Some(actual) => Err(VerifyError::EpochGap { expected: from, actual }.into()),
-        None => {
-            let latest_epoch = Epoch(from.0.saturating_sub(1));
-            Err(VerifyError::UnknownKey { epoch: last, latest_epoch }.into())
+    if page.is_empty() {
+        return Err(create_stale_error(provider, format!("lacks the handoff to epoch {from}")));
+    }
+    for (handoff, expected) in page.iter().zip((from.0..).map(Epoch)) {
+        let actual = handoff.statement.epoch;
+        if actual != expected {
+            return Err(VerifyError::EpochGap { expected, actual }.into());
         }
+    }
+    Ok(page)
+}
+
+/// An honest provider may be behind, so this error is retryable and is no failed verification.
+fn create_stale_error(provider: &NodeClient, cause: String) -> LightClientError {
+    let message = format!("{} {cause}", provider.get_url());
+    ClientError::from(ApiError::new(ErrorCode::Stale, message)).into()
+}
+
+impl Update<'_> {
+    /// Verifies each page before it requests the next, so a provider cannot send an endless chain.
+    async fn advance_to_checkpoint(&mut self, signed: &SignedCheckpoint) -> Result<()> {
+        let epoch = signed.checkpoint.epoch;
+        while self.state.get_latest().epoch < epoch {
+            let page =
+                fetch_page(self.provider, self.state.get_latest().epoch.next(), epoch).await?;
+            let (state, handoffs) = (self.state.clone(), page.clone());
+            let verify =
+                move || state.verify_handoffs(&handoffs, get_unix_time_ms(), get_thread_count());
+            self.state = run_blocking(verify).await?;
+            self.handoffs.extend(page);
+        }
+        self.state = self.state.verify_checkpoint(signed, get_unix_time_ms())?;
+        self.checkpoint = Some(signed.clone());
+        Ok(())
     }
 }
 
-/// Verifies each page before it requests the next, so a provider cannot send an endless chain.
-async fn fetch_update(
-    provider: &NodeClient,
-    trusted: &TrustedState,
-    checkpoint: SignedCheckpoint,
-) -> Result<Update> {
-    let (mut state, mut handoffs) = (trusted.clone(), Vec::new());
-    let epoch = checkpoint.checkpoint.epoch;
-    while state.get_latest().epoch < epoch {
-        let page = fetch_page(provider, state.get_latest().epoch.next(), epoch).await?;
-        handoffs.extend_from_slice(&page);
-        let verify = move || state.verify_handoffs(&page, get_unix_time_ms(), get_thread_count());
-        state = run_blocking(verify).await?;
-    }
-    match state.verify_checkpoint(&checkpoint, get_unix_time_ms()) {
-        Ok(state) => Ok(Update { handoffs, checkpoint, state }),
-        Err(error) => {
-            let known = trusted.checkpoint.as_ref();
-            let evidence = known.and_then(|known| Evidence::from_checkpoints(known, &checkpoint));
-            let evidence = evidence.filter(|evidence| evidence.verify(trusted, &[]).is_ok());
-            Err(evidence.map_or(error.into(), LightClientError::Conflict))
-        }
-    }
-}
-
-/// Verifies that the logs of the trusted checkpoint and of the verified `signed` do not diverge.
+/// Verifies that the logs of two verified checkpoints do not diverge.
 async fn check_log(
     provider: &NodeClient,
-    trusted: &TrustedState,
+    known: &SignedCheckpoint,
     signed: &SignedCheckpoint,
 ) -> Result<()> {
-    let Some(known) = &trusted.checkpoint else { return Ok(()) };
     let sizes = get_consistency_sizes(&known.checkpoint, &signed.checkpoint);
     let Some((old_size, new_size)) = sizes else { return Ok(()) };
     let proof = match provider.get_consistency_proof(old_size, new_size).await {
@@ -130,12 +183,25 @@ async fn check_log(
 fn find_conflict(first: &Update, second: &Update) -> Option<Evidence> {
     let mut pairs = first.handoffs.iter().zip(&second.handoffs);
     let evidence = pairs.find_map(|(first, second)| Evidence::from_handoffs(first, second));
-    evidence.or_else(|| Evidence::from_checkpoints(&first.checkpoint, &second.checkpoint))
+    evidence.or_else(|| {
+        Evidence::from_checkpoints(first.checkpoint.as_ref()?, second.checkpoint.as_ref()?)
+    })
 }
 
 impl LightClient {
     pub fn new(state: TrustedState, providers: Vec<NodeClient>) -> Self {
-        Self { state, providers }
+        Self { state, history: HandoffHistory::default(), conflict: None, providers }
+    }
+
+    /// Restores a saved [`LightClient::get_history`]. Handoffs that do not lead to the state are ignored.
+    #[must_use]
+    pub fn with_history(self, history: HandoffHistory) -> Self {
+        Self { history, ..self }
+    }
+
+    /// Returns the handoffs to save with the state. They prove a fork before the state's epoch.
+    pub fn get_history(&self) -> &HandoffHistory {
+        &self.history
     }
 
     /// Returns the state to save. It changes only when a call succeeds.
@@ -147,35 +213,22 @@ impl LightClient {
     ///
     /// Returns the handoffs verified on the way. Call it periodically to follow the chain.
     pub async fn update_state(&mut self) -> Result<Vec<SignedHandoff>> {
-        let results = join_all(self.providers.iter().map(|provider| async {
-            let checkpoint = provider.get_checkpoint().await?.decode()?;
-            let update = fetch_update(provider, &self.state, checkpoint).await?;
-            // A provider that lags changes nothing, and cannot prove anything about a longer log.
-            if update.state != self.state {
-                check_log(provider, &self.state, &update.checkpoint).await?;
-            }
-            Ok(update)
-        }));
-        let update = select_update(results.await)?;
-        self.state = update.state;
-        Ok(update.handoffs)
+        let fetch_proof =
+            |provider: NodeClient| async move { Ok(provider.get_checkpoint().await?.decode()?) };
+        Ok(self.adopt_highest(fetch_proof).await?.0)
     }
 
     /// Returns a verified receipt of the entry at `position`, after comparing all providers'.
     pub async fn fetch_receipt(&mut self, position: Position) -> Result<Receipt> {
-        let results = join_all(self.providers.iter().map(|provider| async {
+        let fetch_proof = |provider: NodeClient| async move {
             let receipt = provider.get_receipt(position).await?.decode()?;
             let (expected, actual) = (position, receipt.entry.position);
             if actual != expected {
                 return Err(LightClientError::WrongPosition { expected, actual });
             }
-            let update = fetch_update(provider, &self.state, receipt.checkpoint.clone()).await?;
-            update.state.verify_receipt(&receipt, get_unix_time_ms())?;
-            check_log(provider, &self.state, &update.checkpoint).await?;
-            Ok((update, receipt))
-        }));
-        let results = results.await;
-        self.adopt_highest(results)
+            Ok(receipt)
+        };
+        Ok(self.adopt_highest(fetch_proof).await?.1)
     }
 
     /// Returns the verified balance of `account` at the highest checkpoint that a provider proves.
@@ -187,7 +240,7 @@ impl LightClient {
         account: &AccountId,
         min_position: Option<Position>,
     ) -> Result<BalanceProof> {
-        let results = join_all(self.providers.iter().map(|provider| async {
+        let fetch_proof = |provider: NodeClient| async move {
             let proof = provider.get_balance_proof(account, min_position).await?.decode()?;
             let (expected, actual) = (*account, proof.account);
             if actual != expected {
@@ -197,32 +250,166 @@ impl LightClient {
             if let Some(min_position) = min_position.filter(|position| position.0 >= log_size) {
                 return Err(LightClientError::OldCheckpoint { min_position, log_size });
             }
-            let update = fetch_update(provider, &self.state, proof.checkpoint.clone()).await?;
-            update.state.verify_balance(&proof, get_unix_time_ms())?;
-            check_log(provider, &self.state, &update.checkpoint).await?;
-            Ok((update, proof))
-        }));
-        let results = results.await;
-        self.adopt_highest(results)
+            Ok(proof)
+        };
+        Ok(self.adopt_highest(fetch_proof).await?.1)
     }
 
-    /// Advances to the highest update, and returns the proof that came with it.
-    fn adopt_highest<T>(&mut self, results: Vec<Result<(Update, T)>>) -> Result<T> {
-        let mut proofs = Vec::new();
-        let updates = results.into_iter().map(|result| {
-            result.map(|(update, proof)| {
-                proofs.push((update.checkpoint.clone(), proof));
-                update
-            })
+    fn check_conflict(&self) -> Result<()> {
+        self.conflict.clone().map_or(Ok(()), |evidence| Err(LightClientError::Conflict(evidence)))
+    }
+
+    /// Advances to the highest valid proof, and returns it with the handoffs that lead to it.
+    async fn adopt_highest<T: Proof, F: Future<Output = Result<T>>>(
+        &mut self,
+        fetch_proof: impl Fn(NodeClient) -> F,
+    ) -> Result<(Vec<SignedHandoff>, T)> {
+        self.check_conflict()?;
+        self.history.retain_trusted(&self.state, get_unix_time_ms());
+        let results = join_all(
+            (self.providers.iter())
+                .map(|provider| self.fetch_update(provider, fetch_proof(provider.clone()))),
+        );
+        match self.select_update(results.await).await {
+            Ok((Update { handoffs, state, .. }, proof)) => {
+                self.history.append_handoffs(&self.state, &handoffs);
+                self.state = state;
+                Ok((handoffs, proof))
+            }
+            Err(error) => {
+                if let LightClientError::Conflict(evidence) = &error {
+                    self.conflict = Some(evidence.clone());
+                }
+                Err(error)
+            }
+        }
+    }
+
+    async fn fetch_update<'a, T: Proof>(
+        &self,
+        provider: &'a NodeClient,
+        request: impl Future<Output = Result<T>>,
+    ) -> (Update<'a>, Result<T>) {
+        let state = self.state.clone();
+        let mut update = Update { provider, handoffs: Vec::new(), checkpoint: None, state };
+        let verification = async {
+            let proof = request.await?;
+            let signed = proof.get_checkpoint();
+            if let Err(error) = update.advance_to_checkpoint(signed).await {
+                return Err(self.diagnose_failure(provider, signed, error).await);
+            }
+            proof.verify_content(&update.state)?;
+            // A provider that lags changes nothing, and cannot prove anything about a longer log.
+            if let Some(known) = &self.state.checkpoint
+                && (T::IS_RETURNED || update.state != self.state)
+            {
+                check_log(provider, known, signed).await?;
+            }
+            Ok(proof)
+        };
+        let result = verification.await;
+        (update, result)
+    }
+
+    /// Distinguishes a fork and a lagging provider from an invalid proof, after `signed` was refused.
+    async fn diagnose_failure(
+        &self,
+        provider: &NodeClient,
+        signed: &SignedCheckpoint,
+        error: LightClientError,
+    ) -> LightClientError {
+        let LightClientError::Verify(cause) = error else { return error };
+        let known = self.state.checkpoint.as_ref();
+        let evidence = match cause {
+            VerifyError::TrustExpired { .. } => None,
+            // The verifier returns this error only for a valid signature.
+            VerifyError::ConflictingCheckpoint { .. } => {
+                known.and_then(|known| Evidence::from_checkpoints(known, signed))
+            }
+            _ => (self.fetch_handoff_conflict(provider).await)
+                .or_else(|| self.history.find_checkpoint_conflict(known?, signed)),
+        };
+        match (evidence, cause) {
+            (Some(evidence), _) => LightClientError::Conflict(evidence),
+            (None, VerifyError::RetiredKey { epoch, current_epoch }) => create_stale_error(
+                provider,
+                format!("has a checkpoint of epoch {epoch}, expected at least {current_epoch}"),
+            ),
+            (None, cause) => cause.into(),
+        }
+    }
+
+    async fn fetch_handoff_conflict(&self, provider: &NodeClient) -> Option<Evidence> {
+        let epochs = self.history.get_epoch_range()?;
+        let page = fetch_page(provider, *epochs.start(), *epochs.end()).await.ok()?;
+        self.history.find_handoff_conflict(&page)
+    }
+
+    /// Returns a conflict if there is one, else the highest valid update, else a provider's error.
+    async fn select_update<'a, T>(
+        &self,
+        mut results: Vec<(Update<'a>, Result<T>)>,
+    ) -> Result<(Update<'a>, T)> {
+        for (index, (update, result)) in results.iter().enumerate() {
+            let evidence = match result {
+                Err(LightClientError::Conflict(evidence)) => Some(evidence.clone()),
+                _ => results[..index].iter().find_map(|(other, _)| find_conflict(other, update)),
+            };
+            if let Some(evidence) = evidence {
+                return Err(LightClientError::Conflict(evidence));
+            }
+        }
+        results.sort_by_key(|(update, _)| {
+            Reverse(update.checkpoint.as_ref().map(|signed| signed.checkpoint.height))
         });
-        let update = select_update(updates.collect())?;
-        self.state = update.state;
-        let selected = proofs.into_iter().find(|(checkpoint, _)| *checkpoint == update.checkpoint);
-        Ok(selected.expect("each update came with a proof").1)
+        // No two checkpoints conflict, so they are sorted by log size, and equal sizes have equal roots.
+        let mut checkpoints: Vec<_> =
+            results.iter().filter_map(|(update, _)| update.checkpoint.clone()).collect();
+        checkpoints.dedup_by_key(|signed| signed.checkpoint.log_size);
+        let mut errors = Vec::new();
+        for (update, result) in results {
+            match (self.check_shorter_logs(&update, &checkpoints).await, result) {
+                (Err(conflict @ LightClientError::Conflict(_)), _) => return Err(conflict),
+                (_, Err(error)) | (Err(error), _) => errors.push(error),
+                (Ok(()), Ok(proof)) => return Ok((update, proof)),
+            }
+        }
+        Err(select_error(errors).unwrap_or(LightClientError::NoProviders))
+    }
+
+    /// Verifies that the log of `update` extends the shorter logs among the verified `checkpoints`.
+    ///
+    /// A missing proof is tolerated where an honest provider may have pruned it. Otherwise anyone
+    /// could block all updates by replaying an old checkpoint.
+    async fn check_shorter_logs(
+        &self,
+        update: &Update<'_>,
+        checkpoints: &[SignedCheckpoint],
+    ) -> Result<()> {
+        let Some(longer) = &update.checkpoint else { return Ok(()) };
+        let get_log_size = |signed: &SignedCheckpoint| signed.checkpoint.log_size;
+        let trusted_size = self.state.checkpoint.as_ref().map_or(0, get_log_size);
+        let mut checks = Vec::new();
+        for shorter in checkpoints {
+            if get_log_size(shorter) >= get_log_size(longer) {
+                continue;
+            }
+            checks.push(async move {
+                check_log(update.provider, shorter, longer).await.err().filter(
+                    |error| match error {
+                        LightClientError::Conflict(_) => true,
+                        LightClientError::PrunedLog { .. } if trusted_size == 0 => false,
+                        _ => get_log_size(shorter) > trusted_size,
+                    },
+                )
+            });
+        }
+        select_error(join_all(checks).await.into_iter().flatten()).map_or(Ok(()), Err)
     }
 
     /// Starts a new trusting period: see [`TrustedState::restore_trust`].
     pub async fn restore_trust(&mut self, trusted_hash: Hash) -> Result<()> {
+        self.check_conflict()?;
         let mut result = Err(LightClientError::NoProviders);
         for provider in &self.providers {
             result = self.find_trusted_statement(provider, trusted_hash).await;
@@ -230,7 +417,8 @@ impl LightClient {
                 break;
             }
         }
-        result.map(|state| self.state = state)
+        // The trusted hash selects one history, so a fork before it is no longer a conflict.
+        result.map(|state| (self.state, self.history) = (state, HandoffHistory::default()))
     }
 
     async fn find_trusted_statement(
@@ -255,20 +443,15 @@ impl LightClient {
     }
 }
 
-/// Returns a conflict if there is one, else the highest update, else a provider's error.
-fn select_update(results: Vec<Result<Update>>) -> Result<Update> {
-    let (mut updates, mut error) = (Vec::new(), LightClientError::NoProviders);
-    for result in results {
-        match result {
-            Ok(update) => match updates.iter().find_map(|other| find_conflict(other, &update)) {
-                Some(evidence) => return Err(LightClientError::Conflict(evidence)),
-                None => updates.push(update),
-            },
-            Err(conflict @ LightClientError::Conflict(_)) => return Err(conflict),
-            // An expired trusting period explains more than an unreachable provider.
-            Err(_) if matches!(error, LightClientError::Verify(_)) => {}
-            Err(other) => error = other,
-        }
-    }
-    updates.into_iter().max_by_key(|update| update.checkpoint.checkpoint.height).ok_or(error)
+/// Returns the most informative error. An unavailable provider may have what another has pruned.
+fn select_error(errors: impl IntoIterator<Item = LightClientError>) -> Option<LightClientError> {
+    errors.into_iter().max_by_key(|error| match error {
+        LightClientError::Conflict(_) => 6,
+        LightClientError::Verify(VerifyError::TrustExpired { .. }) => 5,
+        LightClientError::Verify(_) => 4,
+        LightClientError::Request(error) if error.get_code() == Some(ErrorCode::NotFound) => 3,
+        LightClientError::Request(error) if error.is_retryable() => 2,
+        LightClientError::PrunedLog { .. } => 1,
+        _ => 0,
+    })
 }

@@ -1,5 +1,9 @@
 //! The light client against mock providers that serve real signatures.
 
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::Uri;
 use axum::routing::get;
 use axum::{Json, Router};
 use handoff_api::{BalanceProofInfo, CheckpointInfo, ConsistencyProof, Handoff, HandoffPage};
@@ -7,12 +11,15 @@ use handoff_client::{LightClient, LightClientError, NodeClient, get_unix_time_ms
 use handoff_ledger::prove_balance;
 use handoff_ledger::testing::{TestChain, build_parameters, derive_account};
 use handoff_types::*;
-use handoff_verifier::{TrustedState, VerifyError};
+use handoff_verifier::{Evidence, HandoffHistory, TrustedState, VerifyError};
+use parking_lot::Mutex;
 
 /// What a provider serves.
 #[derive(Clone)]
 struct Proofs {
     handoffs: Vec<SignedHandoff>,
+    /// It replaces `handoffs` in the page from epoch 1.
+    first_page: Option<Vec<SignedHandoff>>,
     checkpoint: SignedCheckpoint,
     /// It is served for every account.
     balance: BalanceProofInfo,
@@ -35,25 +42,84 @@ fn build_chain() -> (TestChain, TrustedState, Proofs) {
     let account = derive_account(0);
     let (balance, path) = prove_balance(&chain.ledger, &account).expect("the account exists");
     let balance = BalanceProof { account, balance, path, checkpoint: checkpoint.clone() }.into();
-    (chain, state, Proofs { handoffs, checkpoint, balance, consistency_proof: Vec::new() })
+    let (first_page, consistency_proof) = Default::default();
+    (chain, state, Proofs { handoffs, first_page, checkpoint, balance, consistency_proof })
+}
+
+fn append_epochs(chain: &mut TestChain, proofs: &mut Proofs, epoch_count: usize) {
+    (0..epoch_count).for_each(|_| chain.finish_epoch());
+    let summaries = chain.ledger.iter_epoch_summaries(Epoch(1));
+    proofs.handoffs = summaries.filter_map(|summary| summary.handoff.clone()).collect();
+    proofs.checkpoint = chain.sign_checkpoint(chain.ledger.compute_checkpoint());
+}
+
+type SharedProofs = Arc<Mutex<Proofs>>;
+
+async fn serve_handoffs(State(proofs): State<SharedProofs>, uri: Uri) -> Json<HandoffPage> {
+    let from = uri.query().and_then(|query| query.strip_prefix("from=")?.split('&').next());
+    let from: usize = from.and_then(|text| text.parse().ok()).expect("the query has `from`");
+    let proofs = proofs.lock();
+    let handoffs = proofs.first_page.as_ref().filter(|_| from == 1).unwrap_or(&proofs.handoffs);
+    Json(HandoffPage { handoffs: handoffs.iter().skip(from - 1).map(Handoff::from).collect() })
+}
+
+/// The provider serves the present content of the returned [`SharedProofs`].
+async fn start_provider(proofs: &Proofs) -> (NodeClient, SharedProofs) {
+    let proofs = Arc::new(Mutex::new(proofs.clone()));
+    let serve_balance = async |proofs: State<SharedProofs>| Json(proofs.lock().balance.clone());
+    let serve_consistency_proof = async |proofs: State<SharedProofs>| {
+        Json(ConsistencyProof { proof: proofs.lock().consistency_proof.clone() })
+    };
+    let serve_checkpoint =
+        async |proofs: State<SharedProofs>| Json(CheckpointInfo::from(&proofs.lock().checkpoint));
+    let router = Router::new()
+        .route("/v1/handoffs", get(serve_handoffs))
+        .route("/v1/accounts/{id}/proof", get(serve_balance))
+        .route("/v1/consistency-proof", get(serve_consistency_proof))
+        .route("/v1/checkpoint", get(serve_checkpoint))
+        .with_state(proofs.clone());
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
+    let url = format!("http://{}", listener.local_addr().expect("the socket is bound"));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    (NodeClient::new(&url).expect("the URL is valid"), proofs)
 }
 
 async fn start_client(state: &TrustedState, providers: &[&Proofs]) -> LightClient {
     let mut clients = Vec::new();
-    for Proofs { handoffs, checkpoint, balance, consistency_proof } in providers {
-        let consistency = ConsistencyProof { proof: consistency_proof.clone() };
-        let page = HandoffPage { handoffs: handoffs.iter().map(Handoff::from).collect() };
-        let router = Router::new()
-            .route("/v1/handoffs", get(Json(page)))
-            .route("/v1/accounts/{id}/proof", get(Json(balance.clone())))
-            .route("/v1/consistency-proof", get(Json(consistency)))
-            .route("/v1/checkpoint", get(Json(CheckpointInfo::from(checkpoint))));
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
-        let url = format!("http://{}", listener.local_addr().expect("the socket is bound"));
-        clients.push(NodeClient::new(&url).expect("the URL is valid"));
-        tokio::spawn(axum::serve(listener, router).into_future());
+    for proofs in providers {
+        clients.push(start_provider(proofs).await.0);
     }
     LightClient::new(state.clone(), clients)
+}
+
+/// Replaces the handoff at `index` by another one with a valid signature.
+fn fork_handoff(chain: &TestChain, proofs: &Proofs, index: usize) -> Proofs {
+    let mut fork = proofs.clone();
+    let SignedHandoff { statement, signature } = &mut fork.handoffs[index];
+    statement.validator_set_hash = Hash::default();
+    *signature = chain.sign_message(Epoch(index as u64), &statement.encode_message());
+    fork
+}
+
+/// Replaces the checkpoint by one with a valid signature.
+fn fork_checkpoint(
+    chain: &TestChain,
+    proofs: &Proofs,
+    change_checkpoint: impl FnOnce(&mut Checkpoint),
+) -> Proofs {
+    let mut checkpoint = proofs.checkpoint.checkpoint.clone();
+    change_checkpoint(&mut checkpoint);
+    Proofs { checkpoint: chain.sign_checkpoint(checkpoint), ..proofs.clone() }
+}
+
+async fn expect_conflict(client: &mut LightClient) -> Evidence {
+    let expected_state = client.get_state().clone();
+    let result = client.update_state().await.map(drop);
+    let Err(LightClientError::Conflict(evidence)) = result else {
+        panic!("update_state returned {result:?}, expected a conflict");
+    };
+    assert_eq!(client.get_state(), &expected_state);
+    evidence
 }
 
 #[tokio::test]
@@ -171,7 +237,136 @@ async fn a_longer_log_is_accepted_only_with_a_proof_that_it_extends_the_trusted_
         (evidence.verify(&genesis_state, &base.handoffs), client.get_state()),
         (Ok(()), &state)
     );
-    let mut client = start_client(&state, &[&fork_with_false_proof, &honest]).await;
+    expect_conflict(&mut start_client(&state, &[&fork_with_false_proof, &honest]).await).await;
+    let honest_log_with_false_proof = build_provider([first, second], [other_first, second]);
+    let mut client = start_client(&state, &[&honest_log_with_false_proof, &honest]).await;
     client.update_state().await.expect("one provider is honest");
     assert_eq!(client.get_state().checkpoint, Some(honest.checkpoint));
+}
+
+#[tokio::test]
+async fn an_unsigned_handoff_of_an_earlier_epoch_is_neither_returned_nor_evidence() {
+    let (mut chain, state, mut honest) = build_chain();
+    append_epochs(&mut chain, &mut honest, 2);
+    let [first, second] = [1, 2].map(|byte| {
+        let mut page = honest.handoffs.clone();
+        page[3] = page[0].clone();
+        page[3].statement.validator_set_hash = Hash([byte; 32]);
+        Proofs { first_page: Some(page), ..honest.clone() }
+    });
+    let result = start_client(&state, &[&first]).await.update_state().await.map(drop);
+    assert!(matches!(result, Err(LightClientError::Verify(VerifyError::EpochGap { .. }))));
+    let result = start_client(&state, &[&first, &second, &honest]).await.update_state().await;
+    assert_eq!(result.expect("one provider is honest"), honest.handoffs);
+}
+
+#[tokio::test]
+async fn a_fork_with_a_repeated_handoff_is_not_adopted() {
+    let (chain, state, honest) = build_chain();
+    let fork = fork_handoff(&chain, &honest, 1);
+    let mut fork = fork_checkpoint(&chain, &fork, |checkpoint| checkpoint.height.0 += 1);
+    fork.first_page = Some(vec![honest.handoffs[0].clone(); 2]);
+    let result = start_client(&state, &[&honest, &fork]).await.update_state().await;
+    assert_eq!(result.expect("one provider is honest"), honest.handoffs);
+}
+
+#[tokio::test]
+async fn a_valid_handoff_is_compared_even_if_its_provider_fails_afterwards() {
+    let (chain, state, honest) = build_chain();
+    let mut fork = fork_handoff(&chain, &honest, 1);
+    fork.checkpoint.checkpoint.height.0 += 1;
+    let evidence = expect_conflict(&mut start_client(&state, &[&honest, &fork]).await).await;
+    assert_eq!(evidence.verify(&state, &honest.handoffs), Ok(()));
+}
+
+#[tokio::test]
+async fn the_longest_log_must_extend_the_logs_of_the_other_providers() {
+    let (chain, state, base) = build_chain();
+    let [first, other_first, second] = [1, 2, 3].map(|byte| merkle::hash_leaf(&[byte]));
+    let build_provider = |log_size, log_root, proof: &[Hash]| Proofs {
+        consistency_proof: proof.into(),
+        ..fork_checkpoint(&chain, &base, |checkpoint| {
+            checkpoint.height = Height(log_size);
+            (checkpoint.log_size, checkpoint.log_root) = (log_size, log_root);
+        })
+    };
+    let shorter = build_provider(1, first, &[]);
+    let extension = build_provider(2, merkle::hash_node(&first, &second), &[first, second]);
+    let fork_root = merkle::hash_node(&other_first, &second);
+    let fork = build_provider(2, fork_root, &[other_first, second]);
+    let evidence = expect_conflict(&mut start_client(&state, &[&shorter, &fork]).await).await;
+    assert_eq!(evidence.verify(&state, &base.handoffs), Ok(()));
+
+    let mut client = start_client(&state, &[&fork]).await;
+    client.update_state().await.expect("no provider contradicts the fork");
+    expect_conflict(&mut start_client(client.get_state(), &[&shorter, &fork]).await).await;
+
+    let fork_without_proof = build_provider(2, fork_root, &[]);
+    for (longer, expected) in [(&extension, &extension), (&fork_without_proof, &shorter)] {
+        let mut client = start_client(&state, &[longer, &shorter]).await;
+        client.update_state().await.expect("no conflict is proved");
+        assert_eq!(client.get_state().checkpoint.as_ref(), Some(&expected.checkpoint));
+    }
+}
+
+#[tokio::test]
+async fn a_shorter_log_in_a_later_epoch_yields_evidence_and_stops_the_client() {
+    let (chain, state, restored) = build_chain();
+    let lost = fork_checkpoint(&chain, &restored, |checkpoint| {
+        (checkpoint.epoch, checkpoint.height, checkpoint.log_size) = (Epoch(1), Height(1), 5);
+    });
+    let (provider, proofs) = start_provider(&lost).await;
+    let mut client = LightClient::new(state.clone(), vec![provider]);
+    client.update_state().await.expect("the checkpoint is valid");
+    *proofs.lock() = restored.clone();
+    let evidence = expect_conflict(&mut client).await;
+    assert_eq!(evidence.verify(&state, &restored.handoffs), Ok(()));
+    *proofs.lock() = lost;
+    assert_eq!(expect_conflict(&mut client).await, evidence);
+}
+
+#[tokio::test]
+async fn a_retired_key_yields_evidence_only_with_a_valid_conflicting_signature() {
+    let (mut chain, state, lagging) = build_chain();
+    let mut current = lagging.clone();
+    append_epochs(&mut chain, &mut current, 2);
+    let other_handoff = fork_handoff(&chain, &lagging, 0);
+    let higher_checkpoint = fork_checkpoint(&chain, &lagging, |fork| fork.height = Height(1000));
+    let mut unsigned = lagging.clone();
+    unsigned.handoffs[0].statement.validator_set_hash = Hash::default();
+    unsigned.checkpoint.checkpoint.height = Height(1000);
+    for fork in [other_handoff, higher_checkpoint] {
+        let (provider, proofs) = start_provider(&current).await;
+        let mut client = LightClient::new(state.clone(), vec![provider]);
+        client.update_state().await.expect("the proofs are valid");
+        for outdated in [&lagging, &unsigned] {
+            *proofs.lock() = outdated.clone();
+            let result = client.update_state().await;
+            assert!(
+                matches!(&result, Err(LightClientError::Request(error)) if error.is_retryable()),
+                "{result:?}"
+            );
+        }
+        *proofs.lock() = fork;
+        assert_eq!(expect_conflict(&mut client).await.verify(&state, &current.handoffs), Ok(()));
+    }
+}
+
+#[tokio::test]
+async fn a_saved_history_proves_a_fork_only_within_the_trusting_period() {
+    let (chain, genesis_state, honest) = build_chain();
+    let mut client = start_client(&genesis_state, &[&honest]).await;
+    client.update_state().await.expect("the proofs are valid");
+    let json = serde_json::to_string(client.get_history()).expect("a history is serializable");
+    let mut history: HandoffHistory = serde_json::from_str(&json).expect("the JSON is valid");
+    let (state, mut fork) = (client.get_state(), fork_handoff(&chain, &honest, 0));
+    fork.checkpoint.checkpoint.height.0 += 1;
+    let mut restarted = start_client(state, &[&fork]).await.with_history(history.clone());
+    assert_eq!(expect_conflict(&mut restarted).await.verify(&genesis_state, &[]), Ok(()));
+
+    let expiry_ms = honest.handoffs[0].statement.timestamp_ms + state.trusting_period_ms;
+    history.retain_trusted(state, expiry_ms);
+    assert_eq!(history.get_epoch_range(), Some(Epoch(2)..=Epoch(2)));
+    history.retain_trusted(&genesis_state, expiry_ms);
+    assert_eq!(history.get_epoch_range(), None);
 }

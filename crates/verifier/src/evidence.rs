@@ -16,7 +16,7 @@ use crate::{FormatVersion, TrustedState, VerifyError, verify_consistency};
 pub enum Conflict {
     /// Two different statements that enter one epoch.
     Handoffs(Box<[SignedHandoff; 2]>),
-    /// Two checkpoints of one epoch that are not on one chain.
+    /// Two checkpoints of any epochs that are not on one chain.
     Checkpoints(Box<[SignedCheckpoint; 2]>),
     /// Two checkpoints of any epochs, and the proof that the longer log has another prefix.
     Logs(Box<[SignedCheckpoint; 2]>, Vec<Hash>),
@@ -68,8 +68,9 @@ impl Evidence {
     pub fn get_signer_epoch(&self) -> Epoch {
         match &self.conflict {
             Conflict::Handoffs(pair) => Epoch(pair[0].statement.epoch.0.saturating_sub(1)),
-            Conflict::Checkpoints(pair) => pair[0].checkpoint.epoch,
-            Conflict::Logs(pair, _) => pair[0].checkpoint.epoch.min(pair[1].checkpoint.epoch),
+            Conflict::Checkpoints(pair) | Conflict::Logs(pair, _) => {
+                pair[0].checkpoint.epoch.min(pair[1].checkpoint.epoch)
+            }
         }
     }
 
@@ -81,7 +82,7 @@ impl Evidence {
             }
             Conflict::Checkpoints(pair) => {
                 let [first, second] = pair.each_ref().map(|signed| &signed.checkpoint);
-                first.epoch == second.epoch && are_checkpoints_in_conflict(first, second)
+                are_checkpoints_in_conflict(first, second)
             }
             Conflict::Logs(pair, proof) => {
                 let result = verify_consistency(&pair[0].checkpoint, &pair[1].checkpoint, proof);
@@ -129,6 +130,15 @@ impl Display for Evidence {
             return write!(
                 formatter,
                 "{error}: the chain was restored from a backup, or a key is compromised"
+            );
+        }
+        if let Conflict::Checkpoints(pair) = &self.conflict
+            && let [first, second] = pair.each_ref().map(|signed| signed.checkpoint.epoch)
+            && first != second
+        {
+            return write!(
+                formatter,
+                "the keys of epochs {first} and {second} signed conflicting checkpoints"
             );
         }
         write!(

@@ -8,11 +8,13 @@ mod balance;
 mod consistency;
 mod error;
 mod evidence;
+mod history;
 mod state;
 
 pub use consistency::{get_consistency_sizes, verify_consistency};
 pub use error::VerifyError;
 pub use evidence::{Conflict, Evidence};
+pub use history::HandoffHistory;
 pub use state::{MAX_CLOCK_DRIFT_MS, TrustedEpoch, TrustedState};
 
 use serde::{Deserialize, Serialize};

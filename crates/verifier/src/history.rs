@@ -1,0 +1,91 @@
+//! The recent handoffs that a light client has verified, with the keys that signed them.
+//!
+//! A [`TrustedState`] has no retired key, so it cannot distinguish a fork before its epoch from
+//! unsigned data. These records can. They only prove conflicts, and never make a proof acceptable.
+
+use std::ops::RangeInclusive;
+
+use handoff_types::{Epoch, EpochKey, GroupKey, SignedCheckpoint, SignedHandoff, hex_encoded};
+use serde::{Deserialize, Serialize};
+
+use crate::{Evidence, FormatVersion, TrustedState};
+
+const MAX_RECORD_COUNT: usize = 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HandoffRecord {
+    signer_key: GroupKey,
+    #[serde(with = "hex_encoded")]
+    handoff: SignedHandoff,
+}
+
+impl HandoffRecord {
+    fn get_signer(&self) -> EpochKey {
+        let statement = &self.handoff.statement;
+        let epoch = Epoch(statement.epoch.0.saturating_sub(1));
+        EpochKey { chain_id: statement.chain_id, epoch, group_key: self.signer_key }
+    }
+}
+
+/// At most 1,000 consecutive handoffs, oldest first, that end at a trusted state's latest epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HandoffHistory {
+    format_version: FormatVersion,
+    records: Vec<HandoffRecord>,
+}
+
+impl HandoffHistory {
+    /// Appends the consecutive `handoffs` after the latest epoch of `state`, which has verified them.
+    pub fn append_handoffs(&mut self, state: &TrustedState, handoffs: &[SignedHandoff]) {
+        let mut signer_key = state.get_latest().group_key;
+        for handoff in handoffs {
+            self.records.push(HandoffRecord { signer_key, handoff: handoff.clone() });
+            signer_key = handoff.statement.group_key;
+        }
+        self.records.drain(..self.records.len().saturating_sub(MAX_RECORD_COUNT));
+    }
+
+    /// Keeps the handoffs that lead to `state` and are younger than its trusting period. The holders
+    /// of an older signing key may have unbonded, so they must not be able to stop a client.
+    pub fn retain_trusted(&mut self, state: &TrustedState, now_ms: u64) {
+        let latest_index = self.records.iter().rposition(|record| {
+            record.handoff.statement.compute_hash() == state.get_latest().statement_hash
+        });
+        self.records.truncate(latest_index.map_or(0, |index| index + 1));
+        self.records.retain(|record| {
+            now_ms < record.handoff.statement.timestamp_ms.saturating_add(state.trusting_period_ms)
+        });
+    }
+
+    /// Returns the epochs that the handoffs enter, unless there are none.
+    pub fn get_epoch_range(&self) -> Option<RangeInclusive<Epoch>> {
+        let [first, last] = [self.records.first()?, self.records.last()?];
+        Some(first.handoff.statement.epoch..=last.handoff.statement.epoch)
+    }
+
+    /// Returns evidence if the first of `handoffs` that differs has a valid signature.
+    ///
+    /// `handoffs` are unverified, and begin at the start of [`HandoffHistory::get_epoch_range`].
+    pub fn find_handoff_conflict(&self, handoffs: &[SignedHandoff]) -> Option<Evidence> {
+        let mut pairs = self.records.iter().zip(handoffs);
+        let (record, other) =
+            pairs.find(|(record, other)| record.handoff.statement != other.statement)?;
+        record.get_signer().verify(&other.statement.encode_message(), &other.signature).ok()?;
+        Evidence::from_handoffs(&record.handoff, other)
+    }
+
+    /// Returns evidence if a retired key has signed the unverified `other`, which contradicts `trusted`.
+    pub fn find_checkpoint_conflict(
+        &self,
+        trusted: &SignedCheckpoint,
+        other: &SignedCheckpoint,
+    ) -> Option<Evidence> {
+        let evidence = Evidence::from_checkpoints(trusted, other)?;
+        let mut signers = self.records.iter().map(HandoffRecord::get_signer);
+        let signer = signers.find(|signer| signer.epoch == other.checkpoint.epoch)?;
+        signer.verify(&other.checkpoint.encode_message(), &other.signature).ok()?;
+        Some(evidence)
+    }
+}
