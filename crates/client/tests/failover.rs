@@ -128,11 +128,41 @@ async fn nodes_without_heartbeats_get_each_transaction_once() {
 }
 
 #[tokio::test]
-async fn an_invalid_transaction_is_not_retried() {
+async fn a_transaction_is_invalid_once_every_node_has_refused_it_once() {
     let (nodes, client) = start_nodes([Behavior::Refuse(ErrorCode::InvalidTransaction); 3]).await;
-    let result = client.submit_transaction(&build_transaction(0)).await;
-    assert!(matches!(result, Err(SubmitError::Refused(_))));
-    assert_eq!(nodes.iter().map(MockNode::get_submission_count).sum::<usize>(), 1);
+    for result in submit_single_and_batch(&client).await {
+        assert!(matches!(result, Err(SubmitError::Refused(_))), "{result:?}");
+    }
+    assert!(nodes.iter().all(|node| node.get_submission_count() == 2));
+}
+
+#[tokio::test]
+async fn a_node_of_another_chain_cannot_rule_out_a_commit() {
+    let other_chain = Behavior::Refuse(ErrorCode::InvalidTransaction);
+    let (nodes, client) =
+        start_nodes([Behavior::Refuse(ErrorCode::Stale), other_chain, other_chain]).await;
+    for result in submit_single_and_batch(&client).await {
+        assert!(matches!(result, Err(SubmitError::Unresolved(_))), "{result:?}");
+    }
+    nodes[0].behavior.send_replace(COMMIT);
+    submit_sequentially(&client, 3).await;
+}
+
+#[tokio::test]
+async fn a_live_node_is_asked_before_the_requests_to_three_silent_nodes_time_out() {
+    let (nodes, client) = start_nodes([Behavior::Pause; 3]).await;
+    let (live_node, transaction) = (MockNode::start(COMMIT).await, build_transaction(0));
+    let add_live_node = async {
+        while nodes.iter().any(|node| node.get_submission_count() == 0) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let urls = nodes.iter().chain([&live_node]).map(|node| &node.url);
+        client.set_nodes(urls).expect("the URLs are valid");
+    };
+    let submission = client.submit_with_observer(&transaction, |attempt| {
+        assert!(!matches!(attempt.result, AttemptResult::Failed(_)), "{attempt:?}");
+    });
+    tokio::join!(submission, add_live_node).0.expect("the live node commits");
 }
 
 const NON_FINAL_CODES: [ErrorCode; 7] = [

@@ -6,12 +6,13 @@
 //! | Answers 429, or is the last one left | Retries after an exponential backoff with jitter |
 //! | Stops its heartbeats | Sends all of its open attempts to a live node too (see [`detector`]) |
 //! | Does not answer | Keeps the attempt open and hedges on another node (see [`hedging`]) |
-//! | Answers `expired` or `invalid_transaction` | Returns [`SubmitError::Refused`] |
+//! | Answers `expired` | Returns [`SubmitError::Refused`] |
 //! | Answers another 4xx | Asks every other node (see [`refusals`]) |
 //!
-//! A submission has at most [`MAX_CONCURRENT_ATTEMPTS`] requests in flight. At most
-//! [`MAX_CALLS_IN_FLIGHT`] submissions for each node are active. The others wait in order of
-//! arrival, without timers or requests, for up to half of the time to their expiry or timeout.
+//! A submission has at most [`MAX_CONCURRENT_ATTEMPTS`] requests in flight at nodes that send
+//! heartbeats. At most [`MAX_CALLS_IN_FLIGHT`] submissions for each node are active. The others wait
+//! in order of arrival, without timers or requests, for up to half of the time to their expiry or
+//! timeout.
 
 mod batch;
 mod detector;
@@ -49,7 +50,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(DEFAULT_EXPIRY.as_secs() +
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SubmitError {
     /// The transaction is not in the log and can never take effect: the code is `expired` or
-    /// `invalid_transaction`. Only after this error is it safe to sign a replacement.
+    /// `invalid_transaction`, the latter from every node. Only then is it safe to sign a replacement.
     #[error(transparent)]
     Refused(ApiError),
     /// No node accepted the transaction or ruled it out, so it may have committed, and may still.
@@ -251,6 +252,15 @@ struct Request {
     started_at: Instant,
 }
 
+/// Requests to silent nodes do not count, or they would keep a submission from every live node.
+fn has_reached_attempt_limit(in_flight: &[Request]) -> bool {
+    let is_live = |request: &&Request| {
+        request.node.is_available() && request.node.get_last_heartbeat().is_some()
+    };
+    in_flight.len() >= MAX_CONCURRENT_ATTEMPTS
+        && in_flight.iter().filter(is_live).count() >= MAX_CONCURRENT_ATTEMPTS
+}
+
 struct Submission<'a, Observer> {
     state: &'a Mutex<State>,
     observer: Observer,
@@ -280,7 +290,7 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
                 });
             }
             let newest =
-                self.in_flight.last().filter(|_| self.in_flight.len() < MAX_CONCURRENT_ATTEMPTS);
+                self.in_flight.last().filter(|_| !has_reached_attempt_limit(&self.in_flight));
             let failover = OptionFuture::from(newest.map(|Request { node, .. }| {
                 let busy_nodes = self.in_flight.iter().map(|request| &request.node);
                 let excluded = busy_nodes.chain(self.refusals.get_refusing_nodes()).collect();
@@ -321,7 +331,7 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
                 let is_overtaken = hedging.is_overtaken(*started_at);
                 let was_overtaken = std::mem::replace(&mut self.was_overtaken, is_overtaken);
                 let is_late = now >= *started_at + delay;
-                if !is_late || self.in_flight.len() >= MAX_CONCURRENT_ATTEMPTS {
+                if !is_late || has_reached_attempt_limit(&self.in_flight) {
                     return None;
                 }
                 if was_overtaken {

@@ -2,6 +2,7 @@
 //!
 //! Only a final refusal shows that a transaction can never take effect. After any other, such as
 //! `pruned` or `expiry_too_far`, it may have committed or may still, so every other node is asked.
+//! A node of another chain answers `invalid_transaction` too, so that is final only from every node.
 
 use std::sync::Arc;
 
@@ -19,6 +20,8 @@ pub(super) struct Refusals {
     refusing_nodes: Vec<Arc<Node>>,
     /// The nodes that returned any error.
     failed_nodes: Vec<Arc<Node>>,
+    /// The nodes that answered `invalid_transaction`.
+    invalidating_nodes: Vec<Arc<Node>>,
     last_refusal: Option<ClientError>,
     last_retryable_error: Option<ClientError>,
 }
@@ -42,8 +45,12 @@ impl Refusals {
         if !contains_node(&self.failed_nodes, node) {
             self.failed_nodes.push(node.clone());
         }
+        let is_invalid = error.get_code() == Some(ErrorCode::InvalidTransaction);
+        if is_invalid {
+            self.invalidating_nodes.push(node.clone());
+        }
         match error {
-            ClientError::Api(error) if error.code.is_final_refusal() => {
+            ClientError::Api(error) if error.code.is_final_refusal() && !is_invalid => {
                 return Err(SubmitError::Refused(error));
             }
             _ if error.is_retryable() => self.last_retryable_error = Some(error),
@@ -61,8 +68,16 @@ impl Refusals {
     /// repeat a refusal that describes the chain's state, so after one of those it is asked once.
     pub fn check_remaining_nodes(&self, pool: &Pool) -> Result<(), SubmitError> {
         let Some(refusal) = &self.last_refusal else { return Ok(()) };
+        if let ClientError::Api(error) = refusal
+            && error.code == ErrorCode::InvalidTransaction
+            && !pool.has_other_node(&self.invalidating_nodes)
+        {
+            return Err(SubmitError::Refused(error.clone()));
+        }
         let finished_nodes = match refusal.get_code() {
-            Some(ErrorCode::ExpiryTooFar | ErrorCode::UnknownAccount) => &self.failed_nodes,
+            Some(
+                ErrorCode::ExpiryTooFar | ErrorCode::UnknownAccount | ErrorCode::InvalidTransaction,
+            ) => &self.failed_nodes,
             _ => &self.refusing_nodes,
         };
         if pool.has_other_node(finished_nodes) {
