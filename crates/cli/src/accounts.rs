@@ -95,12 +95,10 @@ pub struct VerifyBalance {
 
 impl VerifyBalance {
     pub async fn run_command(self, output: &Output) -> Result<()> {
-        let mut client =
-            LightClient::new(self.trust.load_state()?, self.nodes.create_linked_clients()?);
-        if let Some(hash) = self.trust.trusted_hash {
-            client.restore_trust(hash).await?;
-        }
-        let proof = client.fetch_balance(&self.account, self.min_position).await?;
+        let fetch_balance = async |client: &mut LightClient| {
+            client.fetch_balance(&self.account, self.min_position).await
+        };
+        let proof = self.trust.run_light_client(&self.nodes, fetch_balance).await?;
         let checkpoint = &proof.checkpoint.checkpoint;
         output.print_result(&json!({
             "account": proof.account,

@@ -141,10 +141,12 @@ async fn fetch_named_identities(config: &Config) -> Result<HashSet<PublicKey>> {
     let next = node.get_next_validators().await?;
     let current = node.get_current_epoch().await?;
     let status = node.get_status().await?;
-    let expected = files::read_genesis(&config.genesis_file)?.spec.get_chain_id();
-    if status.chain_id != expected {
+    // Two chains may have one name, so only the genesis hash identifies the chain.
+    let expected = files::read_genesis(&config.genesis_file)?.compute_hash();
+    if status.genesis_hash != Some(expected) {
+        let actual = status.genesis_hash.map_or("unknown".into(), |hash| hash.to_string());
         let message =
-            format!("the node at {address} has chain {}, expected {expected}", status.chain_id);
+            format!("the genesis_hash of the node at {address} is {actual}, expected {expected}");
         return Err(Exit::InvalidInput.create_error(message));
     }
     if status.checkpoint_epoch < Some(current.epoch) {

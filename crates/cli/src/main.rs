@@ -17,6 +17,7 @@ mod queries;
 mod reachability;
 mod recovery;
 mod signer;
+mod state_file;
 mod status;
 mod transactions;
 mod validator;

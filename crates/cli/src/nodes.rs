@@ -1,10 +1,34 @@
 //! The nodes that a command talks to.
+//!
+//! With several nodes, an answer counts only if all nodes that respond belong to one chain. Otherwise
+//! a failover could report a committed transaction as expired, or return a cursor of another log.
 
 use std::collections::VecDeque;
 
 use handoff_client::api::{ErrorCode, TransactionStatus};
 use handoff_client::{Client, ClientError, NodeClient};
-use handoff_types::TransactionId;
+use handoff_types::{ChainId, Hash, TransactionId};
+use serde::Deserialize;
+use tokio::sync::OnceCell;
+use tokio::task::JoinSet;
+
+/// The fields of `/v1/status` that identify a chain. Release 0.3.0 has no `genesis_hash`.
+#[derive(Clone, Copy, Deserialize)]
+struct ChainIdentity {
+    chain_id: ChainId,
+    genesis_hash: Option<Hash>,
+}
+
+impl ChainIdentity {
+    fn is_other_chain(&self, other: &Self) -> bool {
+        let genesis_hashes = self.genesis_hash.zip(other.genesis_hash);
+        self.chain_id != other.chain_id || genesis_hashes.is_some_and(|(own, other)| own != other)
+    }
+}
+
+async fn fetch_identity(node: &NodeClient) -> Result<ChainIdentity, ClientError> {
+    node.get_json("/v1/status").await
+}
 
 #[derive(clap::Args)]
 pub struct Nodes {
@@ -14,6 +38,9 @@ pub struct Nodes {
     #[arg(long = "node", value_name = "URL", env = "HANDOFF_NODE", value_delimiter = ',')]
     #[arg(default_value = "http://127.0.0.1:7480", hide_env_values = true)]
     urls: Vec<String>,
+    /// The URL and the identity of each node that responded during the first query.
+    #[arg(skip)]
+    identities: OnceCell<Vec<(String, ChainIdentity)>>,
 }
 
 impl Nodes {
@@ -31,6 +58,46 @@ impl Nodes {
         Client::new(&self.urls)
     }
 
+    async fn fetch_identities(&self) -> Result<&Vec<(String, ChainIdentity)>, ClientError> {
+        let fetch_all = async || {
+            let requests = self.create_linked_clients()?.into_iter().map(|node| async move {
+                Some((node.get_url().to_owned(), fetch_identity(&node).await.ok()?))
+            });
+            Ok(JoinSet::from_iter(requests).join_all().await.into_iter().flatten().collect())
+        };
+        self.identities.get_or_try_init(fetch_all).await
+    }
+
+    /// Returns the result of `request` to `node`, unless another node belongs to another chain.
+    async fn run_with_chain_check<T>(
+        &self,
+        node: &NodeClient,
+        request: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        if self.urls.len() == 1 {
+            return request.await;
+        }
+        let (result, identities) = tokio::join!(request, self.fetch_identities());
+        if result.as_ref().is_err_and(ClientError::is_retryable) {
+            return result;
+        }
+        let (url, identities) = (node.get_url().to_owned(), identities?);
+        let identity = match identities.iter().find(|(other_url, _)| *other_url == url) {
+            Some((_, identity)) => *identity,
+            None => match fetch_identity(node).await {
+                // A proxy may deny the route.
+                Err(error) if !error.is_retryable() => return result,
+                identity => identity?,
+            },
+        };
+        match identities.iter().find(|(_, other)| identity.is_other_chain(other)) {
+            Some((other_url, _)) => {
+                Err(ClientError::ChainMismatch { url, other_url: other_url.clone() })
+            }
+            None => result,
+        }
+    }
+
     /// Asks each node in turn until one answers, or shows that the item does not exist. A silent
     /// node is asked again last, with the full timeout.
     pub async fn query<T>(
@@ -39,7 +106,8 @@ impl Nodes {
     ) -> Result<T, ClientError> {
         let (mut nodes, mut errors) = (VecDeque::from(self.create_linked_clients()?), Vec::new());
         while let Some(node) = nodes.pop_front() {
-            match request(&node).await {
+            match self.run_with_chain_check(&node, request(&node)).await {
+                Err(error @ ClientError::ChainMismatch { .. }) => return Err(error),
                 Err(ClientError::Silent { .. }) => nodes.push_back(node.with_alternatives(&[])),
                 Err(error) if error.get_code() != Some(ErrorCode::NotFound) => errors.push(error),
                 result => return result,
@@ -55,7 +123,8 @@ impl Nodes {
     ) -> Result<TransactionStatus, ClientError> {
         let (mut unknown_status, mut errors) = (None, Vec::new());
         for node in self.create_linked_clients()? {
-            match node.get_transaction(id).await {
+            match self.run_with_chain_check(&node, node.get_transaction(id)).await {
+                Err(error @ ClientError::ChainMismatch { .. }) => return Err(error),
                 Ok(status @ TransactionStatus::Unknown { .. }) => unknown_status = Some(status),
                 Ok(status) => return Ok(status),
                 Err(error) => errors.push(error),

@@ -1,11 +1,12 @@
 //! Commands that trust no node: they start from a genesis file or a saved trusted state.
 
+use std::cell::RefCell;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use handoff_client::api::{Handoff, MAX_PAGE_SIZE, ReceiptInfo};
+use handoff_client::api::{ErrorCode, Handoff, MAX_PAGE_SIZE, ReceiptInfo};
 use handoff_client::verifier::{TrustedState, VerifyError};
 use handoff_client::{
     ClientError, LightClient, LightClientError, NodeClient, audit_chain, get_unix_time_ms,
@@ -18,6 +19,7 @@ use serde_json::json;
 use crate::exit::Exit;
 use crate::nodes::Nodes;
 use crate::output::{Output, print_progress};
+use crate::state_file::StateFile;
 
 /// The answer of `GET /v1/receipts/{position}`, optionally with handoffs.
 #[derive(Serialize)]
@@ -74,8 +76,30 @@ impl FetchReceipt {
         Ok(ReceiptFile { receipt, handoffs })
     }
 
+    /// Prefers a ready node, because the checkpoint of any other may have a retired key. While the
+    /// chain is stopped no node is ready, so the highest checkpoint is then the result.
+    async fn fetch_current_file(&self) -> Result<ReceiptFile, ClientError> {
+        let fallback_files = RefCell::new(Vec::new());
+        let fetch_from_ready_node = async |node: &NodeClient| {
+            let file = self.fetch_file(node).await?;
+            if let Err(error) = node.check_readiness().await {
+                fallback_files.borrow_mut().push(file);
+                return Err(error);
+            }
+            Ok(file)
+        };
+        match self.nodes.query(fetch_from_ready_node).await {
+            Err(error @ ClientError::ChainMismatch { .. }) => Err(error),
+            Err(error) if error.get_code() != Some(ErrorCode::NotFound) => {
+                let files = fallback_files.take().into_iter();
+                files.max_by_key(|file| file.receipt.checkpoint.height).ok_or(error)
+            }
+            result => result,
+        }
+    }
+
     pub async fn run_command(self, output: &Output) -> Result<()> {
-        let file = self.nodes.query(async |node| self.fetch_file(node).await).await?;
+        let file = self.fetch_current_file().await?;
         files::write_json(&self.output, &file, WriteMode::CreateNew)?;
         output.print_result(&json!({
             "position": self.position,
@@ -96,15 +120,39 @@ pub struct TrustSource {
     state: Option<PathBuf>,
     /// Renew an expired trusting period at the statement with this hash
     #[arg(long, value_name = "HASH")]
-    pub trusted_hash: Option<Hash>,
+    trusted_hash: Option<Hash>,
 }
 
 impl TrustSource {
     pub fn load_state(&self) -> Result<TrustedState> {
         match &self.state {
-            Some(path) => Ok(files::read_json(path)?),
+            Some(path) => {
+                StateFile::new(path)?.check_evidence()?;
+                Ok(files::read_json(path)?)
+            }
             None => trust_genesis(&self.genesis.clone().unwrap_or_default()),
         }
+    }
+
+    /// Runs `request` with a light client of `nodes`, and records a conflict beside `--state`.
+    pub async fn run_light_client<T>(
+        &self,
+        nodes: &Nodes,
+        request: impl AsyncFnOnce(&mut LightClient) -> Result<T, LightClientError>,
+    ) -> Result<T> {
+        let file = self.state.as_deref().map(StateFile::new).transpose()?;
+        let mut client = LightClient::new(self.load_state()?, nodes.create_linked_clients()?);
+        if let Some(file) = &file {
+            client = client.with_history(file.read_history()?);
+        }
+        if let Some(hash) = self.trusted_hash {
+            client.restore_trust(hash).await?;
+        }
+        let result = request(&mut client).await;
+        if let (Some(file), Err(error)) = (&file, &result) {
+            file.record_conflict(error);
+        }
+        Ok(result?)
     }
 }
 
@@ -179,8 +227,12 @@ impl Follow {
         Ok(state)
     }
 
-    fn save_state(&self, state: &TrustedState, output: &Output) -> Result<()> {
-        files::write_json(&self.state, state, WriteMode::Replace)?;
+    fn load_client(&self, file: &StateFile) -> Result<LightClient> {
+        let client = LightClient::new(self.load_state()?, self.nodes.create_linked_clients()?);
+        Ok(client.with_history(file.read_history()?))
+    }
+
+    fn print_state(state: &TrustedState, output: &Output) -> Result<()> {
         let checkpoint = state.checkpoint.as_ref().map(|signed| &signed.checkpoint);
         output.print_result(&json!({
             "epoch": state.current.epoch,
@@ -193,24 +245,33 @@ impl Follow {
     }
 
     pub async fn run_command(self, output: &Output) -> Result<()> {
-        let evidence_path = self.state.with_added_extension("evidence.json");
-        if evidence_path.try_exists()? {
-            let message =
-                format!("{} records a conflict; resolve it first", evidence_path.display());
-            return Err(Exit::VerificationFailed.create_error(message));
-        }
-        let mut client = LightClient::new(self.load_state()?, self.nodes.create_clients()?);
+        let file = StateFile::new(&self.state)?;
+        file.check_evidence()?;
+        let mut client = self.load_client(&file)?;
+        let mut saved_state = client.get_state().clone();
         if let Some(hash) = self.trusted_hash {
             client.restore_trust(hash).await?;
         }
         loop {
-            match client.update_state().await {
-                Ok(_) => self.save_state(client.get_state(), output)?,
-                Err(LightClientError::Conflict(evidence)) => {
-                    files::write_json(&evidence_path, &evidence, WriteMode::CreateNew)?;
-                    print_progress(format_args!("the evidence is in {}", evidence_path.display()));
-                    return Err(LightClientError::Conflict(evidence).into());
+            let lock = file.acquire_lock()?;
+            // Another process may have recorded a conflict or advanced the state.
+            file.check_evidence()?;
+            if self.state.try_exists()? && saved_state != files::read_json(&self.state)? {
+                client = self.load_client(&file)?;
+                saved_state = client.get_state().clone();
+            }
+            let result = client.update_state().await;
+            match &result {
+                Ok(_) => {
+                    saved_state = client.get_state().clone();
+                    file.write_state(&saved_state, client.get_history())?;
                 }
+                Err(error) => file.record_conflict(error),
+            }
+            drop(lock);
+            match result {
+                Ok(_) => Self::print_state(&saved_state, output)?,
+                Err(error @ LightClientError::Conflict(_)) => return Err(error.into()),
                 Err(error @ LightClientError::Verify(VerifyError::TrustExpired { .. })) => {
                     return Err(error.into());
                 }

@@ -121,7 +121,14 @@ fn report_outcome(
         error => error,
     });
     let commit = result.with_context(|| format!("transaction {id}"))?;
-    commit.reason.map_or(output.print_result(&commit), |reason| {
+    // After any other failure code, a script may sign a second payment.
+    let print_result = output.print_result(&commit).map_err(|error| {
+        Exit::OutcomeUnknown.create_error(format!(
+            "transaction {id} has committed at position {}, but its result was not printed: {error}",
+            commit.position
+        ))
+    });
+    commit.reason.map_or(print_result, |reason| {
         Err(Exit::Rejected.create_error(format!("transaction {id} was rejected: {reason}")))
     })
 }

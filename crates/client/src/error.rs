@@ -29,6 +29,8 @@ pub enum ClientError {
     Silent { url: String },
     #[error("{url} sent an invalid response with status {status}: {cause}")]
     InvalidResponse { url: String, status: u16, cause: String },
+    #[error("{url} and {other_url} belong to different chains: list only nodes of one chain")]
+    ChainMismatch { url: String, other_url: String },
 }
 
 impl ClientError {
@@ -39,7 +41,10 @@ impl ClientError {
     /// Whether the same request may succeed later on the same node.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::InvalidUrl(_) | Self::InvalidProxy | Self::AccessDenied { .. } => false,
+            Self::InvalidUrl(_)
+            | Self::InvalidProxy
+            | Self::AccessDenied { .. }
+            | Self::ChainMismatch { .. } => false,
             Self::Api(error) => error.retryable,
             Self::Transport { .. }
             | Self::Timeout { .. }

@@ -81,9 +81,9 @@ pub fn describe_error(error: &ClientError) -> String {
         ClientError::InvalidUrl(_) | ClientError::InvalidProxy | ClientError::Transport { .. } => {
             "connection_failed".into()
         }
-        ClientError::InvalidResponse { .. } | ClientError::AccessDenied { .. } => {
-            "invalid_response".into()
-        }
+        ClientError::InvalidResponse { .. }
+        | ClientError::AccessDenied { .. }
+        | ClientError::ChainMismatch { .. } => "invalid_response".into(),
     }
 }
 

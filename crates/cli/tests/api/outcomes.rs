@@ -5,8 +5,10 @@ use handoff_client::get_unix_time_ms;
 use handoff_node::files::{Config, WriteMode, write_json};
 use handoff_types::{ChainId, Position};
 
-use crate::cluster::{CHAIN_NAME, Cluster, KEYS, SHORT_EPOCH_MS, sign_transfer, wait_until};
-use crate::command::{assert_failure, run_command};
+use crate::cluster::{
+    CHAIN_NAME, Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, sign_transfer, wait_until,
+};
+use crate::command::{assert_failure, build_command, run_command};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pruned_transaction_is_found_on_the_archive_and_never_rejected() -> Result<()> {
@@ -59,4 +61,18 @@ async fn only_a_transaction_that_can_never_commit_exits_as_rejected() -> Result<
         assert_failure(directory, &arguments, expected_code, expected_text).await?;
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_that_cannot_be_printed_exits_as_outcome_unknown() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (directory, url) = (cluster.directory.path(), cluster.get_node(0).get_url());
+    let transfer = sign_transfer(0, 1, 200_000);
+    write_json(&directory.join("transfer.json"), &transfer, WriteMode::CreateNew)?;
+    let arguments = format!("submit transfer.json --node {url}");
+    let full_device = std::fs::File::options().write(true).open("/dev/full")?;
+    let status = build_command(directory, &arguments).stdout(full_device).status().await?;
+    assert_eq!(status.code(), Some(6));
+    let arguments = format!("{arguments} --field absent");
+    assert_failure(directory, &arguments, 6, "has committed at position 0").await
 }

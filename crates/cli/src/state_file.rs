@@ -1,0 +1,96 @@
+//! A light client's state file, and the files whose names extend its name.
+//!
+//! | Extension | Content |
+//! | --- | --- |
+//! | `handoffs.json` | The [`HandoffHistory`]. It is written first, so it always reaches the state |
+//! | `evidence.json` | A conflict. No command uses the state while it exists |
+//! | `lock` | A process locks it from reading the state to replacing it, so the state never regresses |
+
+use std::fs::{File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use handoff_client::LightClientError;
+use handoff_client::verifier::{HandoffHistory, TrustedState};
+use handoff_node::files::{self, FileError, WriteMode};
+
+use crate::exit::Exit;
+use crate::output::print_progress;
+
+const EVIDENCE_EXTENSION: &str = "evidence.json";
+const HISTORY_EXTENSION: &str = "handoffs.json";
+
+pub struct StateFile<'a> {
+    path: &'a Path,
+    /// The target of `path` if that is a symbolic link, so that all names share the other files.
+    target_path: PathBuf,
+}
+
+impl<'a> StateFile<'a> {
+    pub fn new(path: &'a Path) -> Result<Self, FileError> {
+        let target_path = if path.is_symlink() { path.canonicalize() } else { Ok(path.into()) };
+        Ok(Self { path, target_path: target_path.map_err(|error| FileError::new(path, error))? })
+    }
+
+    /// Blocks until no other process is updating the state. Closing the result releases the lock.
+    pub fn acquire_lock(&self) -> Result<File, FileError> {
+        let path = self.target_path.with_added_extension("lock");
+        // Another process may create the file between these two checks.
+        if !path.exists()
+            && let Err(error) = files::write_json(&path, &(), WriteMode::CreateNew)
+            && !path.exists()
+        {
+            return Err(error);
+        }
+        let file = File::open(&path).map_err(|error| FileError::new(&path, error))?;
+        match file.try_lock() {
+            Ok(()) => Ok(()),
+            Err(TryLockError::Error(error)) => Err(error),
+            Err(TryLockError::WouldBlock) => {
+                print_progress(format_args!(
+                    "waiting for the process that holds {}",
+                    path.display()
+                ));
+                file.lock()
+            }
+        }
+        .map_err(|error| FileError::new(&path, error))?;
+        Ok(file)
+    }
+
+    /// Fails if a conflict is recorded.
+    pub fn check_evidence(&self) -> Result<()> {
+        for state_path in [self.path, &self.target_path] {
+            let path = state_path.with_added_extension(EVIDENCE_EXTENSION);
+            if path.try_exists()? {
+                let message = format!("{} records a conflict; resolve it first", path.display());
+                return Err(Exit::VerificationFailed.create_error(message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the evidence if `error` is a conflict. A failed write must not replace its exit code.
+    pub fn record_conflict(&self, error: &LightClientError) {
+        let LightClientError::Conflict(evidence) = error else { return };
+        let path = self.target_path.with_added_extension(EVIDENCE_EXTENSION);
+        match files::write_json(&path, evidence, WriteMode::CreateNew) {
+            Ok(()) => print_progress(format_args!("the evidence is in {}", path.display())),
+            Err(cause) => print_progress(format_args!("the evidence was not saved: {cause}")),
+        }
+    }
+
+    pub fn read_history(&self) -> Result<HandoffHistory> {
+        let path = self.target_path.with_added_extension(HISTORY_EXTENSION);
+        Ok(if path.try_exists()? { files::read_json(&path)? } else { HandoffHistory::default() })
+    }
+
+    /// The caller holds the lock.
+    pub fn write_state(&self, state: &TrustedState, history: &HandoffHistory) -> Result<()> {
+        if *history != self.read_history()? {
+            let path = self.target_path.with_added_extension(HISTORY_EXTENSION);
+            files::write_json(&path, history, WriteMode::Replace)?;
+        }
+        Ok(files::write_json(self.path, state, WriteMode::Replace)?)
+    }
+}

@@ -1,0 +1,75 @@
+//! Commands that share the state file of `handoff light-client`.
+
+use std::process::Stdio;
+
+use anyhow::{Context, Result};
+use handoff_client::verifier::{HandoffHistory, TrustedState};
+use handoff_node::files::read_json;
+use handoff_types::Epoch;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::time::timeout;
+
+use crate::cluster::*;
+use crate::command::{assert_failure, build_command, run_command};
+use crate::static_provider::start_static_provider;
+
+const LIGHT_CLIENT: &str = "light-client --genesis genesis.json --state state.json";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_command_uses_a_state_with_a_recorded_conflict() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (directory, url) = (cluster.directory.path(), cluster.get_node(0).get_url());
+    let position = cluster.commit_transfers(0..1).await?[0].position;
+    retry_request(async || cluster.get_node(0).get_receipt(position).await).await?;
+    run_command(directory, &format!("receipt 0 --output receipt.json --node {url}"), 0).await?;
+    run_command(directory, &format!("{LIGHT_CLIENT} --once --node {url}"), 0).await?;
+    run_command(directory, "verify receipt.json --state state.json", 0).await?;
+
+    std::fs::write(directory.join("state.json.evidence.json"), "{}")?;
+    std::os::unix::fs::symlink("state.json", directory.join("link.json"))?;
+    let account = KEYS.derive_load_key(0).get_public_key();
+    for arguments in [
+        "verify receipt.json --state state.json",
+        "verify receipt.json --state link.json",
+        &format!("verify-balance {account} --state state.json --node {url}"),
+    ] {
+        assert_failure(directory, arguments, 7, "records a conflict").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_light_client_adopts_the_state_and_the_conflict_of_another() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
+    let read_state = || read_json::<TrustedState>(&directory.join("state.json"));
+    let update = format!("{LIGHT_CLIENT} --once --node {}", node.get_url());
+    cluster.wait_for_epoch(Epoch(1)).await?;
+    run_command(directory, &update, 0).await?;
+    let old_checkpoint = read_state()?.checkpoint.context("the state has no checkpoint")?;
+    let old_checkpoint = handoff_client::api::CheckpointInfo::from(&old_checkpoint);
+    let stale_url = start_static_provider("/v1/checkpoint", &old_checkpoint).await?;
+    let arguments = format!("{LIGHT_CLIENT} --json --interval-seconds 1 --node {stale_url}");
+    let mut command = build_command(directory, &arguments);
+    let mut child =
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true).spawn()?;
+    let mut results = BufReader::new(child.stdout.take().context("stdout is not piped")?).lines();
+    let mut errors = BufReader::new(child.stderr.take().context("stderr is not piped")?).lines();
+    timeout(TIMEOUT, results.next_line()).await??;
+
+    cluster.wait_for_epoch(old_checkpoint.epoch.next()).await?;
+    let expected_epoch = run_command(directory, &update, 0).await?["epoch"].clone();
+    let wait_for_refusal = async {
+        while !errors.next_line().await?.context("the client has exited")?.contains("no update") {}
+        anyhow::Ok(())
+    };
+    timeout(TIMEOUT, wait_for_refusal).await.context("the client accepts the retired key")??;
+    let epoch = read_state()?.current.epoch;
+    assert_eq!(epoch.0, expected_epoch);
+    let history: HandoffHistory = read_json(&directory.join("state.json.handoffs.json"))?;
+    assert_eq!(history.get_epoch_range(), Some(Epoch(1)..=epoch));
+
+    std::fs::write(directory.join("state.json.evidence.json"), "{}")?;
+    assert_eq!(timeout(TIMEOUT, child.wait()).await??.code(), Some(7));
+    Ok(())
+}

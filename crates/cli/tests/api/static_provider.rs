@@ -1,0 +1,34 @@
+//! A mock of a node that has stopped following the chain.
+
+use anyhow::Result;
+use handoff_client::api::{ApiError, ErrorCode};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+
+async fn send_response(stream: TcpStream, path: &str, body: String) -> Result<()> {
+    let (mut stream, mut head) = (BufReader::new(stream), String::new());
+    while stream.read_line(&mut head).await? > "\r\n".len() {}
+    let (status, body) = if head.split(' ').nth(1) == Some(path) {
+        ("200 OK", body)
+    } else {
+        let error = ApiError::new(ErrorCode::Stale, "the node has no peers");
+        ("503 Service Unavailable", serde_json::to_string(&error)?)
+    };
+    let response = format!("HTTP/1.1 {status}\r\nconnection: close\r\n\r\n{body}");
+    Ok(stream.write_all(response.as_bytes()).await?)
+}
+
+/// Returns the URL of a server that answers `path` with `value`, and every other path with `stale`.
+pub async fn start_static_provider(
+    path: &'static str,
+    value: &impl serde::Serialize,
+) -> Result<String> {
+    let (listener, body) = (TcpListener::bind("127.0.0.1:0").await?, serde_json::to_string(value)?);
+    let url = format!("http://{}", listener.local_addr()?);
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(send_response(stream, path, body.clone()));
+        }
+    });
+    Ok(url)
+}
