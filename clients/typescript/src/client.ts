@@ -4,8 +4,9 @@ import { base64 } from "@scure/base";
 
 import { parseAccount } from "./account.js";
 import type { BalanceProof } from "./balance.js";
+import { ChainCheck, IDENTITY_TIMEOUT_MS } from "./chain-check.js";
 import { type Hex, bytesToHex, decodeHex } from "./encoding.js";
-import { ApiError, UnknownOutcomeError } from "./errors.js";
+import { ApiError, UnknownOutcomeError, hasApiErrorCode } from "./errors.js";
 import { NodePool } from "./failover.js";
 import type { Heartbeat } from "./heartbeats.js";
 import type { Commit, LogEntry } from "./log.js";
@@ -15,8 +16,6 @@ import type { Receipt } from "./verifier.js";
 
 const MAX_RESPONSE_BYTES = 32 << 20;
 const MAX_HEARTBEAT_STREAM_BYTES = 128 << 10;
-/** After these, the transaction has not committed and never can. */
-const FINAL_SUBMISSION_CODES = ["invalid_transaction", "expired"];
 
 export interface ClientOptions {
   /** For one request to one node, not counting a long poll. The default is 15 s. */
@@ -35,7 +34,12 @@ export interface AccountInfo {
   log_size: number;
 }
 
-function limitBody(response: Response, maxBytes: number): ReadableStream<Uint8Array> | undefined {
+/** Node.js may stop applying the `signal` of `fetch` to the body after a garbage collection. */
+function limitBody(
+  response: Response,
+  maxBytes: number,
+  signal: AbortSignal,
+): ReadableStream<Uint8Array> | undefined {
   let byteCount = 0;
   const limiter = new TransformStream<Uint8Array, Uint8Array>({
     transform(chunk, controller) {
@@ -44,7 +48,7 @@ function limitBody(response: Response, maxBytes: number): ReadableStream<Uint8Ar
       controller.enqueue(chunk);
     },
   });
-  return response.body?.pipeThrough(limiter);
+  return response.body?.pipeThrough(limiter, { signal });
 }
 
 /** An error never quotes `text`, because any part of a malformed URL may be the password. */
@@ -96,7 +100,9 @@ export class NodeClient {
         const message = `${url}: status ${response.status}; check the credentials in the node URL`;
         throw new ApiError("access_denied", message, false);
       }
-      const value: unknown = await new Response(limitBody(response, MAX_RESPONSE_BYTES)).json();
+      const value: unknown = await new Response(
+        limitBody(response, MAX_RESPONSE_BYTES, signal),
+      ).json();
       if (response.ok) return value as T;
       const { code, message, retryable } = value as Partial<ApiError>;
       if (code === undefined) throw new Error(`status ${response.status} without an error code`);
@@ -112,7 +118,7 @@ export class NodeClient {
   async *streamHeartbeats(durationMs: number, signal: AbortSignal): AsyncGenerator<Heartbeat> {
     const url = `${this.url}/v1/heartbeats?wait_ms=${durationMs}`;
     const response = await fetch(url, { headers: this.#headers, signal, redirect: "error" });
-    const reader = limitBody(response, MAX_HEARTBEAT_STREAM_BYTES)?.getReader();
+    const reader = limitBody(response, MAX_HEARTBEAT_STREAM_BYTES, signal)?.getReader();
     const decoder = new TextDecoder();
     let partialLine = "";
     for (let chunk; (chunk = (await reader?.read())?.value);) {
@@ -150,30 +156,39 @@ export class NodeClient {
 
 export class Client {
   readonly #pool: NodePool;
+  readonly #chainCheck: ChainCheck;
+  readonly #nodeCount: number;
 
   constructor(urls: readonly string[], options: ClientOptions = {}) {
     if (urls.length === 0) throw new TypeError("urls must name at least one node");
     const nodes = urls.map((url) => new NodeClient(url, options.attemptTimeoutMs));
     this.#pool = new NodePool(nodes, options.retryTimeoutMs ?? 60_000);
+    this.#chainCheck = new ChainCheck(urls.map((url) => new NodeClient(url, IDENTITY_TIMEOUT_MS)));
+    this.#nodeCount = nodes.length;
   }
 
   /**
    * Returns the first success of `operation` on any node. An error for which `isFinal` holds is
    * thrown at once. A node that fails with any other error that is not retryable is not asked again.
-   * While a node is silent, `operation` also runs on another.
+   * While a node is silent, `operation` also runs on another. After an error for which
+   * `endsRetries` holds, each other node is asked once, and that error is thrown unless one succeeds.
    */
   runWithFailover<T>(
     operation: (node: NodeClient) => Promise<T>,
     isFinal: (error: unknown) => boolean,
+    endsRetries: (error: unknown) => boolean = () => false,
   ): Promise<T> {
-    return this.#pool.runOperation(operation, isFinal);
+    return this.#pool.runOperation(operation, isFinal, endsRetries);
   }
 
-  /** Requests any `GET` route with failover. */
+  /** Requests any `GET` route with failover. Throws `chain_mismatch` if the nodes' chains differ. */
   getJson<T>(path: string, waitMs = 0): Promise<T> {
     return this.runWithFailover(
-      (node) => node.requestJson<T>(path, undefined, waitMs),
-      (error) => error instanceof ApiError && error.code === "not_found",
+      async (node) => {
+        await this.#chainCheck.checkNode(node);
+        return node.requestJson<T>(path, undefined, waitMs);
+      },
+      (error) => hasApiErrorCode(error, "not_found") || hasApiErrorCode(error, "chain_mismatch"),
     );
   }
 
@@ -182,13 +197,18 @@ export class Client {
    * `ApiError` only if the transaction can never commit, and `UnknownOutcomeError` otherwise.
    */
   async submitTransaction(transaction: Transaction): Promise<Commit> {
+    // A node of another chain answers `invalid_transaction` too, so that is final only from every node.
+    const refusingNodes = new Set<NodeClient>();
+    const isInvalid = (error: unknown) => hasApiErrorCode(error, "invalid_transaction");
     const isFinal = (error: unknown) =>
-      error instanceof ApiError && FINAL_SUBMISSION_CODES.includes(error.code);
+      hasApiErrorCode(error, "expired") || refusingNodes.size === this.#nodeCount;
+    const submitToNode = (node: NodeClient) =>
+      node.requestJson<Commit>("/v1/transactions", transaction).catch((error: unknown) => {
+        if (isInvalid(error)) refusingNodes.add(node);
+        throw error;
+      });
     try {
-      return await this.runWithFailover(
-        (node) => node.requestJson<Commit>("/v1/transactions", transaction),
-        isFinal,
-      );
+      return await this.runWithFailover(submitToNode, isFinal, isInvalid);
     } catch (error) {
       throw isFinal(error) ? error : new UnknownOutcomeError(error as Error);
     }

@@ -31,7 +31,10 @@ export class VerificationError extends Error {
   }
 }
 
-/** A node's error response, or the code `unreachable` or `access_denied` if none arrived. */
+/**
+ * A node's error response, or the code `unreachable` or `access_denied` if none arrived. The code
+ * `chain_mismatch` means that the nodes of a `Client` belong to different chains.
+ */
 export class ApiError extends Error {
   override readonly name = "ApiError";
 
@@ -42,6 +45,10 @@ export class ApiError extends Error {
   ) {
     super(message);
   }
+}
+
+export function hasApiErrorCode(error: unknown, code: string): boolean {
+  return error instanceof ApiError && error.code === code;
 }
 
 /** The transaction may have committed, or may still. Resubmit it or query its id: sign no other. */

@@ -16,6 +16,8 @@ const MAX_CONCURRENT_ATTEMPTS = 3;
 /** A hedge is an attempt that starts while another is open. After a burst, each costs ten successes. */
 const MAX_HEDGE_BURST = 1024;
 const HEDGES_PER_SUCCESS = 0.1;
+/** Past either limit, a hedge starts only if the nodes of all open attempts stay silent this long. */
+const SILENCE_CONFIRMATION_MS = 1000;
 
 interface Node {
   client: NodeClient;
@@ -31,14 +33,19 @@ class Attempts<T> {
   readonly refusingNodes = new Set<Node>();
   /** It is the first success or final error. */
   outcome: Outcome<T> | undefined;
+  /** It is the first error for which `endsRetries` holds. */
+  terminalError: unknown;
   #permanentError: unknown;
   #transientError: unknown;
   #notifyChange: (() => void) | undefined;
 
-  constructor(private readonly isFinal: (error: unknown) => boolean) {}
+  constructor(
+    private readonly isFinal: (error: unknown) => boolean,
+    private readonly endsRetries: (error: unknown) => boolean,
+  ) {}
 
   getLastError(): unknown {
-    return this.#permanentError ?? this.#transientError;
+    return this.terminalError ?? this.#permanentError ?? this.#transientError;
   }
 
   async runAttempt(node: Node, request: (onSilence: () => void) => Promise<T>): Promise<void> {
@@ -47,6 +54,7 @@ class Attempts<T> {
       const value = await request(() => this.#notifyChange?.());
       this.outcome ??= { node, value };
     } catch (error) {
+      if (this.endsRetries(error)) this.terminalError ??= error;
       if (this.isFinal(error)) {
         this.outcome ??= { node, error };
       } else if (error instanceof ApiError && error.retryable) {
@@ -92,13 +100,16 @@ export class NodePool {
   async runOperation<T>(
     operation: (node: NodeClient) => Promise<T>,
     isFinal: (error: unknown) => boolean,
+    endsRetries: (error: unknown) => boolean,
   ): Promise<T> {
-    const [nodes, attempts] = [this.#nodes, new Attempts<T>(isFinal)];
+    const [nodes, attempts] = [this.#nodes, new Attempts<T>(isFinal, endsRetries)];
     const deadlineMs = performance.now() + this.retryTimeoutMs;
     for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
       for (const node of nodes) await this.#tryNode(node, operation, attempts);
       const hasEnded =
-        attempts.outcome !== undefined || attempts.refusingNodes.size === nodes.length;
+        attempts.outcome !== undefined ||
+        attempts.terminalError !== undefined ||
+        attempts.refusingNodes.size === nodes.length;
       if (hasEnded || performance.now() + backoffMs >= deadlineMs) break;
       await attempts.waitUntil(() => false, backoffMs);
     }
@@ -120,10 +131,7 @@ export class NodePool {
     const { openNodes } = attempts;
     if (attempts.outcome !== undefined || attempts.refusingNodes.has(node)) return;
     if (!openNodes.has(node)) {
-      if (openNodes.size > 0) {
-        if (openNodes.size >= MAX_CONCURRENT_ATTEMPTS || this.#hedgeBudget < 1) return;
-        this.#hedgeBudget -= 1;
-      }
+      if (openNodes.size > 0 && !(await this.#acquireHedge(attempts))) return;
       const request = () => operation(node.client);
       void attempts.runAttempt(node, (onSilence) =>
         this.#nodes.length > 1 ? node.monitor.monitorRequest(request, onSilence) : request(),
@@ -131,6 +139,19 @@ export class NodePool {
     }
     await attempts.waitUntil(() => !openNodes.has(node) || node.monitor.isSilent());
     if (node.monitor.isSilent() && node === this.#nodes[0]) this.#rotateNodes(1);
+  }
+
+  /** Returns whether another attempt may start while those of `attempts` are open. */
+  async #acquireHedge<T>(attempts: Attempts<T>): Promise<boolean> {
+    const { openNodes } = attempts;
+    if (openNodes.size < MAX_CONCURRENT_ATTEMPTS && this.#hedgeBudget >= 1) {
+      this.#hedgeBudget -= 1;
+      return true;
+    }
+    await attempts.waitUntil(() => openNodes.size === 0, SILENCE_CONFIRMATION_MS);
+    return (
+      attempts.outcome === undefined && [...openNodes].every(({ monitor }) => monitor.isSilent())
+    );
   }
 
   #rotateNodes(firstIndex: number): void {

@@ -4,7 +4,12 @@ export * from "./account.js";
 export * from "./balance.js";
 export * from "./client.js";
 export { type Hex, decodeHex } from "./encoding.js";
-export * from "./errors.js";
+export {
+  ApiError,
+  UnknownOutcomeError,
+  VerificationError,
+  type VerificationErrorCode,
+} from "./errors.js";
 export * from "./genesis.js";
 export type { Heartbeat } from "./heartbeats.js";
 export * from "./light-client.js";

@@ -1,14 +1,16 @@
 /**
  * Fetches proofs from nodes that it does not trust. A node that sends an invalid proof is skipped.
- * The state changes only when a call succeeds, and calls run one at a time.
+ * The state changes only when a call succeeds, and calls run one at a time. After two valid proofs
+ * have conflicted, every call throws that conflict.
  */
 
 import { parseAccount } from "./account.js";
 import { type ProvenBalance, verifyBalance } from "./balance.js";
 import type { Client, NodeClient } from "./client.js";
-import { ApiError, VerificationError } from "./errors.js";
+import { ApiError, VerificationError, hasApiErrorCode } from "./errors.js";
+import { type HandoffRecord, appendRecords, findConflictingEpoch } from "./history.js";
 import type { LogEntry } from "./log.js";
-import { type SignedMessage, decodeCheckpoint } from "./statement.js";
+import { type SignedMessage, decodeCheckpoint, decodeHandoffStatement } from "./statement.js";
 import {
   type Receipt,
   type TrustedState,
@@ -34,12 +36,18 @@ export interface VerifiedReceipt extends Update {
   receipt: Receipt;
 }
 
-/** No other node can repair these. A conflicting checkpoint has a valid signature. */
-function isFinalError(error: unknown): boolean {
-  if (error instanceof ApiError) return error.code === "not_found";
+/** This module throws these codes only for proofs with valid signatures. */
+function isConflict(error: unknown): error is VerificationError {
   return (
     error instanceof VerificationError &&
-    ["trust_expired", "conflicting_checkpoint", "conflicting_log"].includes(error.code)
+    ["conflicting_handoff", "conflicting_checkpoint", "conflicting_log"].includes(error.code)
+  );
+}
+
+/** No other node can repair these. */
+function isFinalError(error: unknown): boolean {
+  return (
+    isConflict(error) || (error instanceof VerificationError && error.code === "trust_expired")
   );
 }
 
@@ -64,6 +72,15 @@ async function fetchHandoffs(
     const from = getLatestEpoch(state).epoch + 1;
     const limit = Math.min(epoch - from + 1, PAGE_SIZE);
     const page = (await node.getHandoffs(from, limit, HANDOFF_WAIT_MS)).slice(0, limit);
+    // `verifyHandoffs` skips a handoff of a known epoch without verifying its signature.
+    for (const [index, { message }] of page.entries()) {
+      const actual = decodeHandoffStatement(message).epoch;
+      if (actual === from + index) continue;
+      throw new VerificationError(
+        "epoch_gap",
+        `${node.url}: expected the handoff to epoch ${from + index}, found the handoff to epoch ${actual}`,
+      );
+    }
     state = verifyHandoffs(state, page, nowMs);
     if (getLatestEpoch(state).epoch < from) {
       throw new ApiError(
@@ -93,7 +110,7 @@ async function checkLog(node: NodeClient, trusted: TrustedState, signed: SignedM
     );
   } catch (error) {
     if (!(error instanceof ApiError) || error.retryable) throw error;
-    // A node's `not_found` must not end the failover, or be read as the absence of an entry.
+    // A node's `not_found` must not be read as the absence of an entry.
     throw new ApiError(
       error.code === "pruned" ? "pruned" : "history_unavailable",
       `${error.message}; add a node that can prove its log from position ${shorter.log_size} on, or start from a new state`,
@@ -104,6 +121,8 @@ async function checkLog(node: NodeClient, trusted: TrustedState, signed: SignedM
 
 export class LightClient {
   #state: TrustedState;
+  #records: HandoffRecord[] = [];
+  #conflict: VerificationError | undefined;
   #queue: Promise<unknown> = Promise.resolve();
 
   constructor(
@@ -175,9 +194,44 @@ export class LightClient {
     });
   }
 
+  /** Returns a conflict if `node` has another signed handoff for an epoch that this client verified. */
+  async #findHandoffConflict(node: NodeClient): Promise<VerificationError | undefined> {
+    const records = this.#records.filter(({ expiresAtMs }) => expiresAtMs > this.getTimeMs());
+    if (records[0] === undefined) return undefined;
+    const handoffs = await node.getHandoffs(records[0].signer.epoch + 1, records.length);
+    const epoch = findConflictingEpoch(records, handoffs);
+    if (epoch === undefined) return undefined;
+    return new VerificationError(
+      "conflicting_handoff",
+      `${node.url} has another valid handoff to epoch ${epoch}: the chain was restored from a backup, or a key is compromised`,
+    );
+  }
+
   #applyUpdate<T extends Update>(fetchUpdate: (node: NodeClient) => Promise<T>): Promise<T> {
+    const runAttempt = async (node: NodeClient) => {
+      try {
+        return await fetchUpdate(node);
+      } catch (error) {
+        if (isConflict(error)) {
+          this.#conflict ??= error;
+        } else if (error instanceof VerificationError || hasApiErrorCode(error, "stale")) {
+          // A failed request or an invalid handoff proves no conflict, so `error` remains the cause.
+          const conflict = await this.#findHandoffConflict(node).catch(() => undefined);
+          this.#conflict ??= conflict;
+        }
+        throw this.#conflict ?? error;
+      }
+    };
+    const checkConflict = () => {
+      if (this.#conflict !== undefined) throw this.#conflict;
+    };
     const result = this.#queue.then(async () => {
-      const update = await this.client.runWithFailover(fetchUpdate, isFinalError);
+      checkConflict();
+      const update = await this.client.runWithFailover(runAttempt, isFinalError, (error) =>
+        hasApiErrorCode(error, "not_found"),
+      );
+      checkConflict();
+      this.#records = appendRecords(this.#records, this.#state, update.handoffs);
       this.#state = update.state;
       return update;
     });

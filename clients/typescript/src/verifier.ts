@@ -171,8 +171,10 @@ export function getTrustedCheckpoint({ checkpoint }: TrustedState): Checkpoint |
   return decodeCheckpoint(CHECKPOINT_TAG_HEX + checkpoint.slice(2, -SIGNATURE_DIGITS));
 }
 
-/** Returns whether no chain can contain both checkpoints. */
-export function areCheckpointsInConflict(first: Checkpoint, second: Checkpoint): boolean {
+/** Returns whether no chain can contain both checkpoints. At equal heights, all fields must be equal. */
+export function areCheckpointsInConflict<
+  T extends Pick<Checkpoint, "epoch" | "height" | "log_size" | "log_root">,
+>(first: T, second: T): boolean {
   const [low, high] = first.height <= second.height ? [first, second] : [second, first];
   return (
     (low.height === high.height && JSON.stringify(low) !== JSON.stringify(high)) ||

@@ -7,8 +7,16 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { inspect } from "node:util";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
-import { Client, LightClient, type Receipt, UnknownOutcomeError } from "../src/index.js";
+import {
+  Client,
+  LightClient,
+  type Receipt,
+  type SignedMessage,
+  UnknownOutcomeError,
+} from "../src/index.js";
 import {
   NOW_MS,
   getCheckpoint,
@@ -19,7 +27,7 @@ import {
   transactionVectors,
 } from "./fixtures.js";
 
-type Reply = [status: number, body: unknown] | "disconnect" | "no_response";
+type Reply = [status: number, body: unknown] | "disconnect" | "no_response" | "incomplete_body";
 
 const { transaction, id } = getItem(transactionVectors.valid, 0);
 const commit = { id, position: 0, epoch: 0, outcome: "success" };
@@ -57,6 +65,7 @@ async function startServer(
         request.headers,
       );
       if (reply === "disconnect") response.destroy();
+      else if (reply === "incomplete_body") response.write("{");
       else if (reply !== "no_response") response.writeHead(reply[0]).end(JSON.stringify(reply[1]));
     });
   });
@@ -227,3 +236,144 @@ test("the light client keeps its state if every proof is invalid", async (contex
   await assert.rejects(light.fetchReceipt(0), { code: "invalid_inclusion_proof" });
   assert.equal(light.getState(), lightClientVectors.initial_state);
 });
+
+interface ServedProofs {
+  checkpoint: SignedMessage;
+  handoffs: SignedMessage[];
+}
+
+/** The only provider serves the present content of `proofs`, whose handoffs begin at epoch 1. */
+async function startLightClient(context: TestContext, proofs: ServedProofs): Promise<LightClient> {
+  const url = await startServer(context, ({ pathname, searchParams }) => {
+    const handoffs = proofs.handoffs.slice(Number(searchParams.get("from")) - 1);
+    return [200, pathname === "/v1/checkpoint" ? proofs.checkpoint : { handoffs }];
+  });
+  const client = new Client([url], { retryTimeoutMs: 0 });
+  return new LightClient(lightClientVectors.initial_state, client, () => NOW_MS);
+}
+
+test("the light client refuses a page that repeats an epoch without a signature", async (context) => {
+  const unsigned = { ...getHandoff("epoch_1"), signature: "00".repeat(144) };
+  const url = await startServer(context, ({ pathname, searchParams }) => {
+    if (pathname === "/v1/checkpoint") return [200, getCheckpoint("epoch_2")];
+    const isFirstPage = searchParams.get("from") === "1";
+    return [
+      200,
+      { handoffs: isFirstPage ? [getHandoff("epoch_1"), unsigned] : [getHandoff("epoch_2")] },
+    ];
+  });
+  const light = new LightClient(lightClientVectors.initial_state, new Client([url]), () => NOW_MS);
+  await assert.rejects(light.updateState(), { code: "epoch_gap" });
+});
+
+test("only a signed replacement of a verified handoff stops the light client", async (context) => {
+  const original = {
+    checkpoint: getCheckpoint("epoch_2"),
+    handoffs: ["epoch_1", "epoch_2"].map(getHandoff),
+  };
+  const proofs: ServedProofs = { ...original };
+  const light = await startLightClient(context, proofs);
+  await light.updateState();
+  proofs.checkpoint = getCheckpoint("epoch_1");
+  proofs.handoffs = [{ ...getHandoff("other_key"), signature: getHandoff("epoch_1").signature }];
+  await assert.rejects(light.updateState(), { code: "stale" });
+  proofs.handoffs = [getHandoff("other_key")];
+  await assert.rejects(light.updateState(), { code: "conflicting_handoff" });
+  Object.assign(proofs, original);
+  await assert.rejects(light.updateState(), { code: "conflicting_handoff" });
+});
+
+test("the light client asks every node once before it reports not_found", async (context) => {
+  const [emptyUrl, failingUrl, honestUrl] = await Promise.all([
+    startServer(context, () => createError(404, "not_found")),
+    startServer(context, () => "disconnect"),
+    startProvider(context, getReceipt("transfer_epoch_2")),
+  ]);
+  const createLightClient = (...urls: string[]) =>
+    new LightClient(
+      lightClientVectors.initial_state,
+      new Client(urls, { retryTimeoutMs: Infinity }),
+      () => NOW_MS,
+    );
+  await assert.rejects(createLightClient(emptyUrl, failingUrl).fetchReceipt(0), {
+    code: "not_found",
+  });
+  assert.equal((await createLightClient(emptyUrl, honestUrl).fetchReceipt(0)).entry.id, id);
+  assert.equal((await createLightClient(emptyUrl, honestUrl).updateState()).state.current.epoch, 2);
+});
+
+test("invalid_transaction is final only if every node answers it", async (context) => {
+  const [refusingUrl, failingUrl, committingUrl] = await Promise.all([
+    startServer(context, () => createError(400, "invalid_transaction")),
+    startServer(context, () => "disconnect"),
+    startServer(context, () => [200, commit]),
+  ]);
+  const submitTo = (...urls: string[]) =>
+    new Client(urls, { retryTimeoutMs: Infinity }).submitTransaction(transaction);
+  assert.deepEqual(await submitTo(failingUrl, refusingUrl, committingUrl), commit);
+  await assert.rejects(submitTo(failingUrl, refusingUrl), UnknownOutcomeError);
+  await assert.rejects(submitTo(refusingUrl, refusingUrl), {
+    name: "ApiError",
+    code: "invalid_transaction",
+  });
+});
+
+test("a read fails if two nodes belong to different chains", async (context) => {
+  const startNode = (chain_id: string, genesis_hash?: string) => {
+    let hasAnswered = false;
+    return startServer(context, ({ pathname }) => {
+      if (pathname === "/v1/status") return [200, { chain_id, genesis_hash }];
+      const reply: Reply = hasAnswered ? "disconnect" : [200, { status: "expired", id }];
+      hasAnswered = true;
+      return reply;
+    });
+  };
+  // Each node answers one read, so the second read moves to the other node.
+  const readFromBothNodes = async (chainId: string, genesisHash?: string) => {
+    const client = new Client([await startNode("aa", "01"), await startNode(chainId, genesisHash)]);
+    await client.getTransactionStatus(id);
+    await client.getTransactionStatus(id);
+  };
+  await assert.rejects(readFromBothNodes("bb", "01"), { code: "chain_mismatch" });
+  await assert.rejects(readFromBothNodes("aa", "02"), { code: "chain_mismatch" });
+  await readFromBothNodes("aa", "01");
+  await readFromBothNodes("aa");
+});
+
+test(
+  "a live node is asked after any number of silent nodes",
+  HEARTBEAT_OPTIONS,
+  async (context) => {
+    const silentUrl = await startServer(
+      context,
+      () => "no_response",
+      () => false,
+    );
+    const urls = [
+      ...Array<string>(4).fill(silentUrl),
+      await startServer(context, () => [200, commit]),
+    ];
+    assert.deepEqual(
+      await new Client(urls, HEARTBEAT_OPTIONS).submitTransaction(transaction),
+      commit,
+    );
+  },
+);
+
+test(
+  "an incomplete body times out after a garbage collection",
+  { timeout: 30_000 },
+  async (context) => {
+    setFlagsFromString("--expose-gc");
+    const timer = setInterval(runInNewContext("gc") as () => void, 100);
+    context.after(() => {
+      clearInterval(timer);
+    });
+    const replies: Reply[] = ["incomplete_body"];
+    const url = await startServer(context, () => replies.shift() ?? [200, commit]);
+    assert.deepEqual(
+      await new Client([url], { attemptTimeoutMs: 1000 }).getJson("/v1/log/0"),
+      commit,
+    );
+  },
+);

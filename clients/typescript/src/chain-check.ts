@@ -1,0 +1,53 @@
+/**
+ * Checks that the nodes of one `Client` belong to one chain. Otherwise a failover could answer
+ * `expired` for a committed transaction, or move a cursor to a position of another log.
+ */
+
+import type { NodeClient } from "./client.js";
+import { ApiError } from "./errors.js";
+
+/** The first read waits this long for the identities of the nodes that it does not use. */
+export const IDENTITY_TIMEOUT_MS = 1000;
+
+/** The fields of `/v1/status` that identify a chain. Release 0.3.0 has no `genesis_hash`. */
+const IDENTITY_FIELDS = ["chain_id", "genesis_hash"] as const;
+type ChainIdentity = Partial<Record<(typeof IDENTITY_FIELDS)[number], string>>;
+
+export class ChainCheck {
+  /** The key is a node's URL. */
+  readonly #identities = new Map<string, ChainIdentity>();
+  #initialRequests: Promise<unknown> | undefined;
+
+  /** The timeout of `nodes` is `IDENTITY_TIMEOUT_MS`. */
+  constructor(private readonly nodes: readonly NodeClient[]) {}
+
+  /** Throws `chain_mismatch` unless `node` and every node that has identified itself agree. */
+  async checkNode(node: NodeClient): Promise<void> {
+    if (this.nodes.length === 1) return;
+    await (this.#initialRequests ??= Promise.allSettled(
+      this.nodes.map((other) => this.#fetchIdentity(other)),
+    ));
+    const identity = this.#identities.get(node.url) ?? (await this.#fetchIdentity(node));
+    for (const [otherUrl, other] of this.#identities) {
+      for (const field of IDENTITY_FIELDS) {
+        const [value, otherValue] = [identity[field], other[field]];
+        if (!value || !otherValue || value === otherValue) continue;
+        throw new ApiError(
+          "chain_mismatch",
+          `${node.url} has ${field} ${value}, but ${otherUrl} has ${otherValue}; list only nodes of one chain`,
+          false,
+        );
+      }
+    }
+  }
+
+  /** The identity is empty if a proxy denies the route. */
+  async #fetchIdentity(node: NodeClient): Promise<ChainIdentity> {
+    const identity = await node.requestJson<ChainIdentity>("/v1/status").catch((error: unknown) => {
+      if (error instanceof ApiError && !error.retryable) return {};
+      throw error;
+    });
+    this.#identities.set(node.url, { ...identity });
+    return { ...identity };
+  }
+}
