@@ -11,7 +11,7 @@ import {
   type TrustedState,
   decodeHandoffStatement,
 } from "@handoff/client";
-import { type Hex, encodeFunctionData, parseAbi } from "viem";
+import { type Hex, encodeFunctionData, parseAbi, zeroHash } from "viem";
 
 import { encodePoints } from "./points.js";
 
@@ -29,6 +29,8 @@ export const RELAYER_ABI = parseAbi([
   "function verifyTransfer(bytes leaf, bytes32[] proof, SignedCheckpoint signed) returns (Transfer)",
   "function reportConflictingHandoffs(SignedHandoff first, SignedHandoff second, bytes[] statements)",
   "function reportConflictingCheckpoints(SignedCheckpoint first, SignedCheckpoint second, bytes[] statements)",
+  "function reportConflictingLogs(SignedCheckpoint first, SignedCheckpoint second, bytes32[] proof, bytes[] statements)",
+  "function checkpoint() view returns (uint64 epoch, uint64 height, uint64 logSize, bytes32 logRoot, bytes32 messageHash)",
   "function CHAIN_ID() view returns (bytes32)",
   "function TRUSTING_PERIOD_MS() view returns (uint64)",
   "event HandoffVerified(uint64 epoch, bytes32 statementHash)",
@@ -37,6 +39,7 @@ export const RELAYER_ABI = parseAbi([
   "error EpochGap(uint64 expected, uint64 actual)",
   "error FutureTimestamp(uint64 timestampMs)",
   "error Halted()",
+  "error InvalidConsistencyProof()",
   "error InvalidInclusionProof()",
   "error InvalidSignature()",
   "error Malformed()",
@@ -146,6 +149,25 @@ export function buildCheckpointConflictCall(
     functionName: "reportConflictingCheckpoints",
     args: [...signed, statements.map((message) => `0x${message}`)],
   };
+}
+
+/**
+ * Like `buildCheckpointConflictCall`, with the consistency `proof` between the two log sizes. Without
+ * `first`, the contract uses its stored checkpoint.
+ */
+export function buildLogConflictCall(
+  first: CheckpointWithSigner | undefined,
+  second: CheckpointWithSigner,
+  proof: readonly string[],
+  statements: readonly string[] = [],
+): ContractCall {
+  const signed = [first, second].map((item) =>
+    item
+      ? buildSignedCheckpoint(item.signer, item.checkpoint)
+      : { message: "0x", points: "0x", statementHash: zeroHash },
+  );
+  const lists = [proof, statements].map((list) => list.map((hex) => `0x${hex}`));
+  return { functionName: "reportConflictingLogs", args: [...signed, ...lists] };
 }
 
 /** `signer` is the epoch of the receipt's checkpoint. */

@@ -66,7 +66,7 @@ contract HandoffLightClient {
     bytes32[2] private commitments;
 
     event HandoffVerified(uint64 epoch, bytes32 statementHash);
-    /// The SHA-256 hashes of the two conflicting messages.
+    /// The SHA-256 hashes of the two conflicting messages. The stored checkpoint's message is empty.
     event ConflictReported(bytes32 firstHash, bytes32 secondHash);
 
     error ConflictingCheckpoint();
@@ -179,6 +179,23 @@ contract HandoffLightClient {
         bytes[] calldata statements
     ) external {
         if (!areInConflict(verifyReportedCheckpoint(first, statements), verifyReportedCheckpoint(second, statements))) {
+            revert NoConflict();
+        }
+        haltContract(first.message, second.message);
+    }
+
+    /// @notice Like `reportConflictingCheckpoints`, and also halts if neither log extends the other.
+    /// @param first An empty `message` selects the stored `checkpoint`, whose signature may be lost.
+    /// @param proof The consistency proof between the two log sizes, unless the checkpoints conflict without it.
+    function reportConflictingLogs(
+        SignedCheckpoint calldata first,
+        SignedCheckpoint calldata second,
+        bytes32[] calldata proof,
+        bytes[] calldata statements
+    ) external {
+        Checkpoint memory reported = verifyReportedCheckpoint(second, statements);
+        Checkpoint memory known = first.message.length == 0 ? checkpoint : verifyReportedCheckpoint(first, statements);
+        if (known.messageHash == 0 || !(areInConflict(known, reported) || haveDivergentLogs(known, reported, proof))) {
             revert NoConflict();
         }
         haltContract(first.message, second.message);
@@ -330,6 +347,17 @@ contract HandoffLightClient {
         (Checkpoint memory low, Checkpoint memory high) = first.height < second.height ? (first, second) : (second, first);
         return low.epoch > high.epoch || low.logSize > high.logSize
             || (low.logSize == high.logSize && low.logRoot != high.logRoot);
+    }
+
+    function haveDivergentLogs(Checkpoint memory first, Checkpoint memory second, bytes32[] calldata proof)
+        private
+        pure
+        returns (bool)
+    {
+        (Checkpoint memory shorter, Checkpoint memory longer) =
+            first.logSize < second.logSize ? (first, second) : (second, first);
+        if (shorter.logSize == 0 || shorter.logSize == longer.logSize) return false;
+        return Log.computePrefixRoot(shorter.logSize, longer.logSize, longer.logRoot, proof) != shorter.logRoot;
     }
 
     /// @dev One slot stands for both values. A handoff carries the first as its `previous_hash`.

@@ -5,6 +5,8 @@ import {Encoding} from "./Encoding.sol";
 
 /// The entry is not at its position in the log of the checkpoint.
 error InvalidInclusionProof();
+/// The consistency proof does not lead to the root of the longer log.
+error InvalidConsistencyProof();
 /// The entry is a stake change, or a transfer that was rejected and moved nothing.
 error NotTransferred();
 
@@ -19,7 +21,7 @@ struct Transfer {
     bytes referenceText;
 }
 
-/// @notice Log entries and their inclusion proofs in the Merkle tree of RFC 6962.
+/// @notice Log entries and their inclusion and consistency proofs in the Merkle tree of RFC 6962.
 library Log {
     using Encoding for bytes;
 
@@ -36,17 +38,45 @@ library Log {
         if (leaf.length < 8) revert InvalidInclusionProof();
         uint256 index = leaf.readUint64(0);
         if (index >= logSize) revert InvalidInclusionProof();
-        bytes32 node = sha256(bytes.concat(hex"00", leaf));
+        (bool hasValidLength, bytes32 root) =
+            foldProof(sha256(bytes.concat(hex"00", leaf)), index, logSize - 1, proof, false);
+        if (!hasValidLength || root != logRoot) revert InvalidInclusionProof();
+    }
+
+    /// @notice Returns the root of the first `oldSize` entries of the log whose root is `newRoot`.
+    /// @dev It requires `0 < oldSize <= newSize`, and reverts unless the consistency proof is valid.
+    function computePrefixRoot(uint64 oldSize, uint64 newSize, bytes32 newRoot, bytes32[] calldata proof)
+        internal
+        pure
+        returns (bytes32)
+    {
+        if (proof.length == 0) revert InvalidConsistencyProof();
+        uint64 subtreeSize = oldSize & ~(oldSize - 1);
+        (uint256 index, uint256 lastIndex) = ((oldSize - 1) / subtreeSize, (newSize - 1) / subtreeSize);
+        (bool hasValidLength, bytes32 root) = foldProof(proof[0], index, lastIndex, proof[1:], false);
+        if (!hasValidLength || root != newRoot) revert InvalidConsistencyProof();
+        (, root) = foldProof(proof[0], index, lastIndex, proof[1:], true);
+        return root;
+    }
+
+    /// @dev Hashes `node` at `index` with its siblings. With `isPrefixOnly`, it omits the right siblings,
+    /// so `root` covers only the nodes up to and including `index`.
+    function foldProof(bytes32 node, uint256 index, uint256 lastIndex, bytes32[] calldata proof, bool isPrefixOnly)
+        private
+        pure
+        returns (bool hasValidLength, bytes32 root)
+    {
         uint256 usedCount = 0;
-        for (uint256 last = logSize - 1; last > 0; (index, last) = (index >> 1, last >> 1)) {
+        for (; lastIndex > 0; (index, lastIndex) = (index >> 1, lastIndex >> 1)) {
             bool isRightChild = index & 1 == 1;
-            if (!isRightChild && index == last) continue;
-            if (usedCount == proof.length) revert InvalidInclusionProof();
-            (bytes32 left, bytes32 right) = isRightChild ? (proof[usedCount], node) : (node, proof[usedCount]);
-            node = sha256(bytes.concat(hex"01", left, right));
+            if (!isRightChild && index == lastIndex) continue;
+            if (usedCount == proof.length) return (false, node);
+            bytes32 sibling = proof[usedCount];
             ++usedCount;
+            if (isRightChild) node = sha256(bytes.concat(hex"01", sibling, node));
+            else if (!isPrefixOnly) node = sha256(bytes.concat(hex"01", node, sibling));
         }
-        if (usedCount != proof.length || node != logRoot) revert InvalidInclusionProof();
+        return (usedCount == proof.length, node);
     }
 
     /// @notice Parses a verified `leaf`, and reverts unless it is a successful transfer.

@@ -9,6 +9,7 @@ import {
   buildCheckpointConflictCall,
   buildHandoffConflictCall,
   buildHandoffsCall,
+  buildLogConflictCall,
   buildReceiptCall,
   buildSignedMessage,
   buildTransferCall,
@@ -32,6 +33,7 @@ import {
   signCheckpoint,
   signHandoff,
 } from "./forks.js";
+import { computeRoot, proveConsistency } from "./merkle.js";
 
 const TRUSTING_PERIOD_MS = lightClientVectors.initial_state.trusting_period_ms;
 
@@ -180,3 +182,45 @@ test("a conflict before the anchor does not halt a replacement contract", async 
   const contract = await deployLightClient(createAnchor(second));
   await assertRevert(contract, buildForkReport(first, [first, second]), "RetiredKey");
 });
+
+for (const isStored of [false, true]) {
+  test(`a log halts the contract only if it does not extend the ${isStored ? "stored" : "reported"} log`, async () => {
+    const first = createFirstEpoch(NOW_MS);
+    const contract = await deployLightClient(createAnchor(first));
+    const signer = describeEpoch(first.message);
+    const signLog = (log: string) => ({
+      signer,
+      checkpoint: signCheckpoint(first, log.length, log.length, computeRoot(log)),
+    });
+    const [log, fork] = ["abcdefg", "abcXefg"];
+    await assertRevert(contract, buildLogConflictCall(undefined, signLog(log), []), "NoConflict");
+    const buildReport = (
+      oldSize: number,
+      longer: string,
+      proof = proveConsistency(oldSize, longer),
+    ) =>
+      buildLogConflictCall(
+        isStored ? undefined : signLog(log.slice(0, oldSize)),
+        signLog(longer),
+        proof,
+      );
+    for (let oldSize = 1; oldSize < log.length; oldSize++) {
+      const { checkpoint } = signLog(log.slice(0, oldSize));
+      if (isStored) await contract.sendCall(buildCheckpointCall(signer, checkpoint), NOW_MS);
+      await assertRevert(contract, buildReport(oldSize, log), "NoConflict");
+    }
+    const proof = proveConsistency(6, fork);
+    await assertRevert(contract, buildReport(6, log, proof), "InvalidConsistencyProof");
+    for (const invalid of [[], proof.slice(0, -1), [...proof, ...proof], [computeRoot(fork)]]) {
+      await assertRevert(contract, buildReport(6, fork, invalid), "InvalidConsistencyProof");
+    }
+    const unsigned = signLog(fork);
+    unsigned.checkpoint.signature = first.signature;
+    const unsignedReport = isStored
+      ? buildLogConflictCall(undefined, unsigned, proof)
+      : buildLogConflictCall(unsigned, signLog(log), []);
+    await assertRevert(contract, unsignedReport, "InvalidSignature");
+    await contract.sendCall(buildReport(6, fork), NOW_MS);
+    assert.equal(await readValue(contract, "isHalted"), true);
+  });
+}

@@ -61,7 +61,12 @@ export function signHandoff(signer: ForkEpoch, timestampMs = signer.timestampMs)
   return { ...signMessage(signer, fields), epoch, secret, timestampMs };
 }
 
-export function signCheckpoint(signer: ForkEpoch, height: number, logSize: number): SignedMessage {
+export function signCheckpoint(
+  signer: ForkEpoch,
+  height: number,
+  logSize: number,
+  logRoot = ZERO_HASH,
+): SignedMessage {
   return signMessage(signer, [
     encodeText("handoff/checkpoint/v1"),
     chain_id,
@@ -69,7 +74,7 @@ export function signCheckpoint(signer: ForkEpoch, height: number, logSize: numbe
     encodeUint64(height),
     ZERO_HASH,
     encodeUint64(logSize),
-    ZERO_HASH,
+    logRoot,
     ZERO_HASH,
     encodeUint64(signer.timestampMs),
   ]);

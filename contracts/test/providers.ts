@@ -9,6 +9,7 @@ import type { SignedMessage } from "@handoff/client";
 import { type RelayerProcess, startEvm, startServer } from "./bridge.js";
 import { artifact } from "./fixtures.js";
 import { type ForkEpoch, createAnchor, createFirstEpoch } from "./forks.js";
+import { proveConsistency } from "./merkle.js";
 
 export const VECTOR_GENESIS = fileURLToPath(
   import.meta.resolve("@handoff/client/vectors/genesis.json"),
@@ -58,14 +59,26 @@ export async function startProxy(context: TestContext, target: string, override?
   return { url, fail: () => (hasFailed = true) };
 }
 
-/** Serves `epochs`, which begin at epoch 1 and may grow. */
+/** Serves `epochs`, which begin at epoch 1 and may grow, and the consistency proofs of `getLog()`. */
 export function startForkNode(
   context: TestContext,
   epochs: ForkEpoch[],
   checkpoint?: SignedMessage,
+  getLog: () => string = () => "",
 ): Promise<string> {
   return startServer(context, (request, response) => {
     const { pathname, searchParams } = new URL(String(request.url), "http://127.0.0.1");
+    if (pathname === "/v1/consistency-proof") {
+      const [oldSize, newSize] = [
+        Number(searchParams.get("old_size")),
+        Number(searchParams.get("new_size")),
+      ];
+      const log = getLog().slice(0, newSize);
+      response.end(
+        JSON.stringify({ proof: log.length === newSize ? proveConsistency(oldSize, log) : [] }),
+      );
+      return;
+    }
     const start = Number(searchParams.get("from")) - 1;
     const handoffs = epochs
       .slice(start, start + Number(searchParams.get("limit")))

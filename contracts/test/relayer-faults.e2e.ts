@@ -207,3 +207,15 @@ for (const isOwnTransaction of [true, false]) {
     },
   );
 }
+
+test(
+  "a handoff is relayed although the newest EVM block is an hour old",
+  OPTIONS,
+  async (context) => {
+    const { evm, first, startRelayer, getLatestEpoch } = await startForkBridge(context);
+    await evm.rpc.increaseTime({ seconds: 3600 });
+    const second = signHandoff(first, first.timestampMs + 3_600_000);
+    startRelayer([await startForkNode(context, [first, second])]);
+    await waitUntil("the contract is at epoch 2", async () => (await getLatestEpoch()) === 2);
+  },
+);

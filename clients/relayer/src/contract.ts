@@ -1,4 +1,4 @@
-/** Reads the contract through one RPC provider. It uses only what release 0.3.0 deployed. */
+/** Reads the contract through one RPC provider. `readState` also works with release 0.3.0. */
 
 import { type ContractCall, type EncodedMessage, RELAYER_ABI } from "@handoff/contracts";
 import {
@@ -9,8 +9,8 @@ import {
   type Hex,
   type PublicClient,
   decodeFunctionData,
-  getAbiItem,
   toFunctionSelector,
+  zeroHash,
 } from "viem";
 
 export interface AcceptedHandoff {
@@ -19,8 +19,21 @@ export interface AcceptedHandoff {
   transactionHash: Hex;
 }
 
+/** The fields of a checkpoint that the contract stores. */
+export interface CheckpointSummary {
+  epoch: number;
+  height: number;
+  log_size: number;
+  log_root: string;
+  /** The Keccak-256 hash of the signed message. */
+  messageHash: Hex;
+}
+
 /** The contract at one block, so that a competing relayer cannot change it between two reads. */
 export class ContractView {
+  /** A simulation has reverted with `FutureTimestamp`, which follows the signature check. */
+  hasRefusedTimestamp = false;
+
   constructor(
     readonly rpc: PublicClient,
     readonly address: Address,
@@ -47,12 +60,37 @@ export class ContractView {
     };
   }
 
-  /** Returns whether the contract accepts reports, which that of release 0.3.0 does not. */
-  async canHalt(): Promise<boolean> {
+  /** Returns the highest checkpoint that the contract has verified, if any. */
+  async readCheckpoint(): Promise<CheckpointSummary | undefined> {
+    const { address, blockNumber } = this;
+    const [epoch, height, logSize, logRoot, messageHash] = await this.rpc.readContract({
+      abi: RELAYER_ABI,
+      address,
+      blockNumber,
+      functionName: "checkpoint",
+    });
+    if (messageHash === zeroHash) return undefined;
+    return {
+      epoch: Number(epoch),
+      height: Number(height),
+      log_size: Number(logSize),
+      log_root: logRoot.slice(2),
+      messageHash,
+    };
+  }
+
+  /** Returns whether the contract has the report function `name`. That of release 0.3.0 has none. */
+  async canHalt(
+    name: "reportConflictingHandoffs" | "reportConflictingLogs" = "reportConflictingHandoffs",
+  ): Promise<boolean> {
     const code = await this.rpc.getCode({ address: this.address, blockNumber: this.blockNumber });
     if (code === undefined) throw new Error(`the provider has no code for ${this.address}`);
-    const item = getAbiItem({ abi: RELAYER_ABI, name: "reportConflictingHandoffs" });
-    return code.includes(toFunctionSelector(item).slice(2));
+    return RELAYER_ABI.some(
+      (item) =>
+        item.type === "function" &&
+        item.name === name &&
+        code.includes(toFunctionSelector(item).slice(2)),
+    );
   }
 
   /**
@@ -69,8 +107,9 @@ export class ContractView {
       const cause =
         error instanceof BaseError &&
         error.walk((inner) => inner instanceof ContractFunctionRevertedError);
-      if (cause instanceof ContractFunctionRevertedError && cause.data) return cause.data.errorName;
-      throw error;
+      if (!(cause instanceof ContractFunctionRevertedError && cause.data)) throw error;
+      this.hasRefusedTimestamp ||= cause.data.errorName === "FutureTimestamp";
+      return cause.data.errorName;
     }
   }
 

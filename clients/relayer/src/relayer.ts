@@ -5,6 +5,7 @@
  */
 
 import {
+  MAX_CLOCK_DRIFT_MS,
   type NodeClient,
   type SignedMessage,
   type TrustedState,
@@ -12,7 +13,6 @@ import {
   describeEpoch,
 } from "@handoff/client";
 import {
-  type CheckpointWithSigner,
   type ContractCall,
   MAX_HANDOFFS_PER_CALL,
   type Signer,
@@ -24,6 +24,7 @@ import {
   fetchSigner,
 } from "@handoff/contracts";
 
+import { CheckpointMonitor, type NodeCheckpoint } from "./checkpoints.js";
 import { HistoryMonitor, listCheckpointReports } from "./conflicts.js";
 import type { ContractView } from "./contract.js";
 import {
@@ -34,6 +35,8 @@ import {
   logEvent,
 } from "./log.js";
 import type { Sender } from "./sender.js";
+
+const EMPTY_CALL: ContractCall = { functionName: "verifyHandoffs", args: [[]] };
 
 export interface RelayerOptions {
   genesis: TrustedState;
@@ -56,6 +59,7 @@ async function requireSuccess(view: ContractView, call: ContractCall): Promise<C
 
 export class Relayer {
   readonly #monitor: HistoryMonitor;
+  readonly #checkpointMonitor = new CheckpointMonitor();
   #loggedProgress = "";
 
   constructor(private readonly options: RelayerOptions) {
@@ -75,13 +79,17 @@ export class Relayer {
       collectResults(nodes, getUrl, (node) => this.#fetchCheckpoint(node, latestEpoch)),
       this.#monitor.findReports(view, latestEpoch),
     ]);
+    const logReports = await this.#checkpointMonitor.findReports(view, checkpoints, latestEpoch);
     const getName = (call: ContractCall) => call.functionName;
     const selectValid = async (calls: ContractCall[]) =>
       (await collectResults(calls, getName, (call) => requireSuccess(view, call)))[0];
 
     const report =
-      (await selectValid([...historyReports, ...listCheckpointReports(checkpoints)])) ??
-      (await findExtensionReport(view, extensions));
+      (await selectValid([
+        ...historyReports,
+        ...listCheckpointReports(checkpoints),
+        ...logReports,
+      ])) ?? (await findExtensionReport(view, extensions));
     if (report !== undefined) {
       logEvent("conflict", { call: report.functionName, arguments: report.args });
       return sender.sendCall(view, report, "report");
@@ -90,7 +98,10 @@ export class Relayer {
     const renewals = checkpoints
       .filter(({ checkpoint }) => decodeCheckpoint(checkpoint.message).timestamp_ms > renewalTimeMs)
       .map(({ signer, checkpoint }) => buildCheckpointCall(signer, checkpoint));
-    const call = buildUndisputedCall(extensions) ?? (await selectValid(renewals));
+    const call =
+      buildUndisputedCall(extensions) ??
+      (await selectValid(renewals)) ??
+      (await buildBlockTrigger(view));
     if (call !== undefined) await sender.sendCall(view, call, "update");
   }
 
@@ -99,7 +110,7 @@ export class Relayer {
   ): Promise<{ latestEpoch: number; renewalTimeMs: number }> {
     const [{ chainId, latestEpoch, trustedAtMs, trustingPeriodMs }, errorName] = await Promise.all([
       view.readState(),
-      view.findRevert({ functionName: "verifyHandoffs", args: [[]] }),
+      view.findRevert(EMPTY_CALL),
     ]);
     const { chain_id } = this.options.genesis;
     const expiryMs = trustedAtMs + trustingPeriodMs;
@@ -153,15 +164,29 @@ export class Relayer {
   async #fetchCheckpoint(
     node: NodeClient,
     latestEpoch: number,
-  ): Promise<CheckpointWithSigner | undefined> {
+  ): Promise<NodeCheckpoint | undefined> {
     const checkpoint = await node.getCheckpoint();
     const { epoch } = decodeCheckpoint(checkpoint.message);
     if (epoch > latestEpoch) return undefined;
     const signer = await fetchSigner(node, this.options.genesis.current, epoch);
     // Invalid points throw here, where the error excludes only this node.
     encodePoints(signer.group_key, checkpoint.signature);
-    return { signer, checkpoint };
+    return { node, signer, checkpoint };
   }
+}
+
+/**
+ * A simulation has the time of the newest block, and some networks produce blocks only for
+ * transactions. Returns a call without effect if a valid proof was refused because that block is old.
+ */
+async function buildBlockTrigger(view: ContractView): Promise<ContractCall | undefined> {
+  if (!view.hasRefusedTimestamp) return undefined;
+  const [newest, pending] = await Promise.all([
+    view.rpc.getBlock({ blockNumber: view.blockNumber }),
+    view.rpc.getBlock({ blockTag: "pending" }),
+  ]);
+  const idleTimeMs = 1000 * Number(pending.timestamp - newest.timestamp);
+  return idleTimeMs > MAX_CLOCK_DRIFT_MS / 2 ? EMPTY_CALL : undefined;
 }
 
 function areMessagesDifferent(first: SignedMessage, second: SignedMessage | undefined): boolean {

@@ -1,0 +1,184 @@
+/**
+ * Compares the nodes' checkpoints with the contract's stored checkpoint and with the highest one of
+ * earlier steps. After a restore from a backup all nodes agree, so only those two show the lost log.
+ */
+
+import {
+  ApiError,
+  type NodeClient,
+  VerificationError,
+  areCheckpointsInConflict,
+  decodeCheckpoint,
+  verifyConsistency,
+} from "@handoff/client";
+import {
+  type CheckpointWithSigner,
+  type ContractCall,
+  buildCheckpointConflictCall,
+  buildLogConflictCall,
+} from "@handoff/contracts";
+import { keccak256 } from "viem";
+
+import type { CheckpointSummary, ContractView } from "./contract.js";
+import { EXIT_VERIFICATION_FAILED, FatalError, collectResults, logEvent } from "./log.js";
+
+export interface NodeCheckpoint extends CheckpointWithSigner {
+  node: NodeClient;
+}
+
+/** The contract has verified this checkpoint's signature. The stored checkpoint has no `signed`. */
+interface VerifiedCheckpoint<Signed = NodeCheckpoint | undefined> {
+  summary: CheckpointSummary;
+  signed: Signed;
+}
+
+type Candidate = VerifiedCheckpoint<NodeCheckpoint>;
+
+interface Conflict {
+  reference: VerifiedCheckpoint;
+  candidate: Candidate;
+  /** It is empty if the checkpoints conflict without a consistency proof. */
+  proof: string[];
+}
+
+const getUrl = ({ signed }: Candidate) => signed.node.url;
+
+export class CheckpointMonitor {
+  /** The highest checkpoint of earlier steps that was consistent with its predecessor. */
+  #highest: Candidate | undefined;
+  /** They are kept because a node may stop serving its checkpoint before a report is mined. */
+  #conflicts: Conflict[] = [];
+
+  /** Throws a `FatalError` for a conflict that the contract cannot accept, and logs other failures. */
+  async findReports(
+    view: ContractView,
+    checkpoints: NodeCheckpoint[],
+    latestEpoch: number,
+  ): Promise<ContractCall[]> {
+    await collectResults(
+      [view],
+      ({ rpc }) => rpc.name,
+      () => this.#compareCheckpoints(view, checkpoints),
+    );
+    const reports = await collectResults(
+      this.#conflicts,
+      ({ candidate }) => getUrl(candidate),
+      (conflict) => buildReport(conflict, latestEpoch),
+    );
+    const needsLogReport = reports.every((call) => call.functionName === "reportConflictingLogs");
+    if (reports[0] && needsLogReport && !(await view.canHalt("reportConflictingLogs"))) {
+      logEvent("conflict", { call: reports[0].functionName, arguments: reports[0].args });
+      throw new FatalError(
+        EXIT_VERIFICATION_FAILED,
+        "two checkpoints conflict, and this contract lacks reportConflictingLogs; stop the bridge",
+      );
+    }
+    return reports;
+  }
+
+  async #compareCheckpoints(view: ContractView, checkpoints: NodeCheckpoint[]): Promise<void> {
+    if (checkpoints.length === 0 || !(await view.canHalt())) return;
+    const [stored, candidates] = await Promise.all([
+      view.readCheckpoint(),
+      collectResults(
+        checkpoints,
+        ({ node }) => node.url,
+        (signed) => verifySignature(view, signed),
+      ),
+    ]);
+    const references = [this.#highest, stored && { summary: stored, signed: undefined }].filter(
+      (reference) => reference !== undefined,
+    );
+    const conflicts: Conflict[] = [];
+    const compareCandidate = async (candidate: Candidate) => {
+      const compared = await collectResults(
+        references,
+        () => getUrl(candidate),
+        async (reference) => {
+          const proof = await findConflictProof(reference, candidate, candidates);
+          if (proof !== undefined) conflicts.push({ reference, candidate, proof });
+          return reference;
+        },
+      );
+      return compared.length === references.length ? candidate : undefined;
+    };
+    const consistent = await collectResults(candidates, getUrl, compareCandidate);
+    if (conflicts.length > 0) {
+      this.#conflicts = conflicts;
+      return;
+    }
+    for (const candidate of consistent) {
+      if (candidate.summary.height > (this.#highest?.summary.height ?? -1))
+        this.#highest = candidate;
+    }
+  }
+}
+
+/** A report of a checkpoint against itself reverts with `NoConflict` only after both signature checks. */
+async function verifySignature(
+  view: ContractView,
+  signed: NodeCheckpoint,
+): Promise<Candidate | undefined> {
+  const errorName = await view.findRevert(buildCheckpointConflictCall(signed, signed));
+  if (errorName === "RetiredKey") return undefined;
+  if (errorName !== "NoConflict")
+    throw new Error(`the contract refuses the checkpoint with ${String(errorName)}`);
+  const { message } = signed.checkpoint;
+  const { epoch, height, log_size, log_root } = decodeCheckpoint(message);
+  const messageHash = keccak256(`0x${message}`);
+  return { summary: { epoch, height, log_size, log_root, messageHash }, signed };
+}
+
+/** Returns the `proof` of a `Conflict`, if there is one. It throws if a node withholds a proof. */
+async function findConflictProof(
+  { summary: reference }: VerifiedCheckpoint,
+  { summary, signed }: Candidate,
+  candidates: Candidate[],
+): Promise<string[] | undefined> {
+  if (areCheckpointsInConflict(reference, summary)) return [];
+  if (summary.log_size >= reference.log_size)
+    return fetchDivergenceProof(signed.node, reference, summary);
+  const sources = candidates.filter((other) => other.summary.log_size >= reference.log_size);
+  const [proof] = await collectResults(sources, getUrl, (source) =>
+    fetchDivergenceProof(source.signed.node, summary, reference),
+  );
+  return proof;
+}
+
+/** Returns the consistency proof of `node` if it shows that `longer` does not extend `shorter`. */
+async function fetchDivergenceProof(
+  node: NodeClient,
+  shorter: CheckpointSummary,
+  longer: CheckpointSummary,
+): Promise<string[] | undefined> {
+  if (shorter.log_size === 0 || shorter.log_size === longer.log_size) return undefined;
+  let proof;
+  try {
+    proof = await node.getConsistencyProof(shorter.log_size, longer.log_size);
+    verifyConsistency(shorter, longer, proof);
+    return undefined;
+  } catch (error) {
+    if (error instanceof VerificationError && error.code === "conflicting_log") return proof;
+    // The stored checkpoint may be older than the node's retention.
+    if (error instanceof ApiError && error.code === "pruned") return undefined;
+    throw error;
+  }
+}
+
+/** Prefers `reportConflictingCheckpoints`, which contracts without `reportConflictingLogs` accept too. */
+async function buildReport(
+  { reference, candidate, proof }: Conflict,
+  latestEpoch: number,
+): Promise<ContractCall> {
+  const signerEpochs = [reference, candidate].flatMap(({ summary, signed }) =>
+    signed ? [summary.epoch] : [],
+  );
+  // No statement enters epoch 0, and the key of `latestEpoch` is never retired.
+  const from = Math.max(1, Math.min(...signerEpochs));
+  const handoffs =
+    from < latestEpoch ? await candidate.signed.node.getHandoffs(from, latestEpoch - from + 1) : [];
+  const statements = handoffs.map(({ message }) => message);
+  return reference.signed && proof.length === 0
+    ? buildCheckpointConflictCall(reference.signed, candidate.signed, statements)
+    : buildLogConflictCall(reference.signed, candidate.signed, proof, statements);
+}
