@@ -54,8 +54,8 @@ pub enum PayloadInput {
         peer: Peer,
         bytes: Bytes,
     },
-    /// Each transaction is answered by [`crate::Notification::Resolved`], possibly once for
-    /// several submissions of one id.
+    /// Each transaction is answered by [`crate::Notification::Admissions`]. An admitted one later
+    /// gets [`crate::Notification::Resolved`], once for all submissions of its id.
     Submit(Vec<VerifiedTransaction>),
     /// Ids must increase. It is answered by [`crate::Notification::ReadReady`], or never.
     Read {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use handoff_chain::{ExecutedBlock, Snapshot};
 use handoff_dkg::{DkgProfile, DkgStatus};
-use handoff_mempool::Resolution;
+use handoff_mempool::{Admission, Resolution};
 use handoff_signer::Keyring;
 use handoff_storage::StorageError;
 use handoff_sync::{Archives, SyncStatus};
@@ -63,6 +63,8 @@ pub struct ReplicaStatus {
 pub enum Notification {
     /// A block was committed and executed. Not sent for blocks replayed from the local journal.
     Executed(Arc<ExecutedBlock>),
+    Admissions(Vec<Admission>),
+    /// The resolutions of a block precede the [`Notification::ReadReady`] of that block.
     Resolved(Vec<(TransactionId, Resolution)>),
     /// `snapshot` holds everything committed anywhere before each read up to `last_read_id` arrived.
     ReadReady {

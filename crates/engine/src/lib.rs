@@ -20,7 +20,7 @@ mod synchronizer;
 mod verifier;
 
 pub use executor::{BlockOutcome, ExecutionResult};
-pub use handoff_mempool::{Resolution, Segment};
+pub use handoff_mempool::{Admission, Resolution, Segment};
 pub use inputs::{
     ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, PayloadInput,
     ReplicaInput, SignedSnapshot, SnapshotsInput, SyncInput, VerifierInput,

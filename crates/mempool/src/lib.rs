@@ -34,7 +34,7 @@ pub use item::{Class, Item, Segment};
 pub use stream::InclusionReport;
 pub use tuning::FlowTuning;
 
-/// The most transactions of unknown senders that wait for a barrier. The rest are refused at once.
+/// The most transactions of unknown senders that wait for a barrier.
 const MAX_UNKNOWN_SENDER_COUNT: usize = 1024;
 
 /// What became of a submitted transaction.
@@ -60,10 +60,20 @@ pub enum Resolution {
     Evicted,
     /// This node's queue is full.
     Overloaded,
-    /// The sender's share of this node's queue is full.
+    /// The sender's share of this node's queue is full. All unknown senders have one share.
     SenderOverloaded,
-    /// This node is not following the chain. A transaction that it had accepted may still commit.
+    /// This node is not following the chain. A transaction that it had admitted stays pending.
     Stale,
+}
+
+/// The decision on one submission of a transaction. Each resubmission gets its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Admission {
+    /// The number of transactions that were submitted to this mempool before this one.
+    pub sequence: u64,
+    pub id: TransactionId,
+    /// `Ok` means that the transaction is pending until [`Mempool::take_resolutions`] returns it.
+    pub result: Result<(), Resolution>,
 }
 
 /// What the mempool needs to know of the committed state.
@@ -112,8 +122,10 @@ pub struct Mempool {
     /// The last appeal of each peer.
     appeals: BTreeMap<PublicKey, receiving::Appeal>,
     /// Another node may have confirmed the sender's first credit already, so a refusal waits until
-    /// the barrier shows that this node is not behind.
-    unknown_senders: VecDeque<(BarrierIndex, VerifiedTransaction)>,
+    /// the barrier shows that this node is not behind. The number is [`Admission::sequence`].
+    unknown_senders: VecDeque<(BarrierIndex, u64, VerifiedTransaction)>,
+    next_sequence: u64,
+    admissions: Vec<Admission>,
     next_batch_at: Duration,
 }
 
@@ -133,6 +145,8 @@ impl Mempool {
             settled_blocks: Vec::new(),
             appeals: BTreeMap::new(),
             unknown_senders: VecDeque::new(),
+            next_sequence: 0,
+            admissions: Vec::new(),
             next_batch_at: Duration::ZERO,
         }
     }
@@ -141,7 +155,12 @@ impl Mempool {
         self.stream.submitted_count
     }
 
-    /// Returns the answers that clients are owed.
+    /// Returns the new decisions on submissions, which precede [`Mempool::take_resolutions`].
+    pub fn take_admissions(&mut self) -> Vec<Admission> {
+        std::mem::take(&mut self.admissions)
+    }
+
+    /// Returns what became of admitted transactions.
     pub fn take_resolutions(&mut self) -> Vec<(TransactionId, Resolution)> {
         std::mem::take(&mut self.stream.resolutions)
     }
@@ -153,36 +172,37 @@ impl Mempool {
         conditions: Conditions,
     ) {
         for transaction in transactions {
-            let can_wait = self.unknown_senders.len() < MAX_UNKNOWN_SENDER_COUNT;
-            self.admit_transaction(transaction, can_wait, conditions);
+            self.admit_transaction(self.next_sequence, transaction, false, conditions);
+            self.next_sequence += 1;
         }
     }
 
-    /// `can_wait` says whether the transaction of an unknown sender waits for a barrier.
+    /// `follows_barrier` says whether a barrier that was sampled after the submission has committed.
     fn admit_transaction(
         &mut self,
+        sequence: u64,
         transaction: VerifiedTransaction,
-        can_wait: bool,
+        follows_barrier: bool,
         conditions: Conditions,
     ) {
         let Conditions { state, is_current, max_expiry_ms, now, .. } = conditions;
         let (id, item) = (transaction.get_id(), Item::Transaction(transaction));
-        let resolution = match (item.check_validity(state), item) {
-            (Err(duplicate @ Resolution::Duplicate { .. }), _) => duplicate,
-            _ if !is_current => Resolution::Stale,
-            _ if id.get_expiry_ms() > max_expiry_ms => Resolution::ExpiryTooFar,
-            (Err(Resolution::Refused(_)), Item::Transaction(transaction)) if can_wait => {
-                return self
-                    .unknown_senders
-                    .push_back((self.barriers.request_barrier(), transaction));
+        let result = match (item.check_validity(state), item) {
+            (Err(duplicate @ Resolution::Duplicate { .. }), _) => Err(duplicate),
+            _ if !is_current => Err(Resolution::Stale),
+            _ if id.get_expiry_ms() > max_expiry_ms => Err(Resolution::ExpiryTooFar),
+            (Err(Resolution::Refused(_)), Item::Transaction(transaction)) if !follows_barrier => {
+                if self.unknown_senders.len() < MAX_UNKNOWN_SENDER_COUNT {
+                    let barrier_index = self.barriers.request_barrier();
+                    return self.unknown_senders.push_back((barrier_index, sequence, transaction));
+                }
+                Err(Resolution::SenderOverloaded)
             }
-            (Err(resolution), _) => resolution,
-            (Ok(()), item) => match self.stream.check_room(&item, self.max_pending_count, now) {
-                Ok(()) => return self.stream.add_item(item, true, now),
-                Err(resolution) => resolution,
-            },
+            (Err(resolution), _) => Err(resolution),
+            (Ok(()), item) => (self.stream.check_room(&item, self.max_pending_count, now))
+                .map(|()| self.stream.add_item(item, true, now)),
         };
-        self.stream.resolutions.push((id, resolution));
+        self.admissions.push(Admission { sequence, id, result });
     }
 
     /// Returns the next items of the stream, and when to call this again.
@@ -215,10 +235,12 @@ impl Mempool {
         self.stream.check_inclusion(bound, self.arrivals, conditions)
     }
 
-    /// Lets clients fail over. The transactions stay, since some clients did not wait.
+    /// Lets clients fail over. The admitted transactions stay, since some clients did not wait.
     pub fn report_stale(&mut self) {
         self.stream.report_stale();
-        let ids = self.unknown_senders.drain(..).map(|(_, transaction)| transaction.get_id());
-        self.stream.resolutions.extend(ids.map(|id| (id, Resolution::Stale)));
+        for (_, sequence, transaction) in self.unknown_senders.drain(..) {
+            let id = transaction.get_id();
+            self.admissions.push(Admission { sequence, id, result: Err(Resolution::Stale) });
+        }
     }
 }

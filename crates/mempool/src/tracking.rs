@@ -116,10 +116,10 @@ impl Mempool {
         self.stream.evict_invalid(state, now);
         self.queue.trim_lanes(state);
         self.remove_completed_appeals(now);
-        while let Some((_, transaction)) =
-            self.unknown_senders.pop_front_if(|(index, _)| self.barriers.is_complete(*index))
+        while let Some((_, sequence, transaction)) =
+            self.unknown_senders.pop_front_if(|(index, ..)| self.barriers.is_complete(*index))
         {
-            self.admit_transaction(transaction, false, conditions);
+            self.admit_transaction(sequence, transaction, true, conditions);
         }
     }
 

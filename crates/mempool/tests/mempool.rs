@@ -7,8 +7,8 @@ use std::time::Duration;
 use handoff_chain::Refusal;
 use handoff_crypto::{SigningKey, hash_parts};
 use handoff_mempool::{
-    Batch, Class, CommittedState, Conditions, FlowTuning, InclusionBound, Item, Lateness, Mempool,
-    Purpose, Resolution, Route, Segment,
+    Admission, Batch, Class, CommittedState, Conditions, FlowTuning, InclusionBound, Item,
+    Lateness, Mempool, Purpose, Resolution, Route, Segment,
 };
 use handoff_types::{
     Action, Amount, Barrier, Block, ChainId, Header, Nonce, Payload, Position, PublicKey,
@@ -112,9 +112,13 @@ fn count_refusals(
     now: Duration,
 ) -> usize {
     mempool.submit_transactions(transactions, Conditions { now, ..FUNDED });
-    let resolutions = mempool.take_resolutions();
-    assert!(resolutions.iter().all(|(_, resolution)| *resolution == Resolution::SenderOverloaded));
-    resolutions.len()
+    let refusals: Vec<_> = take_admissions(mempool).into_iter().filter_map(Result::err).collect();
+    assert!(refusals.iter().all(|refusal| *refusal == Resolution::SenderOverloaded));
+    refusals.len()
+}
+
+fn take_admissions(mempool: &mut Mempool) -> Vec<Result<(), Resolution>> {
+    mempool.take_admissions().into_iter().map(|admission| admission.result).collect()
 }
 
 #[test]
@@ -304,18 +308,30 @@ fn a_standby_proposes_each_transfer_once_unless_an_ancestor_has_it() {
 
 #[test]
 fn an_unknown_sender_is_judged_only_after_a_barrier_commits() {
-    for (later_conditions, refusal_count) in [(UNFUNDED, 1), (FUNDED, 0)] {
+    let cases = [(UNFUNDED, Err(Resolution::Refused(REFUSAL))), (FUNDED, Ok(()))];
+    for (later_conditions, result) in cases {
         let mut mempool = create_mempool(2);
         mempool.submit_transactions(sign_transfers(1, 0..1), UNFUNDED);
         mempool.sample_barrier(Duration::ZERO, &mut Randomness::from_seed(1));
         let block = build_block(2, take_segment(&mut mempool, Duration::ZERO));
         commit_block(&mut mempool, &build_block(1, Segment::default()), UNFUNDED);
-        assert!(mempool.take_resolutions().is_empty());
+        // The barrier is older than this resubmission, so it decides only the first submission.
+        mempool.submit_transactions(sign_transfers(1, 0..1), UNFUNDED);
+        assert!(mempool.take_admissions().is_empty());
         commit_block(&mut mempool, &block, later_conditions);
-        let refusal = (sign_transfers(1, 0..1)[0].get_id(), Resolution::Refused(REFUSAL));
-        assert_eq!(mempool.take_resolutions(), vec![refusal; refusal_count]);
-        assert_eq!(mempool.count_pending(), 1 - refusal_count);
+        let id = sign_transfers(1, 0..1)[0].get_id();
+        assert_eq!(mempool.take_admissions(), [Admission { sequence: 0, id, result }]);
+        assert_eq!(mempool.count_pending(), usize::from(result.is_ok()));
     }
+}
+
+#[test]
+fn unknown_senders_that_get_no_barrier_get_retryable_refusals() {
+    let mut mempool = create_mempool(20_000);
+    mempool.submit_transactions(sign_transfers(1, 0..2000), UNFUNDED);
+    assert_eq!(take_admissions(&mut mempool), [Err(Resolution::SenderOverloaded); 976]);
+    mempool.report_stale();
+    assert_eq!(take_admissions(&mut mempool), [Err(Resolution::Stale); 1024]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What the HTTP layer may ask of a running node.
 //!
-//! Waiting clients are bounded: submissions by `max_pending_transactions`, reads by
+//! Waiting clients are bounded: submissions by the limits of `submissions.rs`, reads by
 //! [`MAX_WAITING_READS`]. Dropping any future or receiver from this module is safe.
 
 use std::collections::VecDeque;
@@ -76,12 +76,8 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    pub(crate) fn new(
-        payload: Arc<Mailbox<PayloadInput>>,
-        max_pending_transactions: usize,
-    ) -> Self {
-        let submissions = Submissions::new(max_pending_transactions);
-        Self { payload, submissions, reads: Mutex::default() }
+    pub(crate) fn new(payload: Arc<Mailbox<PayloadInput>>) -> Self {
+        Self { payload, submissions: Submissions::default(), reads: Mutex::default() }
     }
 
     pub(crate) fn finish_reads(&self, last_read_id: u64, snapshot: &Snapshot) {
@@ -114,19 +110,18 @@ pub struct Node {
 pub type NodeHandle = Arc<Node>;
 
 impl Node {
-    /// Hands `transactions` to the replica, except those that are pending already or past a limit.
+    /// Hands `transactions` to the payload actor. Parsing and verifying them took `intake_time`.
     pub fn submit_transactions(
         &self,
-        mut transactions: Vec<VerifiedTransaction>,
+        transactions: Vec<VerifiedTransaction>,
+        intake_time: Duration,
     ) -> Arc<Submission> {
-        let submission = self.clients.submissions.add_submission(&mut transactions, &self.metrics);
-        if !transactions.is_empty() {
-            self.clients.payload.push(PayloadInput::Submit(transactions));
-        }
-        submission
+        let ids = transactions.iter().map(VerifiedTransaction::get_id).collect();
+        let post_transactions = || self.clients.payload.push(PayloadInput::Submit(transactions));
+        self.clients.submissions.add_submission(ids, intake_time, post_transactions, &self.metrics)
     }
 
-    /// Whether the transaction was submitted to this node and is not resolved yet.
+    /// Whether this node has admitted the transaction and still holds it.
     pub fn is_pending(&self, id: &TransactionId) -> bool {
         self.clients.submissions.is_pending(id)
     }

@@ -171,6 +171,9 @@ impl Host for NodeHost {
         let (node, latest) = (&self.node, &self.node.latest);
         match notification {
             Notification::Executed(block) => node.metrics.record_block(&block, node.get_time()),
+            Notification::Admissions(admissions) => {
+                node.clients.submissions.record_admissions(&admissions, &node.metrics)
+            }
             Notification::Resolved(resolutions) => {
                 self.trace_resolutions(&resolutions);
                 node.clients.submissions.resolve_ids(&resolutions, &node.metrics)

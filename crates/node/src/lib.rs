@@ -30,4 +30,4 @@ pub use preflight::check_start;
 pub use process::{abort_on_panic, init_logging};
 pub use runtime::{Hooks, NodeError, StartOptions, WrapActors, run_application_node, run_node};
 pub use signer_process::{initialize_signer, run_signer};
-pub use submissions::Submission;
+pub use submissions::{Submission, SubmissionState};

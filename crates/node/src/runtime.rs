@@ -139,7 +139,7 @@ pub fn run_application_node<A: Application>(
         latest: Latest::default(),
         metrics: Metrics::default(),
         participation: ParticipationStore::open(&config.data_directory),
-        clients: Clients::new(mailboxes.payload.clone(), config.limits.max_pending_transactions),
+        clients: Clients::new(mailboxes.payload.clone()),
         clock,
         signer,
     });

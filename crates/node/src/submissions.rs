@@ -1,15 +1,16 @@
-//! The requests that wait for the resolutions of their transactions.
+//! The requests that wait for the admissions and the resolutions of their transactions.
 //!
-//! A request is woken once for all of its transactions that one block resolves. The table holds at
-//! most `max_pending_transactions` ids.
+//! Each submission gets its own decision from the payload actor. Only an admitted one then shares
+//! the resolution of its id, so the table of ids equals the payload actor's pending transactions.
+//! A request is woken once for all of its transactions that one block resolves.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use handoff_engine::Resolution;
-use handoff_types::{TransactionId, VerifiedTransaction};
+use handoff_engine::{Admission, Resolution};
+use handoff_types::TransactionId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -17,73 +18,103 @@ use crate::metrics::Metrics;
 
 /// How many clients may wait for the same transaction.
 const MAX_WAITERS_PER_TRANSACTION: usize = 64;
-/// The replica refuses a transaction only after it was parsed and verified, which costs about
-/// 10 µs. Retries would multiply that, so each refusal pauses the intake of batches for longer.
-const PAUSE_PER_REFUSAL: Duration = Duration::from_micros(60);
-const MAX_PAUSE: Duration = Duration::from_millis(50);
+/// How many transactions may wait for their admission, including those of abandoned requests.
+const MAX_UNDECIDED_COUNT: usize = 32_768;
+/// A transaction is refused only after it was parsed and verified. Retries would multiply that work,
+/// so each refusal pauses the intake of batches for this multiple of the time that it wasted.
+const PAUSE_FACTOR: u32 = 6;
+/// The time to parse and verify one transaction on an idle core.
+const MIN_INTAKE_TIME: Duration = Duration::from_micros(10);
+/// The pauses of several requests accumulate only up to this.
+const MAX_ACCUMULATED_PAUSE: Duration = Duration::from_millis(50);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+/// What is known of one transaction of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SubmissionState {
+    Undecided,
+    Admitted,
+    Resolved(Resolution),
+}
 
 /// The transactions of one request. They stay submitted if it is dropped.
 pub struct Submission {
     pub submitted_at: Instant,
     pub ids: Vec<TransactionId>,
+    pause_per_refusal: Duration,
     /// Parallel to `ids`.
-    resolutions: Mutex<Vec<Option<Resolution>>>,
+    states: Mutex<Vec<SubmissionState>>,
     has_changed: Notify,
 }
 
 impl Submission {
-    /// Returns the resolutions so far, once every transaction that `is_required` has one or at
-    /// `timeout` after the submission.
-    pub async fn wait_for_resolutions(
+    pub fn get_states(&self) -> Vec<SubmissionState> {
+        self.states.lock().clone()
+    }
+
+    /// Returns once every transaction's state `is_sufficient`, or at `timeout` after the submission.
+    pub async fn wait_for_states(
         &self,
         timeout: Duration,
-        is_required: impl Fn(&TransactionId) -> bool,
-    ) -> Vec<Option<Resolution>> {
-        let is_complete = || {
-            let resolutions = self.resolutions.lock();
-            resolutions.iter().zip(&self.ids).all(|(it, id)| it.is_some() || !is_required(id))
-        };
+        is_sufficient: impl Fn(&SubmissionState) -> bool,
+    ) {
+        let is_complete = || self.states.lock().iter().all(&is_sufficient);
         let wait = async {
             while !is_complete() {
                 self.has_changed.notified().await;
             }
         };
         tokio::time::timeout_at((self.submitted_at + timeout).into(), wait).await.ok();
-        self.resolutions.lock().clone()
     }
 }
 
-/// A request, and the index of a transaction in it.
-type Waiter = (Weak<Submission>, usize);
+/// Sets the state at each index, and wakes each submission once for its consecutive changes.
+fn set_states(changes: &[(Arc<Submission>, usize, SubmissionState)]) {
+    for changes in changes.chunk_by(|(first, ..), (second, ..)| Arc::ptr_eq(first, second)) {
+        let submission = &changes[0].0;
+        let mut states = submission.states.lock();
+        changes.iter().for_each(|(_, index, state)| states[*index] = *state);
+        drop(states);
+        submission.has_changed.notify_one();
+    }
+}
 
 struct Waiters {
     submitted_at: Instant,
-    first: Waiter,
-    others: Vec<Waiter>,
+    /// Each request, with the index of the transaction in it.
+    requests: Vec<(Weak<Submission>, usize)>,
 }
 
+#[derive(Default)]
+struct UndecidedTransactions {
+    next_sequence: u64,
+    /// The request and the index for each [`Admission::sequence`].
+    requests: BTreeMap<u64, (Arc<Submission>, usize)>,
+}
+
+#[derive(Default)]
 pub(crate) struct Submissions {
-    max_pending_transactions: usize,
+    undecided: Mutex<UndecidedTransactions>,
     waiters: Mutex<HashMap<TransactionId, Waiters>>,
-    paused_until: Mutex<Instant>,
+    /// The end of the pause of batches, and the last refusal that extended it.
+    pause: Mutex<Option<(Instant, Resolution)>>,
 }
 
 impl Submissions {
-    pub fn new(max_pending_transactions: usize) -> Self {
-        let paused_until = Mutex::new(Instant::now());
-        Self { max_pending_transactions, waiters: Mutex::default(), paused_until }
+    /// Returns the refusal that a batch gets unread, because other transactions got it just now.
+    pub fn find_pause_cause(&self, now: Instant) -> Option<Resolution> {
+        self.pause.lock().filter(|(until, _)| now < *until).map(|(_, cause)| cause)
     }
 
-    /// Whether a batch must be refused unread, because transactions were refused just now.
-    pub fn is_paused(&self, now: Instant) -> bool {
-        now < *self.paused_until.lock()
-    }
-
-    fn record_refusals(&self, refused_count: usize, now: Instant) {
-        if refused_count > 0 {
-            let (mut until, pause) =
-                (self.paused_until.lock(), PAUSE_PER_REFUSAL * refused_count as u32);
-            *until = (now.max(*until) + pause).min(now + MAX_PAUSE);
+    fn record_refusal(&self, submission: &Submission, cause: Resolution, now: Instant) {
+        // Any other refusal is specific to its sender or its transaction.
+        if matches!(cause, Resolution::Overloaded | Resolution::Stale) {
+            let mut pause = self.pause.lock();
+            let until = pause.map_or(now, |(until, _)| until.max(now));
+            let limit = (submission.pause_per_refusal * submission.ids.len() as u32)
+                .clamp(MAX_ACCUMULATED_PAUSE, MAX_PAUSE);
+            let extended_until = (until + submission.pause_per_refusal).min(now + limit);
+            *pause = Some((until.max(extended_until), cause));
         }
     }
 
@@ -95,91 +126,180 @@ impl Submissions {
         Some(self.waiters.lock().get(id)?.submitted_at)
     }
 
-    /// Keeps those of `transactions` that the replica must get. Past a limit, a transaction is
-    /// [`Resolution::Overloaded`] at once.
+    /// Calls `post_transactions`, which must send those with `ids` to the payload actor. Past
+    /// [`MAX_UNDECIDED_COUNT`], all are instead [`Resolution::Overloaded`] at once.
     pub fn add_submission(
         &self,
-        transactions: &mut Vec<VerifiedTransaction>,
+        ids: Vec<TransactionId>,
+        intake_time: Duration,
+        post_transactions: impl FnOnce(),
         metrics: &Metrics,
     ) -> Arc<Submission> {
-        let submitted_at = Instant::now();
+        let (submitted_at, count) = (Instant::now(), ids.len());
+        let time_per_transaction = (intake_time / count.max(1) as u32).max(MIN_INTAKE_TIME);
         let submission = Arc::new(Submission {
             submitted_at,
-            ids: transactions.iter().map(VerifiedTransaction::get_id).collect(),
-            resolutions: Mutex::new(vec![None; transactions.len()]),
+            ids,
+            pause_per_refusal: PAUSE_FACTOR * time_per_transaction,
+            states: Mutex::new(vec![SubmissionState::Undecided; count]),
             has_changed: Notify::new(),
         });
-        let (mut are_new, mut refused_count) = (vec![false; transactions.len()], 0);
-        let mut table = self.waiters.lock();
-        for (index, id) in submission.ids.iter().enumerate() {
-            let waiter = (Arc::downgrade(&submission), index);
-            let has_capacity = table.len() < self.max_pending_transactions;
-            match table.entry(*id) {
-                Entry::Vacant(entry) if has_capacity => {
-                    entry.insert(Waiters { submitted_at, first: waiter, others: Vec::new() });
-                    are_new[index] = true;
-                    continue;
-                }
-                Entry::Vacant(_) => {}
-                Entry::Occupied(entry) => {
-                    let others = &mut entry.into_mut().others;
-                    others.retain(|(other, _)| other.strong_count() > 0);
-                    if others.len() + 1 < MAX_WAITERS_PER_TRANSACTION {
-                        others.push(waiter);
-                        continue;
-                    }
-                }
+        let UndecidedTransactions { next_sequence, requests } = &mut *self.undecided.lock();
+        if requests.len() + count > MAX_UNDECIDED_COUNT {
+            for state in submission.states.lock().iter_mut() {
+                *state = SubmissionState::Resolved(Resolution::Overloaded);
+                self.record_refusal(&submission, Resolution::Overloaded, submitted_at);
+                metrics.record_resolution(&Resolution::Overloaded, Duration::ZERO);
             }
-            submission.resolutions.lock()[index] = Some(Resolution::Overloaded);
-            refused_count += 1;
+            return submission;
         }
-        drop(table);
-        self.record_refusals(refused_count, submitted_at);
-        for _ in 0..refused_count {
-            metrics.record_resolution(&Resolution::Overloaded, Duration::ZERO);
+        for index in 0..count {
+            requests.insert(*next_sequence, (submission.clone(), index));
+            *next_sequence += 1;
         }
-        let mut are_new = are_new.into_iter();
-        transactions.retain(|_| are_new.next() == Some(true));
+        // Posting under the lock gives the payload actor the same sequence numbers.
+        post_transactions();
         submission
     }
 
-    pub fn resolve_ids(&self, resolutions: &[(TransactionId, Resolution)], metrics: &Metrics) {
-        let (now, mut changed) = (Instant::now(), Vec::<Arc<Submission>>::new());
-        let mut table = self.waiters.lock();
-        let removed: Vec<_> = resolutions.iter().map(|(id, _)| table.remove(id)).collect();
-        drop(table);
-        let refusals = resolutions.iter().filter(|(_, it)| *it == Resolution::Overloaded);
-        self.record_refusals(refusals.count(), now);
-        for (waiters, (_, resolution)) in removed.into_iter().zip(resolutions) {
-            let Some(Waiters { submitted_at, first, others }) = waiters else { continue };
-            metrics.record_resolution(resolution, now.saturating_duration_since(submitted_at));
-            for (submission, index) in std::iter::once(first).chain(others) {
-                let Some(submission) = submission.upgrade() else { continue };
-                submission.resolutions.lock()[index] = Some(*resolution);
-                if changed.last().is_none_or(|last| !Arc::ptr_eq(last, &submission)) {
-                    changed.push(submission);
+    pub fn record_admissions(&self, admissions: &[Admission], metrics: &Metrics) {
+        let (now, mut changes) = (Instant::now(), Vec::with_capacity(admissions.len()));
+        let (mut undecided, mut table) = (self.undecided.lock(), self.waiters.lock());
+        for &Admission { sequence, id, result } in admissions {
+            let (submission, index) =
+                undecided.requests.remove(&sequence).expect("each submission is decided once");
+            assert_eq!(submission.ids[index], id, "submission {sequence} has two ids");
+            let state = match result.and_then(|()| add_waiter(table.entry(id), &submission, index))
+            {
+                Ok(()) => SubmissionState::Admitted,
+                Err(resolution) => {
+                    self.record_refusal(&submission, resolution, now);
+                    metrics.record_resolution(&resolution, Duration::ZERO);
+                    SubmissionState::Resolved(resolution)
                 }
+            };
+            changes.push((submission, index, state));
+        }
+        drop((undecided, table));
+        set_states(&changes);
+    }
+
+    pub fn resolve_ids(&self, resolutions: &[(TransactionId, Resolution)], metrics: &Metrics) {
+        let (now, mut changes) = (Instant::now(), Vec::with_capacity(resolutions.len()));
+        let mut table = self.waiters.lock();
+        for &(id, resolution) in resolutions {
+            let Entry::Occupied(mut entry) = table.entry(id) else { continue };
+            let Waiters { submitted_at, requests } = entry.get_mut();
+            metrics.record_resolution(&resolution, now.saturating_duration_since(*submitted_at));
+            changes.extend(requests.drain(..).filter_map(|(submission, index)| {
+                Some((submission.upgrade()?, index, SubmissionState::Resolved(resolution)))
+            }));
+            if resolution != Resolution::Stale {
+                entry.remove();
             }
         }
-        changed.iter().for_each(|submission| submission.has_changed.notify_one());
+        drop(table);
+        set_states(&changes);
     }
+}
+
+fn add_waiter(
+    entry: Entry<TransactionId, Waiters>,
+    submission: &Arc<Submission>,
+    index: usize,
+) -> Result<(), Resolution> {
+    let submitted_at = submission.submitted_at;
+    let Waiters { requests, .. } =
+        entry.or_insert_with(|| Waiters { submitted_at, requests: Vec::with_capacity(1) });
+    requests.retain(|(other, _)| other.strong_count() > 0);
+    if requests.len() == MAX_WAITERS_PER_TRANSACTION {
+        return Err(Resolution::SenderOverloaded);
+    }
+    requests.push((Arc::downgrade(submission), index));
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
+    use super::SubmissionState::{Admitted, Resolved, Undecided};
     use super::*;
+
+    const ID: TransactionId = TransactionId([1; 32]);
+
+    #[derive(Default)]
+    struct Fixture {
+        submissions: Submissions,
+        metrics: Metrics,
+    }
+
+    impl Fixture {
+        fn submit_copies(&self, count: usize, intake_time: Duration) -> Arc<Submission> {
+            self.submissions.add_submission(vec![ID; count], intake_time, || {}, &self.metrics)
+        }
+
+        fn decide_range(&self, sequences: std::ops::Range<u64>, result: Result<(), Resolution>) {
+            let admissions = sequences.map(|sequence| Admission { sequence, id: ID, result });
+            self.submissions.record_admissions(&Vec::from_iter(admissions), &self.metrics);
+        }
+    }
+
+    #[test]
+    fn a_transaction_is_pending_from_its_admission_and_while_the_node_is_stale() {
+        let fixture = Fixture::default();
+        let submission = fixture.submit_copies(1, Duration::ZERO);
+        let get_state = || (submission.get_states()[0], fixture.submissions.is_pending(&ID));
+        assert_eq!(get_state(), (Undecided, false));
+        fixture.decide_range(0..1, Ok(()));
+        assert_eq!(get_state(), (Admitted, true));
+        fixture.submissions.resolve_ids(&[(ID, Resolution::Stale)], &fixture.metrics);
+        assert_eq!(get_state(), (Resolved(Resolution::Stale), true));
+        fixture.submissions.resolve_ids(&[(ID, Resolution::Expired)], &fixture.metrics);
+        assert!(!fixture.submissions.is_pending(&ID));
+    }
+
+    #[test]
+    fn a_resubmission_does_not_share_an_earlier_refusal() {
+        let fixture = Fixture::default();
+        let submissions = [(); 2].map(|()| fixture.submit_copies(1, Duration::ZERO));
+        fixture.decide_range(1..2, Ok(()));
+        fixture.decide_range(0..1, Err(Resolution::ExpiryTooFar));
+        let states = submissions.map(|submission| submission.get_states()[0]);
+        assert_eq!(states, [Resolved(Resolution::ExpiryTooFar), Admitted]);
+        assert!(fixture.submissions.is_pending(&ID));
+    }
+
+    #[test]
+    fn abandoned_submissions_count_until_they_are_decided() {
+        let fixture = Fixture::default();
+        fixture.submit_copies(MAX_UNDECIDED_COUNT, Duration::ZERO);
+        let submit_copy = || fixture.submit_copies(1, Duration::ZERO).get_states()[0];
+        assert_eq!(submit_copy(), Resolved(Resolution::Overloaded));
+        fixture.decide_range(0..1, Ok(()));
+        assert_eq!(submit_copy(), Undecided);
+    }
 
     #[test]
     fn only_refusals_pause_the_intake_and_for_a_bounded_time() {
-        let (submissions, metrics) = (Submissions::new(10), Metrics::default());
-        let resolve_all = |resolution| {
-            submissions.resolve_ids(&[(TransactionId::default(), resolution); 5000], &metrics);
-        };
-        resolve_all(Resolution::Expired);
-        let start = Instant::now();
-        assert!(!submissions.is_paused(start));
-        resolve_all(Resolution::Overloaded);
-        assert!(submissions.is_paused(start + MAX_PAUSE / 2));
-        assert!(!submissions.is_paused(Instant::now() + MAX_PAUSE));
+        let (fixture, start) = (Fixture::default(), Instant::now());
+        let find_cause = |now| fixture.submissions.find_pause_cause(now);
+        let _submissions = [(); 100].map(|()| fixture.submit_copies(100, Duration::ZERO));
+        fixture.decide_range(0..2500, Err(Resolution::Expired));
+        // All but `MAX_WAITERS_PER_TRANSACTION` of these copies are refused.
+        fixture.decide_range(2500..5000, Ok(()));
+        assert_eq!(find_cause(start), None);
+        fixture.decide_range(5000..10_000, Err(Resolution::Overloaded));
+        assert_eq!(find_cause(start + MAX_ACCUMULATED_PAUSE / 2), Some(Resolution::Overloaded));
+        assert_eq!(find_cause(Instant::now() + MAX_ACCUMULATED_PAUSE), None);
+    }
+
+    #[test]
+    fn a_pause_grows_with_the_time_that_the_refused_batch_wasted() {
+        for cause in [Resolution::Overloaded, Resolution::Stale] {
+            let (fixture, start) = (Fixture::default(), Instant::now());
+            fixture.submit_copies(100, MAX_PAUSE);
+            fixture.decide_range(0..100, Err(cause));
+            assert_eq!(fixture.submissions.find_pause_cause(start + MAX_PAUSE / 2), Some(cause));
+            assert_eq!(fixture.submissions.find_pause_cause(Instant::now() + MAX_PAUSE), None);
+        }
     }
 }

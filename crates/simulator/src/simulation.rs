@@ -632,6 +632,11 @@ impl Simulation {
                 }
                 self.checker.check_executed(&executed)?;
             }
+            Notification::Admissions(admissions) => {
+                let refusals = (admissions.into_iter())
+                    .filter_map(|admission| Some((admission.id, admission.result.err()?)));
+                self.handle_notification(node, Notification::Resolved(refusals.collect()))?;
+            }
             Notification::Resolved(resolutions) => {
                 for (id, resolution) in resolutions {
                     self.checker.check_resolution(id, resolution)?;

@@ -5,6 +5,9 @@ use std::time::Duration;
 use anyhow::Result;
 use handoff_client::SubmitError;
 use handoff_client::api::{BatchItem, ErrorCode, TransactionStatus};
+use handoff_crypto::SigningKey;
+use handoff_devnet::Signal;
+use handoff_node::files::Config;
 use handoff_types::*;
 
 use crate::cluster::*;
@@ -123,6 +126,65 @@ async fn the_log_stream_resumes_on_any_node_without_gaps() -> Result<()> {
             retry_request(async || node.get_log(Position(from), usize::MAX, Duration::ZERO).await)
                 .await?;
         assert_eq!(page.entries.len(), expected_count);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_answers_pending_only_after_an_admission_and_a_barrier() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (node, key) = (cluster.get_node(0), SigningKey::from_seed(&[1; 32]));
+    let transfer = sign_transfer(0, 1, 200_000);
+    let body = TransactionBody { sender: key.get_public_key(), ..transfer.body.clone() };
+    let unfunded = body.sign(&cluster.local.network.chain_id, &key);
+    // Node 0 cannot tell whether the others have committed the transfer or credited the sender.
+    cluster.send_signal(&[1, 2, 3], Signal::STOP)?;
+    let results =
+        tokio::join!(node.enqueue_transaction(&transfer), node.enqueue_transaction(&unfunded));
+    for result in <[_; 2]>::from(results) {
+        assert!(result.as_ref().is_err_and(|error| error.is_retryable()), "{result:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_answers_pruned_for_an_id_only_after_a_barrier() -> Result<()> {
+    let enable_pruning = |config: &mut Config| {
+        (config.retained_log_entries, config.limits.snapshot_interval) = (Some(10), 100);
+    };
+    let cluster = Cluster::start_with_config(SHORT_EPOCH_MS, enable_pruning).await?;
+    let node = cluster.get_node(0);
+    cluster.commit_transfers(0..300).await?;
+    wait_until(async || {
+        node.get_status().await.is_ok_and(|status| status.oldest_position > Position(0))
+    })
+    .await?;
+    // Node 0 cannot tell whether the others have just committed this id.
+    let id = sign_transfer(300, 1, 60_000).body.compute_id(&cluster.local.network.chain_id);
+    cluster.send_signal(&[1, 2, 3], Signal::STOP)?;
+    assert_eq!(get_error_code(node.get_transaction(&id).await), Some(ErrorCode::Stale));
+    cluster.send_signal(&[1, 2, 3], Signal::CONT)?;
+    let result = retry_request(async || node.get_transaction(&id).await).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::Pruned));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resubmitted_batch_has_the_outcome_of_each_transaction_in_order() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let transfers = sign_transfers(0..500);
+    let commits = cluster.client.submit_batch(&transfers).await;
+    let add_expired_copy = |transfer: &Transaction| {
+        let body = TransactionBody { expires_at_ms: 1, ..transfer.body.clone() };
+        [transfer.clone(), body.sign(&cluster.local.network.chain_id, &KEYS.derive_load_key(0))]
+    };
+    let batch: Vec<_> = transfers.iter().flat_map(add_expired_copy).collect();
+    let results = cluster.client.submit_batch(&batch).await;
+    for (pair, commit) in results.chunks(2).zip(commits) {
+        assert_eq!(pair[0], Ok(commit?));
+        assert!(
+            matches!(&pair[1], Err(SubmitError::Refused(error)) if error.code == ErrorCode::Expired)
+        );
     }
     Ok(())
 }

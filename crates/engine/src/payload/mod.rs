@@ -161,6 +161,7 @@ impl PayloadActor {
             self.use_mempool(now, |mempool, conditions| mempool.record_snapshot(head, conditions));
         }
         self.use_mempool(now, Mempool::follow_state);
+        self.notify_resolutions(host);
         if let Some(last_read_id) = last_read_id {
             let snapshot = self.chain.take_snapshot();
             host.notify(Notification::ReadReady { last_read_id, snapshot });
@@ -182,6 +183,10 @@ impl PayloadActor {
 
     fn notify_resolutions(&mut self, host: &mut dyn Host) {
         self.pending_count.store(self.mempool.count_pending(), Ordering::Relaxed);
+        let admissions = self.mempool.take_admissions();
+        if !admissions.is_empty() {
+            host.notify(Notification::Admissions(admissions));
+        }
         let resolutions = self.mempool.take_resolutions();
         if !resolutions.is_empty() {
             host.notify(Notification::Resolved(resolutions));

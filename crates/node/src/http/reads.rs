@@ -145,31 +145,68 @@ impl Api {
         self.run_blocking(move |api| Ok(api.node.storage.history.get_entry(position)?)).await
     }
 
-    async fn find_commit(self: &Arc<Self>, id: TransactionId) -> Result<Option<Commit>> {
-        let entry = self.run_blocking(move |Self { node, .. }| {
+    /// Looks up all `ids` in one blocking job, so that a batch needs one turn and not one for each.
+    async fn find_commits(
+        self: &Arc<Self>,
+        ids: Vec<TransactionId>,
+    ) -> Vec<Result<Option<Commit>>> {
+        let id_count = ids.len();
+        let commits = self.run_blocking(move |Self { node, .. }| {
             let max_expiry_ms = node.genesis.spec.parameters.max_expiry_ms;
-            Ok(node.storage.history.find_transaction(&node.chain_id, &id, max_expiry_ms)?)
+            let find_commit = |id| {
+                let entry =
+                    node.storage.history.find_transaction(&node.chain_id, &id, max_expiry_ms)?;
+                Ok(entry.map(|entry| Commit::new(id, entry.position, entry.epoch, entry.outcome)))
+            };
+            Ok(ids.into_iter().map(find_commit).collect())
         });
-        Ok(entry.await?.map(|entry| Commit::new(id, entry.position, entry.epoch, entry.outcome)))
+        commits.await.unwrap_or_else(|error| vec![Err(error); id_count])
     }
 
-    pub(super) async fn find_transaction(
+    /// Returns one result for each of `ids`. Those that are not in the local log share one barrier.
+    pub(super) async fn find_transactions(
         self: &Arc<Self>,
-        id: TransactionId,
-    ) -> Result<TransactionStatus> {
-        if let Some(commit) = self.find_commit(id).await? {
-            return Ok(commit.into());
+        ids: &[TransactionId],
+    ) -> Vec<Result<TransactionStatus>> {
+        // An error such as `pruned` is premature here, since the entry may be about to arrive.
+        let commits = self.find_commits(ids.to_vec()).await;
+        let commits: Vec<_> = commits.into_iter().map(|commit| commit.ok().flatten()).collect();
+        let absent = ids.iter().zip(&commits).filter(|(_, commit)| commit.is_none());
+        let absent_ids: Vec<_> = absent.map(|(id, _)| *id).collect();
+        let statuses = self.find_present_statuses(&absent_ids).await;
+        let mut statuses =
+            statuses.unwrap_or_else(|error| vec![Err(error); absent_ids.len()]).into_iter();
+        let select_status = |commit: Option<Commit>| match commit {
+            Some(commit) => Ok(commit.into()),
+            None => statuses.next().expect("each absent id has a status"),
+        };
+        commits.into_iter().map(select_status).collect()
+    }
+
+    async fn find_present_statuses(
+        self: &Arc<Self>,
+        ids: &[TransactionId],
+    ) -> Result<Vec<Result<TransactionStatus>>> {
+        if ids.is_empty() {
+            return Ok(Vec::new());
         }
-        // It may commit just after the barrier, and then no longer be pending.
-        let was_pending = self.node.is_pending(&id);
+        // One may commit just after the barrier, and then no longer be pending.
+        let were_pending: Vec<_> = ids.iter().map(|id| self.node.is_pending(id)).collect();
         let state = self.read_present_state().await?;
         let (log_size, timestamp_ms) = (state.get_log_size(), state.get_head().timestamp_ms);
         self.wait_for_history(log_size).await?;
-        Ok(match self.find_commit(id).await? {
-            Some(commit) => commit.into(),
-            None if id.get_expiry_ms() <= timestamp_ms => TransactionStatus::Expired { id },
-            None if was_pending || self.node.is_pending(&id) => TransactionStatus::Pending { id },
-            None => TransactionStatus::Unknown { id },
-        })
+        let commits = self.find_commits(ids.to_vec()).await;
+        let statuses =
+            ids.iter().zip(were_pending).zip(commits).map(|((&id, was_pending), commit)| {
+                Ok(match commit? {
+                    Some(commit) => commit.into(),
+                    None if id.get_expiry_ms() <= timestamp_ms => TransactionStatus::Expired { id },
+                    None if was_pending || self.node.is_pending(&id) => {
+                        TransactionStatus::Pending { id }
+                    }
+                    None => TransactionStatus::Unknown { id },
+                })
+            });
+        Ok(statuses.collect())
     }
 }

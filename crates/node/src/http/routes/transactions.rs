@@ -15,17 +15,14 @@ use handoff_engine::Resolution;
 use handoff_types::{
     Randomness, Transaction, TransactionError, TransactionId, verify_each_transaction,
 };
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::task::JoinSet;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit};
 
-use crate::Submission;
 use crate::http::request::{PathParameter, Query, parse_json, read_body};
 use crate::http::{Api, ApiState, Error, Result};
+use crate::submissions::{Submission, SubmissionState};
 
 pub const MAX_TRANSACTION_BYTES: usize = 16 << 10;
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS);
-/// The replica reports a refusal but not an admission, so `wait=false` waits this long for one.
-const ADMISSION_TIMEOUT: Duration = Duration::from_millis(10);
 
 impl Api {
     /// Returns one result for each transaction of `submission`.
@@ -34,112 +31,143 @@ impl Api {
         submission: &Submission,
         should_wait: bool,
     ) -> Vec<Result<TransactionStatus>> {
-        // A transaction that expires after this time may be reported as pending.
-        let mut pending_after_ms = u64::MAX;
-        if !should_wait {
-            let status = self.node.get_replica_status();
-            if status.is_current {
-                pending_after_ms = status.head.timestamp_ms;
-            }
-            submission.wait_for_resolutions(ADMISSION_TIMEOUT, |_| true).await;
-        }
-        let is_required = |id: &TransactionId| id.get_expiry_ms() <= pending_after_ms;
-        let resolutions = submission.wait_for_resolutions(COMMIT_TIMEOUT, is_required).await;
+        let is_sufficient = |state: &SubmissionState| match state {
+            SubmissionState::Undecided => false,
+            SubmissionState::Admitted => !should_wait,
+            SubmissionState::Resolved(_) => true,
+        };
+        submission.wait_for_states(COMMIT_TIMEOUT, is_sufficient).await;
 
-        // Resolutions that need a read barrier share one only if they wait concurrently.
-        let (mut explanations, mut commit_count) = (JoinSet::new(), 0);
-        let mut results = Vec::with_capacity(resolutions.len());
-        for (index, (&id, resolution)) in submission.ids.iter().zip(resolutions).enumerate() {
-            results.push(match resolution {
-                Some(Resolution::Committed { position, epoch, outcome }) => {
-                    commit_count += 1;
-                    Ok(Commit::new(id, position, epoch, outcome).into())
-                }
-                Some(Resolution::Overloaded) => Err(describe_full_queue()),
-                Some(resolution) => {
-                    let api = self.clone();
-                    explanations.spawn(async move {
-                        (index, api.explain_resolution(id, resolution).await)
-                    });
-                    Ok(TransactionStatus::Unknown { id })
-                }
-                None if is_required(&id) => {
+        // All transactions of the request share this barrier.
+        let barrier = OnceCell::new();
+        let read_chain_time_ms = async || {
+            let read = async || Ok(self.read_present_state().await?.get_head().timestamp_ms);
+            Result::<u64>::clone(barrier.get_or_init(read).await)
+        };
+        // A node that is behind admits a committed transaction, and resolves it before the barrier.
+        if !should_wait && submission.get_states().contains(&SubmissionState::Admitted) {
+            read_chain_time_ms().await.ok();
+        }
+        let (latency, local_time_ms) =
+            (submission.submitted_at.elapsed(), self.node.get_replica_status().head.timestamp_ms);
+        let (mut results, mut commit_count, mut required_log_size) = (Vec::new(), 0, 0);
+        for (&id, state) in submission.ids.iter().zip(submission.get_states()) {
+            // The result is `None` if only the log has it. The replica forgets expired ids.
+            results.push(match state {
+                SubmissionState::Admitted if !should_wait => match read_chain_time_ms().await {
+                    Ok(time_ms) if id.get_expiry_ms() <= time_ms => None,
+                    result => Some(result.map(|_| TransactionStatus::Pending { id })),
+                },
+                SubmissionState::Undecided | SubmissionState::Admitted => {
                     let message = format!(
                         "transaction {id} did not commit in {COMMIT_TIMEOUT:?}, and still may"
                     );
-                    Err(Error::new(ErrorCode::CommitTimeout, message))
+                    Some(Err(Error::new(ErrorCode::CommitTimeout, message)))
                 }
-                None => Ok(TransactionStatus::Pending { id }),
+                SubmissionState::Resolved(resolution) => match resolution {
+                    Resolution::Committed { position, epoch, outcome } => {
+                        commit_count += 1;
+                        Some(Ok(Commit::new(id, position, epoch, outcome).into()))
+                    }
+                    Resolution::Duplicate { position } => {
+                        required_log_size = required_log_size.max(position.next().0);
+                        None
+                    }
+                    Resolution::Expired => None,
+                    Resolution::Stale => (id.get_expiry_ms() > local_time_ms)
+                        .then(|| Err(self.describe_stale_submission())),
+                    Resolution::ExpiryTooFar => Some(
+                        (read_chain_time_ms().await)
+                            .and_then(|time_ms| Err(self.describe_far_expiry(id, time_ms))),
+                    ),
+                    // The payload actor has taken a barrier, after which the transaction was neither
+                    // expired nor in the log.
+                    Resolution::Refused(refusal) => {
+                        Some(Err(Error::new(ErrorCode::UnknownAccount, refusal.to_string())))
+                    }
+                    Resolution::Evicted => Some(Err(describe_eviction(id))),
+                    Resolution::SenderOverloaded => Some(Err(describe_full_share())),
+                    Resolution::Overloaded => Some(Err(describe_full_queue())),
+                },
             });
         }
-        let latency = submission.submitted_at.elapsed();
         self.latencies.record_commits(self.node.get_time().wall_ms, latency, commit_count);
-        for (index, result) in explanations.join_all().await {
-            results[index] = result;
-        }
-        results
+        let unanswered = submission.ids.iter().zip(&results).filter(|(_, result)| result.is_none());
+        let unanswered_ids: Vec<_> = unanswered.map(|(id, _)| *id).collect();
+        let mut outcomes = self.find_outcomes(&unanswered_ids, required_log_size).await.into_iter();
+        let complete_result = |result: Option<_>| {
+            result.or_else(|| outcomes.next()).expect("each unanswered id has an outcome")
+        };
+        results.into_iter().map(complete_result).collect()
     }
 
-    async fn explain_resolution(
+    /// Returns one result for each of `ids`, which have expired or are among the first `log_size` entries.
+    async fn find_outcomes(
         self: &Arc<Self>,
-        id: TransactionId,
-        resolution: Resolution,
-    ) -> Result<TransactionStatus> {
-        let (expiry_ms, chain_time_ms) =
-            (id.get_expiry_ms(), self.node.get_replica_status().head.timestamp_ms);
-        match resolution {
-            Resolution::Committed { position, .. } | Resolution::Duplicate { position } => {
-                self.wait_for_history(position.next().0).await?;
-                let entry = self
-                    .run_blocking(move |api| Ok(api.node.storage.history.get_entry(position)?));
-                Ok(Commit::from_entry(&self.node.chain_id, &entry.await?).into())
+        ids: &[TransactionId],
+        log_size: u64,
+    ) -> Vec<Result<TransactionStatus>> {
+        if ids.is_empty() {
+            return Vec::new();
+        }
+        // This wait only saves a barrier. After a timeout, each look-up reports its own error.
+        self.wait_for_history(log_size).await.ok();
+        let require_commit = |status: Result<_>| match status? {
+            status @ (TransactionStatus::Committed(_) | TransactionStatus::Rejected(_)) => {
+                Ok(status)
             }
-            Resolution::Stale if expiry_ms > chain_time_ms => {
-                Err(self.describe_stale("the outcome is unknown, so submit it to another node"))
+            TransactionStatus::Expired { id } => {
+                let expiry_ms = id.get_expiry_ms();
+                let message =
+                    format!("transaction {id} expired at {expiry_ms} ms without committing");
+                Err(Error::new(ErrorCode::Expired, message))
             }
-            // The replica forgets expired ids, so only the log can tell whether this one committed.
-            Resolution::Stale | Resolution::Expired => match self.find_transaction(id).await? {
-                status @ (TransactionStatus::Committed(_) | TransactionStatus::Rejected(_)) => {
-                    Ok(status)
-                }
-                _ => {
-                    let message =
-                        format!("transaction {id} expired at {expiry_ms} ms without committing");
-                    Err(Error::new(ErrorCode::Expired, message))
-                }
-            },
-            // The replica compared it with its own head, which is old just after a pause.
-            Resolution::ExpiryTooFar => {
-                let max_expiry_ms = self.node.genesis.spec.parameters.max_expiry_ms;
-                let chain_time_ms = self.read_present_state().await?.get_head().timestamp_ms;
-                if expiry_ms <= chain_time_ms.saturating_add(max_expiry_ms) {
-                    let message = "this node was behind the chain's time: submit it again";
-                    return Err(Error::new(ErrorCode::Stale, message));
-                }
-                let message = format!(
-                    "expires_at_ms is {expiry_ms}, more than {max_expiry_ms} ms after the chain's \
-                     time of {chain_time_ms}"
-                );
-                Err(Error::new(ErrorCode::ExpiryTooFar, message))
-            }
-            // The replica has found that the transaction is neither expired nor in the log.
-            Resolution::Refused(refusal) => {
-                Err(Error::new(ErrorCode::UnknownAccount, refusal.to_string()))
-            }
-            Resolution::Evicted => {
-                let message = format!(
-                    "the sender of transaction {id} can no longer pay the fee, so this node has \
-                     dropped it; it may still commit if the sender is credited"
-                );
-                Err(Error::new(ErrorCode::CommitTimeout, message))
-            }
-            Resolution::SenderOverloaded => {
-                let message = "the sender has too many pending transactions on this node";
-                Err(Error::new(ErrorCode::Overloaded, message))
-            }
-            Resolution::Overloaded => Err(describe_full_queue()),
+            _ => Err(self.describe_stale_submission()),
+        };
+        self.find_transactions(ids).await.into_iter().map(require_commit).collect()
+    }
+
+    fn describe_stale_submission(&self) -> Error {
+        self.describe_stale("the outcome is unknown, so submit it to another node")
+    }
+
+    /// The replica compared the expiry with its own head, which is old just after a pause.
+    fn describe_far_expiry(&self, id: TransactionId, chain_time_ms: u64) -> Error {
+        let (expiry_ms, max_expiry_ms) =
+            (id.get_expiry_ms(), self.node.genesis.spec.parameters.max_expiry_ms);
+        if expiry_ms <= chain_time_ms.saturating_add(max_expiry_ms) {
+            let message = "this node was behind the chain's time: submit it again";
+            return Error::new(ErrorCode::Stale, message);
+        }
+        let message = format!(
+            "expires_at_ms is {expiry_ms}, more than {max_expiry_ms} ms after the chain's time of \
+             {chain_time_ms}"
+        );
+        Error::new(ErrorCode::ExpiryTooFar, message)
+    }
+
+    /// Fails while batches are refused unread.
+    fn check_batch_intake(&self) -> Result<()> {
+        match self.node.clients.submissions.find_pause_cause(Instant::now()) {
+            None => Ok(()),
+            Some(Resolution::Stale) if self.node.get_replica_status().is_current => Ok(()),
+            Some(Resolution::Stale) => Err(self.describe_stale_submission()),
+            Some(_) => Err(describe_full_queue()),
         }
     }
+}
+
+fn describe_eviction(id: TransactionId) -> Error {
+    let message = format!(
+        "the sender of transaction {id} can no longer pay the fee, so this node has dropped it; it \
+         may still commit if the sender is credited"
+    );
+    Error::new(ErrorCode::CommitTimeout, message)
+}
+
+fn describe_full_share() -> Error {
+    let message = "this node has too many submissions of this sender, or of senders without funds";
+    Error::new(ErrorCode::Overloaded, message)
 }
 
 fn describe_full_queue() -> Error {
@@ -166,7 +194,7 @@ pub async fn submit_transaction(
 ) -> Result<(StatusCode, Json<TransactionStatus>)> {
     let transaction = parse_json(&read_body(body, MAX_TRANSACTION_BYTES).await?)?;
     let verified = api.signatures.verify_transaction(transaction).await?;
-    let submission = api.node.submit_transactions(vec![verified]);
+    let submission = api.node.submit_transactions(vec![verified], Duration::ZERO);
     let mut results = api.finish_submission(&submission, query.wait != Some(false)).await;
     let status = results.pop().expect("there is one transaction")?;
     let is_committed = status.get_commit().is_some();
@@ -186,9 +214,7 @@ pub async fn submit_batch(
     query: Query,
     body: Body,
 ) -> Result<Json<BatchResults>> {
-    if api.node.clients.submissions.is_paused(Instant::now()) {
-        return Err(describe_full_queue());
-    }
+    api.check_batch_intake()?;
     // The server enforces a declared length. Any other body may be of the largest size.
     let declared_bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES as u64);
     let permit = api.incoming_batch_bytes.acquire_permits(declared_bytes as usize)?;
@@ -217,6 +243,9 @@ struct StartedBatch {
 }
 
 fn start_batch(api: &Api, body: &[u8]) -> Result<StartedBatch> {
+    // A pause may have begun while the batch waited for this thread.
+    api.check_batch_intake()?;
+    let started_at = Instant::now();
     let Batch { transactions } = parse_json(body)?;
     let count = transactions.len();
     if count > MAX_BATCH_SIZE {
@@ -228,7 +257,8 @@ fn start_batch(api: &Api, body: &[u8]) -> Result<StartedBatch> {
     let verdicts =
         verify_each_transaction(&api.node.chain_id, transactions, &mut Randomness::from_os());
     let errors = verdicts.iter().map(|verdict| verdict.as_ref().err().cloned()).collect();
-    let submission = api.node.submit_transactions(verdicts.into_iter().flatten().collect());
+    let verified = verdicts.into_iter().flatten().collect();
+    let submission = api.node.submit_transactions(verified, started_at.elapsed());
     Ok(StartedBatch { submission, errors, _permit: permit })
 }
 
@@ -245,7 +275,7 @@ pub async fn get_transaction(
     State(api): ApiState,
     PathParameter(id): PathParameter<TransactionId>,
 ) -> Result<Json<TransactionStatus>> {
-    match api.find_transaction(id).await? {
+    match api.find_transactions(&[id]).await.pop().expect("there is one id")? {
         TransactionStatus::Unknown { id } => {
             let message = format!("transaction {id} is unknown, and may commit until it expires");
             Err(Error::new(ErrorCode::NotFound, message))
