@@ -23,6 +23,11 @@ pub enum StorageError {
     Corrupt { path: String, offset: u64 },
     #[error("cannot append position {actual} to a history of {expected} entries")]
     Discontiguous { expected: u64, actual: u64 },
+    #[error(
+        "the data directory conflicts with the verified chain: {0}; the node refuses to run while \
+         history/conflict exists, so keep the directory and see \"Conflicting log\" in the runbook"
+    )]
+    Conflict(String),
     #[error("storage is read-only after an earlier failure: {0}")]
     Failed(String),
 }

@@ -11,8 +11,8 @@ use crate::StorageError;
 
 pub const FRAME_OVERHEAD: usize = 8;
 /// The version of every file that this build writes.
-pub const VERSION: u32 = 4;
-/// Versions 2 and 3 have the same layout, and a subset of the journal's records, payloads and actions.
+pub const VERSION: u32 = 5;
+/// Versions 2 to 4 have the same layout, and a subset of the journal's records, payloads and actions.
 const OLDEST_VERSION: u32 = 2;
 
 /// The kind of a file.
@@ -20,6 +20,9 @@ const OLDEST_VERSION: u32 = 2;
 pub enum Format {
     Accounts,
     Blob,
+    Bounds,
+    Conflict,
+    Damage,
     Entries,
     Floor,
     Genesis,
@@ -35,6 +38,9 @@ impl Format {
         *match self {
             Self::Accounts => b"HOFFacct",
             Self::Blob => b"HOFFblob",
+            Self::Bounds => b"HOFFbnds",
+            Self::Conflict => b"HOFFcnfl",
+            Self::Damage => b"HOFFdmge",
             Self::Entries => b"HOFFentr",
             Self::Floor => b"HOFFflor",
             Self::Genesis => b"HOFFgene",

@@ -8,18 +8,15 @@ use handoff_types::Hash;
 use crate::error::WithPath;
 use crate::frame::Format;
 use crate::journal::segment;
-use crate::{GENESIS_PATH, StorageError, snapshots};
+use crate::{StorageError, check_genesis_files, snapshots};
 
 /// Fails if the directory has an unsupported version or belongs to another genesis.
 pub fn check_stored_genesis(data_directory: &Path, configured: Hash) -> Result<(), StorageError> {
-    let bytes = match std::fs::read(data_directory.join(GENESIS_PATH)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-        result => result.with_path(GENESIS_PATH)?,
+    let read_hash = |path: &str| match std::fs::read(data_directory.join(path)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => Ok(Some(Format::Genesis.decode_header(path, &result.with_path(path)?)?.0)),
     };
-    match Format::Genesis.decode_header::<Hash>(GENESIS_PATH, &bytes)?.0 {
-        stored if stored == configured => Ok(()),
-        stored => Err(StorageError::Genesis { stored, configured }),
-    }
+    check_genesis_files(configured, read_hash).map(drop)
 }
 
 fn has_file(directory: &Path, extension: &str) -> bool {

@@ -10,6 +10,7 @@
 
 mod account_index;
 mod blobs;
+mod conflict;
 mod disk;
 mod error;
 mod frame;
@@ -26,6 +27,7 @@ use handoff_types::{AccountId, Hash, PublicKey, SafetyRecord};
 
 pub use account_index::{AccountIndex, AccountPage, DEFAULT_RUN_LENGTH};
 pub use blobs::Blobs;
+pub use conflict::Conflict;
 pub use disk::{Disk, DiskFile, MemoryDisk, OsDisk};
 pub use error::{ReadError, StorageError};
 pub use history::{Gap, History, LogPage, PageError, Scrubber};
@@ -38,6 +40,8 @@ use frame::Format;
 use volume::Volume;
 
 const GENESIS_PATH: &str = "journal/genesis";
+/// This copy binds the history if `journal/` is lost.
+const HISTORY_GENESIS_PATH: &str = "history/genesis";
 const VALIDATOR_PATH: &str = "journal/validator";
 
 /// A cheap handle to one data directory.
@@ -90,10 +94,29 @@ impl Storage {
 
     /// Records `genesis_hash` on the first call, and refuses any other hash from then on.
     pub fn bind_genesis(&self, genesis_hash: Hash) -> Result<(), StorageError> {
-        match self.volume.read_value(GENESIS_PATH, Format::Genesis)? {
-            None => self.volume.write_value(GENESIS_PATH, Format::Genesis, &genesis_hash),
-            Some(stored) if stored == genesis_hash => Ok(()),
-            Some(stored) => Err(StorageError::Genesis { stored, configured: genesis_hash }),
+        let read_hash = |path: &str| self.volume.read_value(path, Format::Genesis);
+        let mut missing_paths = check_genesis_files(genesis_hash, read_hash)?.into_iter();
+        missing_paths
+            .try_for_each(|path| self.volume.write_value(path, Format::Genesis, &genesis_hash))
+    }
+}
+
+/// Fails if a stored genesis hash differs from `configured`. Returns the paths that hold none.
+fn check_genesis_files(
+    configured: Hash,
+    read_hash: impl Fn(&str) -> Result<Option<Hash>, StorageError>,
+) -> Result<Vec<&'static str>, StorageError> {
+    let mut missing_paths = Vec::new();
+    for path in [GENESIS_PATH, HISTORY_GENESIS_PATH] {
+        match read_hash(path) {
+            Ok(Some(stored)) if stored == configured => {}
+            Ok(Some(stored)) => return Err(StorageError::Genesis { stored, configured }),
+            Ok(None) => missing_paths.push(path),
+            Err(StorageError::Corrupt { .. }) if path == HISTORY_GENESIS_PATH => {
+                missing_paths.push(path);
+            }
+            Err(error) => return Err(error),
         }
     }
+    Ok(missing_paths)
 }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::{Epoch, PublicKey, Round};
 
 use crate::frame::Format;
-use crate::{Storage, StorageError};
+use crate::{AccountIndex, DEFAULT_RUN_LENGTH, Storage, StorageError, conflict};
 
 const PATH: &str = "journal/recovery";
 
@@ -26,5 +26,13 @@ impl Storage {
 
     pub fn write_recovery_metadata(&self, metadata: &RecoveryMetadata) -> Result<(), StorageError> {
         self.volume.write_value(PATH, Format::Recovery, metadata)
+    }
+
+    /// Durably removes the entries from position `log_size` on, their part of the account index and
+    /// the record of a conflict. After a crash, the same call completes the removal.
+    pub fn discard_log_from(&self, log_size: u64) -> Result<(), StorageError> {
+        AccountIndex::open(self, DEFAULT_RUN_LENGTH)?.remove_runs_after(log_size)?;
+        self.history.truncate_log(log_size)?;
+        self.volume.remove_file_durably(conflict::PATH)
     }
 }

@@ -65,6 +65,11 @@ impl Volume {
         self.failure.get().map_or(Ok(()), |cause| Err(StorageError::Failed(cause.clone())))
     }
 
+    /// Makes every later mutation fail.
+    pub fn record_failure(&self, error: &StorageError) {
+        self.failure.get_or_init(|| error.to_string());
+    }
+
     fn mutate<T>(
         &self,
         path: &str,
@@ -73,7 +78,7 @@ impl Volume {
         self.check_failure()?;
         operation().with_path(path).inspect_err(|error| {
             if !self.is_isolated {
-                self.failure.get_or_init(|| error.to_string());
+                self.record_failure(error);
             }
         })
     }
@@ -158,6 +163,12 @@ impl Volume {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
             result => result,
         })
+    }
+
+    /// Removes a file if it exists, and syncs its directory.
+    pub fn remove_file_durably(&self, path: &str) -> Result<(), StorageError> {
+        self.remove_file(path)?;
+        self.sync_directory(get_directory(path))
     }
 
     /// Stores a file that holds one value.

@@ -195,6 +195,14 @@ impl AccountIndex {
         self.remove_run(start)
     }
 
+    /// Removes the runs that cover any position from `log_size` on.
+    pub(crate) fn remove_runs_after(&self, log_size: u64) -> Result<(), StorageError> {
+        let runs = self.runs.read().clone();
+        let mut obsolete = runs.into_iter().filter(|(_, end)| *end > log_size);
+        obsolete.try_for_each(|(start, _)| self.remove_run(start))?;
+        self.volume.sync_directory(run::DIRECTORY)
+    }
+
     fn remove_run(&self, start: u64) -> Result<(), StorageError> {
         self.runs.write().remove(&start);
         self.volume.remove_file(&get_run_path(start))

@@ -4,9 +4,12 @@
 //! position. So an entry is provable against any size up to the next gap, whatever is missing
 //! before it. Everything here can be fetched again: corruption becomes a gap, never a wrong answer.
 //!
+//! Nothing that it holds is assumed to be right: every append, frontier and page is compared with it.
+//!
 //! Memory holds about 100 bytes for each segment, and 5 bytes for each entry of at most three open
 //! segments. Only those keep a file open.
 
+mod comparison;
 mod index;
 mod page;
 mod reader;
@@ -105,9 +108,28 @@ impl History {
         }
     }
 
-    /// The position after the last entry. There may be gaps below it.
+    /// The position after the last entry that is served. There may be gaps below it.
     pub fn get_size(&self) -> u64 {
+        self.0.state.read().get_served_size()
+    }
+
+    /// Like [`History::get_size`], but includes the entries that are withheld.
+    pub fn get_stored_size(&self) -> u64 {
         self.0.state.read().get_size()
+    }
+
+    /// Withholds each stored entry from queries until an append or a frontier covers its position.
+    ///
+    /// A node calls this at start, because its history may be ahead of the state that it can replay.
+    /// Peers still get pages of those entries, since they verify them.
+    pub fn withhold_entries(&self) {
+        self.0.state.write().verified_size = Some(0);
+    }
+
+    fn record_verified_size(&self, size: u64) {
+        if let Some(verified_size) = &mut self.0.state.write().verified_size {
+            *verified_size = size.max(*verified_size);
+        }
     }
 
     /// The lowest position that is not pruned.
@@ -115,7 +137,7 @@ impl History {
         Position(self.0.state.read().floor)
     }
 
-    /// Stores consecutive executed entries, except those that it has. The three slices are
+    /// Stores consecutive executed entries, and compares those that it has. The three slices are
     /// parallel. The entries are readable at once and durable after [`History::sync`].
     ///
     /// The first position must not be above [`History::get_size`].
@@ -125,7 +147,12 @@ impl History {
         ids: &[TransactionId],
         leaf_hashes: &[Hash],
     ) -> Result<(), StorageError> {
-        self.lock_writer()?.write_records(&zip_records(entries, ids, leaf_hashes), None)
+        self.compare_entries(entries, leaf_hashes)?;
+        self.lock_writer()?.write_records(&zip_records(entries, ids, leaf_hashes), None)?;
+        if let Some(last) = entries.last() {
+            self.record_verified_size(last.position.next().0);
+        }
+        Ok(())
     }
 
     /// Lets the log continue at the trusted `frontier`, leaving a gap before it if necessary.
@@ -133,7 +160,14 @@ impl History {
     /// Call it with the frontier of every snapshot that is loaded or installed, also at start:
     /// corruption may have shortened the history.
     pub fn skip_to(&self, frontier: &Frontier) -> Result<(), StorageError> {
-        self.lock_writer()?.skip_to(frontier)
+        self.compare_frontier(frontier)?;
+        self.lock_writer()?.skip_to(frontier)?;
+        self.record_verified_size(frontier.get_size());
+        Ok(())
+    }
+
+    pub(crate) fn truncate_log(&self, size: u64) -> Result<(), StorageError> {
+        self.lock_writer()?.truncate_log(size)
     }
 
     pub fn sync(&self) -> Result<(), StorageError> {
@@ -151,7 +185,10 @@ impl History {
     }
 
     pub fn get_entry(&self, position: Position) -> Result<LogEntry, ReadError> {
-        self.run_query(|reader| reader.read_entry(position.0))
+        self.run_query(|reader| {
+            reader.check_verified(position.0)?;
+            reader.read_entry(position.0)
+        })
     }
 
     /// Returns the entries at the increasing `positions`. It stops before an absent one, and fails
@@ -173,8 +210,9 @@ impl History {
     /// Lists the maximal ranges of positions that are neither pruned, missing nor known as corrupt.
     pub fn list_present(&self) -> Vec<Range<u64>> {
         let state = self.0.state.read();
-        let (mut absent, mut start, size) = (state.list_missing(), state.floor, state.get_size());
-        absent.extend(state.list_damaged().into_iter().chain(std::iter::once(size..size)));
+        let (mut absent, mut start) = (state.list_missing(), state.floor);
+        absent.extend(state.list_damaged());
+        absent.push(state.get_served_size()..u64::MAX);
         absent.sort_by_key(|range| range.start);
         let present = absent.into_iter().map(|range| {
             let before = start..range.start;
@@ -188,7 +226,7 @@ impl History {
     /// one or is pruned. The result is empty at and past the end of the log.
     pub fn read_entries(&self, from: Position, limit: usize) -> Result<Vec<LogEntry>, ReadError> {
         self.run_query(|reader| {
-            let end = from.0.saturating_add(limit as u64).min(reader.get_state().get_size());
+            let end = from.0.saturating_add(limit as u64).min(reader.get_state().get_served_size());
             reader.read_entries(from.0..end, usize::MAX)
         })
     }
@@ -252,7 +290,7 @@ impl History {
         size: u64,
         max_bytes: usize,
     ) -> Result<Option<LogPage>, StorageError> {
-        let (mut from, end) = (from.0.max(self.get_first_retained().0), self.get_size());
+        let (mut from, end) = (from.0.max(self.get_first_retained().0), self.get_stored_size());
         while from < size && size <= end {
             match self.run_query(|reader| reader.read_page(from, size, max_bytes)) {
                 Ok(page) => return Ok(Some(page)),
@@ -274,7 +312,7 @@ impl History {
         size: u64,
         root: Hash,
     ) -> Result<(), PageError> {
-        let leaf_hashes = page.verify(size, root).ok_or(PageError::Invalid { size, root })?;
+        let leaf_hashes = self.compare_page(page, size, root)?;
         let ids: Vec<_> =
             page.entries.iter().map(|entry| entry.transaction.body.compute_id(chain_id)).collect();
         let records = zip_records(&page.entries, &ids, &leaf_hashes);

@@ -19,12 +19,18 @@ pub struct State {
     pub floor: u64,
     /// The first position and the end of each group whose entries were found corrupt.
     pub damaged_groups: BTreeMap<u64, u64>,
+    /// If this is set, the entries from this position on are withheld.
+    pub verified_size: Option<u64>,
 }
 
 impl State {
     pub fn get_size(&self) -> u64 {
         let last = self.segments.values().next_back();
         last.map_or(0, |segment| segment.summary.positions.end)
+    }
+
+    pub fn get_served_size(&self) -> u64 {
+        self.get_size().min(self.verified_size.unwrap_or(u64::MAX))
     }
 
     /// Returns the last segment that starts at or before `position`.
@@ -48,12 +54,14 @@ impl State {
         damaged_end.filter(|end| position < *end).unwrap_or_else(|| self.find_next_start(position))
     }
 
-    /// Returns the first run of unpruned positions from `position` that one sealed segment holds.
-    pub fn find_sealed_positions(&self, position: u64) -> Option<Range<u64>> {
+    /// Returns the first run of unpruned positions from `position` that one segment holds.
+    pub fn find_stored_positions(&self, position: u64) -> Option<Range<u64>> {
         let position = position.max(self.floor);
         let start = self.find_segment(position).map_or(position, |it| it.summary.positions.start);
-        let (_, sealed) = self.segments.range(start..).find(|(_, it)| it.open.is_none())?;
-        Some(position.max(sealed.summary.positions.start)..sealed.summary.positions.end)
+        let mut ranges =
+            self.segments.range(start..).map(|(_, segment)| &segment.summary.positions);
+        let stored = ranges.find(|positions| !positions.is_empty())?;
+        Some(position.max(stored.start)..stored.end)
     }
 
     /// Lists the unpruned damaged groups. Adjacent groups of one segment form one range.
@@ -160,6 +168,18 @@ impl<'a> Reader<'a> {
         if position < self.state.floor { Err(self.explain_absence(position)) } else { Ok(()) }
     }
 
+    /// Fails if the entry at `position` is withheld.
+    pub fn check_verified(&self, position: u64) -> Result<(), ReadError> {
+        match self.state.verified_size.filter(|size| position >= *size) {
+            Some(size) => Err(ReadError::PastEnd { position: Position(position), size }),
+            None => Ok(()),
+        }
+    }
+
+    pub fn read_leaf_hash(&mut self, position: u64) -> Result<Hash, ReadError> {
+        self.read_encoded_entry(position).map(hash_leaf)
+    }
+
     pub fn read_entry(&mut self, position: u64) -> Result<LogEntry, ReadError> {
         self.check_floor(position)?;
         decode(self.read_encoded_entry(position)?).map_err(|_| {
@@ -217,11 +237,29 @@ impl<'a> Reader<'a> {
             }
         }
         match level {
-            0 => Ok(hash_leaf(self.read_encoded_entry(end - 1)?)),
+            0 => self.read_leaf_hash(end - 1),
             GROUP_LEVEL.. => Err(self.explain_absence(end - 1)),
             _ => {
                 let left = self.read_node(level - 1, end - (1 << (level - 1)))?;
                 Ok(hash_node(&left, &self.read_node(level - 1, end)?))
+            }
+        }
+    }
+
+    /// Like [`Reader::read_node`], but from the first frontier and the entries of `segment` alone.
+    pub fn read_segment_node(
+        &mut self,
+        segment: &Segment,
+        level: u32,
+        end: u64,
+    ) -> Result<Hash, ReadError> {
+        match (self.record_damage(segment, segment.find_node(self.volume, level, end))?, level) {
+            (Some(node), _) => Ok(node),
+            (None, 0) => self.read_leaf_hash(end - 1),
+            (None, GROUP_LEVEL..) => Err(self.explain_absence(end - 1)),
+            (None, _) => {
+                let left = self.read_segment_node(segment, level - 1, end - (1 << (level - 1)))?;
+                Ok(hash_node(&left, &self.read_segment_node(segment, level - 1, end)?))
             }
         }
     }
@@ -317,11 +355,12 @@ impl<'a> Reader<'a> {
         id: &TransactionId,
         max_expiry_ms: u64,
     ) -> Result<Option<LogEntry>, ReadError> {
-        let expiry_ms = id.get_expiry_ms();
+        let (expiry_ms, size) = (id.get_expiry_ms(), self.state.get_served_size());
         for segment in self.state.segments.values().rev() {
             if segment.summary.get_expiries_ms().contains(&expiry_ms) {
                 let positions = segment.find_positions(self.volume, get_id_key(id));
-                for position in self.record_damage(segment, positions)? {
+                let positions = self.record_damage(segment, positions)?;
+                for position in positions.into_iter().filter(|position| *position < size) {
                     let entry = self.read_entry(position)?;
                     if entry.transaction.body.compute_id(chain_id) == *id {
                         return Ok(Some(entry));

@@ -1,4 +1,4 @@
-//! Finding damage in sealed segments that no client or peer reads.
+//! Finding damage in segments that no client or peer reads.
 //!
 //! Each step does a bounded amount of I/O. What it finds appears in [`History::list_gaps`].
 
@@ -68,7 +68,7 @@ impl Scrubber {
 
     fn check_lengths(&mut self) -> Result<(), StorageError> {
         for _ in 0..SEGMENTS_PER_STEP {
-            let positions = self.history.0.state.read().find_sealed_positions(self.length_position);
+            let positions = self.history.0.state.read().find_stored_positions(self.length_position);
             self.length_position = positions.as_ref().map_or(0, |positions| positions.end);
             let Some(positions) = positions else { break };
             ignore_gap(self.history.run_query(|reader| reader.check_length(positions.start)))?;
@@ -79,14 +79,26 @@ impl Scrubber {
     fn verify_checksums(&mut self) -> Result<(), StorageError> {
         for _ in 0..GROUPS_PER_STEP {
             let positions =
-                self.history.0.state.read().find_sealed_positions(self.checksum_position);
+                self.history.0.state.read().find_stored_positions(self.checksum_position);
             let Some(positions) = positions else {
                 (self.checksum_position, self.remaining_pause_steps) = (0, PAUSE_STEP_COUNT);
                 break;
             };
             self.history.verify_group(positions.start)?;
             self.checksum_position = get_group_end(positions.start).min(positions.end);
+            self.compare_adjacent_segments(self.checksum_position)?;
         }
         Ok(())
+    }
+
+    /// If a segment starts at `position`, compares its frontier with the entries before it.
+    fn compare_adjacent_segments(&self, position: u64) -> Result<(), StorageError> {
+        if !self.history.0.state.read().segments.contains_key(&position) {
+            return Ok(());
+        }
+        match self.history.run_query(|reader| reader.read_frontier_after(position - 1)) {
+            Ok(Some(frontier)) => self.history.compare_frontier(&frontier),
+            result => ignore_gap(result.map(drop)),
+        }
     }
 }

@@ -18,6 +18,8 @@ use crate::frame::Format;
 use crate::volume::Volume;
 use crate::{ReadError, StorageError};
 
+/// Lists the starts of the segments with damaged groups, which a start verifies again.
+const DAMAGE_PATH: &str = "history/damage";
 const FLOOR_PATH: &str = "history/floor";
 /// The last segment, one that backfill extends, and one that replayed blocks extend.
 const MAX_OPEN_SEGMENTS: usize = 3;
@@ -46,7 +48,9 @@ impl Writer<'_> {
         let floor = ignore_damage(self.volume.read_value(FLOOR_PATH, Format::Floor))?;
         self.state.write().floor = floor.flatten().unwrap_or(0);
         let mut starts = self.volume.list_numbers(DIRECTORY, ENTRIES_EXTENSION)?;
-        let mut damaged_positions = Vec::new();
+        let stored_damage = ignore_damage(self.volume.read_value(DAMAGE_PATH, Format::Damage))?;
+        let stored_damage: Vec<u64> = stored_damage.flatten().unwrap_or_default();
+        let mut damaged_positions = stored_damage.clone();
         for start in self.volume.list_numbers(DIRECTORY, INDEX_EXTENSION)? {
             let next_index = starts.partition_point(|other| *other <= start);
             let damaged_position = self.pad_entries_file(start, starts.get(next_index).copied())?;
@@ -69,12 +73,32 @@ impl Writer<'_> {
                 self.scan_segment(start)?;
             }
         }
-        // The last segment must be open: only its entries give the frontier for the next append.
-        while let Some(start) = self.find_sealed_last_segment() {
-            self.scan_segment(start)?;
-        }
+        self.reopen_last_segment()?;
         self.remove_pruned()?;
-        damaged_positions.into_iter().try_for_each(|position| self.record_damaged_groups(position))
+        self.seal_segments(|_, next_start| next_start < u64::MAX)?;
+        for position in damaged_positions {
+            self.record_damaged_groups(position)?;
+        }
+        self.store_damage(&stored_damage);
+        Ok(())
+    }
+
+    fn list_damaged_segments(&self) -> Vec<u64> {
+        let state = self.state.read();
+        let segments = state.damaged_groups.keys().filter_map(|start| state.find_segment(*start));
+        let mut starts: Vec<_> = segments.map(|segment| segment.summary.positions.start).collect();
+        starts.dedup();
+        starts
+    }
+
+    /// Stores the starts of the damaged segments, if they differ from `previous_starts`.
+    fn store_damage(&self, previous_starts: &[u64]) {
+        let (starts, volume) = (self.list_damaged_segments(), self.volume.isolate_failures());
+        if starts != previous_starts
+            && let Err(error) = volume.write_value(DAMAGE_PATH, Format::Damage, &starts)
+        {
+            tracing::warn!(%error, "cannot store the list of damaged history segments");
+        }
     }
 
     /// Restores the length of a missing or truncated entries file with zeros, if its index is intact
@@ -113,6 +137,14 @@ impl Writer<'_> {
         summary.check_length(self.volume).map(|()| summary)
     }
 
+    /// The last segment must be open: only its entries give the frontier for the next append.
+    fn reopen_last_segment(&mut self) -> Result<(), StorageError> {
+        while let Some(start) = self.find_sealed_last_segment() {
+            self.scan_segment(start)?;
+        }
+        Ok(())
+    }
+
     fn find_sealed_last_segment(&self) -> Option<u64> {
         let state = self.state.read();
         let (start, last) = state.segments.last_key_value()?;
@@ -121,13 +153,17 @@ impl Writer<'_> {
 
     /// An open segment may grow, so it must not have an index on disk.
     fn remove_index(&self, start: u64) -> Result<(), StorageError> {
-        self.volume.remove_file(&get_index_path(start))?;
-        self.volume.sync_directory(DIRECTORY)
+        self.volume.remove_file_durably(&get_index_path(start))
     }
 
     /// Reopens a segment with the entries that are intact.
     fn scan_segment(&mut self, start: u64) -> Result<(), StorageError> {
         let end = self.state.read().find_next_start(start);
+        self.scan_positions(start..end)
+    }
+
+    /// Reopens the segment at `start` with its intact entries below `end`.
+    fn scan_positions(&mut self, Range { start, end }: Range<u64>) -> Result<(), StorageError> {
         self.remove_index(start)?;
         let Some(segment) = ignore_damage(Segment::scan(self.volume, start, end))? else {
             return self.remove_segment(start);
@@ -157,6 +193,7 @@ impl Writer<'_> {
         let start = frontier.get_size();
         let segment = Segment::create(self.volume, frontier)?;
         self.publish_segment(start, Some(segment));
+        self.seal_complete_segments()?;
         self.limit_open_segments(start)
     }
 
@@ -168,6 +205,23 @@ impl Writer<'_> {
         let excess: Vec<_> = others.skip(MAX_OPEN_SEGMENTS - 1).collect();
         drop(state);
         excess.into_iter().try_for_each(|start| self.seal_segment(start))
+    }
+
+    /// Seals each nonempty open segment for whose end and next start `is_due` returns true.
+    fn seal_segments(&mut self, is_due: impl Fn(u64, u64) -> bool) -> Result<(), StorageError> {
+        let state = self.state.read();
+        let open = state.segments.values().filter(|segment| segment.open.is_some());
+        let due = open.map(|segment| &segment.summary.positions).filter(|positions| {
+            !positions.is_empty() && is_due(positions.end, state.find_next_start(positions.start))
+        });
+        let starts: Vec<_> = due.map(|positions| positions.start).collect();
+        drop(state);
+        starts.into_iter().try_for_each(|start| self.seal_segment(start))
+    }
+
+    /// Seals the open segments that cannot grow, whose index was lost or could not be written.
+    fn seal_complete_segments(&mut self) -> Result<(), StorageError> {
+        self.seal_segments(|end, next_start| end == next_start)
     }
 
     fn seal_segment(&mut self, start: u64) -> Result<(), StorageError> {
@@ -192,6 +246,13 @@ impl Writer<'_> {
     }
 
     pub fn repair_damage(&mut self, damage: Damage) -> Result<(), StorageError> {
+        let previous_starts = self.list_damaged_segments();
+        self.handle_damage(damage)?;
+        self.store_damage(&previous_starts);
+        Ok(())
+    }
+
+    fn handle_damage(&mut self, damage: Damage) -> Result<(), StorageError> {
         match damage {
             Damage::Group(positions) => self.record_damaged_groups(positions.start),
             Damage::Segment(start) if self.state.read().segments.contains_key(&start) => {
@@ -201,7 +262,8 @@ impl Writer<'_> {
                     return self.record_damaged_groups(position);
                 }
                 tracing::warn!(start, "rebuilding the index of a history segment");
-                self.scan_segment(start)
+                self.scan_segment(start)?;
+                self.seal_complete_segments()
             }
             Damage::Segment(_) => Ok(()),
         }
@@ -234,7 +296,12 @@ impl Writer<'_> {
         let end = state.find_preceding(size).map_or(0, |segment| segment.summary.positions.end);
         let is_known = size <= end || size < state.floor.min(state.get_size());
         drop(state);
-        if is_known { Ok(()) } else { self.create_segment(frontier.clone()) }
+        if is_known {
+            return Ok(());
+        }
+        self.create_segment(frontier.clone())?;
+        // The gap may never be filled, and a start truncates an open segment at its first damage.
+        self.seal_segments(|_, next_start| next_start == size)
     }
 
     /// Stores the consecutive `records` that the history lacks. `frontier` is the log before the
@@ -360,8 +427,9 @@ impl Writer<'_> {
             restored.push(position);
         }
         files.values().try_for_each(|file| file.sync())?;
-        let damaged_groups = &mut self.state.write().damaged_groups;
-        restored.iter().for_each(|position| _ = damaged_groups.remove(position));
+        let previous_starts = self.list_damaged_segments();
+        restored.iter().for_each(|position| _ = self.state.write().damaged_groups.remove(position));
+        self.store_damage(&previous_starts);
         Ok(())
     }
 
@@ -373,21 +441,42 @@ impl Writer<'_> {
         files.iter().try_for_each(|file| file.sync())
     }
 
+    /// Durably removes the entries from position `size` on.
+    pub fn truncate_log(&mut self, size: u64) -> Result<(), StorageError> {
+        if self.state.read().floor > size {
+            self.write_floor(size)?;
+        }
+        while self.state.read().get_size() > size {
+            let start = *self.state.read().segments.keys().next_back().expect("the size is not 0");
+            if start > size {
+                self.remove_segment(start)?
+            } else {
+                self.scan_positions(start..size)?
+            }
+        }
+        self.volume.sync_directory(DIRECTORY)?;
+        self.reopen_last_segment()
+    }
+
+    fn write_floor(&mut self, floor: u64) -> Result<(), StorageError> {
+        self.volume.write_value(FLOOR_PATH, Format::Floor, &floor)?;
+        self.state.write().floor = floor;
+        Ok(())
+    }
+
     pub fn prune_below(&mut self, position: u64) -> Result<(), StorageError> {
         let floor = position.min(self.state.read().get_size());
         if floor > self.state.read().floor {
             // Otherwise a crash could leave the floor above the size.
             self.sync()?;
-            self.volume.write_value(FLOOR_PATH, Format::Floor, &floor)?;
-            self.state.write().floor = floor;
+            self.write_floor(floor)?;
         }
         self.remove_pruned()
     }
 
     pub fn clear_floor(&mut self) -> Result<(), StorageError> {
         if self.state.read().floor > 0 {
-            self.volume.write_value(FLOOR_PATH, Format::Floor, &0u64)?;
-            self.state.write().floor = 0;
+            self.write_floor(0)?;
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 //! and pruning loses none of those. Memory holds the uncommitted blocks and about 50 bytes for each
 //! unpruned height.
 
+mod bounds;
 pub(crate) mod segment;
 mod state;
 
@@ -21,6 +22,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::StorageError;
 use crate::volume::Volume;
+use bounds::{Bounds, BoundsFile};
 use segment::{SegmentReader, SegmentWriter};
 use state::{Location, State};
 
@@ -66,6 +68,7 @@ pub struct Journal(Arc<Shared>);
 struct Shared {
     volume: Volume,
     writer: Mutex<Writer>,
+    bounds: BoundsFile,
     /// Incremented before and after each flush or sync.
     write_sequence: AtomicU64,
     /// Only flushed commits, and never locked during I/O.
@@ -79,7 +82,7 @@ struct Writer {
 
 impl Journal {
     pub(crate) fn initialize(volume: Volume, safety: SafetyRecord) -> Result<(), StorageError> {
-        if !segment::list_segments(&volume)?.is_empty() {
+        if Bounds::load(&volume, &segment::list_segments(&volume)?)?.is_some() {
             return Err(StorageError::AlreadyInitialized);
         }
         SegmentWriter::create(&volume, None, &[JournalRecord::Safety(safety)]).map(drop)
@@ -87,12 +90,15 @@ impl Journal {
 
     pub(crate) fn open(volume: Volume) -> Result<(Self, Recovered), StorageError> {
         let mut state = State::default();
-        let segment = segment::recover_segments(&volume, &mut state)?;
+        let bounds = Bounds::load(&volume, &segment::list_segments(&volume)?)?.unwrap_or_default();
+        let segment = segment::recover_segments(&volume, bounds.synced_end, &mut state)?;
+        let bounds =
+            BoundsFile::open(&volume, Bounds { synced_end: segment.get_synced_end(), ..bounds })?;
         let recovered = state.get_recovered();
         let committed = RwLock::new(state.take_committed().collect());
         let writer = Mutex::new(Writer { segment, state });
-        let journal =
-            Self(Arc::new(Shared { volume, writer, write_sequence: AtomicU64::new(0), committed }));
+        let write_sequence = AtomicU64::new(0);
+        let journal = Self(Arc::new(Shared { volume, writer, bounds, write_sequence, committed }));
         // After a segment of an older version, this starts one that older releases refuse.
         journal.flush()?;
         Ok((journal, recovered))
@@ -118,7 +124,10 @@ impl Journal {
 
     /// Makes the appended records durable.
     pub fn sync(&self) -> Result<(), StorageError> {
-        self.flush_then(SegmentWriter::sync)
+        self.flush_then(|segment| {
+            segment.sync()?;
+            self.0.bounds.record_sync(segment.get_synced_end())
+        })
     }
 
     /// Identifies the flush or sync that is in progress. It does not wait for the disk.
@@ -242,7 +251,12 @@ impl Journal {
             committed.retain(|_, location| location.block.segment >= first_retained);
             first_retained
         };
-        let mut pruned = segments.into_iter().take_while(|segment| *segment < first_retained);
-        pruned.try_for_each(|segment| self.0.volume.remove_file(&segment::get_path(segment)))
+        segments.retain(|segment| *segment < first_retained);
+        if !segments.is_empty() {
+            self.0.bounds.release_segments_before(first_retained)?;
+        }
+        segments
+            .into_iter()
+            .try_for_each(|segment| self.0.volume.remove_file(&segment::get_path(segment)))
     }
 }

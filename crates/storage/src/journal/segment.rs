@@ -2,8 +2,8 @@
 //!
 //! A marker is written after each sync has returned, so a valid marker proves that every byte
 //! before it was durable. An invalid frame is therefore corruption if a marker follows it anywhere
-//! in the file, and a torn tail otherwise. Checksums are seeded with a random salt, so that bytes
-//! in a block's payload cannot pass for a marker.
+//! in the file or the journal's bounds include it, and a torn tail otherwise. Checksums are seeded
+//! with a random salt, so that bytes in a block's payload cannot pass for a marker.
 //!
 //! After a failed sync, Linux keeps the unwritten pages readable but clean, so a later sync succeeds
 //! without writing them. Recovery therefore writes the last marker and what follows it again.
@@ -83,6 +83,7 @@ pub struct SegmentWriter {
     file: File,
     buffer: Buffer,
     has_unsynced_records: bool,
+    synced_length: u32,
     /// The bytes before this offset are synced, or their writeback has started.
     writeback_offset: u32,
     full_length: u64,
@@ -112,11 +113,20 @@ impl SegmentWriter {
             previous.write_marker(SEALED_MARKER)?;
         }
         let full_length = u64::from(buffer.offset) + volume.sample_segment_bytes();
-        let writeback_offset = buffer.offset;
-        Ok((
-            Self { file, buffer, has_unsynced_records: false, writeback_offset, full_length },
-            extents,
-        ))
+        let writer = Self {
+            file,
+            has_unsynced_records: false,
+            synced_length: buffer.offset,
+            writeback_offset: buffer.offset,
+            buffer,
+            full_length,
+        };
+        Ok((writer, extents))
+    }
+
+    /// Returns the number of this segment and its durable length.
+    pub fn get_synced_end(&self) -> (u32, u32) {
+        (self.buffer.header.number, self.synced_length)
     }
 
     pub fn is_full(&self) -> bool {
@@ -151,6 +161,7 @@ impl SegmentWriter {
             self.flush()?;
             self.file.sync()?;
             (self.has_unsynced_records, self.writeback_offset) = (false, self.buffer.offset);
+            self.synced_length = self.buffer.offset;
             self.write_marker(SYNCED_MARKER)?;
         }
         Ok(())
@@ -266,8 +277,13 @@ struct Scan {
     tail_bodies: Vec<Vec<u8>>,
 }
 
-/// Applies every segment to `state`, removes a torn tail and makes what remains durable.
-pub fn recover_segments(volume: &Volume, state: &mut State) -> Result<SegmentWriter, StorageError> {
+/// Applies every segment to `state`, removes a torn tail and makes what remains durable. Fails
+/// if the valid frames end before `synced_end`.
+pub fn recover_segments(
+    volume: &Volume,
+    synced_end: (u32, u32),
+    state: &mut State,
+) -> Result<SegmentWriter, StorageError> {
     let mut newest: Option<(SegmentReader, Scan)> = None;
     for segment in list_segments(volume)? {
         let reader = SegmentReader::open(volume, segment)?;
@@ -286,6 +302,9 @@ pub fn recover_segments(volume: &Volume, state: &mut State) -> Result<SegmentWri
     if scan.last_marker == Some(SEALED_MARKER) {
         return Err(StorageError::report_corruption(&get_path(header.number + 1), 0));
     }
+    if (header.number, scan.length) < synced_end {
+        return Err(file.report_corruption(scan.length.into()));
+    }
     let torn_bytes = file.get_length()? - u64::from(scan.length);
     if torn_bytes > 0 {
         tracing::warn!(path = file.get_path(), torn_bytes, "removing the journal's torn tail");
@@ -301,6 +320,7 @@ pub fn recover_segments(volume: &Volume, state: &mut State) -> Result<SegmentWri
         file,
         buffer,
         has_unsynced_records: true,
+        synced_length: 0,
         writeback_offset: 0,
         full_length,
     };

@@ -109,9 +109,9 @@ fn list_segment_versions(disk: &MemoryDisk) -> Vec<u8> {
 fn a_newer_format_version_is_named_in_the_error() {
     let disk = MemoryDisk::new();
     open_storage(&disk).bind_genesis(Hash::default()).unwrap();
-    set_format_version(&disk, "journal/genesis", 5);
+    set_format_version(&disk, "journal/genesis", 6);
     let result = open_storage(&disk).bind_genesis(Hash::default());
-    assert!(matches!(result, Err(StorageError::Version { expected: 4, actual: 5, .. })));
+    assert!(matches!(result, Err(StorageError::Version { expected: 5, actual: 6, .. })));
 }
 
 /// Copies the data directory that the storage of release 0.3.0 wrote.
@@ -153,16 +153,36 @@ fn a_directory_of_version_2_is_upgraded_whole_despite_a_crash_at_any_operation()
 
         // Release 0.3.0 reads the version of every segment before it changes any.
         disk.crash(0);
-        assert_eq!(list_segment_versions(&disk), [2, 4], "seed {seed}");
+        assert_eq!(list_segment_versions(&disk), [2, 5], "seed {seed}");
     }
 }
 
-/// Release 0.4.0 would report a current payload in a segment of version 3 as corruption.
+/// An older release would report a current record in a segment of its own version as corruption.
 #[test]
-fn a_journal_of_version_3_continues_in_a_segment_that_release_0_4_0_refuses() {
-    let disk = load_version_2();
-    set_format_version(&disk, &list_paths(&disk, ".segment")[0], 3);
-    let (_, recovered) = try_open(&disk).unwrap();
-    assert_eq!(recovered.safety.unwrap().get_progress().1, Round(5));
-    assert_eq!(list_segment_versions(&disk), [3, 4]);
+fn a_journal_of_version_3_or_4_continues_in_a_segment_that_its_release_refuses() {
+    for version in [3, 4] {
+        let disk = load_version_2();
+        set_format_version(&disk, &list_paths(&disk, ".segment")[0], version);
+        let (_, recovered) = try_open(&disk).unwrap();
+        assert_eq!(recovered.safety.unwrap().get_progress().1, Round(5));
+        assert_eq!(list_segment_versions(&disk), [version, 5]);
+    }
+}
+
+#[test]
+fn a_directory_without_its_journal_stays_bound_to_its_genesis() {
+    let directory = tempfile::tempdir().unwrap();
+    let bind_genesis =
+        |hash| Storage::open(Arc::new(OsDisk::open(directory.path())?))?.0.bind_genesis(hash);
+    let (own_hash, other_hash) = (Hash([1; 32]), Hash([2; 32]));
+    bind_genesis(own_hash).unwrap();
+    // A corrupt copy is written again.
+    std::fs::write(directory.path().join("history/genesis"), "corrupt").unwrap();
+    bind_genesis(own_hash).unwrap();
+    std::fs::remove_dir_all(directory.path().join("journal")).unwrap();
+    let inspection = handoff_storage::check_stored_genesis(directory.path(), other_hash);
+    for result in [inspection, bind_genesis(other_hash)] {
+        assert!(matches!(result, Err(StorageError::Genesis { .. })));
+    }
+    bind_genesis(own_hash).unwrap();
 }

@@ -330,3 +330,60 @@ fn synced_entries_survive_a_failed_sync_a_restart_and_a_later_power_loss() {
     disk.crash(0);
     log.assert_served(&open_storage(&disk).history, 0..400, 400);
 }
+
+#[test]
+fn known_damage_is_still_a_gap_after_a_power_loss() {
+    let (_, peer, disk, path, _) = build_sealed_history();
+    disk.edit_file(&path, |bytes| bytes[30_000] ^= 1);
+    let history = open_storage(&disk).history;
+    Scrubber::new(history.clone()).run_step().unwrap();
+    let present = history.list_present();
+    assert_eq!(present.len(), 2);
+    disk.crash(0);
+    let history = open_storage(&disk).history;
+    assert_eq!(history.list_present(), present);
+    fill_gaps(&history, &peer).unwrap();
+    assert!(list_gap_ranges(&open_storage(&disk).history).is_empty());
+}
+
+#[test]
+fn a_lost_index_is_written_again_so_that_later_damage_costs_one_group() {
+    for is_running in [false, true] {
+        let (_, _, disk, path, end) = build_sealed_history();
+        let running = is_running.then(|| open_storage(&disk).history);
+        disk.remove_file(&path.replace(".entries", ".index")).unwrap();
+        let history = running.unwrap_or_else(|| open_storage(&disk).history);
+        history.get_entry(Position(end - 1)).unwrap();
+        disk.edit_file(&path, |bytes| bytes[30_000] ^= 1);
+        let history = open_storage(&disk).history;
+        Scrubber::new(history.clone()).run_step().unwrap();
+        let [(gap_start, gap_end)] = list_gap_ranges(&history)[..] else { panic!("{is_running}") };
+        assert_eq!(gap_end - gap_start, 64);
+    }
+}
+
+#[test]
+fn a_failed_index_write_is_repeated() {
+    let (log, original) = (Log::new(700), create_disk());
+    log.build_history(&original);
+    let mut tolerated_count = 0;
+    for failing_operation in 0..original.get_operation_count() {
+        let disk = create_disk();
+        disk.fail_once_after(failing_operation);
+        if try_open(&disk).and_then(|(storage, _)| log.append_to(&storage.history, 0..700)).is_ok()
+        {
+            tolerated_count += 1;
+            assert_eq!(list_paths(&disk, ".index").len() + 1, list_paths(&disk, ".entries").len());
+        }
+    }
+    assert!(tolerated_count > 5);
+}
+
+#[test]
+fn the_scrubber_finds_damage_in_the_open_segment() {
+    let (log, disk) = (Log::new(500), MemoryDisk::new());
+    let history = log.build_history(&disk);
+    disk.edit_file(&list_paths(&disk, ".entries")[0], |bytes| bytes[1000] ^= 1);
+    Scrubber::new(history.clone()).run_step().unwrap();
+    assert_eq!(list_gap_ranges(&history), [(0, 64)]);
+}

@@ -339,3 +339,46 @@ fn synced_votes_survive_a_failed_operation_a_restart_and_a_later_power_loss() {
         assert_eq!(read_heights(&storage.journal, 1, usize::MAX).len(), 22, "seed {seed}");
     }
 }
+
+fn get_corrupt_path(disk: &MemoryDisk) -> Option<String> {
+    match try_open(disk).err()? {
+        StorageError::Corrupt { path, .. } => Some(path),
+        error => panic!("{error}"),
+    }
+}
+
+#[test]
+fn a_synced_tail_that_is_truncated_or_zeroed_is_reported() {
+    let original = build_journal(1 << 20, 8);
+    let path = list_paths(&original, ".segment").remove(0);
+    for is_truncated in [true, false] {
+        let disk = original.deep_copy();
+        disk.edit_file(&path, |bytes| match (is_truncated, bytes.len() / 2) {
+            (true, offset) => bytes.truncate(offset),
+            (false, offset) => bytes[offset..].fill(0),
+        });
+        assert_eq!(get_corrupt_path(&disk).as_ref(), Some(&path));
+    }
+}
+
+#[test]
+fn any_missing_segment_that_was_not_pruned_is_reported() {
+    let original = build_journal(2048, 30);
+    open_storage(&original).journal.prune_below(Height(10)).unwrap();
+    let paths = list_paths(&original, ".segment");
+    assert!(paths.len() > 3);
+    for path in paths {
+        let disk = original.deep_copy();
+        handoff_storage::Disk::remove_file(&disk, &path).unwrap();
+        assert_eq!(get_corrupt_path(&disk), Some(path));
+    }
+}
+
+#[test]
+fn a_journal_without_any_segment_starts_again_without_a_safety_record() {
+    let disk = build_journal(2048, 30);
+    for path in list_paths(&disk, ".segment") {
+        handoff_storage::Disk::remove_file(&disk, &path).unwrap();
+    }
+    (0..2).for_each(|_| assert!(try_open(&disk).unwrap().1.safety.is_none()));
+}

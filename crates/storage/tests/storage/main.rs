@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod account_index;
+mod conflicts;
 mod damaged_source;
 mod directory;
 mod fixtures;

@@ -1,0 +1,100 @@
+//! Comparing what the history holds with a log that the node has executed or verified.
+//!
+//! A difference is recorded as a [`Conflict`]. Whatever is missing or damaged is not compared, since
+//! it is not served either, and its replacement is verified.
+
+use borsh::BorshSerialize;
+use handoff_types::merkle::Frontier;
+use handoff_types::{Hash, LogEntry, encode};
+
+use super::reader::Reader;
+use super::{History, LogPage, PageError};
+use crate::{Conflict, ReadError, StorageError};
+
+impl History {
+    /// Fails with a conflict if the history holds another entry at the position of one of the
+    /// consecutive `entries`. The two slices are parallel.
+    pub fn compare_entries(
+        &self,
+        entries: &[LogEntry],
+        leaf_hashes: &[Hash],
+    ) -> Result<(), StorageError> {
+        self.run_comparison(&entries, |reader| {
+            let size = reader.get_state().get_size();
+            let positions = entries.iter().map(|entry| entry.position.0);
+            for (position, expected) in
+                positions.take_while(|position| *position < size).zip(leaf_hashes)
+            {
+                match reader.read_leaf_hash(position) {
+                    Ok(stored) if stored != *expected => {
+                        return Ok(Some(format!(
+                            "the stored entry at position {position} has hash {stored}, but the \
+                             committed one has hash {expected}"
+                        )));
+                    }
+                    Err(error @ ReadError::Storage(_)) => return Err(error),
+                    _ => {}
+                }
+            }
+            Ok(None)
+        })
+    }
+
+    /// Fails with a conflict if the history holds another subtree for a peak of the trusted
+    /// `frontier`. That covers every earlier entry, back to the nearest gap.
+    pub fn compare_frontier(&self, frontier: &Frontier) -> Result<(), StorageError> {
+        let size = frontier.get_size();
+        // A segment that starts at `size` holds only a frontier, and its predecessor has the entries.
+        for segment_index in 0..2 {
+            self.run_comparison(frontier, |reader| {
+                let mut segments = reader.get_state().segments.range(..=size);
+                let Some((_, segment)) = segments.nth_back(segment_index) else { return Ok(None) };
+                let levels = (0..u64::BITS).rev().filter(|level| size >> level & 1 == 1);
+                for (level, expected) in levels.zip(frontier.get_peaks()) {
+                    let end = size >> level << level;
+                    if end > segment.summary.positions.end {
+                        break;
+                    }
+                    let stored = reader.read_segment_node(segment, level, end)?;
+                    if stored != *expected {
+                        let (first, last) = (end - (1 << level), end - 1);
+                        return Ok(Some(format!(
+                            "the stored entries at positions {first} to {last} have hash {stored}, \
+                             but those of the verified log have hash {expected}"
+                        )));
+                    }
+                }
+                Ok(None)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Verifies a peer's page against the trusted `size` and `root`, and compares its frontier and
+    /// its entries with the history. Returns the leaf hashes.
+    pub fn compare_page(
+        &self,
+        page: &LogPage,
+        size: u64,
+        root: Hash,
+    ) -> Result<Vec<Hash>, PageError> {
+        let leaf_hashes = page.verify(size, root).ok_or(PageError::Invalid { size, root })?;
+        self.compare_frontier(&page.frontier)?;
+        self.compare_entries(&page.entries, &leaf_hashes)?;
+        Ok(leaf_hashes)
+    }
+
+    fn run_comparison(
+        &self,
+        evidence: &impl BorshSerialize,
+        describe_difference: impl Fn(&mut Reader) -> Result<Option<String>, ReadError>,
+    ) -> Result<(), StorageError> {
+        match self.run_query(describe_difference) {
+            Ok(Some(description)) => {
+                Err(Conflict { description, evidence: encode(evidence) }.record_on(&self.0.volume))
+            }
+            Err(ReadError::Storage(error)) => Err(error),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! A file outside the segments that says which of their bytes must exist.
+//!
+//! A segment cannot show that its own end, or another segment, is missing. So this file is
+//! overwritten after each sync. It fits one sector and is not synced itself: a power loss may leave
+//! an older value, which is still true.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+
+use super::segment::get_path;
+use crate::StorageError;
+use crate::frame::Format;
+use crate::volume::{File, Volume};
+
+const PATH: &str = "journal/bounds";
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bounds {
+    /// Earlier segments are pruned, although a crash may undo the removal of any of them.
+    pub first_segment: u32,
+    /// A segment, and a length up to which it was synced.
+    pub synced_end: (u32, u32),
+}
+
+impl Bounds {
+    /// Returns the bounds of the sorted `segments`, and fails if a segment within them is missing.
+    /// The result is `None` if there is no segment, since the safety record then counts as lost.
+    pub fn load(volume: &Volume, segments: &[u32]) -> Result<Option<Self>, StorageError> {
+        let Some(newest_run) = segments.chunk_by(|left, right| left + 1 == *right).next_back()
+        else {
+            return volume.remove_file_durably(PATH).map(|()| None);
+        };
+        let newest = newest_run[newest_run.len() - 1];
+        let present = Self { first_segment: newest_run[0], synced_end: (newest, 0) };
+        let bounds = volume.read_value(PATH, Format::Bounds)?.unwrap_or(present);
+        let mut required = bounds.first_segment..=newest.max(bounds.synced_end.0);
+        match required.find(|segment| segments.binary_search(segment).is_err()) {
+            Some(missing) => Err(StorageError::report_corruption(&get_path(missing), 0)),
+            None => Ok(Some(bounds)),
+        }
+    }
+}
+
+pub struct BoundsFile {
+    file: File,
+    bounds: Mutex<Bounds>,
+}
+
+impl BoundsFile {
+    /// Stores `bounds` durably.
+    pub fn open(volume: &Volume, bounds: Bounds) -> Result<Self, StorageError> {
+        let bytes = Format::Bounds.encode_header(&bounds);
+        // An overwrite needs no free space.
+        let file = match volume.find_file(PATH)? {
+            Some(file) => file.write_bytes(0, &bytes).and_then(|()| file.sync()).map(|()| file)?,
+            None => volume.create_file(PATH, [bytes])?,
+        };
+        Ok(Self { file, bounds: Mutex::new(bounds) })
+    }
+
+    pub fn record_sync(&self, synced_end: (u32, u32)) -> Result<(), StorageError> {
+        self.update_bounds(|bounds| bounds.synced_end = synced_end)
+    }
+
+    /// Durably permits the removal of the segments before `segment`.
+    pub fn release_segments_before(&self, segment: u32) -> Result<(), StorageError> {
+        self.update_bounds(|bounds| bounds.first_segment = bounds.first_segment.max(segment))?;
+        self.file.sync()
+    }
+
+    fn update_bounds(&self, update: impl FnOnce(&mut Bounds)) -> Result<(), StorageError> {
+        let mut bounds = self.bounds.lock();
+        let previous = *bounds;
+        update(&mut bounds);
+        if *bounds == previous {
+            return Ok(());
+        }
+        self.file.write_bytes(0, &Format::Bounds.encode_header(&*bounds))
+    }
+}

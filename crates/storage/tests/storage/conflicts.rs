@@ -1,0 +1,131 @@
+//! A history that meets another log than the one that it holds.
+
+use handoff_storage::{
+    AccountIndex, MemoryDisk, PageError, ReadError, Scrubber, Storage, StorageError,
+};
+use handoff_types::*;
+
+use crate::fixtures::*;
+use crate::history::fill_gaps;
+
+const LOG_SIZE: usize = 600;
+const OTHER_SENDER: AccountId = PublicKey([7; 32]);
+
+fn create_disk() -> MemoryDisk {
+    MemoryDisk::with_segment_bytes(30_000)
+}
+
+/// Builds a log that differs from [`Log::new`] only in the sender at `position`.
+fn build_fork(position: usize) -> Log {
+    let mut entries = Log::new(LOG_SIZE as u64).entries;
+    entries[position].transaction.body.sender = OTHER_SENDER;
+    Log::from_entries(entries)
+}
+
+#[track_caller]
+fn assert_conflict(result: Result<(), StorageError>) {
+    assert!(matches!(result, Err(StorageError::Conflict(_))), "{result:?}");
+}
+
+#[test]
+fn another_entry_at_a_held_position_is_a_durable_conflict_that_keeps_both_entries() {
+    let (log, fork, disk) = (Log::new(300), build_fork(290), create_disk());
+    let history = log.build_history(&disk);
+    assert_conflict(fork.append_to(&history, 280..320));
+    assert!(matches!(history.sync(), Err(StorageError::Failed(_))));
+    disk.crash(0);
+    let storage = open_storage(&disk);
+    assert!(storage.check_conflict().unwrap_err().to_string().contains("position 290"));
+    assert_eq!(storage.history.read_entries(Position(0), LOG_SIZE).unwrap(), log.entries);
+    let evidence = encode(&fork.entries[290]);
+    disk.edit_file("history/conflict", |bytes| {
+        assert!(bytes.windows(evidence.len()).any(|window| window == evidence));
+        bytes.clear();
+    });
+    assert_conflict(open_storage(&disk).check_conflict());
+}
+
+#[test]
+fn a_frontier_within_the_history_conflicts_exactly_if_it_covers_a_different_entry() {
+    let original = create_disk();
+    Log::new(400).build_history(&original);
+    for position in [0, 63, 200, 399] {
+        for (size, frontier) in build_fork(position).frontiers[..=400].iter().enumerate() {
+            let result = open_storage(&original.deep_copy()).history.skip_to(frontier);
+            if size > position { assert_conflict(result) } else { result.unwrap() }
+        }
+    }
+}
+
+#[test]
+fn backfill_does_not_join_two_different_logs() {
+    for size in [1, 64, 130, 255] {
+        let (fork, disk) = (build_fork(size / 2), create_disk());
+        let history = Log::new(size as u64).build_history(&disk);
+        history.skip_to(&fork.frontiers[LOG_SIZE]).unwrap();
+        let result = fill_gaps(&history, &fork.build_history(&create_disk()));
+        assert!(matches!(result, Err(PageError::Storage(StorageError::Conflict(_)))), "{size}");
+    }
+}
+
+#[test]
+fn the_scrubber_finds_adjacent_segments_of_different_logs() {
+    let (fork, disk, fork_disk) = (build_fork(5), MemoryDisk::new(), MemoryDisk::new());
+    Log::new(100).build_history(&disk);
+    let history = open_storage(&fork_disk).history;
+    history.skip_to(&fork.frontiers[100]).unwrap();
+    fork.append_to(&history, 100..LOG_SIZE).unwrap();
+    let path = list_paths(&fork_disk, ".entries").remove(0);
+    let file = handoff_storage::Disk::create_file(&disk, &path).unwrap();
+    fork_disk.edit_file(&path, |bytes| file.write_all_at(0, bytes).unwrap());
+    assert_conflict(Scrubber::new(open_storage(&disk).history).run_step());
+}
+
+#[test]
+fn withheld_entries_are_served_only_after_they_are_compared() {
+    let log = Log::new(300);
+    let history = log.build_history(&create_disk());
+    history.withhold_entries();
+    history.skip_to(&log.frontiers[100]).unwrap();
+    log.append_to(&history, 100..200).unwrap();
+    assert_eq!((history.get_size(), history.list_present().pop()), (200, Some(0..200)));
+    assert_eq!(history.read_entries(Position(0), 300).unwrap(), log.entries[..200]);
+    assert!(matches!(history.get_entry(Position(200)), Err(ReadError::PastEnd { .. })));
+    assert_eq!(history.find_transaction(&CHAIN_ID, &log.ids[200], MAX_EXPIRY_MS).unwrap(), None);
+    log.append_to(&history, 200..300).unwrap();
+    log.assert_served(&history, 0..300, 300);
+}
+
+fn build_account_index(storage: &Storage) -> AccountIndex {
+    let index = AccountIndex::open(storage, 32).unwrap();
+    while index.update_index().unwrap() {}
+    index
+}
+
+#[test]
+fn a_discarded_suffix_is_replaced_everywhere_despite_a_crash_at_any_operation() {
+    let original = create_disk();
+    Log::new(500).build_history(&original);
+    build_account_index(&open_storage(&original));
+    assert_conflict(build_fork(499).append_to(&open_storage(&original).history, 499..500));
+    for size in [0, 130, 499] {
+        let fork = build_fork(size);
+        for seed in 0..60 {
+            let disk = original.deep_copy();
+            let storage = open_storage(&disk);
+            disk.fail_after(seed);
+            let result = storage.discard_log_from(size as u64);
+            disk.crash(seed);
+            if result.is_err() {
+                open_storage(&disk).discard_log_from(size as u64).unwrap();
+            }
+            let storage = open_storage(&disk);
+            storage.check_conflict().unwrap();
+            assert_eq!(storage.history.get_size(), size as u64, "seed {seed}");
+            fork.append_to(&storage.history, size..LOG_SIZE).unwrap();
+            fork.assert_served(&storage.history, [0, size, 499].into_iter(), LOG_SIZE);
+            let page = build_account_index(&storage).read_page(&OTHER_SENDER, 0..500, 9);
+            assert_eq!(page.unwrap().entries, fork.entries[size..=size], "seed {seed}");
+        }
+    }
+}
