@@ -7,10 +7,12 @@
 use std::time::Duration;
 
 use handoff_chain::{SnapshotBuilder, SnapshotError};
+use handoff_storage::History;
 use handoff_types::*;
 use handoff_verifier::VerifyError;
 
 use crate::download::Download;
+use crate::log_check::LogCheck;
 use crate::requests::{Context, Requests, SentRequest};
 use crate::server::HANDOFF_PAGE_LENGTH;
 use crate::synchronizer::LocalState;
@@ -50,6 +52,7 @@ enum State {
 }
 
 pub struct CatchUp {
+    history: History,
     state: State,
     is_request_due: bool,
     /// The last peer that claimed to be ahead. Usually the leader, so others are asked first.
@@ -64,8 +67,9 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new() -> Self {
+    pub fn new(history: History) -> Self {
         Self {
+            history,
             state: State::Idle,
             is_request_due: false,
             claimant: None,
@@ -83,6 +87,12 @@ impl CatchUp {
 
     pub fn is_fetching_snapshot(&self) -> bool {
         matches!(self.state, State::Downloading { .. })
+    }
+
+    /// Returns the check of the present download, if `request` is the one that it sends.
+    pub fn find_log_check(&mut self, request: Request) -> Option<&mut LogCheck> {
+        let State::Downloading { download, .. } = &mut self.state else { return None };
+        Some(&mut download.log_check).filter(|check| check.get_request() == request)
     }
 
     fn restart_attempt(&mut self) {
@@ -303,7 +313,8 @@ impl CatchUp {
         builder.reuse_snapshot(&local.snapshot);
         let Checkpoint { epoch, height, .. } = checkpoint.checkpoint;
         tracing::info!(%epoch, %height, chunk_count = builder.get_missing_count(), "fetching a snapshot");
-        let download = Box::new(Download::new(checkpoint, builder, peer, now));
+        let download =
+            Box::new(Download::new(checkpoint, builder, self.history.clone(), peer, now));
         (self.state, self.trust_error) = (State::Downloading { download, trust }, None);
     }
 
@@ -319,7 +330,9 @@ impl CatchUp {
         if local.head.height >= height || trust.find_expiry(context.now.wall_ms).is_some() {
             return;
         }
-        if download.builder.get_missing_count() == 0 {
+        let is_downloaded = download.builder.get_missing_count() == 0;
+        let is_log_checked = download.log_check.advance_check(is_downloaded, requests, context);
+        if is_downloaded && is_log_checked {
             let deadline = context.now.monotonic + 8 * APPLY_TIMEOUT;
             let epoch = download.checkpoint.checkpoint.epoch;
             match self.finish_download(*download) {
@@ -329,7 +342,7 @@ impl CatchUp {
                 }
                 Err(error) => tracing::error!(%height, %error, "a signed snapshot is malformed"),
             }
-        } else if download.request_chunks(requests, context) {
+        } else if is_downloaded || download.request_chunks(requests, context) {
             self.state = State::Downloading { download, trust };
         } else {
             self.spare_builder = Some(download.builder);

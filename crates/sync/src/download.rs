@@ -7,8 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use handoff_chain::{ChunkId, SnapshotBuilder};
+use handoff_storage::History;
 use handoff_types::*;
 
+use crate::log_check::LogCheck;
 use crate::requests::{Context, Requests, SentRequest};
 use crate::{Request, Response};
 
@@ -24,6 +26,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Download {
     pub checkpoint: SignedCheckpoint,
     pub builder: SnapshotBuilder,
+    pub log_check: LogCheck,
     sources: BTreeSet<PublicKey>,
     /// The peers that lack the snapshot or sent an invalid chunk of it.
     refusals: BTreeSet<PublicKey>,
@@ -36,11 +39,21 @@ impl Download {
     pub fn new(
         checkpoint: SignedCheckpoint,
         builder: SnapshotBuilder,
+        history: History,
         source: PublicKey,
         now: Duration,
     ) -> Self {
         let (sources, refusals) = (BTreeSet::from([source]), BTreeSet::new());
-        Self { checkpoint, builder, sources, refusals, window: MAX_WINDOW, last_progress_at: now }
+        let log_check = LogCheck::new(history, &checkpoint.checkpoint);
+        Self {
+            checkpoint,
+            builder,
+            log_check,
+            sources,
+            refusals,
+            window: MAX_WINDOW,
+            last_progress_at: now,
+        }
     }
 
     pub fn get_height(&self) -> Height {

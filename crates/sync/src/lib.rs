@@ -10,6 +10,7 @@ mod catch_up;
 mod download;
 mod gap_search;
 mod local_blocks;
+mod log_check;
 mod message;
 mod pruning;
 mod requests;

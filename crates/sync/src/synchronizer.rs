@@ -112,7 +112,7 @@ impl Synchronizer {
             },
             requests: Requests::new(randomness),
             server,
-            catch_up: CatchUp::new(),
+            catch_up: CatchUp::new(storage.history.clone()),
             local_blocks: LocalBlocks::new(storage.journal.clone(), head.height),
             log_role: LogRole::Archive(DurableRanges::new(storage.history.clone())),
             backfill: Backfill::new(storage),
@@ -190,6 +190,9 @@ impl Synchronizer {
             if let Request::CatchUp(_) | Request::Chunk { .. } = sent.request {
                 self.catch_up.handle_response(&sent, response, local, requests, context);
                 return Ok(());
+            }
+            if let Some(check) = self.catch_up.find_log_check(sent.request) {
+                return check.handle_response(&sent, response, requests, now.monotonic);
             }
             return self.backfill.handle_response(
                 (peer, &sent),

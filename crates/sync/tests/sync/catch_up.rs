@@ -121,3 +121,41 @@ fn responses_that_arrive_after_their_timeout_still_count() {
     cluster.publish_blocks();
     cluster.run_until(60_000, Cluster::is_client_current);
 }
+
+/// The client's history has the chain's first entry with `timestamp_offset_ms` added to its time.
+fn build_cluster_with_stored_entry(timestamp_offset_ms: u64) -> Cluster {
+    let mut cluster = Cluster::new(1, 250);
+    cluster.run_epochs(3);
+    let executed = &cluster.chain.history[0].1;
+    let mut entry = executed.entries[0].clone();
+    entry.timestamp_ms += timestamp_offset_ms;
+    let (history, leaf_hash) = (&cluster.nodes[CLIENT].storage.history, entry.compute_leaf_hash());
+    history.append(&[entry], &executed.ids[..1], &[leaf_hash]).unwrap();
+    cluster
+}
+
+#[test]
+fn snapshot_of_another_log_is_not_installed_if_one_peer_proves_the_conflict() {
+    let mut cluster = build_cluster_with_stored_entry(1);
+    cluster.is_conflict_expected = true;
+    cluster.fault = Box::new(|server, response| match response {
+        Response::LogPage(_) if server < 3 => Some(Response::Unavailable),
+        response => Some(response),
+    });
+    cluster.run_until(3000, |cluster| cluster.nodes[CLIENT].storage.check_conflict().is_err());
+    assert_eq!(cluster.installed_count, 0);
+}
+
+#[test]
+fn snapshot_of_the_same_log_is_installed_at_once_or_after_a_timeout_without_a_valid_page() {
+    for (has_valid_pages, timeout_ms) in [(true, 2 * 250 + 50), (false, 2 * 250 + 3050)] {
+        let mut cluster = build_cluster_with_stored_entry(0);
+        cluster.fault = Box::new(move |_, mut response| {
+            if let (Response::LogPage(page), false) = (&mut response, has_valid_pages) {
+                page.frontier = merkle::Frontier::from_peaks(1, vec![Hash::default()]).unwrap();
+            }
+            Some(response)
+        });
+        cluster.run_until(timeout_ms, |cluster| cluster.installed_count == 1);
+    }
+}

@@ -8,7 +8,7 @@ use handoff_chain::{Chain, ExecutedBlock};
 use handoff_ledger::Ledger;
 use handoff_ledger::testing::*;
 use handoff_signer::Keyring;
-use handoff_storage::{JournalRecord, MemoryDisk, Storage};
+use handoff_storage::{JournalRecord, MemoryDisk, Storage, StorageError};
 use handoff_sync::{
     Archives, Message, PruningPolicy, Response, SyncEvent, SyncStatus, Synchronizer,
 };
@@ -87,6 +87,8 @@ pub struct Cluster {
     /// Added to the chain's time to give the wall clock.
     pub clock_offset_ms: u64,
     pub installed_count: usize,
+    /// Whether the client may find a conflict, which its storage then records.
+    pub is_conflict_expected: bool,
     /// How many chunks and blobs each server has delivered.
     pub served_counts: BTreeMap<usize, usize>,
     /// Delivery time, sender, recipient and message.
@@ -109,6 +111,7 @@ impl Cluster {
             elapsed: Duration::ZERO,
             clock_offset_ms: 0,
             installed_count: 0,
+            is_conflict_expected: false,
             served_counts: BTreeMap::new(),
             in_transit: VecDeque::new(),
             round_trip: Duration::from_millis(round_trip_ms),
@@ -220,7 +223,10 @@ impl Cluster {
         {
             let Node { synchronizer, transport, .. } = &mut self.nodes[recipient];
             let peer = Peer::new([self.identities[sender]]);
-            synchronizer.handle_message(&peer, &bytes, now, transport).unwrap();
+            match synchronizer.handle_message(&peer, &bytes, now, transport) {
+                Err(StorageError::Conflict(_)) if self.is_conflict_expected => return,
+                result => result.unwrap(),
+            }
         }
         let events = self.nodes[CLIENT].synchronizer.take_events();
         let is_report_due = !events.is_empty() || self.elapsed.as_millis().is_multiple_of(100);
