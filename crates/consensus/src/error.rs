@@ -1,6 +1,8 @@
 //! Why a peer's message was refused. No honest peer sends a message that causes one of these.
 
-use handoff_types::{CertificateError, Epoch, Round, ValidatorIndex};
+use handoff_types::{
+    CertificateError, CommittedBlocks, Epoch, Hash, Height, Round, ValidatorIndex,
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConsensusError {
@@ -18,4 +20,10 @@ pub enum ConsensusError {
     PayloadHash,
     #[error("the blocks do not form a chain from the committed head to their commit proof")]
     BrokenChain,
+    /// The sender is not at fault: `page` has a valid commit certificate.
+    #[error(
+        "this node committed block {local_hash} at height {height}, but a quorum committed a child \
+         of block {other_hash} at the next height"
+    )]
+    Fork { height: Height, local_hash: Hash, other_hash: Hash, page: Box<CommittedBlocks> },
 }

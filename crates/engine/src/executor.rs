@@ -1,13 +1,15 @@
 //! The actor that executes committed blocks, so that a large block delays no vote.
 //!
 //! It owns the only writable state. Each job gets exactly one result, and the replica posts the
-//! next job only after that.
+//! next job only after that. A result that contradicts the stored log stops the node instead, before
+//! any of it is acknowledged or journaled.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_chain::{Chain, ChainReader, ExecutedBlock};
-use handoff_types::{Block, EpochState};
+use handoff_storage::{Conflict, Storage, StorageError};
+use handoff_types::{Block, EpochState, encode};
 
 use crate::{Actor, EngineError, ExecutorInput, Host, ReplicaInput};
 
@@ -27,13 +29,41 @@ pub struct ExecutionResult {
 }
 
 pub(crate) struct Executor {
-    pub chain: Chain,
+    chain: Chain,
+    storage: Storage,
+    /// The history's size at start. Every later position in it derives from a result of this actor.
+    initial_history_size: u64,
 }
 
 impl Executor {
-    fn execute_block(&mut self, block: Block) -> BlockOutcome {
+    pub fn new(chain: Chain, storage: Storage) -> Self {
+        Self { chain, initial_history_size: storage.history.get_stored_size(), storage }
+    }
+
+    fn execute_block(&mut self, block: Block) -> Result<BlockOutcome, StorageError> {
+        let is_history_ahead = self.chain.get_log_size() < self.initial_history_size;
         let executed = Arc::new(self.chain.execute_block(&block));
-        BlockOutcome { block, executed, epoch_state: self.chain.get_view().clone() }
+        if is_history_ahead {
+            self.storage.history.compare_entries(&executed.entries, &executed.leaf_hashes)?;
+        }
+        Ok(BlockOutcome { block, executed, epoch_state: self.chain.get_view().clone() })
+    }
+
+    /// `chain` is at a greater height than the present state.
+    fn install_chain(&mut self, chain: Chain) -> Result<(), StorageError> {
+        let (log_size, executed_size) = (chain.get_log_size(), self.chain.get_log_size());
+        if log_size < executed_size {
+            let description = format!(
+                "this node has executed {executed_size} entries, but the later checkpoint at \
+                 height {} has {log_size}",
+                chain.get_head().height
+            );
+            let evidence = encode(&chain.compute_checkpoint());
+            return Err(self.storage.record_conflict(Conflict { description, evidence }));
+        }
+        self.storage.history.compare_frontier(chain.get_frontier())?;
+        self.chain = chain;
+        Ok(())
     }
 }
 
@@ -47,10 +77,11 @@ impl Actor for Executor {
     ) -> Result<(), EngineError> {
         let outcomes = match input {
             ExecutorInput::Execute(blocks) => {
-                blocks.into_iter().map(|block| self.execute_block(block)).collect()
+                let outcomes = blocks.into_iter().map(|block| self.execute_block(block));
+                outcomes.collect::<Result<_, _>>()?
             }
             ExecutorInput::Install(chain) => {
-                self.chain = *chain;
+                self.install_chain(*chain)?;
                 Vec::new()
             }
         };

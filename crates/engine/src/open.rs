@@ -14,7 +14,7 @@ use crate::executor::Executor;
 use crate::journal::JournalWriter;
 use crate::keys::KeyManager;
 use crate::payload::PayloadActor;
-use crate::replica::Replica;
+use crate::replica::{ConflictGuard, Replica};
 use crate::snapshots::SnapshotWriter;
 use crate::synchronizer::SyncActor;
 use crate::verifier::Verifier;
@@ -28,6 +28,8 @@ type LoadBalances<'a> = &'a dyn Fn() -> Result<Vec<(AccountId, Amount)>, String>
 pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineError> {
     let (storage, recovered) = Storage::open(setup.disk.clone())?;
     storage.bind_genesis(setup.genesis.compute_hash())?;
+    storage.check_conflict()?;
+    storage.history.withhold_entries();
     let mut metadata = storage.read_recovery_metadata()?;
 
     setup.options.is_restored |= detect_rollback(recovered.safety.as_ref(), &setup.options);
@@ -50,7 +52,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
 
     let snapshot_interval = setup.options.snapshot_interval;
     let mut archive = Archive::new(storage.clone(), snapshot_interval, setup.randomness.fork());
-    let loaded = load_snapshot::<A>(&storage)?;
+    let loaded = load_snapshot::<A>(&storage, setup.genesis)?;
     let offer = loaded.as_ref().map(|(ledger, signed)| (ledger.take_snapshot(), signed.clone()));
     let mut ledger = match loaded {
         Some((ledger, _)) => ledger,
@@ -72,7 +74,8 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     archive.skip_to_state(ledger.take_snapshot())?;
 
     let Setup { genesis, keyring, options, mut randomness, .. } = setup;
-    let snapshots = SnapshotWriter::new(storage.clone());
+    let snapshot_height = offer.as_ref().map(|(snapshot, _)| snapshot.get_head().height);
+    let snapshots = SnapshotWriter::new(storage.clone(), snapshot_height.unwrap_or_default());
     let participant = Participant::new(keyring.clone(), randomness.fork(), options.dkg_profile);
     let keys = KeyManager::new(participant);
     let mut sync =
@@ -92,14 +95,14 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     replica.set_first_trusted_epoch(metadata.first_trusted_epoch);
     replica.pending_count = payload.pending_count.clone();
     let actors = Actors {
-        replica: Box::new(replica),
+        replica: Box::new(ConflictGuard { replica, storage: storage.clone() }),
         journal: Box::new(JournalWriter::new(storage.journal.clone())),
         archive: Box::new(archive),
         snapshots: Box::new(snapshots),
         keys: Box::new(keys),
         sync: Box::new(sync),
         verifier: Box::new(verifier),
-        executor: Box::new(Executor { chain: ledger }),
+        executor: Box::new(Executor::new(ledger, storage.clone())),
         payload: Box::new(payload),
     };
     Ok(Engine { actors, storage })
@@ -112,7 +115,7 @@ pub fn read_chain<A: Application>(
     load_balances: LoadBalances,
     randomness: &mut Randomness,
 ) -> Result<Chain, EngineError> {
-    let mut chain = match load_snapshot::<A>(storage)? {
+    let mut chain = match load_snapshot::<A>(storage, genesis)? {
         Some((chain, _)) => chain,
         None => load_genesis::<A>(genesis, load_balances, randomness)?,
     };
@@ -139,6 +142,7 @@ fn detect_rollback(record: Option<&SafetyRecord>, options: &Options) -> bool {
 /// A damaged snapshot counts as absent: the node then catches up from its peers.
 fn load_snapshot<A: Application>(
     storage: &Storage,
+    genesis: &Genesis,
 ) -> Result<Option<(Chain, SignedCheckpoint)>, EngineError> {
     let Some((height, mut chunks)) = storage.snapshots.read_newest()? else { return Ok(None) };
     let Some(checkpoint) = chunks.next().and_then(|chunk| decode(&chunk.ok()?).ok()) else {
@@ -146,7 +150,13 @@ fn load_snapshot<A: Application>(
         return Ok(None);
     };
     match Chain::from_chunks::<A>(chunks) {
-        Ok(ledger) => Ok(Some((ledger, checkpoint))),
+        Ok(ledger) => {
+            let (stored, configured) = (ledger.get_genesis_hash(), genesis.compute_hash());
+            if stored != configured {
+                return Err(StorageError::Genesis { stored, configured }.into());
+            }
+            Ok(Some((ledger, checkpoint)))
+        }
         Err(error @ SnapshotError::Version(_)) => Err(EngineError::State(error.to_string())),
         Err(error) => {
             tracing::warn!(%height, %error, "ignoring a damaged snapshot");

@@ -17,8 +17,9 @@ pub(crate) struct SnapshotWriter {
 }
 
 impl SnapshotWriter {
-    pub fn new(storage: Storage) -> Self {
-        Self { storage, unwritten: None, written_height: Height(0) }
+    /// `written_height` is that of the snapshot from which the node started, or 0.
+    pub fn new(storage: Storage, written_height: Height) -> Self {
+        Self { storage, unwritten: None, written_height }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The files of a node that is not running.
 //!
-//! A plan is applied in this order: the first trusted epoch, the journal, the vote counter, then the
-//! removal of the nonce. After a crash in between, applying the same plan again completes it.
+//! A plan is applied in this order: the first trusted epoch, the journal, the history, the vote counter,
+//! then the removal of the nonce. After a crash in between, applying the same plan again completes it.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -145,6 +145,12 @@ impl StoppedNode {
                 self.storage.journal.append(&entry)?;
             }
             self.storage.journal.sync()?;
+            restore_owner(&self.config)?;
+        }
+        if !plan.summary.is_lossless {
+            // The history may be ahead of every reported state. This node's own state is ahead of the
+            // plan only if the node has run since an interrupted application.
+            self.storage.discard_log_from(plan.summary.log_size.max(self.chain.get_log_size()))?;
             restore_owner(&self.config)?;
         }
         // A counter from a lost epoch would make every later start count as restored.

@@ -290,6 +290,29 @@ async fn a_chain_restored_from_backups_keeps_all_that_the_newest_backup_holds() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_plan_with_a_loss_removes_the_entries_that_it_discards() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let mut commits = cluster.commit_transfers(1..5).await?;
+    back_up_nodes(&cluster).await?;
+    let discarded = cluster.commit_transfers(5..6).await?[0];
+    let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
+    wait_until(async || {
+        let page = node.get_log(discarded.position, 1, Duration::ZERO).await;
+        page.is_ok_and(|page| !page.entries.is_empty())
+    })
+    .await?;
+    cluster.local.stop_nodes().await?;
+    // One backup's history is ahead of every journal, as after a crash with a slow journal.
+    copy_directory(&local.data_directory.join("history"), &local.directory.join("backup"))?;
+    restore_backups(&cluster.nodes)?;
+
+    let plan = plan_recovery(&cluster, &[]).await?;
+    resume_chain(&cluster, &format!("{} --accept-loss", format_apply_command(&plan))).await?;
+    commits.extend(cluster.commit_transfers(6..9).await?);
+    assert_commits_kept(&cluster, &commits).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_launch_with_a_wrong_genesis_on_two_nodes_is_repaired() -> Result<()> {
     let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
     let rehearsal = Cluster::create(LONG_EPOCH_MS, |_| {})?;

@@ -41,7 +41,12 @@ impl OrderingCore {
         if blocks.is_empty() || self.is_finished() {
             return Ok(None);
         }
-        let mut hash = self.get_head().block_hash;
+        let ChainHead { height, block_hash: local_hash, .. } = *self.get_head();
+        // A page from the next height with another parent proves a fork, if the rest of it is valid.
+        let first = &blocks[0].header;
+        let other_hash =
+            if first.height == height.next() { first.get_parent_hash() } else { local_hash };
+        let mut hash = other_hash;
         for header in blocks.iter().map(|block| &block.header).chain(&proof.descendants) {
             self.context.check_epoch(header.epoch)?;
             if header.get_parent_hash() != hash {
@@ -55,6 +60,10 @@ impl OrderingCore {
         }
         self.store.verify_certificate(&certificate)?;
         blocks.iter().try_for_each(check_payload_hash)?;
+        if other_hash != local_hash {
+            let page = Box::new(CommittedBlocks { blocks: blocks.clone(), proof: proof.clone() });
+            return Err(ConsensusError::Fork { height, local_hash, other_hash, page });
+        }
         Ok(Some(certificate))
     }
 

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use handoff_chain::Chain;
 use handoff_consensus::ConsensusError;
-use handoff_storage::JournalRecord;
-use handoff_types::{Block, CommittedBlocks, PublicKey, Time, get_encoded_size};
+use handoff_storage::{Conflict, JournalRecord};
+use handoff_types::{Block, CommittedBlocks, PublicKey, Time, encode, get_encoded_size};
 
 use super::Replica;
 use super::epochs::Environment;
@@ -130,6 +130,11 @@ impl Replica {
                 tracing::debug!(%error, "discarding a page");
                 Ok(None)
             }
+            Err(ref error @ ConsensusError::Fork { ref page, .. }) => {
+                self.conflict =
+                    Some(Conflict { description: error.to_string(), evidence: encode(page) });
+                Ok(None)
+            }
             result => result,
         }
     }
@@ -212,10 +217,12 @@ impl Replica {
                 host.post(KeysInput::EpochState(epoch_state.clone()));
                 previous_state = epoch_state.clone();
             }
-            if let Some(snapshot) = &executed.checkpoint {
-                // The journal is synced before a snapshot is written. Without the commit record, a
-                // restarted node could not serve the blocks before its own snapshot.
+            // Without the commit record, a restarted node could serve neither the entries that it has
+            // acknowledged nor the blocks before its own snapshot, for which the journal is synced.
+            if executed.checkpoint.is_some() || !executed.entries.is_empty() {
                 self.post_records(None, host);
+            }
+            if let Some(snapshot) = &executed.checkpoint {
                 host.post(KeysInput::Snapshot(Box::new(snapshot.clone())));
             }
             host.post(ArchiveInput::Executed(executed.clone()));

@@ -6,6 +6,7 @@
 mod block_sizer;
 mod blocks;
 mod commands;
+mod conflict_guard;
 mod epochs;
 mod execution;
 mod ingress;
@@ -26,7 +27,7 @@ use handoff_chain::ChainReader;
 use handoff_consensus::Effect;
 use handoff_dissemination::{Assembler, Fetcher, Localities};
 use handoff_signer::{Keyring, SafetyRules};
-use handoff_storage::JournalRecord;
+use handoff_storage::{Conflict, JournalRecord};
 use handoff_types::{Block, EpochState, GenesisSpec, PublicKey, Randomness, SafetyRecord};
 
 use crate::penalties::Penalties;
@@ -34,6 +35,7 @@ use crate::{
     Actor, EngineError, Host, JournalInput, KeysInput, Message, Notification, Options,
     ReplicaInput, SyncInput,
 };
+pub(crate) use conflict_guard::ConflictGuard;
 use epochs::{Environment, LiveEpochs};
 use execution::Origin;
 
@@ -71,6 +73,8 @@ pub(crate) struct Replica {
     pub pending_count: Arc<AtomicUsize>,
     /// Records that the next post to the journal carries.
     unposted_records: Vec<JournalRecord>,
+    /// Verified proof of a fork. It stops the node at the end of the current step.
+    conflict: Option<Conflict>,
     next_tick_at: Option<Duration>,
     next_measurement_at: Duration,
     timeout_count: u64,
@@ -119,6 +123,7 @@ impl Replica {
             leaderships: Default::default(),
             predicted_leader: None,
             unposted_records: Vec::new(),
+            conflict: None,
             next_tick_at: None,
             next_measurement_at: Duration::ZERO,
             timeout_count: 0,
@@ -191,7 +196,7 @@ impl Replica {
         }
     }
 
-    /// Commit records wait for the next vote's post, or for the next tick, to save a wake-up.
+    /// Commit records of empty blocks wait for the next vote's post or tick, to save a wake-up.
     fn post_records(&mut self, sync_id: Option<u64>, host: &mut dyn Host) {
         if !self.unposted_records.is_empty() {
             let records = std::mem::take(&mut self.unposted_records);

@@ -1,0 +1,174 @@
+//! What the actors do with a data directory from an earlier run.
+#![allow(clippy::unwrap_used)]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use handoff_engine::*;
+use handoff_ledger::Ledger;
+use handoff_ledger::testing::{
+    START_TIME_MS, TestChain, build_parameters, build_transfer, derive_keys,
+};
+use handoff_signer::{Keyring, Signer};
+use handoff_storage::{JournalRecord, MemoryDisk, Storage, StorageError};
+use handoff_types::*;
+
+/// A host without peers, which collects the posted inputs.
+#[derive(Default)]
+struct RecordingHost {
+    inputs: Vec<Input>,
+}
+
+impl Transport for RecordingHost {
+    fn send(&mut self, _: &[PublicKey], _: Channel, _: Vec<u8>) {}
+
+    fn get_round_trip(&self, _: &PublicKey) -> Option<Duration> {
+        None
+    }
+
+    fn list_peers(&self) -> Vec<PublicKey> {
+        Vec::new()
+    }
+}
+
+impl Host for RecordingHost {
+    fn get_time(&self) -> Time {
+        Time { monotonic: Duration::ZERO, wall_ms: START_TIME_MS }
+    }
+
+    fn post_input(&mut self, input: Input) {
+        self.inputs.push(input);
+    }
+
+    fn is_storage_backlogged(&self) -> bool {
+        false
+    }
+
+    fn notify(&mut self, _: Notification) {}
+}
+
+/// Builds a chain with one block for each of `amounts`, which is empty for an amount of 0.
+fn build_chain(amounts: &[u128]) -> TestChain {
+    let mut chain = TestChain::with_current_rules(8, build_parameters());
+    for &amount in amounts {
+        let transfer = (amount > 0).then(|| chain.build_transaction(5, build_transfer(6, amount)));
+        chain.commit_block(transfer.into_iter().collect(), None);
+    }
+    chain
+}
+
+/// Stores all entries of `chain` in the history, and its first `block_count` blocks in the journal.
+fn build_disk(chain: &TestChain, block_count: usize) -> MemoryDisk {
+    let disk = MemoryDisk::with_segment_bytes(2048);
+    let Storage { journal, history, .. } = Storage::open(Arc::new(disk.clone())).unwrap().0;
+    for (_, executed) in &chain.history {
+        history.append(&executed.entries, &executed.ids, &executed.leaf_hashes).unwrap();
+    }
+    for (block, executed) in &chain.history[..block_count] {
+        let (ChainHead { height, block_hash, .. }, proof) = (executed.head, Default::default());
+        journal.append(&JournalRecord::Block(block.clone())).unwrap();
+        journal.append(&JournalRecord::Commit { height, block_hash, proof }).unwrap();
+        journal.sync().unwrap();
+    }
+    disk
+}
+
+fn start_engine(chain: &TestChain, disk: &MemoryDisk) -> Result<Engine, EngineError> {
+    open_engine::<Ledger>(Setup {
+        disk: Arc::new(disk.clone()),
+        genesis: &chain.genesis,
+        load_balances: &|| Ok(chain.balances.clone()),
+        keyring: Keyring::from_iter([derive_keys(9)]),
+        options: Options::default(),
+        randomness: Randomness::from_seed(1),
+    })
+}
+
+/// Requires that `result`, and a start after a power loss, fail with the same conflict.
+#[track_caller]
+fn assert_stopped(result: Result<(), EngineError>, chain: &TestChain, disk: &MemoryDisk) {
+    let error = result.unwrap_err();
+    assert!(matches!(error, EngineError::Storage(StorageError::Conflict(_))), "{error}");
+    disk.crash(0);
+    assert_eq!(start_engine(chain, disk).err().unwrap().to_string(), error.to_string());
+}
+
+#[test]
+fn an_entry_beyond_the_journal_is_withheld_and_its_position_is_not_assigned_again() {
+    let (chain, fork) = (build_chain(&[1, 2]), build_chain(&[1, 3]));
+    let (disk, host) = (build_disk(&chain, 1), &mut RecordingHost::default());
+    let mut execute_second_block = |source: &TestChain| {
+        let Engine { mut actors, storage } = start_engine(&chain, &disk)?;
+        assert_eq!((storage.history.get_size(), storage.history.get_stored_size()), (1, 2));
+        let input = ExecutorInput::Execute(vec![source.history[1].0.clone()]);
+        actors.executor.handle_input(input, host)
+    };
+    execute_second_block(&chain).unwrap();
+    assert_stopped(execute_second_block(&fork), &chain, &disk);
+    assert_eq!(host.inputs.len(), 1, "the conflicting block has no result");
+}
+
+#[test]
+fn a_state_with_a_different_or_shorter_log_is_not_installed() {
+    for amounts in [[1, 3, 0], [1, 0, 0]] {
+        let chain = build_chain(&[1, 2]);
+        let (disk, host) = (build_disk(&chain, 2), &mut RecordingHost::default());
+        let mut actors = start_engine(&chain, &disk).unwrap().actors;
+        let input = ExecutorInput::Install(Box::new(build_chain(&amounts).ledger));
+        assert_stopped(actors.executor.handle_input(input, host), &chain, &disk);
+        assert!(host.inputs.is_empty());
+    }
+}
+
+/// Returns the last block of `chain` with the commit votes of `signer_count` validators.
+fn certify_last_block(chain: &TestChain, signer_count: u64) -> CommittedBlocks {
+    let block = chain.history.last().unwrap().0.clone();
+    let target = block.header.compute_vote_target();
+    let message = target.encode_message(VoteKind::Commit, &chain.genesis.spec.get_chain_id());
+    let validators = chain.ledger.get_view().get_validators();
+    let (indices, signatures): (Vec<_>, Vec<_>) = (0..signer_count)
+        .map(derive_keys)
+        .map(|keys| {
+            let index = validators.find_identity(&keys.get_public_keys().identity_key).unwrap();
+            (index, keys.expose_consensus_key().sign(&message))
+        })
+        .unzip();
+    let signature = handoff_crypto::aggregate_signatures(&signatures).unwrap();
+    let votes = MultiSignature { signers: indices.into_iter().collect(), signature };
+    let certificate = QuorumCertificate { target, votes };
+    CommittedBlocks {
+        blocks: vec![block],
+        proof: CommitProof { descendants: Vec::new(), certificate },
+    }
+}
+
+#[test]
+fn only_a_certified_page_with_another_parent_stops_the_node() {
+    let (chain, fork) = (build_chain(&[1, 2]), build_chain(&[1, 3, 4]));
+    let (disk, host) = (build_disk(&chain, 2), &mut RecordingHost::default());
+    let mut replica = start_engine(&chain, &disk).unwrap().actors.replica;
+    let mut deliver_page = |page| {
+        replica.handle_input(ReplicaInput::Blocks(Box::new(page)), host)?;
+        replica.poll(host).map(drop)
+    };
+    deliver_page(certify_last_block(&fork, 2)).unwrap();
+    deliver_page(certify_last_block(&build_chain(&[1, 2, 3, 4]), 3)).unwrap();
+    assert_stopped(deliver_page(certify_last_block(&fork, 3)), &chain, &disk);
+}
+
+#[test]
+fn the_first_snapshot_after_a_restart_prunes_the_journal() {
+    let disk = build_disk(&build_chain(&[1; 40]), 40);
+    for (height, expected) in [(20, [true, true]), (40, [false, true])] {
+        let chain = build_chain(&vec![1; height]);
+        let Engine { mut actors, storage } = start_engine(&chain, &disk).unwrap();
+        let checkpoint = chain.sign_checkpoint(chain.ledger.compute_checkpoint());
+        let signed = SignedSnapshot { snapshot: chain.ledger.take_snapshot(), checkpoint };
+        let host = &mut RecordingHost::default();
+        actors.snapshots.handle_input(SnapshotsInput::Persist(Box::new(signed)), host).unwrap();
+        actors.snapshots.poll(host).unwrap();
+        let has_block =
+            |height| storage.journal.read_committed(Height(height), 0).unwrap().is_some();
+        assert_eq!([1, 20].map(has_block), expected);
+    }
+}
