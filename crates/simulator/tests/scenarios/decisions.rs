@@ -99,7 +99,8 @@ fn vote_drops_a_validator_that_died_just_before_another_left() -> Outcome {
 #[test]
 fn drop_that_races_the_transcript_either_restarts_the_dkg_or_is_rejected() -> Outcome {
     let mut results = BTreeSet::new();
-    for index in 0..16_u64 {
+    // A withdrawal without a delay wins about half of its races, so further even seeds repeat it.
+    for index in (0..16_u64).chain((16..36).step_by(2)) {
         let mut simulation = start_network(index, 1000)?;
         simulation.delay_handoff(TIMEOUT)?;
         let is_certified = filter_with_state(&mut simulation, |is_certified: &mut bool, packet| {
@@ -107,7 +108,7 @@ fn drop_that_races_the_transcript_either_restarts_the_dkg_or_is_rejected() -> Ou
                 matches!(packet.content, Content::Keys(handoff_dkg::Message::Candidate { .. }));
             Verdict::Deliver
         });
-        if index >= 4 {
+        if (4..16).contains(&index) {
             simulation.run_until(TIMEOUT, |_| *is_certified.borrow())?;
             simulation.run_for(Duration::from_millis(15 * (index - 4)))?;
         }
