@@ -97,7 +97,8 @@ impl Attester {
 
     pub fn add_verified(&mut self, verified: VerifiedTranscript) {
         if self.candidates.len() == MAX_CACHED_CANDIDATES {
-            self.candidates.pop_front();
+            // The first candidate stays, since it is the one that this node proposes and certifies.
+            self.candidates.remove(1);
         }
         let hash = verified.get_transcript().get_hash();
         let (attestation, share_count, readiness) = (None, None, None);

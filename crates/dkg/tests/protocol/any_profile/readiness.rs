@@ -113,3 +113,21 @@ fn the_tail_has_no_resends_and_ends_with_every_incoming_validator_prepared() {
     // The commit, the parts and the signed checkpoint.
     assert_eq!(cluster.run_until_signed(), Duration::from_millis(50) + 2 * cluster.link_delay);
 }
+
+#[test]
+fn a_late_handoff_completes_after_one_aggregator_has_made_many_candidates() {
+    let mut cluster = start_cluster(6);
+    cluster.set_ready(10, false);
+    let (session, aggregators) = cluster.freeze(&MAJORITY_JOINER_STAKES);
+    // Every validator proposes a candidate by then.
+    cluster.run_for(Duration::from_secs(30));
+    for _ in 0..12 {
+        let transcript = create_transcript(&session, &mut cluster.randomness);
+        let candidate = Message::Candidate { session_id: session.session_id, transcript };
+        cluster.inject_message(aggregators[0], candidate);
+        cluster.run_for(Duration::from_secs(3));
+    }
+    cluster.stop_node(aggregators[0]);
+    cluster.set_ready(10, true);
+    cluster.run_until(|cluster| cluster.view.get_epoch() == Epoch(1));
+}
