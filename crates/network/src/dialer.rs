@@ -113,12 +113,15 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
     mesh.first_dials.lock().extend(identity);
     let mut first_dial = identity.map(|identity| FirstDial(&mesh, identity));
     timeout(MAX_PROBE_DELAY, mesh.has_probed.cancelled()).await.ok();
-    while mesh.is_enabled() {
+    loop {
         let started_at = Instant::now();
-        if identity.and_then(|identity| mesh.find_connection(&identity)).is_none() {
+        if mesh.is_enabled()
+            && identity.and_then(|identity| mesh.find_connection(&identity)).is_none()
+        {
             // The handshake's state is large and short-lived, so it stays out of this task's.
             match Box::pin(dial_addresses(&mesh, &address, expected_identity)).await {
-                Ok(None) => return,
+                // A load balancer or a name may lead to another node the next time.
+                Ok(None) => {}
                 Ok(Some(session)) => {
                     if expected_identity.is_none() {
                         identity = session.peer.get_identities().last().copied();

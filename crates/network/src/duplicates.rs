@@ -3,8 +3,10 @@
 //! A validator dials its own listed address before any peer, and again periodically. That address
 //! leads to at most one of two processes, so the other meets it there. Each proves the key in the
 //! handshake, so no third party can stop a validator with a false report. They then exchange their
-//! [`Priority`], and the lower one disconnects from every peer until it restarts.
+//! [`Priority`], and the lower one loses the shared keys until it restarts. It has no peers while
+//! its keyring has a lost key, so a retired key cannot disable the process that has its successor.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,6 +28,7 @@ const MAX_MISSED_PROBES: u32 = 3;
 /// The fields are compared in order, and the process with the higher value keeps running.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Priority {
+    /// Whether the process has never lost a key.
     pub is_enabled: bool,
     /// Whether the process has finished a recovery, and so may have signed.
     pub has_recovered: bool,
@@ -45,6 +48,7 @@ pub struct DuplicateProcess {
 pub(crate) struct DuplicateState {
     pub priority: Priority,
     last_duplicate: Option<(DuplicateProcess, Instant)>,
+    pub lost_identities: BTreeSet<PublicKey>,
 }
 
 impl DuplicateState {
@@ -55,19 +59,23 @@ impl DuplicateState {
             is_at_listed_address: false,
             instance_id,
         };
-        Self { priority, last_duplicate: None }
-    }
-
-    pub(crate) fn find_duplicate(&self) -> Option<DuplicateProcess> {
-        let (duplicate, met_at) = self.last_duplicate?;
-        (duplicate.has_priority || met_at.elapsed() < MAX_MISSED_PROBES * PROBE_INTERVAL)
-            .then_some(duplicate)
+        Self { priority, last_duplicate: None, lost_identities: BTreeSet::new() }
     }
 }
 
 impl Mesh {
     pub(crate) fn is_enabled(&self) -> bool {
-        self.duplicates.lock().priority.is_enabled
+        let keyring = self.keyring.load();
+        !self.duplicates.lock().lost_identities.iter().any(|lost| keyring.has_identity(lost))
+    }
+
+    pub(crate) fn find_duplicate(&self) -> Option<DuplicateProcess> {
+        let (duplicate, met_at) = self.duplicates.lock().last_duplicate?;
+        let is_present = match duplicate.has_priority {
+            true => !self.is_enabled(),
+            false => met_at.elapsed() < MAX_MISSED_PROBES * PROBE_INTERVAL,
+        };
+        is_present.then_some(duplicate)
     }
 
     /// Dials the address at which a validator set lists one of this node's identities.
@@ -85,22 +93,26 @@ impl Mesh {
         }
     }
 
-    /// Both ends call this after a handshake in which both have proved `identity_key`.
+    /// Both ends call this after a handshake in which both have proved `identity_keys`, at least one.
     pub(crate) async fn compare_priorities(
         &self,
         stream: &mut TlsStream<TcpStream>,
-        identity_key: PublicKey,
+        identity_keys: &[PublicKey],
     ) -> io::Result<()> {
         let ip_address = stream.get_ref().0.peer_addr()?.ip();
         let own_priority = self.duplicates.lock().priority;
         write_message(stream, encode(&own_priority)).await?;
         let other_priority: Priority = read_message(stream).await?;
-        let mut state = self.duplicates.lock();
-        state.priority.is_enabled &= own_priority > other_priority;
-        let has_priority = !state.priority.is_enabled;
-        let duplicate = DuplicateProcess { identity_key, ip_address, has_priority };
-        state.last_duplicate = Some((duplicate, Instant::now()));
-        drop(state);
+        if own_priority <= other_priority {
+            let mut state = self.duplicates.lock();
+            state.priority.is_enabled = false;
+            state.lost_identities.extend(identity_keys);
+            self.key_loss.notify_one();
+        }
+        let has_priority = !self.is_enabled() || own_priority <= other_priority;
+        let duplicate =
+            DuplicateProcess { identity_key: identity_keys[0], ip_address, has_priority };
+        self.duplicates.lock().last_duplicate = Some((duplicate, Instant::now()));
         if has_priority {
             for connection in self.routes.load().by_identity.values() {
                 connection.close("another process runs this node's keys");

@@ -102,13 +102,12 @@ impl Session {
         if self.instance_id == mesh.instance_id {
             return Ok(None);
         }
-        match self.peer.get_identities().iter().find(|identity| self.keyring.has_identity(identity))
-        {
-            Some(identity) => {
-                mesh.compare_priorities(&mut self.stream, *identity).await.map(|()| None)
-            }
-            None => Ok(Some(self)),
+        let mut shared_identities = self.peer.get_identities().to_vec();
+        shared_identities.retain(|identity| self.keyring.has_identity(identity));
+        if shared_identities.is_empty() {
+            return Ok(Some(self));
         }
+        mesh.compare_priorities(&mut self.stream, &shared_identities).await.map(|()| None)
     }
 }
 

@@ -23,6 +23,7 @@ mod inbound;
 mod listener;
 mod mesh;
 mod presence;
+mod read_turns;
 mod reader;
 mod relay;
 mod throttle;
@@ -183,7 +184,21 @@ impl Network {
 
     /// Returns another process that runs one of this node's identity keys.
     pub fn find_duplicate_process(&self) -> Option<DuplicateProcess> {
-        self.mesh.duplicates.lock().find_duplicate()
+        self.mesh.find_duplicate()
+    }
+
+    /// Waits until another process takes one of this node's keys. The node then has no peers until
+    /// it sets a keyring without that key.
+    pub async fn wait_for_key_loss(&self) {
+        self.mesh.key_loss.notified().await;
+    }
+
+    /// Returns `keyring` without the keys that another process has taken.
+    pub fn exclude_lost_keys(&self, keyring: &Keyring) -> Keyring {
+        let lost_identities = &self.mesh.duplicates.lock().lost_identities;
+        let keys = keyring.0.iter().zip(keyring.iter_identities());
+        let retained = keys.filter(|(_, identity)| !lost_identities.contains(identity));
+        Keyring(retained.map(|(signer, _)| signer.clone()).collect())
     }
 
     pub fn get_presence(&self, identity: &PublicKey) -> Presence {

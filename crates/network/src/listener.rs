@@ -1,7 +1,8 @@
 //! Inbound connections.
 //!
-//! Past the limit on pending handshakes the oldest is aborted, so idle sockets cannot keep a
-//! validator out. A source that exceeds its [`Throttle`] is disconnected before any cryptography.
+//! Past the limit on pending handshakes, the source with the most loses its oldest, so idle sockets
+//! cannot keep another source out.
+//! A source that exceeds its [`Throttle`] is disconnected before any cryptography.
 
 use std::collections::VecDeque;
 use std::io;
@@ -9,7 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use handoff_types::PeerSource;
+use handoff_types::{PeerSource, select_evicted_index};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -54,7 +55,8 @@ async fn accept_session(
 }
 
 pub(crate) async fn accept_connections(mesh: Arc<Mesh>, listener: TcpListener) {
-    let mut handshakes = VecDeque::<JoinHandle<()>>::new();
+    // Newest first.
+    let mut handshakes = VecDeque::<(PeerSource, JoinHandle<()>)>::new();
     let throttle = Arc::new(Throttle::new());
     loop {
         let (socket, address) = match listener.accept().await {
@@ -65,18 +67,24 @@ pub(crate) async fn accept_connections(mesh: Arc<Mesh>, listener: TcpListener) {
                 continue;
             }
         };
-        handshakes.retain(|handshake| !handshake.is_finished());
+        handshakes.retain(|(_, handshake)| !handshake.is_finished());
         let max_count = mesh.get_limits().max_pending_handshakes;
-        let excess_count = (handshakes.len() + 1).saturating_sub(max_count);
-        handshakes.drain(..excess_count).for_each(|oldest| oldest.abort());
-        let (mesh, throttle) = (mesh.clone(), throttle.clone());
-        handshakes.push_back(tokio::spawn(async move {
-            let accept = accept_session(&mesh, &throttle, socket, address.ip().into());
+        while handshakes.len() >= max_count
+            && let Some(index) =
+                select_evicted_index(handshakes.iter().map(|(source, _)| Some(*source)))
+            && let Some((_, handshake)) = handshakes.remove(index)
+        {
+            handshake.abort();
+        }
+        let (mesh, throttle, source) = (mesh.clone(), throttle.clone(), address.ip().into());
+        let handshake = tokio::spawn(async move {
+            let accept = accept_session(&mesh, &throttle, socket, source);
             let result = timeout(HANDSHAKE_TIMEOUT, accept).await;
             if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 tracing::debug!(%address, %error, "an inbound handshake failed");
             }
-        }));
+        });
+        handshakes.push_front((source, handshake));
         // Established connections are read between two accepted sockets.
         tokio::task::yield_now().await;
     }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use handoff_signer::Keyring;
 use handoff_types::{Channel, Peer, PeerSource, PublicKey, Randomness, select_evicted_index};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -31,6 +31,7 @@ use crate::handshake::Session;
 use crate::handshake_thread::HandshakeThread;
 use crate::heartbeats::{FailureDetector, TICKS_PER_INTERVAL};
 use crate::inbound::{Quota, SharedBudgets};
+use crate::read_turns::ReadTurns;
 use crate::reader::Reader;
 use crate::relay::{RelayHandle, RelayInput};
 use crate::{Activity, Event, Settings, Traffic, tls};
@@ -96,6 +97,7 @@ pub(crate) struct Mesh {
     pub(crate) seed_identities: ArcSwap<HashMap<String, PublicKey>>,
     pub(crate) traffic: [Traffic; 3],
     pub(crate) budgets: SharedBudgets,
+    pub(crate) read_turns: ReadTurns,
     /// Counts each message in the send queues once, however many of them share it.
     unsent_budget: Arc<Budget>,
     pub(crate) relay: RelayHandle,
@@ -107,6 +109,8 @@ pub(crate) struct Mesh {
     /// Why the last handshake failed, for each identity that is being dialed.
     pub(crate) refusals: Mutex<HashMap<PublicKey, String>>,
     pub(crate) duplicates: Mutex<DuplicateState>,
+    /// Notified when another process takes one of this node's keys.
+    pub(crate) key_loss: Notify,
     /// Cancelled once this node has probed its own address, or knows that it has none.
     pub(crate) has_probed: CancellationToken,
     table: Mutex<Table>,
@@ -133,6 +137,7 @@ impl Mesh {
             seed_identities: ArcSwap::default(),
             traffic: Default::default(),
             budgets: SharedBudgets::new(),
+            read_turns: ReadTurns::new(),
             unsent_budget: Budget::new(usize::MAX),
             relay,
             handshakes,
@@ -141,6 +146,7 @@ impl Mesh {
             activity: Mutex::default(),
             refusals: Mutex::default(),
             duplicates: Mutex::new(DuplicateState::new(instance_id)),
+            key_loss: Notify::new(),
             has_probed: CancellationToken::new(),
             table: Mutex::default(),
         })

@@ -15,6 +15,10 @@ use crate::mesh::Mesh;
 use crate::relay::RelayInput;
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
+/// A read that needs a turn takes at most one TLS record.
+const SHARED_READ_BYTES: usize = 16 << 10;
+/// After a read with more messages than this, a validator's next read needs a turn too.
+const MAX_MESSAGES_WITHOUT_TURN: usize = 128;
 /// Each update costs signature checks. A peer that needs more reconnects.
 const MAX_IDENTITY_UPDATES: usize = 16;
 
@@ -28,11 +32,22 @@ pub(crate) struct Reader<'a> {
     connection: &'a Connection,
     assembler: Assembler,
     identity_update_count: usize,
+    /// The number of messages that the last read completed.
+    message_count: usize,
+    /// Whether the present read has had a ping. An honest peer has at most one outstanding.
+    has_answered_ping: bool,
 }
 
 impl<'a> Reader<'a> {
     pub(crate) fn new(mesh: &'a Mesh, connection: &'a Connection) -> Self {
-        Self { mesh, connection, assembler: Assembler::default(), identity_update_count: 0 }
+        Self {
+            mesh,
+            connection,
+            assembler: Assembler::default(),
+            identity_update_count: 0,
+            message_count: 0,
+            has_answered_ping: false,
+        }
     }
 
     /// Reads until an error or the end of the stream.
@@ -47,22 +62,31 @@ impl<'a> Reader<'a> {
             self.mesh.budgets.wait_until_readable(&quota, partial_bytes).await;
             connection.is_paused.store(false, Relaxed);
             connection.socket.readable().await?;
-            match connection.socket.try_io(Interest::READABLE, || self.read_socket()) {
-                Ok(()) => tokio::task::yield_now().await,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Err(error) => return Err(error),
+            let (turn, max_bytes) =
+                if connection.is_observer() || self.message_count > MAX_MESSAGES_WITHOUT_TURN {
+                    let turn = self.mesh.read_turns.acquire_turn(connection.source).await;
+                    (Some(turn), SHARED_READ_BYTES)
+                } else {
+                    (None, READ_BUFFER_BYTES)
+                };
+            match connection.socket.try_io(Interest::READABLE, || self.read_socket(max_bytes)) {
+                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+                Err(_) if turn.is_none() => {}
+                // The turn is held until the other connections have been polled.
+                _ => tokio::task::yield_now().await,
             }
         }
     }
 
     /// Returns `WouldBlock` after a short read too, which saves the call that would report it.
-    fn read_socket(&mut self) -> io::Result<()> {
+    fn read_socket(&mut self, max_bytes: usize) -> io::Result<()> {
         READ_BUFFER.with_borrow_mut(|buffer| {
-            let length = (&*SockRef::from(&self.connection.socket)).read(buffer)?;
+            let length =
+                (&*SockRef::from(&self.connection.socket)).read(&mut buffer[..max_bytes])?;
             self.handle_ciphertext(&buffer[..length])?;
             match length {
                 0 => Err(ErrorKind::UnexpectedEof.into()),
-                READ_BUFFER_BYTES => Ok(()),
+                _ if length == max_bytes => Ok(()),
                 _ => Err(ErrorKind::WouldBlock.into()),
             }
         })
@@ -90,6 +114,7 @@ impl<'a> Reader<'a> {
         }
         drop(wire);
         self.connection.partial_message_bytes.store(self.assembler.get_buffered_bytes(), Relaxed);
+        (self.message_count, self.has_answered_ping) = (messages.len(), false);
         messages.into_iter().try_for_each(|(stream, message)| self.handle_message(stream, message))
     }
 
@@ -116,7 +141,9 @@ impl<'a> Reader<'a> {
 
     fn handle_control(&mut self, control: Control) -> io::Result<()> {
         match control {
+            Control::Ping if self.has_answered_ping => {}
             Control::Ping => {
+                self.has_answered_ping = true;
                 _ = self.connection.send(Stream::Control, &encode(&Control::Pong).into())
             }
             Control::Pong => self.connection.handle_pong(),

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use handoff_network::{Event, Network, Settings};
+use handoff_network::{Activity, Event, Network, Settings};
 use handoff_signer::{Keyring, OnlineKeys};
 use handoff_types::{ChainId, Channel, Hash, Peer, PublicKey, Transport};
 use socket2::{Domain, Socket, Type};
@@ -87,6 +87,13 @@ fn start_pair() -> (TestNode, TestNode) {
     (first, second)
 }
 
+fn connect_from(source_address: [u8; 4], target: &str) -> TcpStream {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from((source_address, 0)).into()).unwrap();
+    socket.connect(&target.parse::<SocketAddr>().unwrap().into()).unwrap();
+    socket.into()
+}
+
 /// Forwards one connection from `source_address` to `target`, and discards its bytes once the
 /// returned flag is set.
 fn start_proxy(target: String, source_address: [u8; 4]) -> (String, Arc<AtomicBool>) {
@@ -95,10 +102,7 @@ fn start_proxy(target: String, source_address: [u8; 4]) -> (String, Arc<AtomicBo
     let is_discarding = result.1.clone();
     std::thread::spawn(move || {
         let client = listener.accept().unwrap().0;
-        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.bind(&SocketAddr::from((source_address, 0)).into()).unwrap();
-        socket.connect(&target.parse::<SocketAddr>().unwrap().into()).unwrap();
-        let server = TcpStream::from(socket);
+        let server = connect_from(source_address, &target);
         std::thread::scope(|scope| {
             for (mut source, mut destination) in [(&client, &server), (&server, &client)] {
                 let (is_discarding, mut buffer) = (&is_discarding, [0; 4096]);
@@ -388,4 +392,81 @@ fn validators_without_a_connection_exchange_messages_through_two_relays() {
     );
     drop(last);
     first.assert_disconnection(derive_identity(3));
+}
+
+#[test]
+fn a_validator_does_not_wait_for_every_observer_that_floods_the_network_thread() {
+    const OBSERVER_COUNT: u8 = 16;
+    const MESSAGE_COUNT: usize = 200;
+    // The network thread blocks at each event until the test receives it.
+    let (sender, events) = mpsc::sync_channel(0);
+    let keyring = Keyring::from_seeds(&[[100; 32]]);
+    let settings = Settings {
+        max_observers: OBSERVER_COUNT.into(),
+        ..Settings::new(ChainId::from_name("test"), keyring, ([127, 0, 0, 1], 0).into())
+    };
+    let network = Network::start(settings, move |event| drop(sender.send(event))).unwrap();
+    let host = TestNode { network, events, identity: derive_identity(100) };
+    let mut validator = start_node(101, |_| {});
+    host.network.set_peers(vec![validator.get_entry()]);
+    host.wait_for_peer(&validator);
+    let start_observer =
+        |seed| start_node(seed, |settings| settings.seeds = vec![host.get_entry().1]);
+    let mut observers: Vec<_> = (0..OBSERVER_COUNT).map(start_observer).collect();
+    observers.iter().for_each(|observer| host.wait_for_peer(observer));
+    for observer in &mut observers {
+        for _ in 0..MESSAGE_COUNT {
+            observer.network.send(&[host.identity], Channel::Consensus, Vec::new());
+        }
+    }
+    let mut senders = std::iter::repeat_with(|| host.receive_message().0.get_identity());
+    senders.nth(MESSAGE_COUNT);
+    validator.network.send(&[host.identity], Channel::Consensus, Vec::new());
+    let preceding_count = senders.take_while(|sender| *sender != validator.identity).count();
+    assert!(preceding_count <= 4 * MESSAGE_COUNT, "{preceding_count} messages came first");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn idle_sockets_do_not_abort_the_handshake_of_another_address() {
+    // These descriptors allow 16 pending handshakes.
+    let host = start_node(1, |settings| settings.max_descriptors = 16);
+    let mut other_socket = connect_from([127, 0, 0, 2], &host.get_entry().1);
+    let mut idle_sockets: Vec<_> =
+        (0..20).map(|_| connect_from([127, 0, 0, 1], &host.get_entry().1)).collect();
+    assert_eq!(idle_sockets[0].read(&mut [0]).unwrap(), 0);
+    // TLS answers these bytes with an alert.
+    other_socket.write_all(b"not a TLS record").unwrap();
+    assert_eq!(other_socket.read(&mut [0]).unwrap(), 1);
+}
+
+#[test]
+fn a_seed_that_once_led_to_the_node_itself_is_dialed_again() {
+    let (validator, (sender, addresses)) = (start_node(2, |_| {}), mpsc::channel());
+    let validator_address = validator.network.get_local_address();
+    let node = start_node(1, |settings| {
+        let addresses = parking_lot::Mutex::new(addresses);
+        settings.seeds = vec!["seed.invalid:1".into()];
+        settings.resolve_name =
+            Arc::new(move |_| Ok(vec![addresses.lock().recv().unwrap_or(validator_address)]));
+    });
+    sender.send(node.network.get_local_address()).unwrap();
+    drop(sender);
+    node.wait_for_peer(&validator);
+}
+
+#[test]
+fn a_duplicate_process_loses_only_the_key_that_it_shares() {
+    let (mut peer, original, replacement) =
+        (start_node(1, |_| {}), start_node(2, |_| {}), start_node(2, |_| {}));
+    original.network.set_activity(Activity::Committing);
+    let entries = vec![peer.get_entry(), original.get_entry()];
+    original.network.set_peers(entries.clone());
+    peer.wait_for_peer(&original);
+    replacement.network.set_peers(entries);
+    wait_until(|| replacement.network.find_duplicate_process().is_some());
+    let keyring = Keyring::from_seeds(&[[2; 32], [3; 32]]);
+    replacement.network.set_keyring(replacement.network.exclude_lost_keys(&keyring));
+    wait_until(|| peer.network.is_connected(&derive_identity(3)));
+    peer.assert_delivery(&original);
 }
