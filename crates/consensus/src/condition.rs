@@ -1,13 +1,15 @@
 //! How slow the network is at present, and the timeouts that follow from that.
 //!
 //! A validator pings its peers in a rotation by stake, and each answer passes through both
-//! replicas' mailboxes. The estimates are medians, which less than 1/3 of stake cannot move. No
-//! timeout depends on the leader, except for an allowance for the bytes that this node has stored.
+//! replicas' mailboxes. The estimates are medians of the last pings. Many small validators can get
+//! most of those, so a median counts only as far as more than 1/3 of stake or this node confirms it.
+//! No timeout depends on the leader, except for an allowance for the bytes that this node has stored.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use handoff_types::{ValidatorIndex, compute_transfer_time};
+use handoff_types::{Threshold, ValidatorIndex, ValidatorSet, compute_transfer_time};
 
 use crate::TuningProfile;
 
@@ -38,6 +40,12 @@ pub(crate) struct NetworkCondition {
     pub slowdown: f64,
     samples: VecDeque<Sample>,
     median: Delays,
+    /// The last delays of each validator that this node has pinged in this epoch.
+    reports: BTreeMap<ValidatorIndex, Delays>,
+    /// The previous epoch's median, which stands in for the other validators.
+    initial_report: Delays,
+    /// The highest delays that more than 1/3 of stake, or this node itself, has shown.
+    confirmed: Delays,
     /// A decaying maximum of how late this node has woken. It shows a shortage before any ping does.
     pub own_delay: Duration,
     pub ping_count: u64,
@@ -53,6 +61,9 @@ impl NetworkCondition {
             slowdown: 1.0,
             samples: vec![Sample::Complete(Delays::default()); tuning.ping_sample_count].into(),
             median: Delays::default(),
+            reports: BTreeMap::new(),
+            initial_report: Delays::default(),
+            confirmed: Delays { queue: Duration::MAX, sync: Duration::MAX },
             own_delay: Duration::ZERO,
             ping_count: 0,
         }
@@ -61,7 +72,34 @@ impl NetworkCondition {
     /// Returns the estimates for the next epoch, which gets no answers to this epoch's pings.
     pub fn carry_over(&self, tuning: TuningProfile) -> Self {
         let samples = vec![Sample::Complete(self.median); tuning.ping_sample_count].into();
-        Self { tuning, samples, ..self.clone() }
+        Self {
+            tuning,
+            samples,
+            reports: BTreeMap::new(),
+            initial_report: self.median,
+            ..self.clone()
+        }
+    }
+
+    /// Limits the next median. `own_sync` is how long this node's latest vote waited.
+    pub fn confirm_delays(&mut self, validators: &ValidatorSet, own_sync: Duration) {
+        let find_confirmed = |select_delay: fn(&Delays) -> Duration| {
+            let get_delay =
+                |index| select_delay(self.reports.get(&index).unwrap_or(&self.initial_report));
+            let indices = 0..validators.get_members().len() as ValidatorIndex;
+            let mut delays: Vec<_> = indices.map(|index| (get_delay(index), index)).collect();
+            delays.sort_unstable_by_key(|(delay, _)| Reverse(*delay));
+            let mut stake = 0;
+            let confirmed = delays.into_iter().find(|(_, index)| {
+                stake += validators.sum_stake([*index]);
+                stake >= validators.get_required_stake(Threshold::OneThird)
+            });
+            confirmed.unwrap_or_default().0
+        };
+        self.confirmed = Delays {
+            queue: find_confirmed(|delays| delays.queue).max(self.own_delay),
+            sync: find_confirmed(|delays| delays.sync).max(own_sync),
+        };
     }
 
     /// Records the ping with id `ping_count`. An idle `peer` would answer it at `expected_at`.
@@ -73,11 +111,17 @@ impl NetworkCondition {
             }
         };
         let mut delays: Vec<_> = self.samples.iter().map(get_delays).collect();
+        for (sample, delays) in self.samples.iter().zip(&delays) {
+            if let Sample::Pending { peer, .. } = sample {
+                let report = self.reports.entry(*peer).or_insert(self.initial_report);
+                report.queue = report.queue.max(delays.queue);
+            }
+        }
         let middle = delays.len() / 2;
-        self.median = Delays {
-            queue: delays.select_nth_unstable_by_key(middle, |delays| delays.queue).1.queue,
-            sync: delays.select_nth_unstable_by_key(middle, |delays| delays.sync).1.sync,
-        };
+        let queue = delays.select_nth_unstable_by_key(middle, |delays| delays.queue).1.queue;
+        let sync = delays.select_nth_unstable_by_key(middle, |delays| delays.sync).1.sync;
+        self.median =
+            Delays { queue: queue.min(self.confirmed.queue), sync: sync.min(self.confirmed.sync) };
         self.own_delay = self.own_delay * 3 / 4;
         self.samples.pop_front();
         self.samples.push_back(Sample::Pending { id: self.ping_count, peer, expected_at });
@@ -93,7 +137,9 @@ impl NetworkCondition {
             if let Sample::Pending { id, peer, expected_at } = *sample
                 && (id, peer) == ping
             {
-                *sample = Sample::Complete(Delays { queue: now.saturating_sub(expected_at), sync });
+                let delays = Delays { queue: now.saturating_sub(expected_at), sync };
+                *sample = Sample::Complete(delays);
+                self.reports.insert(peer, delays);
             }
         }
     }

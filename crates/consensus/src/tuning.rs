@@ -39,6 +39,9 @@ pub struct TuningProfile {
     pub stage_margin: Duration,
     /// A commit, or the inclusion of a transaction, may take this much longer than its message delays.
     pub processing_margin: Duration,
+    /// A late proposal counts against its leader with at most this, so one stall deposes nobody. A
+    /// quarter of it is free for each proposal, and a total of four times it causes a complaint.
+    pub pace_margin: Duration,
     /// An aggregator waits this long for a group's last votes, which is about their spread.
     pub vote_linger: Duration,
     /// A validator measures one round trip through a mailbox in each such interval.
@@ -104,6 +107,7 @@ impl TuningProfile {
             takeover_margin: processing_margin * 6 / 25,
             stage_margin,
             processing_margin,
+            pace_margin: stage_margin.max(4 * block_interval),
             vote_linger: Duration::from_millis(5),
             ping_interval: Duration::from_millis(100),
             ping_sample_count: 15,

@@ -181,7 +181,11 @@ impl Consensus {
         self.router.remove_decided_routes(self.core.store.get_commit_round());
         if let Some(voter) = self.voter.as_ref().filter(|_| !self.is_storage_backlogged) {
             self.own_votes.reserve_commit_votes(&self.core, (safety, voter), &certificates, now);
-            if let Some(tip) = self.leadership.tip {
+            let withheld_round =
+                self.succession.find_withheld_round(self.core.store.get_certified_term(), now);
+            if let Some(tip) = self.leadership.tip
+                && withheld_round.is_none_or(|round| tip.round < round)
+            {
                 let branch = (tip.get_id(), self.leadership.justification.as_deref());
                 let (core, outbox) = (&mut self.core, &mut self.outbox);
                 self.own_votes.reserve_prepare_votes(core, (safety, voter), branch, outbox, time);

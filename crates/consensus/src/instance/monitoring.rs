@@ -110,6 +110,7 @@ impl Consensus {
             (self.context.epoch, self.leadership.term, self.condition.ping_count);
         let peer = self.leadership.schedule.find_rotation_member(id + u64::from(own_index));
         if let Some(round_trip) = get_round_trip(peer) {
+            self.condition.confirm_delays(&self.context.validators, self.own_votes.sync_delay);
             self.condition.record_ping(peer, now + round_trip, now);
         }
         let mut peers = self.succession.list_probed(&self.leadership, now);
@@ -316,6 +317,7 @@ impl Consensus {
                 LeaderFault::NoCommit,
             ),
             (split_deadline.is_some_and(has_passed), LeaderFault::NoCommit),
+            (is_calm && monitor.is_pace_slow(condition), LeaderFault::SlowPace),
             (monitor.is_overdue, LeaderFault::Overdue),
             (monitor.is_chain_time_still(time), LeaderFault::StillChainTime),
             (now < self.succession.disputed_until, LeaderFault::OutOfTurn),

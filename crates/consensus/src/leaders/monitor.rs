@@ -1,15 +1,16 @@
 //! When this node finds its leader silent, and when it finds it at fault.
 //!
 //! Silence and slowness are separate. A leader says when its next proposal is due, which lets a
-//! standby notice a crash quickly. Slowness is judged by commits alone, so nothing that a leader
-//! merely sends postpones its replacement.
+//! standby notice a crash quickly. Slowness is judged by commits and by the time between them, so
+//! nothing that a leader merely sends postpones its replacement.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
-use handoff_types::{Header, Round, Time, compute_transfer_time};
+use handoff_types::{Header, Payload, Round, Time, compute_transfer_time};
 
+use super::pacer::compute_interval;
 use crate::MAX_CLOCK_DRIFT_MS;
 use crate::condition::NetworkCondition;
 
@@ -24,6 +25,8 @@ pub(crate) enum LeaderFault {
     /// No standby has replaced a silent leader.
     Silent,
     NoCommit,
+    /// Proposal after proposal is late, although the previous block has committed.
+    SlowPace,
     /// An item that this node forwarded is in no block.
     Overdue,
     StillChainTime,
@@ -54,6 +57,10 @@ pub(crate) struct LeaderMonitor {
     last_heard_at: Duration,
     /// The gap that the last proposal announced. It is `None` until the present leader proposes.
     announced_gap: Option<Duration>,
+    /// When the next proposal is due by this node's own pacing, unless a commit is outstanding.
+    next_block_at: Duration,
+    /// The total lateness of the present leader's proposals, less their allowances.
+    lateness: Duration,
     /// When the term's blocks first exceeded their number.
     overrun_at: Option<Duration>,
     /// The time and the chain time of the term's first proposal.
@@ -75,6 +82,8 @@ impl LeaderMonitor {
             inherited: VecDeque::new(),
             last_heard_at: now,
             announced_gap: None,
+            next_block_at: now,
+            lateness: Duration::ZERO,
             overrun_at: None,
             first_proposal: None,
             chain_time_ms,
@@ -149,6 +158,7 @@ impl LeaderMonitor {
         announced_gap: Duration,
         now: Duration,
     ) {
+        self.record_pace(condition, header, now);
         self.record_new_leader(header.timestamp_ms, now);
         self.announced_gap = Some(announced_gap);
         self.undecided.push_back((header.round, now));
@@ -156,6 +166,30 @@ impl LeaderMonitor {
         if header.round.get_index() >= condition.tuning.term_rounds {
             self.overrun_at.get_or_insert(now);
         }
+    }
+
+    /// A leader with undecided blocks may be waiting for them, so only the time since they committed
+    /// counts as lateness.
+    fn record_pace(&mut self, condition: &NetworkCondition, header: &Header, now: Duration) {
+        let tuning = &condition.tuning;
+        let allowance = tuning.pace_margin / 4
+            + condition.commit_round_trip
+            + 2 * condition.get_queue_delay()
+            + compute_transfer_time(2 * condition.block_bytes);
+        if self.awaits_leader() {
+            self.lateness = Duration::ZERO;
+        } else if self.undecided.is_empty() {
+            let due_at = self.next_block_at.max(self.last_commit_at);
+            self.lateness += now.saturating_sub(due_at).min(tuning.pace_margin);
+        }
+        self.lateness = self.lateness.saturating_sub(allowance);
+        let is_empty = header.payload_hash == Payload::default().compute_hash();
+        let min_interval = if is_empty { tuning.idle_interval } else { Duration::ZERO };
+        self.next_block_at = now + compute_interval(condition).max(min_interval);
+    }
+
+    pub fn is_pace_slow(&self, condition: &NetworkCondition) -> bool {
+        !self.awaits_leader() && self.lateness > 4 * condition.tuning.pace_margin
     }
 
     /// Returns how long the oldest block that `round` decides has waited. A commit in the current

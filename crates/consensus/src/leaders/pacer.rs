@@ -12,6 +12,16 @@ use handoff_types::limits::MAX_PAYLOAD_BYTES;
 
 use crate::condition::NetworkCondition;
 
+/// Returns the time between two blocks that are not nearly full.
+pub(super) fn compute_interval(condition: &NetworkCondition) -> Duration {
+    let tuning = &condition.tuning;
+    let max_interval = tuning.block_interval * tuning.max_slowdown;
+    let loaded_interval = 2 * compute_transfer_time(condition.block_bytes);
+    let interval = tuning.block_interval.mul_f64(condition.slowdown);
+    let interval = interval.max(loaded_interval.min(max_interval * 3 / 4));
+    interval.max((2 * condition.get_queue_delay()).min(max_interval))
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Pacer {
     /// When the next block is due if there is something to propose, and if there is not.
@@ -43,17 +53,13 @@ impl Pacer {
         now: Duration,
     ) -> Duration {
         let tuning = &condition.tuning;
-        let max_interval = tuning.block_interval * tuning.max_slowdown;
         // A block's packets and pairings cost the same at any size, so large blocks move apart. Once
         // they are nearly full, fewer of them would only carry less.
         let interval = if payload_bytes > MAX_PAYLOAD_BYTES * 2 / 3 {
             self.window = tuning.leader_window.block_count;
             tuning.block_interval
         } else {
-            let loaded_interval = 2 * compute_transfer_time(condition.block_bytes);
-            let interval = tuning.block_interval.mul_f64(condition.slowdown);
-            let interval = interval.max(loaded_interval.min(max_interval * 3 / 4));
-            let interval = interval.max((2 * condition.get_queue_delay()).min(max_interval));
+            let interval = compute_interval(condition);
             let span = 4 * condition.commit_round_trip + compute_transfer_time(payload_bytes);
             self.window = (span.div_duration_f64(interval) as usize).saturating_add(1);
             interval

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use handoff_types::ValidatorIndex;
+use handoff_types::{Round, Term, ValidatorIndex};
 
 use super::schedule::MAX_PREFERRED_TIMEOUTS;
 use super::{LeaderMonitor, Leadership};
@@ -22,10 +22,13 @@ pub(crate) struct Succession {
     announcement: Option<(ValidatorIndex, Duration)>,
     /// The validators that have told this node that they cannot vote in the followed term.
     pub abstainers: BTreeSet<ValidatorIndex>,
-    /// The candidates that recent handovers passed over, each with the end of its time to answer.
-    skipped: Vec<(ValidatorIndex, Duration)>,
+    /// The candidates that recent handovers passed over, each with its term and the end of its time
+    /// to answer.
+    skipped: Vec<(ValidatorIndex, Term, Duration)>,
     /// A further handover does not clear the complaint about an improper one before this time.
     pub disputed_until: Duration,
+    /// The first term of that dispute.
+    disputed_term: Term,
 }
 
 impl Succession {
@@ -41,10 +44,10 @@ impl Succession {
 
     /// Lists the candidates whose presence this node needs to know.
     pub fn list_probed(&mut self, leadership: &Leadership, now: Duration) -> Vec<ValidatorIndex> {
-        self.skipped.retain(|(_, deadline)| now < *deadline);
+        self.skipped.retain(|(_, _, deadline)| now < *deadline);
         let list_candidates = |_| leadership.schedule.list_candidates(leadership.term.next(), 0);
         let mut candidates = self.probing_since.map(list_candidates).unwrap_or_default();
-        candidates.extend(self.skipped.iter().map(|(index, _)| *index));
+        candidates.extend(self.skipped.iter().map(|(index, ..)| *index));
         candidates
     }
 
@@ -56,13 +59,14 @@ impl Succession {
         successor: ValidatorIndex,
         now: Duration,
     ) -> bool {
-        let candidates = leadership.schedule.list_candidates(leadership.term.next(), 0);
+        let term = leadership.term.next();
+        let candidates = leadership.schedule.list_candidates(term, 0);
         let Some(rank) = candidates.iter().position(|candidate| *candidate == successor) else {
-            self.disputed_until = now + condition.tuning.short_term_duration;
+            self.dispute_term(condition, term, now);
             return false;
         };
         let deadline = now + condition.get_commit_timeout() / 2;
-        self.skipped.extend(candidates[..rank].iter().map(|index| (*index, deadline)));
+        self.skipped.extend(candidates[..rank].iter().map(|index| (*index, term, deadline)));
         rank > 0
     }
 
@@ -73,9 +77,25 @@ impl Succession {
         candidate: ValidatorIndex,
         now: Duration,
     ) {
-        if self.skipped.iter().any(|(index, deadline)| *index == candidate && now < *deadline) {
-            self.disputed_until = now + condition.tuning.short_term_duration;
+        let mut skipped = self.skipped.iter().copied();
+        if let Some((_, term, _)) =
+            skipped.find(|(index, _, deadline)| *index == candidate && now < *deadline)
+        {
+            self.dispute_term(condition, term, now);
         }
+    }
+
+    fn dispute_term(&mut self, condition: &NetworkCondition, term: Term, now: Duration) {
+        if now >= self.disputed_until {
+            self.disputed_term = term;
+        }
+        self.disputed_until = now + condition.tuning.short_term_duration;
+    }
+
+    /// Returns the first round for which a dispute withholds this node's vote. A certified handover
+    /// voids the complaints, and takes fewer message delays than the view change that they cause.
+    pub fn find_withheld_round(&self, certified_term: Term, now: Duration) -> Option<Round> {
+        (now < self.disputed_until).then(|| self.disputed_term.max(certified_term).get_last_round())
     }
 
     /// Returns the `next_leader` of the leader's next block, and whether the term should end with it.

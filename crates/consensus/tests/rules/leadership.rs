@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_consensus::{ConsensusMessage, Vote};
-use handoff_types::{Block, Epoch, Hash, Round, SafetyRecord, Term, VoteKind};
+use handoff_consensus::{ConsensusMessage, Effect, Recipients, Vote};
+use handoff_types::{
+    Barrier, Block, Epoch, Hash, Payload, Round, SafetyRecord, Term, ValidatorIndex, VoteKind,
+};
 
 use crate::committee::{
     Committee, EPOCH, OWN_INDEX, build_block, build_round, build_schedule, get_chain_id,
@@ -243,4 +245,110 @@ fn consecutive_timeouts_leave_time_for_an_appeal_within_a_term() {
         timeout > 2 * initial_timeout && 4 * timeout <= tuning.term_duration / 2,
         "{timeout:?}"
     );
+}
+
+/// Returns the first and the last block of `term`, in which `leader` hands over to `next_leader`.
+fn build_short_term(
+    parent: Option<&Block>,
+    term: Term,
+    (leader, next_leader): (ValidatorIndex, ValidatorIndex),
+) -> [Block; 2] {
+    let mut first = build_block(parent, term.get_first_round());
+    (first.header.proposer, first.header.next_leader) = (leader, leader);
+    let mut last = build_block(Some(&first), term.get_last_round());
+    (last.header.proposer, last.header.next_leader) = (leader, next_leader);
+    [first, last]
+}
+
+#[test]
+fn a_leader_out_of_turn_cannot_evade_the_complaints_by_handing_over_again() {
+    for is_candidate in [false, true] {
+        let stakes = [100, 100, 100, 100, 100, 1];
+        let mut committee = Committee::start_with_stakes(&stakes, SafetyRecord::default(), 0);
+        committee.safety.recover_with_nonce(Epoch(0), false);
+        let candidates = committee.node.get_schedule().list_candidates(Term(2), 0);
+        let leader =
+            [1, 2, 3, 4, 6].into_iter().find(|index| candidates.contains(index) == is_candidate);
+        let leader = leader.unwrap();
+        let [first, handover] = build_short_term(None, Term(1), (0, leader));
+        assert!(committee.request_vote(&first, None) && committee.request_vote(&handover, None));
+        committee.deliver_certificate(VoteKind::Prepare, &handover);
+        let pong = ConsensusMessage::Pong { epoch: EPOCH, id: 0, sync_delay_ms: 0, can_lead: true };
+        committee.deliver_message(candidates[0], pong).unwrap();
+
+        let [first, handover] = build_short_term(Some(&handover), Term(2), (leader, leader));
+        let [next_first, next_handover] =
+            build_short_term(Some(&handover), Term(3), (leader, leader));
+        let votes =
+            [&first, &handover, &next_first].map(|block| committee.request_vote(block, None));
+        assert_eq!(votes, [true, false, false], "is_candidate: {is_candidate}");
+        // Other validators have certified that handover before they knew of the fault.
+        committee.deliver_certificate(VoteKind::Prepare, &handover);
+        assert!(!committee.request_vote(&next_handover, None), "is_candidate: {is_candidate}");
+    }
+}
+
+/// Returns whether the node complains about blocks with a payload that are `gaps_ms` apart, each of
+/// which commits after `commit_delay_ms`.
+fn has_complaint_at_pace(gaps_ms: &[u64], commit_delay_ms: u64) -> bool {
+    let (mut committee, mut parent, mut messages) = (Committee::new(), None, Vec::new());
+    for (gap_ms, index) in gaps_ms.iter().cycle().zip(0..20) {
+        let mut block = build_block(parent.as_ref(), build_round(1, index));
+        let barriers = vec![Barrier([index as u8; 16])];
+        block.payload = Arc::new(Payload { barriers, ..Payload::default() });
+        block.header.payload_hash = block.payload.compute_hash();
+        committee.deliver_block(&block, None).expect("the proposal is well-formed");
+        messages.extend(committee.run_for(Duration::from_millis(commit_delay_ms)));
+        committee.deliver_certificate(VoteKind::Commit, &block);
+        messages.extend(committee.run_for(Duration::from_millis(gap_ms - commit_delay_ms)));
+        parent = Some(block);
+    }
+    messages.iter().any(|message| matches!(message, ConsensusMessage::Complaint(_)))
+}
+
+#[test]
+fn only_a_leader_that_is_persistently_late_without_a_cause_gets_a_complaint() {
+    for (gaps_ms, commit_delay_ms, expected) in [
+        (&[25][..], 5, false),
+        (&[25, 25, 25, 25, 190], 5, false),
+        (&[110], 105, false),
+        (&[110], 5, true),
+        (&[110], 50, true),
+    ] {
+        let actual = has_complaint_at_pace(gaps_ms, commit_delay_ms);
+        assert_eq!(actual, expected, "gaps of {gaps_ms:?} ms, commits after {commit_delay_ms} ms");
+    }
+}
+
+/// Returns the highest load allowance in 60 s in which the first `slow_count` validators report a
+/// sync delay of 10 s.
+fn measure_max_allowance(stakes: &[u64], slow_count: ValidatorIndex) -> Duration {
+    let mut committee = Committee::start_with_stakes(stakes, SafetyRecord::default(), 0);
+    let run_interval = |_| {
+        committee.now.monotonic += committee.node.get_tuning().ping_interval;
+        committee.node.poll(&mut committee.safety, &get_round_trip, committee.now);
+        while let Some(effect) = committee.node.pop_effect() {
+            if let Effect::Send(
+                Recipients::Validators(peers),
+                ConsensusMessage::Ping { epoch, id },
+            ) = effect
+            {
+                let sync_delay_ms = if peers[0] < slow_count { 10_000 } else { 0 };
+                let pong = ConsensusMessage::Pong { epoch, id, sync_delay_ms, can_lead: false };
+                committee.deliver_message(peers[0], pong).expect("the pong is valid");
+            }
+        }
+        committee.node.get_load_allowance()
+    };
+    (0..600).map(run_interval).max().unwrap_or_default()
+}
+
+#[test]
+fn many_small_validators_with_under_a_third_of_the_stake_do_not_move_the_timeouts() {
+    for small_count in [32, 40, 64, 80] {
+        let stakes = [vec![3200 / small_count; small_count as usize], vec![400; 17]].concat();
+        let small_count = small_count as ValidatorIndex;
+        assert_eq!(measure_max_allowance(&stakes, small_count), Duration::ZERO, "{small_count}");
+        assert_eq!(measure_max_allowance(&stakes, small_count + 10), Duration::from_secs(20));
+    }
 }
