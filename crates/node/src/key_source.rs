@@ -82,21 +82,39 @@ impl KeySource {
         Ok((Self::Remote(receiver), keyring, Some(signer)))
     }
 
-    /// Returns only with an error. An unusable key file leaves the previous keys in use.
+    /// Returns only with an error. It applies the keys that no duplicate process has taken, unless
+    /// none is left.
     pub(crate) async fn follow_keys(
         mut self,
         node: &Node,
+        mut keyring: Keyring,
         mut apply_keyring: impl FnMut(Keyring),
     ) -> io::Result<()> {
         loop {
-            match &mut self {
-                Self::Remote(receiver) => apply_keyring(wait_for_keyring(receiver).await?),
+            tokio::select! {
+                result = self.wait_for_keys(node) => keyring = result?,
+                () = node.network.wait_for_key_loss() => {}
+            }
+            let usable_keyring = node.network.exclude_lost_keys(&keyring);
+            if !usable_keyring.0.is_empty() {
+                apply_keyring(usable_keyring);
+            }
+        }
+    }
+
+    /// Waits until the keys change. An unusable key file leaves the previous keys in use.
+    async fn wait_for_keys(&mut self, node: &Node) -> io::Result<Keyring> {
+        loop {
+            match self {
+                Self::Remote(receiver) => return wait_for_keyring(receiver).await,
                 Self::File(watcher) => {
                     tokio::time::sleep(KEY_FILE_POLL_INTERVAL).await;
                     if let Some(result) = watcher.reload_keys() {
-                        let error = result.map(|file| apply_keyring(file.derive_keyring())).err();
-                        let error = error.map(|error| error.to_string());
+                        let error = result.as_ref().err().map(|error| error.to_string());
                         node.latest.findings.send_modify(|it| it.key_file_error = error);
+                        if let Ok(file) = result {
+                            return Ok(file.derive_keyring());
+                        }
                     }
                 }
             }

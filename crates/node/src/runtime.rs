@@ -196,13 +196,15 @@ pub fn run_application_node<A: Application>(
     signal_runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
-        let reload = key_source.follow_keys(&node, |loaded| {
+        let reload = key_source.follow_keys(&node, active_keyring.clone(), |loaded| {
             publish_identities(&node, &loaded);
             let state = node.latest.snapshot.borrow().clone();
-            let keyring = retain_named_keys(&active_keyring, loaded, state.as_ref());
+            let previous = node.network.exclude_lost_keys(&active_keyring);
+            let keyring = retain_named_keys(&previous, loaded, state.as_ref());
             active_keyring = keyring.clone();
-            node.network.set_keyring(keyring.clone());
-            mailboxes.replica.push(ReplicaInput::Keyring(keyring));
+            // The replica drops a lost key before any peer can reach it again.
+            mailboxes.replica.push(ReplicaInput::Keyring(keyring.clone()));
+            node.network.set_keyring(keyring);
         });
         tokio::select! {
             Some(failure) = first_failure.recv() => Err(failure),
