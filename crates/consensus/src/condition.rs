@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use handoff_types::{Threshold, ValidatorIndex, ValidatorSet, compute_transfer_time};
 
-use crate::TuningProfile;
+use crate::health::{PeerHealth, is_within};
+use crate::{RoundTrips, TuningProfile};
 
 #[derive(Clone, Copy, Default)]
 struct Delays {
@@ -19,6 +20,22 @@ struct Delays {
     queue: Duration,
     /// The time that the peer's votes wait for its disk and its signer.
     sync: Duration,
+}
+
+/// Returns the highest delay that more than 1/3 of stake reaches. A quorum waits at least that long.
+fn find_confirmed_delay(
+    validators: &ValidatorSet,
+    get_delay: impl Fn(ValidatorIndex) -> Duration,
+) -> Duration {
+    let indices = 0..validators.get_members().len() as ValidatorIndex;
+    let mut delays: Vec<_> = indices.map(|index| (get_delay(index), index)).collect();
+    delays.sort_unstable_by_key(|(delay, _)| Reverse(*delay));
+    let mut stake = 0;
+    let confirmed = delays.into_iter().find(|(_, index)| {
+        stake += validators.sum_stake([*index]);
+        stake >= validators.get_required_stake(Threshold::OneThird)
+    });
+    confirmed.unwrap_or_default().0
 }
 
 #[derive(Clone)]
@@ -46,6 +63,8 @@ pub(crate) struct NetworkCondition {
     initial_report: Delays,
     /// The highest delays that more than 1/3 of stake, or this node itself, has shown.
     confirmed: Delays,
+    /// The sync time of the slowest connected validator that a quorum needs.
+    quorum_sync: Duration,
     /// A decaying maximum of how late this node has woken. It shows a shortage before any ping does.
     pub own_delay: Duration,
     pub ping_count: u64,
@@ -64,6 +83,7 @@ impl NetworkCondition {
             reports: BTreeMap::new(),
             initial_report: Delays::default(),
             confirmed: Delays { queue: Duration::MAX, sync: Duration::MAX },
+            quorum_sync: Duration::ZERO,
             own_delay: Duration::ZERO,
             ping_count: 0,
         }
@@ -81,25 +101,41 @@ impl NetworkCondition {
         }
     }
 
-    /// Limits the next median. `own_sync` is how long this node's latest vote waited.
+    /// Limits the next median. `own_sync` is how long this node's votes wait.
     pub fn confirm_delays(&mut self, validators: &ValidatorSet, own_sync: Duration) {
         let find_confirmed = |select_delay: fn(&Delays) -> Duration| {
-            let get_delay =
-                |index| select_delay(self.reports.get(&index).unwrap_or(&self.initial_report));
-            let indices = 0..validators.get_members().len() as ValidatorIndex;
-            let mut delays: Vec<_> = indices.map(|index| (get_delay(index), index)).collect();
-            delays.sort_unstable_by_key(|(delay, _)| Reverse(*delay));
-            let mut stake = 0;
-            let confirmed = delays.into_iter().find(|(_, index)| {
-                stake += validators.sum_stake([*index]);
-                stake >= validators.get_required_stake(Threshold::OneThird)
-            });
-            confirmed.unwrap_or_default().0
+            find_confirmed_delay(validators, |index| {
+                select_delay(self.reports.get(&index).unwrap_or(&self.initial_report))
+            })
         };
         self.confirmed = Delays {
             queue: find_confirmed(|delays| delays.queue).max(self.own_delay),
             sync: find_confirmed(|delays| delays.sync).max(own_sync),
         };
+    }
+
+    /// A validator without a recent answer counts as fast, so a shortage does not linger in a large set.
+    pub fn update_quorum_sync(
+        &mut self,
+        validators: &ValidatorSet,
+        (health, get_round_trip): (&PeerHealth, RoundTrips),
+        now: Duration,
+    ) {
+        let get_sync = |index| match self.reports.get(&index) {
+            _ if get_round_trip(index).is_none() => Duration::MAX,
+            Some(report)
+                if is_within(health[index].answered_at, self.tuning.term_duration, now) =>
+            {
+                report.sync
+            }
+            _ => Duration::ZERO,
+        };
+        let sync = find_confirmed_delay(validators, get_sync);
+        self.quorum_sync = if sync == Duration::MAX { Duration::ZERO } else { sync };
+    }
+
+    pub fn get_sync_delay(&self) -> Duration {
+        self.median.sync.max(self.quorum_sync)
     }
 
     /// Records the ping with id `ping_count`. An idle `peer` would answer it at `expected_at`.
@@ -170,7 +206,7 @@ impl NetworkCondition {
     /// Returns what the present shortage of CPU time, disk or bandwidth may add to one vote phase.
     /// A quorum waits for validators that are slower than the median, hence the factors.
     pub fn get_load_allowance(&self) -> Duration {
-        4 * self.get_wake_delay() + 2 * self.median.sync
+        4 * self.get_wake_delay() + 2 * self.get_sync_delay()
     }
 
     /// Returns how long one stage of a commit may take beyond its message delays.

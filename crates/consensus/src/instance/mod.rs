@@ -297,6 +297,11 @@ impl Consensus {
         self.condition.get_load_allowance()
     }
 
+    /// Returns how long a quorum's votes wait for disks and signers in one vote phase.
+    pub fn get_sync_delay(&self) -> Duration {
+        self.condition.get_sync_delay()
+    }
+
     /// Returns the mean payload size of the recently committed blocks.
     pub fn get_block_bytes(&self) -> usize {
         self.condition.block_bytes

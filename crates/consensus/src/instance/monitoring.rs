@@ -109,6 +109,8 @@ impl Consensus {
         let (epoch, term, id) =
             (self.context.epoch, self.leadership.term, self.condition.ping_count);
         let peer = self.leadership.schedule.find_rotation_member(id + u64::from(own_index));
+        let peers = (&self.health, get_round_trip);
+        self.condition.update_quorum_sync(&self.context.validators, peers, now);
         if let Some(round_trip) = get_round_trip(peer) {
             self.condition.confirm_delays(&self.context.validators, self.own_votes.sync_delay);
             self.condition.record_ping(peer, now + round_trip, now);

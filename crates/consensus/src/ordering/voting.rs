@@ -1,6 +1,7 @@
 //! Deciding what to vote for. A vote is first reserved in the safety record, and signed once that
 //! record is durable and the payloads are verified, so the sync and the verification overlap.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use handoff_signer::{PrepareRequest, Reservation, SafetyRules, Voter};
@@ -13,6 +14,10 @@ use crate::{Effect, Justification, Vote};
 
 /// Voters refuse a block whose timestamp is further ahead of their clock.
 pub const MAX_CLOCK_DRIFT_MS: u64 = 2000;
+
+/// A stopped chain has no vote that would replace a sync delay, so this limits how long an outdated
+/// one extends the timeouts. The backoff covers slower disks.
+const MAX_SYNC_DELAY: Duration = Duration::from_secs(5);
 
 /// A validator that has several blocks to vote for signs the newest, and every third one. So
 /// validators that lag by different amounts still sign some blocks in common.
@@ -32,8 +37,10 @@ struct ReservedVote {
 #[derive(Default)]
 pub(crate) struct OwnVotes {
     reserved: Vec<ReservedVote>,
-    /// How long the latest vote waited for the disk and the signer.
+    /// The shorter of the last two waits for the disk and the signer. One pause does not change it.
     pub sync_delay: Duration,
+    /// The last wait. Votes that began waiting before its end are not measured.
+    last_wait: Range<Duration>,
 }
 
 impl OwnVotes {
@@ -137,8 +144,12 @@ impl OwnVotes {
         let mut votes = Vec::new();
         self.reserved.retain_mut(|ReservedVote { kind, target, reservation, waiting_since }| {
             let (kind, target) = (*kind, *target);
-            if let Some(since) = waiting_since.take_if(|_| safety.is_releasable(reservation)) {
-                self.sync_delay = now.saturating_sub(since);
+            if let Some(since) = waiting_since.take_if(|_| safety.is_releasable(reservation))
+                && since >= self.last_wait.end
+            {
+                let previous = std::mem::replace(&mut self.last_wait, since..now);
+                let previous_delay = previous.end.saturating_sub(previous.start);
+                self.sync_delay = now.saturating_sub(since).min(previous_delay).min(MAX_SYNC_DELAY);
             }
             if !core.store.is_new(kind, target.round) {
                 return false;

@@ -263,12 +263,11 @@ fn build_short_term(
 #[test]
 fn a_leader_out_of_turn_cannot_evade_the_complaints_by_handing_over_again() {
     for is_candidate in [false, true] {
-        let stakes = [100, 100, 100, 100, 100, 1];
-        let mut committee = Committee::start_with_stakes(&stakes, SafetyRecord::default(), 0);
+        let mut committee = Committee::start_with_record(SafetyRecord::default(), 1);
         committee.safety.recover_with_nonce(Epoch(0), false);
         let candidates = committee.node.get_schedule().list_candidates(Term(2), 0);
         let leader =
-            [1, 2, 3, 4, 6].into_iter().find(|index| candidates.contains(index) == is_candidate);
+            [0, 2, 3, 4].into_iter().find(|index| candidates.contains(index) == is_candidate);
         let leader = leader.unwrap();
         let [first, handover] = build_short_term(None, Term(1), (0, leader));
         assert!(committee.request_vote(&first, None) && committee.request_vote(&handover, None));
@@ -350,5 +349,25 @@ fn many_small_validators_with_under_a_third_of_the_stake_do_not_move_the_timeout
         let small_count = small_count as ValidatorIndex;
         assert_eq!(measure_max_allowance(&stakes, small_count), Duration::ZERO, "{small_count}");
         assert_eq!(measure_max_allowance(&stakes, small_count + 10), Duration::from_secs(20));
+    }
+}
+
+#[test]
+fn a_pong_reports_only_a_sync_delay_that_has_repeated() {
+    let (mut committee, mut parent) = (Committee::new(), None);
+    let cases = [(25_000, 0), (800, 800), (25_000, 800), (25_000, 5000), (1, 1)];
+    for ((delay_ms, expected_ms), index) in cases.into_iter().zip(0..) {
+        let block = build_block(parent.as_ref(), build_round(1, index));
+        committee.deliver_block(&block, None).unwrap();
+        committee.poll_node();
+        committee.now.monotonic += Duration::from_millis(delay_ms);
+        committee.run_node();
+        committee.deliver_message(0, ConsensusMessage::Ping { epoch: EPOCH, id: 0 }).unwrap();
+        let actual_ms = committee.run_node().into_iter().find_map(|message| match message {
+            ConsensusMessage::Pong { sync_delay_ms, .. } => Some(sync_delay_ms),
+            _ => None,
+        });
+        assert_eq!(actual_ms, Some(expected_ms), "vote {index}");
+        parent = Some(block);
     }
 }

@@ -1,6 +1,6 @@
 //! A Byzantine leader sends only valid messages, and is still replaced within a bound.
 
-use handoff_engine::Message;
+use handoff_engine::{ActorId, Message};
 use handoff_types::{ChainId, Domain, Term};
 
 use crate::{
@@ -226,4 +226,18 @@ fn the_chain_continues_after_three_of_four_clocks_were_eight_hours_ahead() -> Ou
     simulation.inject_fault(&nodes, Fault::ClockSkew { skew_ms: 8 * HOUR_MS }, 3 * SECOND)?;
     simulation.run_for(8 * SECOND)?;
     simulation.check_latency(&[0, 1, 2, 3], 5 * SECOND, MAX_LATENCY).map(drop)
+}
+
+#[test]
+fn the_timeouts_adapt_to_one_slow_disk_that_the_quorum_needs() -> Outcome {
+    for (seed, max_delay_ms) in [(1, 600), (2, 1600)] {
+        let mut simulation = start_default_network(seed, vec![1; 4])?;
+        let max_delay = Duration::from_millis(max_delay_ms);
+        let fault = Fault::SlowActor { actor_id: ActorId::Journal, max_delay };
+        simulation.inject_fault(&[1], fault, INDEFINITELY)?;
+        simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
+        simulation.run_for(30 * SECOND)?;
+        simulation.check_latency(&[0, 2], 60 * SECOND, 6 * max_delay)?;
+    }
+    Ok(())
 }
