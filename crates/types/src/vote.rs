@@ -101,7 +101,7 @@ impl Certificate {
         chain_id: &ChainId,
         validators: &ValidatorSet,
     ) -> Result<(), CertificateError> {
-        let message = self.quorum.target.encode_message(self.kind, chain_id);
+        let message = self.quorum.target.get_signed_target().encode_message(self.kind, chain_id);
         self.quorum.votes.verify(validators, Threshold::TwoThirds, &message)
     }
 }
