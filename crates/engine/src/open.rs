@@ -50,6 +50,9 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         storage.journal.sync()?;
     }
 
+    if setup.options.retained_log_entries.is_none() {
+        storage.history.clear_floor()?;
+    }
     let snapshot_interval = setup.options.snapshot_interval;
     let mut archive = Archive::new(storage.clone(), snapshot_interval, setup.randomness.fork());
     let loaded = load_snapshot::<A>(&storage, setup.genesis)?;

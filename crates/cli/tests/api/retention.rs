@@ -137,3 +137,17 @@ async fn a_node_keeps_committing_while_it_cannot_write_snapshots() -> Result<()>
     std::fs::create_dir(&directory)?;
     wait_until(async || directory.read_dir().is_ok_and(|entries| entries.count() > 0)).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_stops_pruning_backfills_its_log() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
+    cluster.commit_transfers(0..300).await?;
+    let path = local.directory.join(CONFIG_FILE);
+    let archive_config = Config::read(&path)?;
+    restart_with_pruning(local).await?;
+    stop_node(local).await?;
+    archive_config.write(&path, WriteMode::Replace)?;
+    local.start_process().await?;
+    wait_until(async || node.get_entry(Position(0)).await.is_ok()).await
+}
