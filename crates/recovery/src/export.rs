@@ -13,7 +13,7 @@ use handoff_storage::has_journal_file;
 use handoff_types::{AccountId, Amount, Epoch, Hash, Height, Validator};
 use serde::Serialize;
 
-use crate::{NamedReport, Plan, RecoveryError, StoppedNode};
+use crate::{NamedReport, Plan, RecoveryError, Report, StoppedNode};
 
 const UNPROVEN_EXPORT_WARNING: &str = "Another disk may hold later transactions. To exclude that, \
     pass the reports of `handoff recover report --intact` from a third or more of the stake.";
@@ -53,6 +53,20 @@ struct ValidatorsFile<'a> {
     unbonding: Vec<UnbondingStake>,
 }
 
+/// Returns the evidence that the chain has run since a report was written. Any of the other reports
+/// may then be as old, so that they prove nothing together.
+pub(crate) fn describe_outdated_reports(plan: &Plan, own_report: &Report) -> Option<String> {
+    let cause = if plan.reports.iter().any(|report| report.has_state(&own_report.state)) {
+        format!("Validator {} has voted since its report", plan.list_outdated_validators().first()?)
+    } else {
+        "No report matches this node's present state".to_owned()
+    };
+    Some(format!(
+        "{cause}, so the reports may be outdated. Stop every node, and write all reports again, \
+         also that of this node."
+    ))
+}
+
 /// Writes `validators.json`, `parameters.toml` and `balances.csv`. It overwrites no file.
 ///
 /// Unless `accepts_loss` is set, it fails if `reports` do not prove the state lossless or, without
@@ -70,16 +84,17 @@ pub fn export_state(
     }
     let (genesis, has_reports) = (read_genesis(&config.genesis_file)?, !reports.is_empty());
     let (node, mut possible_loss) = (StoppedNode::open(config)?, Vec::new());
+    let own_report = node.build_anonymous_report()?;
     if !has_reports {
-        let (name, report) = (path.display().to_string(), node.build_anonymous_report()?);
-        let reason = report.state.find_rollback_reason();
+        let (name, reason) = (path.display().to_string(), own_report.state.find_rollback_reason());
         possible_loss
             .extend(reason.map(|reason| format!("{name} is not intact, because {reason}.")));
-        reports.push((name, report));
+        reports.push((name, own_report.clone()));
     }
     let (mut plan, mut chain) = (Plan::merge_reports(&genesis, reports)?, node.chain);
     if has_reports {
         plan.assess_stake();
+        possible_loss.extend(describe_outdated_reports(&plan, &own_report));
     }
     let (expected, actual) = (plan.summary.height, chain.get_head().height);
     if actual < expected {

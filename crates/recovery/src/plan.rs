@@ -15,7 +15,7 @@ use handoff_types::{
 };
 use serde::Serialize;
 
-use crate::report::REPORT_FORMAT_VERSION;
+use crate::report::{REPORT_FORMAT_VERSION, list_uncovered_ranges};
 use crate::{RecoveryError, Report};
 
 /// A certificate of term t moves a validator to t + 1 at most, and it votes one term beyond that.
@@ -97,6 +97,8 @@ impl Plan {
         if !plan.summary.is_lossless || plan.reports.iter().any(is_handoff_pending) {
             plan.summary.first_trusted_epoch = Some(plan.first_new_key_epoch);
         }
+        // A lost entry keeps its position and its effect, so it retires no key.
+        plan.assess_log();
         Ok(plan)
     }
 
@@ -252,6 +254,34 @@ impl Plan {
             summary.missing_validators.extend(missing);
         }
         self.summary.is_lossless = self.summary.possible_loss.is_empty();
+    }
+
+    /// Clears `is_lossless` unless some report holds each committed entry.
+    fn assess_log(&mut self) {
+        let held = self.reports.iter().flat_map(|report| &report.log_ranges);
+        for gap in list_uncovered_ranges(0..self.summary.log_size, held) {
+            self.summary.is_lossless = false;
+            self.summary.possible_loss.push(format!(
+                "No report holds log positions {} to {}. The balances include those transactions, \
+                 but their entries and receipts are lost unless an archive or a backup has them. \
+                 Add the report of such a node.",
+                gap.start,
+                gap.end - 1
+            ));
+        }
+    }
+
+    /// Lists the validators that have signed after the record that their reports call intact.
+    pub(crate) fn list_outdated_validators(&self) -> BTreeSet<AccountId> {
+        let mut accounts = BTreeSet::new();
+        for (epoch, validators) in &self.sets {
+            let outdated =
+                self.match_reports(validators).0.into_iter().filter(|(index, report)| {
+                    report.is_intact && self.has_unrecorded_signature(report, *epoch, *index)
+                });
+            accounts.extend(outdated.map(|(index, _)| validators[index].account));
+        }
+        accounts
     }
 
     /// Whether the member at `index` signed a certificate above the record in its `report`, as a key

@@ -1,5 +1,6 @@
 //! What one stopped node holds. A report contains no secret.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,6 +23,9 @@ pub struct Report {
     pub(crate) identity_keys: Vec<PublicKey>,
     /// The operator states that the data directory has every write that the node ever made.
     pub(crate) is_intact: bool,
+    /// The log positions that the node has verified on its disk. Earlier releases omit them.
+    #[serde(default)]
+    pub(crate) log_ranges: Vec<Range<u64>>,
     #[serde(with = "hex_encoded")]
     pub(crate) state: DiskState,
 }
@@ -109,7 +113,42 @@ impl Report {
         covered_keys.filter(|key| self.is_intact && self.identity_keys.contains(key))
     }
 
+    pub(crate) fn has_state(&self, state: &DiskState) -> bool {
+        encode(&self.state) == encode(state)
+    }
+
+    /// Like [`Report::has_state`], but ignores what a plan writes before its safety record.
+    pub(crate) fn has_state_before_plan(
+        &self,
+        mut state: DiskState,
+        plan_blocks: &[Block],
+    ) -> bool {
+        state.first_trusted_epoch = self.state.first_trusted_epoch;
+        state.blocks.retain(|block| {
+            let is_in = |blocks: &[Block]| blocks.iter().any(|other| other.header == block.header);
+            is_in(&self.state.blocks) || !is_in(plan_blocks)
+        });
+        self.has_state(&state)
+    }
+
     pub fn compute_hash(&self) -> Hash {
         hash_parts(&[b"handoff recovery report", &encode(self)])
     }
+}
+
+/// Lists the parts of `positions` that are in none of `ranges`.
+pub(crate) fn list_uncovered_ranges<'a>(
+    positions: Range<u64>,
+    ranges: impl IntoIterator<Item = &'a Range<u64>>,
+) -> Vec<Range<u64>> {
+    let mut ranges: Vec<_> = ranges.into_iter().collect();
+    ranges.sort_by_key(|range| range.start);
+    let (mut start, mut uncovered) = (positions.start, Vec::new());
+    for range in ranges {
+        uncovered.push(start..range.start.min(positions.end));
+        start = start.max(range.end);
+    }
+    uncovered.push(start..positions.end);
+    uncovered.retain(|range| !range.is_empty());
+    uncovered
 }

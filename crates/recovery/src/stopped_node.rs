@@ -3,20 +3,23 @@
 //! A plan is applied in this order: the first trusted epoch, the journal, the history, the vote counter,
 //! then the removal of the nonce. After a crash in between, applying the same plan again completes it.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use handoff_chain::Chain;
 use handoff_ledger::Ledger;
 use handoff_node::files::{
-    Config, FileError, VoteCounterFile, WriteMode, propagate_owner, read_application_genesis,
-    read_balances, read_json, write_json,
+    Config, FileError, VoteCounterFile, WriteMode, create_directories, propagate_owner,
+    read_application_genesis, read_balances, read_json, write_json,
 };
 use handoff_node::list_identities;
 use handoff_storage::{JournalRecord, OsDisk, Recovered, RecoveryMetadata, Storage};
-use handoff_types::{ChainHead, Hash, Randomness, SafetyRecord};
+use handoff_types::{
+    ChainHead, Hash, PublicKey, Randomness, SafetyRecord, SignedCheckpoint, decode,
+};
 
-use crate::report::{DiskState, REPORT_FORMAT_VERSION};
+use crate::report::{DiskState, REPORT_FORMAT_VERSION, list_uncovered_ranges};
 use crate::{Plan, RecoveryError, Report};
 
 /// The file in the data directory that holds [`Report::nonce`].
@@ -34,6 +37,8 @@ impl StoppedNode {
     /// Creates the data directory if it is missing, and repairs it as a start of the node would.
     pub fn open(config: Config) -> Result<Self, RecoveryError> {
         let genesis = read_application_genesis::<Ledger>(&config.genesis_file)?;
+        let path = &config.data_directory;
+        create_directories(path).map_err(|error| FileError::new(path, error))?;
         let (storage, recovered) = Storage::open(Arc::new(OsDisk::open(&config.data_directory)?))?;
         storage.bind_genesis(genesis.compute_hash())?;
         restore_owner(&config)?;
@@ -67,16 +72,45 @@ impl StoppedNode {
                 nonce
             }
         };
-        let report = self.build_report(nonce, is_intact)?;
+        self.storage.history.verify_entries(0..self.chain.get_log_size())?;
+        restore_owner(&self.config)?;
+        let (identity_keys, log_ranges) = (self.list_identities()?, self.list_log_ranges()?);
+        let report = Report {
+            nonce,
+            identity_keys,
+            is_intact,
+            log_ranges,
+            ..self.build_anonymous_report()?
+        };
         match report.state.find_rollback_reason().filter(|_| is_intact) {
             Some(reason) => Err(RecoveryError::NotIntact { reason }),
             None => Ok(report),
         }
     }
 
-    fn build_report(&self, nonce: Hash, is_intact: bool) -> Result<Report, RecoveryError> {
-        let identity_keys = list_identities(&self.config, self.chain.get_genesis_hash())?;
-        Ok(Report { nonce, identity_keys, is_intact, ..self.build_anonymous_report()? })
+    fn list_identities(&self) -> Result<Vec<PublicKey>, RecoveryError> {
+        Ok(list_identities(&self.config, self.chain.get_genesis_hash())?)
+    }
+
+    /// Lists the executed positions that the history holds, or that a start replays from the journal.
+    fn list_log_ranges(&self) -> Result<Vec<Range<u64>>, RecoveryError> {
+        let (history, log_size) = (&self.storage.history, self.chain.get_log_size());
+        let checkpoint: Option<SignedCheckpoint> = (self.storage.snapshots.read_newest()?)
+            .and_then(|(_, mut chunks)| decode(&chunks.next()?.ok()?).ok());
+        let snapshot_size = checkpoint.map_or(0, |signed| signed.checkpoint.log_size);
+        let mut ranges = history.list_present();
+        ranges.push(snapshot_size.max(history.get_size())..log_size);
+        let executed = ranges.into_iter().map(|range| range.start..range.end.min(log_size));
+        Ok(executed.filter(|range| !range.is_empty()).collect())
+    }
+
+    /// Whether `report` describes the present files, apart from what an interrupted `plan` wrote.
+    fn is_report_current(&self, report: &Report, plan: &Plan) -> Result<bool, RecoveryError> {
+        let present = self.build_anonymous_report()?.state;
+        let held = self.list_log_ranges()?;
+        let is_held = |range: &Range<u64>| list_uncovered_ranges(range.clone(), &held).is_empty();
+        Ok(report.has_state_before_plan(present, &plan.blocks)
+            && report.log_ranges.iter().all(is_held))
     }
 
     /// Returns a report that counts for no validator. It needs neither a key file nor a signer.
@@ -98,6 +132,7 @@ impl StoppedNode {
             nonce: Hash::default(),
             identity_keys: Vec::new(),
             is_intact: false,
+            log_ranges: Vec::new(),
             state: DiskState {
                 epoch: state.get_epoch(),
                 head: ChainHead { block_hash: state.get_expected_parent_hash(&head), ..head },
@@ -116,19 +151,23 @@ impl StoppedNode {
 
     /// Replaces the safety record. Fails unless `plan` has a report of this node's present state.
     pub fn apply_plan(self, plan: &Plan) -> Result<(), RecoveryError> {
-        let nonce = self.read_nonce()?;
-        let report = plan.reports.iter().find(|report| Some(report.nonce) == nonce);
+        let identity_keys = self.list_identities()?;
+        let report = plan.reports.iter().find(|report| report.identity_keys == identity_keys);
         let report = report.ok_or(RecoveryError::NoMatchingReport)?;
         let record = SafetyRecord {
             first_epoch: plan.summary.epoch,
             epochs: plan.records.clone(),
             covered_keys: Some(report.identity_keys.clone()),
         };
-        if self.recovered.safety.as_ref() != Some(&record) {
-            let mut present = self.build_report(report.nonce, report.is_intact)?;
-            // An interrupted run may have written this value already.
-            present.state.first_trusted_epoch = report.state.first_trusted_epoch;
-            if present.compute_hash() != report.compute_hash() {
+        let has_record = self.recovered.safety.as_ref() == Some(&record);
+        match self.read_nonce()? {
+            // An earlier run has completed, but may have failed to print its result.
+            None if has_record => return Ok(()),
+            Some(nonce) if nonce == report.nonce => {}
+            _ => return Err(RecoveryError::NoMatchingReport),
+        }
+        if !has_record {
+            if !self.is_report_current(report, plan)? {
                 return Err(RecoveryError::NoMatchingReport);
             }
             if let Some(first_trusted_epoch) = plan.summary.first_trusted_epoch {
@@ -147,7 +186,7 @@ impl StoppedNode {
             self.storage.journal.sync()?;
             restore_owner(&self.config)?;
         }
-        if !plan.summary.is_lossless {
+        if !plan.summary.is_lossless && plan.summary.first_trusted_epoch.is_some() {
             // The history may be ahead of every reported state. This node's own state is ahead of the
             // plan only if the node has run since an interrupted application.
             self.storage.discard_log_from(plan.summary.log_size.max(self.chain.get_log_size()))?;

@@ -4,10 +4,11 @@ use handoff_crypto::aggregate_signatures;
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_keys};
 use handoff_signer::Signer;
 use handoff_types::{
-    Block, Certificate, Epoch, Hash, MultiSignature, QuorumCertificate, SafetyRecord, Term,
-    VoteKind,
+    Block, Certificate, CommitProof, Epoch, Hash, MultiSignature, QuorumCertificate, SafetyRecord,
+    Term, VoteKind,
 };
 
+use crate::export::describe_outdated_reports;
 use crate::report::{DiskState, REPORT_FORMAT_VERSION};
 use crate::{Plan, RecoveryError, Report};
 
@@ -20,8 +21,12 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_term(Term(3))
+    }
+
+    fn with_term(term: Term) -> Self {
         let mut chain = TestChain::new(4, build_parameters());
-        chain.term = Term(3);
+        chain.term = term;
         let list_keys = |seed| vec![derive_keys(seed).get_public_keys().identity_key];
         let build_report = |seed| Report {
             format_version: REPORT_FORMAT_VERSION,
@@ -29,6 +34,7 @@ impl Fixture {
             nonce: Hash::default(),
             identity_keys: list_keys(seed),
             is_intact: true,
+            log_ranges: Vec::new(),
             state: DiskState {
                 epoch: Epoch(0),
                 head: chain.ledger.get_head(),
@@ -205,4 +211,63 @@ fn the_first_trusted_epoch_is_the_first_whose_dkg_has_not_begun() -> Result<(), 
     }
     assert_eq!(fixture.compute_plan()?.summary.first_trusted_epoch, Some(Epoch(2)));
     Ok(())
+}
+
+#[test]
+fn a_plan_is_lossless_only_if_the_reports_hold_every_entry() -> Result<(), RecoveryError> {
+    let mut fixture = Fixture::new();
+    fixture.reports.iter_mut().for_each(|report| report.state.log_size = 100);
+    fixture.reports[0].log_ranges = vec![0..10, 60..100];
+    fixture.reports[1].log_ranges = vec![5..8, 20..70];
+    let summary = fixture.compute_plan()?.summary;
+    assert_eq!((summary.is_lossless, summary.first_trusted_epoch), (false, None));
+    assert!(matches!(&summary.possible_loss[..], [loss] if loss.contains("positions 10 to 19.")));
+
+    fixture.reports[2].log_ranges.push(10..20);
+    assert!(fixture.compute_plan()?.summary.is_lossless);
+    Ok(())
+}
+
+#[test]
+fn an_export_notices_reports_from_before_the_last_run() -> Result<(), RecoveryError> {
+    let mut fixture = Fixture::new();
+    let old_plan = fixture.compute_plan()?;
+    assert_eq!(describe_outdated_reports(&old_plan, &fixture.reports[0]), None);
+
+    fixture.lock_block(0, 1);
+    fixture.reports[0].state.blocks = fixture.blocks.to_vec();
+    let cause = describe_outdated_reports(&old_plan, &fixture.reports[0]);
+    assert!(cause.is_some_and(|cause| cause.contains("No report matches")));
+
+    fixture.reports[1].state.record.epochs[0].last_voted_round = fixture.blocks[0].header.round;
+    let cause = describe_outdated_reports(&fixture.compute_plan()?, &fixture.reports[0]);
+    assert!(cause.is_some_and(|cause| cause.contains("has voted since its report")));
+    Ok(())
+}
+
+#[test]
+fn a_commit_proof_of_term_0_locks_its_block_without_the_child() -> Result<(), RecoveryError> {
+    let mut fixture = Fixture::with_term(Term(0));
+    let certificate = fixture.certify_block(1, 3).quorum;
+    let (certificate, _) = CommitProof { descendants: Vec::new(), certificate }.get_commit();
+    let head = fixture.chain.history[0].1.head;
+    fixture.reports[0].state.head = head;
+    fixture.reports[0].state.last_commit = Some(certificate.clone());
+    let lock = fixture.compute_plan()?.records[0].lock.as_ref().map(|lock| *lock.get_target());
+    assert_eq!(lock.map(|lock| (lock.round, lock.block_hash)), Some((head.round, head.block_hash)));
+
+    let mut forged = certificate;
+    forged.quorum.target.block_hash = Hash([1; 32]);
+    fixture.reports[0].state.head.block_hash = Hash([1; 32]);
+    fixture.reports[0].state.last_commit = Some(forged);
+    fixture.assert_refusal("0.json is invalid");
+    Ok(())
+}
+
+#[test]
+fn a_report_stays_current_after_an_interrupted_write_of_the_plan_blocks() {
+    let Fixture { reports, blocks, .. } = Fixture::new();
+    let state = DiskState { blocks: blocks[..1].to_vec(), ..reports[0].state.clone() };
+    assert!(reports[0].has_state_before_plan(state.clone(), &blocks));
+    assert!(!reports[0].has_state_before_plan(state, &blocks[1..]));
 }

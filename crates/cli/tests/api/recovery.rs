@@ -1,5 +1,6 @@
 //! The runbook's procedures for a chain that no restart can revive, and the export of a stopped node.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -17,6 +18,7 @@ use crate::cluster::{
     wait_until,
 };
 use crate::command::{assert_failure, run_command};
+use crate::health::wait_for_status;
 
 const REPORTS: &str = "../../0.json ../../1.json ../../2.json ../../3.json";
 const EXPORT_COMMAND: &str = "export --output-directory export";
@@ -575,5 +577,66 @@ async fn a_launch_that_waits_for_one_validator_calls_only_that_one_missing() -> 
     );
     let log = std::fs::read_to_string(nodes[0].get_log_path())?;
     assert!(!log.contains("missing validator"), "{log}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_from_the_reports_of_an_earlier_stop_is_refused() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    plan_recovery(&cluster, &[0, 1, 2, 3]).await?;
+    cluster.local.start_nodes(TIMEOUT).await?;
+    assert_commits_kept(&cluster, &[]).await?;
+    cluster.local.stop_nodes().await?;
+    let (directory, arguments) =
+        (&cluster.nodes[0].directory, format!("{EXPORT_COMMAND} {REPORTS}"));
+    assert_failure(directory, &arguments, 3, "the reports may be outdated").await?;
+    let summary = run_command(directory, &format!("{arguments} --accept-loss"), 0).await?;
+    assert_eq!(summary["is_lossless"], false);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_names_the_entries_that_no_disk_holds() -> Result<()> {
+    let enable_pruning = |config: &mut Config| {
+        (config.retained_log_entries, config.limits.snapshot_interval) = (Some(10), 100);
+    };
+    let cluster = Cluster::start_with_config(LONG_EPOCH_MS, enable_pruning).await?;
+    cluster.commit_transfers(0..300).await?;
+    wait_for_status(cluster.get_node(0), |status| status.oldest_position.0 == 290).await?;
+    assert_eq!(plan_recovery(&cluster, &[0, 1, 2, 3]).await?["is_lossless"], true);
+    cluster.nodes[1..]
+        .iter()
+        .try_for_each(|local| std::fs::remove_dir_all(&local.data_directory))?;
+    let plan = plan_recovery(&cluster, &[0]).await?;
+    assert!(plan["possible_loss"].to_string().contains("log positions 0 to 289."), "{plan}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn apply_can_be_repeated_also_on_a_copied_directory() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (commits, nodes) = (cluster.commit_transfers(1..8).await?, &cluster.nodes);
+    plan_recovery(&cluster, &[]).await?;
+    for local in &nodes[2..] {
+        std::fs::remove_dir_all(&local.data_directory)?;
+        copy_directory(&nodes[0].data_directory, &local.data_directory)?;
+    }
+    let arguments = format_apply_command(&plan_recovery(&cluster, &[0, 1]).await?);
+    run_command(&nodes[0].directory, &arguments, 0).await?;
+    resume_chain(&cluster, &arguments).await?;
+    assert_commits_kept(&cluster, &commits).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_report_gives_a_new_data_directory_the_owner_of_its_parent() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let LocalNode { directory, data_directory, .. } = &*cluster.nodes[0];
+    let parent = data_directory.parent().context("the data directory has no parent")?;
+    if rustix::process::geteuid().is_root() {
+        std::os::unix::fs::chown(parent, Some(54_321), None)?;
+    }
+    std::fs::remove_dir_all(data_directory)?;
+    run_command(directory, "recover report --output report.json", 0).await?;
+    assert_eq!(data_directory.join("journal").metadata()?.uid(), parent.metadata()?.uid());
     Ok(())
 }

@@ -27,7 +27,7 @@ pub use config::{Config, Limits, RemoteSignerConfig, SignerConfig};
 pub use handoff_signer::Seed;
 pub(crate) use key_watcher::{KEY_FILE_POLL_INTERVAL, KeyFileWatcher};
 pub use keys::{ConnectionKeyFile, KeyFile, OwnerKeyFile, change_encryption};
-pub use ownership::propagate_owner;
+pub use ownership::{create_directories, propagate_owner};
 pub use passphrase::{Passphrase, PassphraseSource};
 pub use vote_counter::VoteCounterFile;
 

@@ -25,7 +25,7 @@ pub(super) fn find_inherited_owner(directory: &Path) -> io::Result<Option<Metada
 }
 
 /// Creates `directory` and its missing ancestors durably, each with its inherited owner.
-pub(super) fn create_directories(directory: &Path) -> io::Result<()> {
+pub fn create_directories(directory: &Path) -> io::Result<()> {
     if directory.is_dir() {
         return Ok(());
     }
