@@ -3,13 +3,16 @@
 //! Only a state with a signed checkpoint is written. A snapshot lets the journal be pruned, and a
 //! peer that needs the pruned blocks can verify the snapshot only by that checkpoint. No newer one
 //! may ever be signed, if the chain has stopped and needs that peer for its quorum.
+//!
+//! A signed checkpoint is published and journaled once its block has executed, so the node can
+//! prove every entry against it, also after a restart.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use handoff_chain::{ExecutedBlock, Snapshot};
-use handoff_storage::{Storage, StorageError};
-use handoff_types::{Epoch, Randomness, SignedCheckpoint, encode};
+use handoff_storage::{JournalRecord, Storage, StorageError};
+use handoff_types::{Epoch, Height, Randomness, SignedCheckpoint, encode};
 
 use crate::{Actor, ArchiveInput, EngineError, Host, JournalInput, Notification, SignedSnapshot};
 
@@ -33,6 +36,9 @@ pub(crate) struct Archive {
     /// The newest states since a snapshot became due, and the newest signed checkpoints.
     candidates: VecDeque<Snapshot>,
     checkpoints: VecDeque<SignedCheckpoint>,
+    executed_height: Height,
+    /// The height of the last published checkpoint.
+    published_height: Height,
     /// The last epoch whose set and transcript are stored.
     stored_epoch: Option<Epoch>,
     /// What the next poll reports.
@@ -49,6 +55,8 @@ impl Archive {
             remaining_before_snapshot: 0,
             candidates: VecDeque::new(),
             checkpoints: VecDeque::new(),
+            executed_height: Height(0),
+            published_height: Height(0),
             stored_epoch: None,
             new_snapshot: None,
             reported_log_size: None,
@@ -70,6 +78,7 @@ impl Archive {
 
     pub fn record_block(&mut self, executed: &ExecutedBlock) -> Result<(), StorageError> {
         self.storage.history.append(&executed.entries, &executed.ids, &executed.leaf_hashes)?;
+        self.executed_height = executed.head.height;
         self.add_replay_cost(executed.entries.len() + BLOCK_COST);
         executed.checkpoint.iter().try_for_each(|snapshot| self.record_state(snapshot.clone()))
     }
@@ -86,6 +95,7 @@ impl Archive {
     }
 
     fn record_state(&mut self, snapshot: Snapshot) -> Result<(), StorageError> {
+        self.executed_height = snapshot.get_head().height;
         let epoch_state = snapshot.get_view();
         if self.stored_epoch.replace(epoch_state.get_epoch()) != Some(epoch_state.get_epoch()) {
             let (blobs, summary) = (&self.storage.blobs, &epoch_state.summary);
@@ -97,6 +107,22 @@ impl Archive {
         }
         self.new_snapshot = Some(snapshot);
         Ok(())
+    }
+
+    pub fn add_checkpoint(&mut self, signed: SignedCheckpoint) {
+        push_bounded(&mut self.checkpoints, signed);
+    }
+
+    fn publish_checkpoint(&mut self, host: &mut dyn Host) {
+        let heights = self.published_height.next()..=self.executed_height;
+        let executed =
+            self.checkpoints.iter().filter(|signed| heights.contains(&signed.checkpoint.height));
+        if let Some(signed) = executed.max_by_key(|signed| signed.checkpoint.height) {
+            self.published_height = signed.checkpoint.height;
+            let records = vec![JournalRecord::Checkpoint(signed.clone())];
+            host.post(JournalInput::Append { records, sync_id: None });
+            host.notify(Notification::Checkpoint(signed.clone()));
+        }
     }
 
     fn find_signed_candidate(&self) -> Option<SignedSnapshot> {
@@ -125,7 +151,7 @@ impl Actor for Archive {
                 self.candidates.clear();
                 self.skip_to_state(*snapshot)?;
             }
-            ArchiveInput::Checkpoint(signed) => push_bounded(&mut self.checkpoints, *signed),
+            ArchiveInput::Checkpoint(signed) => self.add_checkpoint(*signed),
         }
         Ok(())
     }
@@ -146,6 +172,7 @@ impl Actor for Archive {
         if let Some(snapshot) = self.new_snapshot.take() {
             host.notify(Notification::Snapshot(snapshot));
         }
+        self.publish_checkpoint(host);
         Ok(None)
     }
 }

@@ -9,9 +9,10 @@ use handoff_chain::{Chain, ExecutedBlock, Snapshot};
 use handoff_mempool::Batch;
 use handoff_signer::Keyring;
 use handoff_storage::JournalRecord;
+use handoff_sync::ProgressEvidence;
 use handoff_types::{
-    Block, ChainHead, Channel, CommittedBlocks, EpochState, HashedTransaction, Peer, PublicKey,
-    ReconfigurationCommand, SignedCheckpoint, VerifiedTransaction,
+    Block, ChainHead, Channel, CommittedBlocks, EpochState, Hash, HashedTransaction, Peer,
+    PublicKey, ReconfigurationCommand, SignedCheckpoint, VerifiedTransaction,
 };
 
 use crate::payload::{PayloadEvent, ReplicaUpdate};
@@ -43,6 +44,10 @@ pub enum ReplicaInput {
     Blocks(Box<CommittedBlocks>),
     /// A state that the sync actor fetched and verified.
     Chain(Box<Chain>),
+    /// A handoff or a checkpoint that the sync actor verified.
+    Evidence(Box<ProgressEvidence>),
+    /// A checkpoint with a valid signature of this node's epoch, whose trust may have expired.
+    Checkpoint(Box<SignedCheckpoint>),
     Verified(VerificationResult),
     Executed(Box<ExecutionResult>),
     Payload(PayloadEvent),
@@ -124,6 +129,8 @@ pub enum SyncInput {
     /// The state at a checkpoint height.
     Snapshot(Box<Snapshot>),
     Checkpoint(Box<SignedCheckpoint>),
+    /// Replaces [`crate::Options::trusted_hash`].
+    TrustedHash(Hash),
     /// A snapshot of `log_size` entries is durable.
     SnapshotWritten {
         log_size: u64,

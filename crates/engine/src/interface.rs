@@ -78,7 +78,7 @@ pub enum Notification {
     Archived {
         log_size: u64,
     },
-    /// A verified checkpoint. It may be ahead of the local history.
+    /// A verified checkpoint of an executed block, and higher than the last.
     Checkpoint(SignedCheckpoint),
     /// The peers to stay connected to, besides the configured seeds. Replaces the last list.
     Peers(Vec<(PublicKey, String)>),

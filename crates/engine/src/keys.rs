@@ -6,9 +6,7 @@ use handoff_chain::Snapshot;
 use handoff_dkg::{Event, Participant};
 use handoff_types::Phase;
 
-use crate::{
-    Actor, ArchiveInput, EngineError, Host, KeysInput, Notification, ReplicaInput, SyncInput,
-};
+use crate::{Actor, EngineError, Host, KeysInput, Notification, ReplicaInput, SyncInput};
 
 /// The status is rebuilt at most this often, apart from phase changes.
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,10 +22,11 @@ pub(crate) struct KeyManager {
 }
 
 impl KeyManager {
-    pub fn new(participant: Participant) -> Self {
+    /// `unsigned` is a replayed state whose checkpoint was not signed before the start.
+    pub fn new(participant: Participant, unsigned: Option<Snapshot>) -> Self {
         Self {
             participant,
-            unsigned: None,
+            unsigned,
             deferred: None,
             is_status_outdated: true,
             next_status_at: Duration::ZERO,
@@ -93,9 +92,7 @@ impl Actor for KeyManager {
             match event {
                 Event::Step(step) => host.post(ReplicaInput::Command(step)),
                 Event::Checkpoint(checkpoint) => {
-                    host.post(SyncInput::Checkpoint(Box::new(checkpoint.clone())));
-                    host.post(ArchiveInput::Checkpoint(Box::new(checkpoint.clone())));
-                    host.notify(Notification::Checkpoint(checkpoint));
+                    host.post(ReplicaInput::Checkpoint(Box::new(checkpoint)));
                 }
             }
         }

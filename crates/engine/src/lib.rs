@@ -14,6 +14,7 @@ mod overflow;
 mod payload;
 mod penalties;
 mod relay_plan;
+mod replayed_checkpoints;
 mod replica;
 mod snapshots;
 mod synchronizer;

@@ -14,6 +14,7 @@ use crate::executor::Executor;
 use crate::journal::JournalWriter;
 use crate::keys::KeyManager;
 use crate::payload::PayloadActor;
+use crate::replayed_checkpoints::ReplayedCheckpoints;
 use crate::replica::{ConflictGuard, Replica};
 use crate::snapshots::SnapshotWriter;
 use crate::synchronizer::SyncActor;
@@ -57,6 +58,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     let mut archive = Archive::new(storage.clone(), snapshot_interval, setup.randomness.fork());
     let loaded = load_snapshot::<A>(&storage, setup.genesis)?;
     let offer = loaded.as_ref().map(|(ledger, signed)| (ledger.take_snapshot(), signed.clone()));
+    let mut checkpoints = ReplayedCheckpoints::new(offer.clone(), recovered.checkpoint);
     let mut ledger = match loaded {
         Some((ledger, _)) => ledger,
         None => {
@@ -71,6 +73,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     replay_journal(&storage, &mut ledger, |executed| {
         archive.record_block(executed)?;
         archive.discard_snapshot();
+        checkpoints.record_block(executed);
         Ok(())
     })?;
     tracing::info!(height = %ledger.get_head().height, "replayed the journal");
@@ -80,11 +83,12 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     let snapshot_height = offer.as_ref().map(|(snapshot, _)| snapshot.get_head().height);
     let snapshots = SnapshotWriter::new(storage.clone(), snapshot_height.unwrap_or_default());
     let participant = Participant::new(keyring.clone(), randomness.fork(), options.dkg_profile);
-    let keys = KeyManager::new(participant);
+    let keys = KeyManager::new(participant, checkpoints.unsigned.clone());
     let mut sync =
         SyncActor::new(genesis, storage.clone(), &ledger, &keyring, &options, randomness.fork());
-    if let Some((snapshot, checkpoint)) = offer {
-        sync.restore_offer(snapshot, checkpoint);
+    sync.restore_checkpoints(&checkpoints);
+    if let Some((_, checkpoint)) = checkpoints.signed {
+        archive.add_checkpoint(checkpoint);
     }
     let verifier = Verifier::new(
         genesis.spec.get_chain_id(),
@@ -96,6 +100,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     let mut replica =
         Replica::new(spec, ledger.clone(), record, recovered.blocks, keyring, options, randomness);
     replica.set_first_trusted_epoch(metadata.first_trusted_epoch);
+    replica.set_resume_floor(recovered.resume_floor);
     replica.pending_count = payload.pending_count.clone();
     let actors = Actors {
         replica: Box::new(ConflictGuard { replica, storage: storage.clone() }),

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use handoff_chain::{Chain, Snapshot};
+use handoff_chain::Chain;
 use handoff_signer::Keyring;
 use handoff_storage::Storage;
 use handoff_sync::{PruningPolicy, SyncEvent, SyncStatus, Synchronizer};
-use handoff_types::{Genesis, Randomness, SignedCheckpoint};
+use handoff_types::{Genesis, Randomness};
 
+use crate::replayed_checkpoints::ReplayedCheckpoints;
 use crate::{
     Actor, ArchiveInput, EngineError, Host, Notification, Options, ReplicaInput, SyncInput,
 };
@@ -42,9 +43,15 @@ impl SyncActor {
         Self { synchronizer, reported_status: None }
     }
 
-    pub fn restore_offer(&mut self, snapshot: Snapshot, checkpoint: SignedCheckpoint) {
-        self.synchronizer.record_durable_snapshot(snapshot.get_log_size());
-        self.synchronizer.restore_offer(snapshot, checkpoint);
+    pub fn restore_checkpoints(&mut self, replayed: &ReplayedCheckpoints) {
+        let synchronizer = &mut self.synchronizer;
+        synchronizer.record_durable_snapshot(replayed.durable_log_size);
+        if let Some((snapshot, checkpoint)) = replayed.signed.clone() {
+            synchronizer.restore_offer(snapshot, checkpoint);
+        }
+        if let Some(snapshot) = replayed.unsigned.clone() {
+            synchronizer.restore_unsigned(snapshot);
+        }
     }
 }
 
@@ -65,6 +72,7 @@ impl Actor for SyncActor {
             SyncInput::SnapshotWritten { log_size } => {
                 synchronizer.record_durable_snapshot(log_size)
             }
+            SyncInput::TrustedHash(hash) => synchronizer.set_trusted_hash(hash),
             SyncInput::Keyring(keyring) => synchronizer.set_keyring(keyring),
         }
         Ok(())
@@ -76,10 +84,10 @@ impl Actor for SyncActor {
             match event {
                 SyncEvent::Blocks(page) => host.post(ReplicaInput::Blocks(page)),
                 SyncEvent::Chain(ledger, checkpoint) => {
-                    host.post(ArchiveInput::Checkpoint(checkpoint.clone()));
+                    host.post(ArchiveInput::Checkpoint(checkpoint));
                     host.post(ReplicaInput::Chain(ledger));
-                    host.notify(Notification::Checkpoint(*checkpoint));
                 }
+                SyncEvent::Evidence(evidence) => host.post(ReplicaInput::Evidence(evidence)),
             }
         }
         let status = self.synchronizer.get_status();

@@ -185,17 +185,7 @@ impl Host for NodeHost {
             Notification::Archived { log_size } => {
                 latest.archived_log_size.send_replace(log_size);
             }
-            // The keys actor and the sync actor both report checkpoints, in either order.
-            Notification::Checkpoint(signed) => {
-                latest.checkpoint.send_if_modified(|newest| {
-                    let newest_height = newest.as_ref().map(|newest| newest.checkpoint.height);
-                    let is_newer = newest_height < Some(signed.checkpoint.height);
-                    if is_newer {
-                        *newest = Some(signed);
-                    }
-                    is_newer
-                });
-            }
+            Notification::Checkpoint(signed) => _ = latest.checkpoint.send_replace(Some(signed)),
             Notification::Peers(peers) => self.network.set_peers(peers),
             Notification::ReplicaStatus(status) => {
                 self.mailboxes.tracer.lock().own_index = status.own_index;

@@ -210,6 +210,16 @@ impl Simulation {
         Ok(twin)
     }
 
+    /// Applies from the node's next start.
+    pub fn set_trusted_hash(&mut self, node: NodeIndex, trusted_hash: Hash) {
+        self.nodes[node].options.trusted_hash = Some(trusted_hash);
+    }
+
+    /// Returns the checkpoint against which the running node serves receipts.
+    pub fn get_checkpoint(&self, node: NodeIndex) -> Option<&Checkpoint> {
+        self.nodes[node].process.as_ref()?.checkpoint.as_ref()
+    }
+
     /// Does nothing if the node is running.
     pub fn start_node(&mut self, node: NodeIndex) -> Result<(), Violation> {
         let state = &mut self.nodes[node];

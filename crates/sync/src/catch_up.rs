@@ -17,7 +17,9 @@ use crate::requests::{Context, Requests, SentRequest};
 use crate::server::HANDOFF_PAGE_LENGTH;
 use crate::synchronizer::LocalState;
 use crate::trust::{OfferError, TrustChain};
-use crate::{CatchUpRequest, Offer, Request, Response, SyncEvent, SyncStage, SyncStatus};
+use crate::{
+    CatchUpRequest, Offer, ProgressEvidence, Request, Response, SyncEvent, SyncStage, SyncStatus,
+};
 
 /// How soon to look again for a peer that is not being skipped.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -232,6 +234,7 @@ impl CatchUp {
             Response::Handoffs(page) if page.len() == HANDOFF_PAGE_LENGTH => {
                 requests.charge_verification(sent, TIME_PER_HANDOFF * page.len() as u32, now);
                 let result = trust.extend_page(page, wall_ms);
+                self.report_evidence(trust.take_evidence());
                 result.map(|()| self.send_request(peer, trust, local, requests, context))
             }
             Response::Offer(offer) if offer.handoffs.len() >= HANDOFF_PAGE_LENGTH => {
@@ -241,7 +244,9 @@ impl CatchUp {
                 // The checkpoint costs as much as a handoff.
                 let signature_count = offer.handoffs.len() as u32 + 1;
                 requests.charge_verification(sent, TIME_PER_HANDOFF * signature_count, now);
-                trust.verify_offer(&offer, wall_ms).map(|()| {
+                let result = trust.verify_offer(&offer, wall_ms);
+                self.report_evidence(trust.take_evidence());
+                result.map(|()| {
                     requests.refund_verification(sent);
                     self.start_download(peer, *offer, trust, local, now);
                 })
@@ -264,9 +269,18 @@ impl CatchUp {
         }
     }
 
+    fn report_evidence(&mut self, evidence: Vec<ProgressEvidence>) {
+        self.events.extend(evidence.into_iter().map(Box::new).map(SyncEvent::Evidence));
+    }
+
     fn is_ahead(response: &Response, local: &LocalState) -> bool {
         let height = match response {
             Response::Blocks(page) => page.blocks.last().map(|block| block.header.height),
+            Response::Offer(offer)
+                if offer.checkpoint.checkpoint.epoch > local.view.get_epoch() =>
+            {
+                return true;
+            }
             Response::Offer(offer) => Some(offer.checkpoint.checkpoint.height),
             _ => None,
         };

@@ -8,6 +8,7 @@ mod backfill;
 mod budget;
 mod catch_up;
 mod download;
+mod evidence;
 mod gap_search;
 mod local_blocks;
 mod log_check;
@@ -21,6 +22,7 @@ mod status;
 mod synchronizer;
 mod trust;
 
+pub use evidence::ProgressEvidence;
 pub use message::{
     CatchUpRequest, HistoryExtent, HistoryReport, Message, Offer, Request, Response,
 };

@@ -180,7 +180,10 @@ impl Server {
 
     fn build_catch_up(&self, request: &CatchUpRequest) -> Result<Option<Response>, StorageError> {
         let signed = self.retention.get_signed();
-        let signed = signed.filter(|(signed, _)| signed.checkpoint.height > request.height);
+        // A later epoch at a lower height shows the peer that it is on another history.
+        let signed = signed.filter(|(SignedCheckpoint { checkpoint, .. }, _)| {
+            checkpoint.height > request.height || checkpoint.epoch > request.epoch
+        });
         if request.accepts_blocks
             && signed.is_none_or(|(_, snapshot)| !is_far_behind(request, snapshot))
             && let Some(page) =

@@ -27,6 +27,8 @@ pub enum SyncEvent {
     Blocks(Box<CommittedBlocks>),
     /// Verified from this node's own key to the state root. The replica may have passed it.
     Chain(Box<Chain>, Box<SignedCheckpoint>),
+    /// Verified from this node's own key, before the download of a snapshot begins.
+    Evidence(Box<crate::ProgressEvidence>),
 }
 
 /// The newest that is known of this node. `snapshot` may be older or newer than `view` and `head`.
@@ -134,6 +136,10 @@ impl Synchronizer {
         }
     }
 
+    pub fn set_trusted_hash(&mut self, trusted_hash: Hash) {
+        self.local.trusted_hash = Some(trusted_hash);
+    }
+
     pub fn set_keyring(&mut self, keyring: Keyring) {
         self.local.keyring = keyring;
     }
@@ -151,9 +157,14 @@ impl Synchronizer {
         }
     }
 
-    /// Offers the snapshot that the node started from, until a newer one is signed.
+    /// Offers a state from before the start, until a newer one is signed.
     pub fn restore_offer(&mut self, snapshot: Snapshot, checkpoint: SignedCheckpoint) {
         self.server.retention.restore_signed(checkpoint, snapshot);
+    }
+
+    /// Keeps a state from before the start, to offer it once its checkpoint is signed.
+    pub fn restore_unsigned(&mut self, snapshot: Snapshot) {
+        self.server.retention.add_snapshot(snapshot);
     }
 
     /// A verified checkpoint, before or after its snapshot.

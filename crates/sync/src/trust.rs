@@ -8,8 +8,8 @@ use handoff_epoch::get_trusted_at_ms;
 use handoff_types::*;
 use handoff_verifier::{FormatVersion, TrustedEpoch, TrustedState, VerifyError};
 
-use crate::Offer;
 use crate::server::HANDOFF_PAGE_LENGTH;
+use crate::{Offer, ProgressEvidence};
 
 /// Bounds the handoffs that wait for `trusted_hash`: 15 years of two-hour epochs, or 30 MB.
 const MAX_UNVERIFIED_HANDOFFS: usize = 1 << 16;
@@ -31,6 +31,7 @@ pub struct TrustChain {
     /// The operator's hash, while the trust has expired and no handoff has matched it.
     awaited_hash: Option<Hash>,
     unverified: Vec<SignedHandoff>,
+    evidence: Vec<ProgressEvidence>,
 }
 
 impl TrustChain {
@@ -53,7 +54,7 @@ impl TrustChain {
             checkpoint: None,
         };
         let awaited_hash = trusted_hash.filter(|_| now_ms >= state.get_expiry_ms());
-        Self { state, awaited_hash, unverified: Vec::new() }
+        Self { state, awaited_hash, unverified: Vec::new(), evidence: Vec::new() }
     }
 
     /// Why no signature is accepted, if that is so.
@@ -75,6 +76,12 @@ impl TrustChain {
         Epoch(self.state.get_latest().epoch.0 + self.unverified.len() as u64)
     }
 
+    /// Returns what was verified since the last call: the first and the last handoff of each page,
+    /// and the checkpoint.
+    pub fn take_evidence(&mut self) -> Vec<ProgressEvidence> {
+        std::mem::take(&mut self.evidence)
+    }
+
     /// Adds a page that is not the last.
     pub fn extend_page(&mut self, page: Vec<SignedHandoff>, now_ms: u64) -> Result<(), OfferError> {
         let epoch = self.get_last_epoch();
@@ -91,6 +98,7 @@ impl TrustChain {
         page: Vec<SignedHandoff>,
         now_ms: u64,
     ) -> Result<(), VerifyError> {
+        let first_epoch = self.state.get_latest().epoch.next();
         self.unverified.extend(page);
         if let Some(hash) = self.awaited_hash {
             self.state = self.state.restore_trust(&self.unverified, hash, now_ms)?;
@@ -98,6 +106,14 @@ impl TrustChain {
         }
         let handoffs = std::mem::take(&mut self.unverified);
         self.state = self.state.verify_handoffs(&handoffs, now_ms, NonZeroUsize::MIN)?;
+        // The verifier may skip a handoff of a known epoch, so only those in sequence count.
+        let epochs = first_epoch.0..;
+        let verified = handoffs.iter().zip(epochs);
+        let mut verified = verified
+            .take_while(|(handoff, epoch)| handoff.statement.epoch.0 == *epoch)
+            .map(|(handoff, _)| handoff);
+        let ends = verified.next().into_iter().chain(verified.last());
+        self.evidence.extend(ends.cloned().map(ProgressEvidence::Handoff));
         Ok(())
     }
 
@@ -105,6 +121,7 @@ impl TrustChain {
     pub fn verify_offer(&mut self, offer: &Offer, now_ms: u64) -> Result<(), OfferError> {
         self.verify_handoffs(offer.handoffs.clone(), now_ms)?;
         self.state = self.state.verify_checkpoint(&offer.checkpoint, now_ms)?;
+        self.evidence.push(ProgressEvidence::Checkpoint(offer.checkpoint.clone()));
         let expected = offer.checkpoint.checkpoint.state_root;
         let actual = offer.manifest.compute_state_root();
         if actual == expected { Ok(()) } else { Err(OfferError::Manifest { expected, actual }) }

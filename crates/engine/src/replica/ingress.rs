@@ -125,6 +125,7 @@ impl Replica {
                 }
                 let state = &self.epochs.current.state;
                 let index = state.get_validators().find_peer(&sender.peer);
+                self.recovery.record_peer_epoch(&sender.peer, certificates.get_epoch());
                 self.recovery.record_answer(
                     index.filter(|_| certificates.get_epoch() == state.get_epoch()),
                     stalled_challenge,

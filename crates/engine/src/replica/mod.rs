@@ -8,6 +8,7 @@ mod blocks;
 mod commands;
 mod conflict_guard;
 mod epochs;
+mod evidence;
 mod execution;
 mod ingress;
 mod measurement;
@@ -247,9 +248,15 @@ impl Actor for Replica {
             ReplicaInput::Synced { sync_id } => self.safety.complete_sync(sync_id),
             ReplicaInput::Verified(result) => self.receive_verification(result, host),
             ReplicaInput::Command(command) => self.add_command(command),
-            ReplicaInput::Executed(result) => self.finish_execution(*result, host),
+            ReplicaInput::Executed(result) => {
+                let previous_epoch = self.get_state().get_epoch();
+                self.finish_execution(*result, host);
+                self.transfer_trust(previous_epoch, host);
+            }
             ReplicaInput::Blocks(page) => self.execution.add_page(*page, Origin::Synchronizer),
             ReplicaInput::Chain(chain) => self.execution.fetched_chain = Some(chain),
+            ReplicaInput::Evidence(evidence) => self.receive_evidence(&evidence),
+            ReplicaInput::Checkpoint(signed) => self.receive_checkpoint(signed, host),
             ReplicaInput::Keyring(keyring) => self.set_keyring(keyring, host),
             // The poll that follows notices a disconnected leader, and releases signed votes.
             ReplicaInput::Disconnected { .. } | ReplicaInput::SignerAnswered => {}
@@ -270,7 +277,7 @@ impl Actor for Replica {
             self.run_tick(now, host);
         }
         self.start_execution(host);
-        self.recovery.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.progress, now);
+        self.recovery.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.progress, host);
         let proposal_deadline = self.drive_consensus(host);
         self.update_payload_actor(host);
         let deadlines = [self.next_tick_at, proposal_deadline, self.fetch_missing_blocks(host)];

@@ -56,6 +56,10 @@ impl Progress {
         now: Duration,
     ) {
         let height = match message {
+            // A peer on another history may be in a later epoch at a lower height.
+            Message::Progress { height, certificates, .. } if certificates.get_epoch() > epoch => {
+                head.next().max(*height)
+            }
             Message::Progress { height, .. } => *height,
             Message::Committed(page) => {
                 page.blocks.first().map_or(head, |it| Height(it.header.height.0.saturating_sub(1)))
@@ -115,7 +119,7 @@ impl Replica {
         if is_stalled {
             let live = &self.epochs.current;
             let mut peers =
-                self.recovery.list_unanswered_members(live, &self.safety, &self.progress, now);
+                self.recovery.list_unanswered_members(live, &self.safety, &self.progress, host);
             let validators = live.state.get_validators();
             peers.extend(
                 (0..PROBED_PEER_COUNT)

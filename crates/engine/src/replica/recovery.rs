@@ -12,23 +12,32 @@
 //!   answered that they have no record, or after stalls of [`QUORUM_RESUME_DELAY`] in total.
 //! - It has adopted the certificates in those answers, none of which has a signature that its
 //!   record lacks.
+//! - Any peer may know a later history, so each has had time to connect and to answer, and one that
+//!   reports a later epoch has had [`QUORUM_RESUME_DELAY`] to prove it.
+//! - It has reached its [`ResumeFloor`], however long that takes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use handoff_consensus::Consensus;
 use handoff_signer::SafetyRules;
-use handoff_types::{Barrier, PublicKey, Randomness, Threshold, ValidatorIndex};
+use handoff_types::{
+    Barrier, Epoch, Height, Peer, PublicKey, Randomness, ResumeFloor, Threshold, ValidatorIndex,
+};
 
 use super::epochs::{LiveEpoch, LiveEpochs};
 use super::progress::Progress;
-use crate::RecoveryState;
+use crate::{Host, RecoveryState};
 
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// An absent validator gets this long to deliver a certificate that shows this node's record to be old.
 const QUORUM_RESUME_DELAY: Duration = Duration::from_secs(30);
 const PROMPT_RESUME_PERCENT: u128 = 90;
 const CHALLENGE_INTERVAL: Duration = Duration::from_millis(400);
+/// A running peer dials again within 3 s. This node cannot dial one that is in no set.
+const RECONNECT_DELAY: Duration = Duration::from_millis(3500);
+/// A connected peer that does not answer delays the resumption by at most this much.
+const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Recovery {
     pub challenge: Barrier,
@@ -37,6 +46,10 @@ pub(super) struct Recovery {
     pub nonce: Option<Barrier>,
     /// Whether each member that sees no commits has a record.
     answers: BTreeMap<ValidatorIndex, bool>,
+    /// The peers that were connected at the last challenge, each with the epoch of its answer.
+    peer_epochs: BTreeMap<PublicKey, Option<Epoch>>,
+    pub floor: ResumeFloor,
+    has_reported_floor: bool,
     /// The sum of the stalls that a commit has ended.
     past_stall_duration: Duration,
     stall_duration: Duration,
@@ -69,6 +82,18 @@ fn get_stall_timeout(live: &LiveEpoch) -> Duration {
     STALL_TIMEOUT.max(2 * live.consensus.get_base_timeout())
 }
 
+/// A certified block suffices, since a power loss can erase every node's record of its commit.
+fn has_reached_floor(epochs: &LiveEpochs, floor: ResumeFloor) -> bool {
+    epochs.current.state.get_epoch() >= floor.epoch
+        && epochs.iter().all(|live| {
+            let core = &live.consensus.core;
+            let block = core.get_block(&core.get_certificates().highest.get_target().block_hash);
+            let height = block.map_or(core.get_head().height, |block| block.header.height);
+            height >= floor.height
+                || live.state.get_next_epoch().is_some_and(|(_, boundary)| height >= boundary)
+        })
+}
+
 impl Recovery {
     pub fn new(randomness: &mut Randomness) -> Self {
         Self {
@@ -76,6 +101,9 @@ impl Recovery {
             started_at: Duration::ZERO,
             nonce: None,
             answers: BTreeMap::new(),
+            peer_epochs: BTreeMap::new(),
+            floor: ResumeFloor::default(),
+            has_reported_floor: false,
             past_stall_duration: Duration::ZERO,
             stall_duration: Duration::ZERO,
             next_challenge_at: Duration::ZERO,
@@ -123,9 +151,17 @@ impl Recovery {
         self.answers.extend(sender.map(|index| (index, has_record)));
     }
 
+    /// The certificates in the answer of `peer` have been adopted, if `epoch` is live.
+    pub fn record_peer_epoch(&mut self, peer: &Peer, epoch: Epoch) {
+        for identity in peer.get_identities() {
+            self.peer_epochs.entry(*identity).and_modify(|answer| *answer = Some(epoch));
+        }
+    }
+
     /// Ends the stall, because this node has seen a commit.
     pub fn clear_answers(&mut self) {
         self.answers.clear();
+        self.peer_epochs.clear();
         self.past_stall_duration += std::mem::take(&mut self.stall_duration);
     }
 
@@ -140,14 +176,15 @@ impl Recovery {
         (duration >= get_stall_timeout(live)).then_some(duration)
     }
 
-    /// Lists the members to challenge now.
+    /// Lists the members and the other connected peers to challenge now.
     pub fn list_unanswered_members(
         &mut self,
         live: &LiveEpoch,
         safety: &SafetyRules,
         progress: &Progress,
-        now: Duration,
+        host: &dyn Host,
     ) -> Vec<PublicKey> {
+        let now = host.get_time().monotonic;
         if get_recovery_state(live, safety) != RecoveryState::AwaitingNonceOrQuorum
             || now < self.next_challenge_at
             || self.measure_stall(live, progress, now).is_none()
@@ -156,10 +193,17 @@ impl Recovery {
         }
         self.next_challenge_at = now + CHALLENGE_INTERVAL;
         let members = live.state.get_validators().iter_identities().zip(0..);
-        members
-            .filter(|(_, index)| !self.answers.contains_key(index))
-            .map(|(identity, _)| identity)
-            .collect()
+        let members = members.filter(|(_, index)| !self.answers.contains_key(index));
+        let mut unanswered: BTreeSet<_> = members.map(|(identity, _)| identity).collect();
+        let peers = host.list_peers().into_iter();
+        self.peer_epochs = peers.map(|peer| (peer, self.find_peer_epoch(&peer))).collect();
+        let peers = self.peer_epochs.iter().filter(|(_, epoch)| epoch.is_none());
+        unanswered.extend(peers.map(|(peer, _)| peer));
+        unanswered.into_iter().collect()
+    }
+
+    fn find_peer_epoch(&self, peer: &PublicKey) -> Option<Epoch> {
+        *self.peer_epochs.get(peer)?
     }
 
     pub fn resume_if_stalled(
@@ -167,11 +211,12 @@ impl Recovery {
         epochs: &mut LiveEpochs,
         safety: &mut SafetyRules,
         progress: &Progress,
-        now: Duration,
+        host: &dyn Host,
     ) {
         if safety.has_recovered_all_keys() {
             return;
         }
+        let now = host.get_time().monotonic;
         epochs.iter().for_each(|live| live.consensus.detect_rollback(safety));
         let live = &epochs.current;
         let Some(stall) = self.measure_stall(live, progress, now) else { return };
@@ -185,18 +230,38 @@ impl Recovery {
         let members = self.answers.iter().filter(|(_, has_record)| **has_record);
         let stake = validators.sum_stake(members.map(|(index, _)| *index));
         // Even in a later stall, the running validators get one stall timeout to answer.
-        let has_waited = self.past_stall_duration + stall >= QUORUM_RESUME_DELAY
-            && stall >= QUORUM_RESUME_DELAY.min(2 * get_stall_timeout(live));
+        let has_waited = |delay: Duration| {
+            self.past_stall_duration + stall >= delay
+                && stall >= delay.min(2 * get_stall_timeout(live))
+        };
         let have_all_answered = self.answers.len() == validators.get_members().len();
-        if stake * 100 >= validators.get_total_stake() * PROMPT_RESUME_PERCENT
-            || ((has_waited || have_all_answered)
-                && stake >= validators.get_required_stake(Threshold::TwoThirds))
+        let has_quorum = stake * 100 >= validators.get_total_stake() * PROMPT_RESUME_PERCENT
+            || ((has_waited(QUORUM_RESUME_DELAY) || have_all_answered)
+                && stake >= validators.get_required_stake(Threshold::TwoThirds));
+        let is_launch = live.consensus.core.get_head().height == Height(0);
+        let is_awaited = |peer: &PublicKey| match self.find_peer_epoch(peer) {
+            Some(epoch) => epoch > live.state.get_epoch() && !has_waited(QUORUM_RESUME_DELAY),
+            None => !has_waited(PEER_ANSWER_TIMEOUT),
+        };
+        if !has_quorum
+            || (!is_launch && now < self.started_at + RECONNECT_DELAY)
+            || host.list_peers().iter().any(is_awaited)
         {
+            return;
+        }
+        if has_reached_floor(epochs, self.floor) {
             tracing::info!(
                 "recovered: the other validators are stalled too, so resuming from the safety record"
             );
             epochs.iter_mut().for_each(|live| live.consensus.abandon_for_recovery(safety, false));
             safety.resume_from_record();
+        } else if !std::mem::replace(&mut self.has_reported_floor, true) {
+            let ResumeFloor { epoch, height } = self.floor;
+            tracing::warn!(
+                %epoch, %height,
+                "a quorum is stalled below a signed checkpoint or handoff, so its data directories \
+                 may be old: this node does not resume before it has caught up"
+            );
         }
     }
 }

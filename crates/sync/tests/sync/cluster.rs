@@ -213,6 +213,7 @@ impl Cluster {
                 client.store_blobs();
                 self.installed_count += 1;
             }
+            SyncEvent::Evidence(evidence) => assert!(!evidence.contradicts_state(&client.ledger)),
         }
     }
 

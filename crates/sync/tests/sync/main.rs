@@ -4,6 +4,7 @@
 mod backfill;
 mod catch_up;
 mod cluster;
+mod evidence;
 mod limits;
 mod pruning;
 mod serving;

@@ -1,0 +1,39 @@
+//! The states at checkpoints that a start restores. A stopped chain may sign no further checkpoint,
+//! and both receipts and a peer's catch-up need one.
+
+use handoff_chain::{ExecutedBlock, Snapshot};
+use handoff_types::SignedCheckpoint;
+
+pub(crate) struct ReplayedCheckpoints {
+    /// The journal's newest checkpoint. It counts only if the replay executes its block.
+    journaled: Option<SignedCheckpoint>,
+    /// The log size of the snapshot on disk, or 0.
+    pub durable_log_size: u64,
+    /// The newest state with a signed checkpoint.
+    pub signed: Option<(Snapshot, SignedCheckpoint)>,
+    /// The newest state at a checkpoint height above `signed`.
+    pub unsigned: Option<Snapshot>,
+}
+
+impl ReplayedCheckpoints {
+    /// `loaded` is the snapshot on disk.
+    pub fn new(
+        loaded: Option<(Snapshot, SignedCheckpoint)>,
+        journaled: Option<SignedCheckpoint>,
+    ) -> Self {
+        let durable_log_size = loaded.as_ref().map_or(0, |(snapshot, _)| snapshot.get_log_size());
+        Self { journaled, durable_log_size, signed: loaded, unsigned: None }
+    }
+
+    pub fn record_block(&mut self, ExecutedBlock { head, checkpoint, .. }: &ExecutedBlock) {
+        let Some(snapshot) = checkpoint else { return };
+        match &self.journaled {
+            Some(signed) if signed.checkpoint.block_hash == head.block_hash => {
+                self.signed = Some((snapshot.clone(), signed.clone()));
+            }
+            // A retained state would make the replay copy the pages that it shares.
+            Some(signed) if signed.checkpoint.height > head.height => {}
+            _ => self.unsigned = Some(snapshot.clone()),
+        }
+    }
+}

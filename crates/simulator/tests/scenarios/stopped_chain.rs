@@ -1,0 +1,130 @@
+//! What nodes serve and accept while no new checkpoint can be signed, or none can be trusted.
+
+use handoff_types::{Epoch, Hash, Parameters};
+
+use crate::{
+    Config, Content, Fault, INDEFINITELY, Outcome, QUORUM_RESUME_DELAY, SECOND, Simulation, Stage,
+    Violation, drop_if, start_configured_network, wait_for_blocks, wait_for_handoffs,
+    wait_for_phase,
+};
+
+fn start_chain() -> Result<Simulation, Violation> {
+    let mut config = Config::with_default_parameters(1, vec![1; 4]);
+    config.chain.epoch_duration_ms = 4000;
+    let mut simulation = start_configured_network(config)?;
+    simulation.run_for(2 * SECOND).map(|()| simulation)
+}
+
+fn build_trust_expiry_fault() -> Fault {
+    Fault::ClockSkew { skew_ms: Parameters::default().trusting_period_ms as i64 }
+}
+
+#[test]
+fn a_node_that_restarts_alone_has_its_newest_checkpoint() -> Outcome {
+    let mut simulation = start_chain()?;
+    simulation.inject_fault(&[1, 2, 3], Fault::Kill, INDEFINITELY)?;
+    simulation.run_for(2 * SECOND)?;
+    let expected = simulation.get_checkpoint(0).unwrap().clone();
+    for fault in [Fault::Kill, Fault::PowerLoss] {
+        simulation.inject_fault(&[0], fault, SECOND)?;
+        simulation.run_for(2 * SECOND)?;
+        assert_eq!(simulation.get_checkpoint(0), Some(&expected));
+    }
+    Ok(())
+}
+
+/// Restarts nodes 0, 1 and 3 after the trusting period, with the hash of node 0's epoch. Node 3 gets
+/// `earlier_hash` instead, if there is one.
+fn resume_with_trusted_hash(simulation: &mut Simulation, earlier_hash: Option<Hash>) -> Outcome {
+    simulation.run_for(SECOND)?;
+    let trusted_hash = simulation.get_status(0).unwrap().view.compute_statement_hash();
+    simulation.inject_fault(&[0, 1, 2], Fault::Kill, INDEFINITELY)?;
+    simulation.set_filter(|_| drop_if(false));
+    for node in [0, 1, 3] {
+        simulation.inject_fault(&[node], build_trust_expiry_fault(), INDEFINITELY)?;
+        simulation
+            .set_trusted_hash(node, earlier_hash.filter(|_| node == 3).unwrap_or(trusted_hash));
+        simulation.start_node(node)?;
+    }
+    simulation.run_for(QUORUM_RESUME_DELAY)?;
+    wait_for_blocks(simulation, 10)
+}
+
+#[test]
+fn a_trusted_hash_resumes_a_chain_whose_quorum_needs_a_validator_of_an_earlier_epoch() -> Outcome {
+    let mut simulation = start_chain()?;
+    simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
+    wait_for_handoffs(&mut simulation, 1)?;
+    resume_with_trusted_hash(&mut simulation, None)
+}
+
+/// The hash authenticates no state without a signature of its epoch, which needs node 3.
+#[test]
+#[should_panic(expected = "no progress")]
+fn a_trusted_hash_resumes_a_chain_that_stopped_before_the_first_checkpoint_of_its_epoch() {
+    let mut simulation = start_chain().unwrap();
+    hand_off_without_checkpoint(&mut simulation).unwrap();
+    resume_with_trusted_hash(&mut simulation, None).unwrap();
+}
+
+#[test]
+fn the_previous_hash_resumes_a_chain_that_stopped_before_the_first_checkpoint_of_its_epoch()
+-> Outcome {
+    let mut simulation = start_chain()?;
+    let previous_hash = simulation.get_genesis().compute_hash();
+    hand_off_without_checkpoint(&mut simulation)?;
+    resume_with_trusted_hash(&mut simulation, Some(previous_hash))
+}
+
+#[test]
+fn a_checkpoint_that_was_unsigned_at_a_restart_is_signed_without_a_commit() -> Outcome {
+    let mut simulation = start_chain()?;
+    hand_off_without_checkpoint(&mut simulation)?;
+    wait_for_blocks(&mut simulation, 3)?;
+    simulation.inject_fault(&[0, 1, 2], Fault::Kill, SECOND)?;
+    simulation.set_filter(|packet| drop_if(matches!(packet.content, Content::Consensus(_))));
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!(simulation.get_checkpoint(0).unwrap().epoch, Epoch(1));
+    Ok(())
+}
+
+/// Stops node 3 in epoch 0. The others enter epoch 1 and sign no further checkpoint.
+fn hand_off_without_checkpoint(simulation: &mut Simulation) -> Outcome {
+    simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
+    simulation.set_filter(|packet| {
+        drop_if(matches!(
+            packet.content,
+            Content::Keys(handoff_dkg::Message::CheckpointPart { .. })
+        ))
+    });
+    wait_for_handoffs(simulation, 1)
+}
+
+#[test]
+fn a_trusted_hash_outlasts_a_handoff_that_blocks_from_before_the_stop_complete() -> Outcome {
+    let mut simulation = start_chain()?;
+    wait_for_phase(&mut simulation, 0, Stage::Frozen)?;
+    let trusted_hash = simulation.get_status(3).unwrap().view.compute_statement_hash();
+    simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
+    wait_for_handoffs(&mut simulation, 1)?;
+    wait_for_blocks(&mut simulation, 10)?;
+    let height = simulation.get_model().get_height();
+    simulation.inject_fault(&[3], build_trust_expiry_fault(), INDEFINITELY)?;
+    simulation.set_trusted_hash(3, trusted_hash);
+    simulation.start_node(3)?;
+    simulation.run_for(2 * SECOND)?;
+    assert!(simulation.get_status(3).unwrap().head.height >= height);
+    Ok(())
+}
+
+#[test]
+fn a_node_with_expired_trust_accepts_no_checkpoint() -> Outcome {
+    let mut simulation = start_chain()?;
+    simulation.inject_fault(&[3], build_trust_expiry_fault(), INDEFINITELY)?;
+    simulation.run_for(SECOND / 100)?;
+    let expected = simulation.get_checkpoint(3).unwrap().clone();
+    simulation.run_for(5 * SECOND)?;
+    assert!(simulation.get_checkpoint(0).unwrap().height > expected.height);
+    assert_eq!(simulation.get_checkpoint(3), Some(&expected));
+    Ok(())
+}

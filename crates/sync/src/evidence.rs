@@ -1,0 +1,83 @@
+//! Threshold signatures that show how far the chain has advanced, and their comparison with a
+//! node's own state.
+
+use borsh::BorshSerialize;
+use handoff_chain::Snapshot;
+use handoff_types::{
+    Checkpoint, Epoch, HandoffStatement, Phase, ResumeFloor, SignedCheckpoint, SignedHandoff,
+};
+
+/// A verified statement about committed blocks.
+#[derive(Clone, Debug, BorshSerialize)]
+pub enum ProgressEvidence {
+    Handoff(SignedHandoff),
+    Checkpoint(SignedCheckpoint),
+}
+
+impl ProgressEvidence {
+    /// Returns `floor`, raised to what this evidence shows.
+    pub fn raise_floor(&self, floor: ResumeFloor) -> ResumeFloor {
+        match self {
+            // The old key endorses a handoff before the switch commits.
+            Self::Handoff(SignedHandoff { statement, .. }) => {
+                let epoch = Epoch(statement.epoch.0.saturating_sub(1));
+                ResumeFloor { epoch: floor.epoch.max(epoch), ..floor }
+            }
+            Self::Checkpoint(SignedCheckpoint { checkpoint, .. }) => {
+                ResumeFloor { height: floor.height.max(checkpoint.height), ..floor }
+            }
+        }
+    }
+
+    /// Whether this evidence and `state` provably belong to different histories.
+    pub fn contradicts_state(&self, state: &Snapshot) -> bool {
+        match self {
+            Self::Handoff(signed) => !is_handoff_consistent(&signed.statement, state),
+            Self::Checkpoint(signed) => !is_checkpoint_consistent(&signed.checkpoint, state),
+        }
+    }
+}
+
+impl std::fmt::Display for ProgressEvidence {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Handoff(signed) => {
+                write!(formatter, "the signed handoff to epoch {}", signed.statement.epoch)
+            }
+            Self::Checkpoint(signed) => {
+                write!(formatter, "the signed checkpoint at height {}", signed.checkpoint.height)
+            }
+        }
+    }
+}
+
+/// A statement that `state` lacks must describe a later block.
+fn is_handoff_consistent(statement: &HandoffStatement, state: &Snapshot) -> bool {
+    let next_statement = match &state.get_view().phase {
+        Phase::KeyCommitted { statement, .. } => Some(statement),
+        Phase::Switching { next, .. } => next.summary.handoff.as_ref().map(|own| &own.statement),
+        Phase::Active | Phase::Frozen { .. } => None,
+    };
+    let summary = state.get_epoch_summary(statement.epoch);
+    let own_statement = summary.and_then(|summary| Some(&summary.handoff.as_ref()?.statement));
+    match own_statement.or(next_statement.filter(|next| next.epoch == statement.epoch)) {
+        Some(own_statement) => own_statement == statement,
+        None => {
+            statement.timestamp_ms >= state.get_head().timestamp_ms
+                && statement.log_size >= state.get_log_size()
+        }
+    }
+}
+
+/// The epoch, the chain time and the log size never decrease with the height.
+fn is_checkpoint_consistent(checkpoint: &Checkpoint, state: &Snapshot) -> bool {
+    let head = state.get_head();
+    let height_order = checkpoint.height.cmp(&head.height);
+    let orders = [
+        checkpoint.epoch.cmp(&state.get_view().get_epoch()),
+        checkpoint.timestamp_ms.cmp(&head.timestamp_ms),
+        checkpoint.log_size.cmp(&state.get_log_size()),
+    ];
+    orders.iter().all(|order| order.is_eq() || *order == height_order)
+        && (height_order.is_ne() || checkpoint.block_hash == head.block_hash)
+}
