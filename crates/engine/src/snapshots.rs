@@ -37,7 +37,7 @@ impl Actor for SnapshotWriter {
             return Ok(None);
         };
         let (started_at, height) = (host.get_time().monotonic, snapshot.get_head().height);
-        self.storage.history.sync()?;
+        self.storage.history.sync_with_index()?;
         let chunks = std::iter::once(encode(&checkpoint)).chain(snapshot.encode_chunks());
         if let Err(error) = self.storage.snapshots.write(height, chunks) {
             tracing::error!(%error, "cannot write a snapshot, so the journal grows until the next one");

@@ -57,8 +57,8 @@ impl Blobs {
 
     fn read_blob(&self, key: Hash) -> Result<Option<Vec<u8>>, StorageError> {
         match self.volume.read_value::<(Hash, Vec<u8>)>(&format!("blobs/{key}"), Format::Blob) {
-            Err(StorageError::Corrupt { path, .. }) => {
-                tracing::warn!(path, "ignoring a corrupt blob");
+            Err(error) if error.is_damage() => {
+                tracing::warn!(%error, "ignoring a corrupt blob");
                 Ok(None)
             }
             result => Ok(result?.filter(|(stored, _)| *stored == key).map(|(_, bytes)| bytes)),

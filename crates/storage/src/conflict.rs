@@ -41,9 +41,7 @@ impl Storage {
         match self.volume.read_value::<Conflict>(PATH, Format::Conflict) {
             Ok(None) => Ok(()),
             Ok(Some(conflict)) => Err(StorageError::Conflict(conflict.description)),
-            Err(error @ StorageError::Corrupt { .. }) => {
-                Err(StorageError::Conflict(error.to_string()))
-            }
+            Err(error) if error.is_damage() => Err(StorageError::Conflict(error.to_string())),
             Err(error) => Err(error),
         }
     }

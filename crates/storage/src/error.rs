@@ -21,6 +21,8 @@ pub enum StorageError {
     Version { path: String, expected: u32, actual: u32 },
     #[error("{path} is corrupt at byte {offset}{}", suggest_repair(path))]
     Corrupt { path: String, offset: u64 },
+    #[error("the disk cannot read {path} from byte {offset}{}", suggest_repair(path))]
+    Unreadable { path: String, offset: u64 },
     #[error("cannot append position {actual} to a history of {expected} entries")]
     Discontiguous { expected: u64, actual: u64 },
     #[error(
@@ -43,6 +45,11 @@ fn suggest_repair(path: &str) -> &'static str {
 impl StorageError {
     pub(crate) fn report_corruption(path: &str, offset: u64) -> Self {
         Self::Corrupt { path: path.to_owned(), offset }
+    }
+
+    /// Whether stored bytes are wrong or unreadable. The rest of the storage remains usable.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Corrupt { .. } | Self::Unreadable { .. })
     }
 
     pub(crate) fn is_not_found(&self) -> bool {

@@ -82,7 +82,7 @@ impl Storage {
     /// Returns what [`Storage::write_validator_account`] stored. A corrupt file counts as absent.
     pub fn read_validator_account(&self) -> Result<Option<AccountId>, StorageError> {
         match self.volume.read_value(VALIDATOR_PATH, Format::Validator) {
-            Err(StorageError::Corrupt { .. }) => Ok(None),
+            Err(error) if error.is_damage() => Ok(None),
             result => result.map(Option::flatten),
         }
     }
@@ -112,7 +112,7 @@ fn check_genesis_files(
             Ok(Some(stored)) if stored == configured => {}
             Ok(Some(stored)) => return Err(StorageError::Genesis { stored, configured }),
             Ok(None) => missing_paths.push(path),
-            Err(StorageError::Corrupt { .. }) if path == HISTORY_GENESIS_PATH => {
+            Err(error) if error.is_damage() && path == HISTORY_GENESIS_PATH => {
                 missing_paths.push(path);
             }
             Err(error) => return Err(error),

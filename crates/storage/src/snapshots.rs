@@ -57,7 +57,8 @@ impl Snapshots {
         let file = self.volume.open_file(&format_path(DIRECTORY, height, EXTENSION))?;
         let offset = match file.read_header::<u64>(Format::Snapshot) {
             Ok((stored_height, offset)) if stored_height == height => Ok(offset),
-            Ok(_) | Err(StorageError::Corrupt { .. }) => Err(file.report_corruption(0)),
+            Ok(_) => Err(file.report_corruption(0)),
+            Err(error) if error.is_damage() => Err(error),
             Err(error) => return Err(error),
         };
         Ok(Some((Height(height), SnapshotReader { file, offset: Some(offset), index: 0 })))

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::io::Errno;
 
 use crate::disk::{DIRECTORIES, get_directory};
 use crate::error::WithPath;
@@ -125,7 +126,7 @@ impl Volume {
         let temporary_path = format!("{path}.{}{TEMPORARY_SUFFIX}", self.sample_salt());
         let file = self.mutate(path, || self.disk.create_file(&temporary_path))?;
         let file = File { file, path: path.to_owned(), volume: self.clone() };
-        let rename = || self.mutate(path, || self.disk.rename_file(&temporary_path, path));
+        let rename = || self.rename_file(&temporary_path, path);
         if let Err(error) = self.write_parts(&file, parts).and_then(|()| rename()) {
             // If this fails too, the next start removes the file.
             self.remove_file(&temporary_path).ok();
@@ -155,6 +156,11 @@ impl Volume {
 
     pub fn sync_directory(&self, directory: &str) -> Result<(), StorageError> {
         self.mutate(directory, || self.disk.sync_directory(directory))
+    }
+
+    /// Replaces `to`, which is in the same directory. A crash may undo the rename.
+    pub fn rename_file(&self, from: &str, to: &str) -> Result<(), StorageError> {
+        self.mutate(to, || self.disk.rename_file(from, to))
     }
 
     /// Removes a file if it exists. A crash may undo the removal.
@@ -222,6 +228,10 @@ impl File {
         match self.file.read_exact_at(offset, &mut bytes) {
             Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
                 Err(self.report_corruption(offset))
+            }
+            // This is how a disk reports a bad sector, and a file system a wrong checksum.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                Err(StorageError::Unreadable { path: self.path.clone(), offset })
             }
             result => result.with_path(&self.path).map(|()| bytes),
         }

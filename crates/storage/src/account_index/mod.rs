@@ -118,6 +118,8 @@ impl AccountIndex {
                     let last = positions.get(remaining_count - 1);
                     let covered_end = last.map_or(index_end, |last| last + 1).min(end);
                     positions.retain(|position| *position < end);
+                    // Two accounts of one entry may have the same key.
+                    positions.dedup();
                     let entries = self.history.get_entries(&positions)?;
                     let unread_position = positions.get(entries.len()).copied();
                     (entries, unread_position.unwrap_or(covered_end))
@@ -188,7 +190,7 @@ impl AccountIndex {
 
     /// Returns `error` unless it shows that the run is corrupt or missing.
     fn discard_corrupt_run(&self, start: u64, error: StorageError) -> Result<(), StorageError> {
-        if !error.is_not_found() && !matches!(error, StorageError::Corrupt { .. }) {
+        if !error.is_not_found() && !error.is_damage() {
             return Err(error);
         }
         tracing::warn!(%error, "discarding a part of the account index");

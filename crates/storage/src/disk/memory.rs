@@ -1,6 +1,7 @@
 //! A deterministic disk in memory that loses unsynced data in a crash and fails on request.
 //!
-//! An *operation* is a write, truncation, sync, creation, rename or removal. Reads never fail.
+//! An *operation* is a write, truncation, sync, creation, rename or removal. Reads fail only
+//! after [`MemoryDisk::fail_reads_at`].
 //!
 //! A failed file sync behaves as on ext4. The sectors that it did not write stay readable, no later
 //! sync writes them unless they are written again, and a crash loses them.
@@ -44,6 +45,7 @@ struct State {
 struct Content {
     bytes: Vec<u8>,
     synced_length: usize,
+    unreadable_offset: Option<usize>,
     /// The synced content of each sector below `synced_length` that has changed since.
     synced_sectors: BTreeMap<usize, Vec<u8>>,
     /// The durable content of each sector that a failed sync left clean, but did not write.
@@ -177,6 +179,12 @@ impl MemoryDisk {
         state.failing_operations = state.operation_count + operation_count..u64::MAX;
     }
 
+    /// Fails every read of the byte at `offset` of `path`, as a bad sector does, until it is written.
+    pub fn fail_reads_at(&self, path: &str, offset: usize) {
+        let state = &mut *self.0.lock();
+        state.files[state.names[path]].unreadable_offset = Some(offset);
+    }
+
     /// Sets the free space that the disk reports. It does not limit writes.
     pub fn set_available_bytes(&self, available_bytes: u64) {
         self.0.lock().available_bytes = Some(available_bytes);
@@ -297,7 +305,11 @@ impl DiskFile for MemoryFile {
     fn read_exact_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
         let state = self.disk.0.lock();
         let range = offset as usize..offset as usize + bytes.len();
-        let stored = state.files[self.file_id].bytes.get(range);
+        let content = &state.files[self.file_id];
+        if content.unreadable_offset.is_some_and(|offset| range.contains(&offset)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        let stored = content.bytes.get(range);
         bytes.copy_from_slice(stored.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
@@ -306,6 +318,7 @@ impl DiskFile for MemoryFile {
         let content = &mut self.disk.begin_operation()?.files[self.file_id];
         let range = offset as usize..offset as usize + bytes.len();
         content.save_sectors(range.clone());
+        content.unreadable_offset.take_if(|offset| range.contains(offset));
         content.bytes.resize(content.bytes.len().max(range.end), 0);
         content.bytes[range].copy_from_slice(bytes);
         Ok(())

@@ -12,6 +12,7 @@
 mod comparison;
 mod index;
 mod page;
+mod prefix;
 mod reader;
 mod scrubber;
 mod segment;
@@ -172,6 +173,12 @@ impl History {
 
     pub fn sync(&self) -> Result<(), StorageError> {
         self.lock_writer()?.sync()
+    }
+
+    /// Like [`History::sync`], and also stores the last segment's index, so that damage to its present
+    /// entries costs one group. Call it before a snapshot, after which no start replays them.
+    pub fn sync_with_index(&self) -> Result<(), StorageError> {
+        self.lock_writer()?.sync_with_index()
     }
 
     /// Stops serving and backfilling the entries below `position`, and removes their segments.

@@ -132,7 +132,7 @@ impl<'a> Reader<'a> {
         result: Result<T, StorageError>,
     ) -> Result<T, ReadError> {
         Ok(result.inspect_err(|error| {
-            if error.is_not_found() || matches!(error, StorageError::Corrupt { .. }) {
+            if error.is_not_found() || error.is_damage() {
                 self.damage = Some(Damage::Segment(segment.summary.positions.start));
             }
         })?)

@@ -12,6 +12,7 @@ use handoff_types::merkle::{Frontier, hash_leaf};
 use handoff_types::{Hash, LogEntry, TransactionId, decode, encode_into};
 
 use super::index::IndexFile;
+use super::prefix::PrefixIndex;
 use crate::StorageError;
 use crate::frame::{FRAME_OVERHEAD, Format, append_frame, get_frame_length, parse_frame};
 use crate::volume::{File, Volume, format_path};
@@ -133,19 +134,34 @@ impl Segment {
     }
 
     /// Rebuilds the index from the entries, and truncates the file at the first invalid one or at
-    /// position `end`.
+    /// position `end`. It skips the entries that `prefix` covers, if that belongs to this file.
     ///
     /// It writes the valid entries again, because a failed sync may have left them only in the page
     /// cache, where the next sync would skip them.
-    pub fn scan(volume: &Volume, start: u64, end: u64) -> Result<Self, StorageError> {
+    pub fn scan(
+        volume: &Volume,
+        start: u64,
+        end: u64,
+        prefix: Option<PrefixIndex>,
+    ) -> Result<Self, StorageError> {
         const READ_BYTES: u64 = 1 << 20;
         let file = volume.open_file(&get_entries_path(start))?;
-        let (frontier, header_length): (Frontier, _) = file.read_header(Format::Entries)?;
-        if frontier.get_size() != start {
-            return Err(file.report_corruption(0));
-        }
-        let mut segment = Self::new(volume, file.clone(), header_length as u32, frontier);
         let file_length = file.get_length()?;
+        let prefix = prefix.filter(|PrefixIndex { summary, .. }| {
+            summary.positions.start == start
+                && summary.positions.end <= end
+                && u64::from(summary.file_length) <= file_length
+        });
+        let mut segment = match prefix {
+            Some(prefix) => prefix.into_segment(volume, file.clone()),
+            None => {
+                let (frontier, header_length): (Frontier, _) = file.read_header(Format::Entries)?;
+                if frontier.get_size() != start {
+                    return Err(file.report_corruption(0));
+                }
+                Self::new(volume, file.clone(), header_length as u32, frontier)
+            }
+        };
         loop {
             let offset = u64::from(segment.summary.file_length);
             let bytes = file.read_bytes(offset, (file_length - offset).min(READ_BYTES) as usize)?;
@@ -298,6 +314,7 @@ impl Segment {
         let bytes = match file.read_bytes(range.start.into(), range.len()) {
             // A scan of the last segment would shorten the log under its writer.
             Err(StorageError::Corrupt { .. }) if self.open.is_some() => return Ok(None),
+            Err(StorageError::Unreadable { .. }) => return Ok(None),
             result => result?,
         };
         let positions = self.summary.get_group_positions(position);

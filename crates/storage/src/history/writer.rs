@@ -10,6 +10,7 @@ use handoff_types::merkle::Frontier;
 use parking_lot::{MutexGuard, RwLock};
 
 use super::index::{INDEX_EXTENSION, IndexFile, encode_index, get_index_path};
+use super::prefix::{PREFIX_PATH, PrefixIndex};
 use super::reader::{Damage, Reader, State};
 use super::segment::{
     DIRECTORY, ENTRIES_EXTENSION, Record, Segment, Summary, get_entries_path, get_id_key,
@@ -34,8 +35,8 @@ pub struct Writer<'a> {
 /// Maps the absence or the corruption of a file that can be recomputed to `None`.
 fn ignore_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
     match result {
-        Err(StorageError::Corrupt { path, offset }) => {
-            tracing::warn!(path, offset, "a history file is corrupt");
+        Err(error) if error.is_damage() => {
+            tracing::warn!(%error, "a history file is corrupt");
             Ok(None)
         }
         Err(error) if error.is_not_found() => Ok(None),
@@ -165,7 +166,13 @@ impl Writer<'_> {
     /// Reopens the segment at `start` with its intact entries below `end`.
     fn scan_positions(&mut self, Range { start, end }: Range<u64>) -> Result<(), StorageError> {
         self.remove_index(start)?;
-        let Some(segment) = ignore_damage(Segment::scan(self.volume, start, end))? else {
+        let prefix = ignore_damage(self.volume.read_value(PREFIX_PATH, Format::Prefix))?;
+        let result = Segment::scan(self.volume, start, end, prefix.flatten());
+        if let Err(StorageError::Unreadable { path, .. }) = &result {
+            // The read error may be temporary, and the file may be the last copy of its entries.
+            self.volume.rename_file(path, &format!("{path}.unreadable"))?;
+        }
+        let Some(segment) = ignore_damage(result)? else {
             return self.remove_segment(start);
         };
         self.publish_segment(start, Some(segment));
@@ -441,6 +448,19 @@ impl Writer<'_> {
         files.iter().try_for_each(|file| file.sync())
     }
 
+    pub fn sync_with_index(&mut self) -> Result<(), StorageError> {
+        self.sync()?;
+        let prefix =
+            self.state.read().segments.values().next_back().and_then(PrefixIndex::from_segment);
+        let volume = self.volume.isolate_failures();
+        if let Some(prefix) = prefix
+            && let Err(error) = volume.write_value(PREFIX_PATH, Format::Prefix, &prefix)
+        {
+            tracing::warn!(%error, "cannot write the index of the last history segment");
+        }
+        Ok(())
+    }
+
     /// Durably removes the entries from position `size` on.
     pub fn truncate_log(&mut self, size: u64) -> Result<(), StorageError> {
         if self.state.read().floor > size {
@@ -454,8 +474,10 @@ impl Writer<'_> {
                 self.scan_positions(start..size)?
             }
         }
-        self.volume.sync_directory(DIRECTORY)?;
-        self.reopen_last_segment()
+        self.reopen_last_segment()?;
+        // The stored prefix may cover removed entries.
+        self.volume.remove_file_durably(PREFIX_PATH)?;
+        self.sync_with_index()
     }
 
     fn write_floor(&mut self, floor: u64) -> Result<(), StorageError> {

@@ -105,12 +105,12 @@ fn build_account_index(storage: &Storage) -> AccountIndex {
 #[test]
 fn a_discarded_suffix_is_replaced_everywhere_despite_a_crash_at_any_operation() {
     let original = create_disk();
-    Log::new(500).build_history(&original);
+    Log::new(500).build_history(&original).sync_with_index().unwrap();
     build_account_index(&open_storage(&original));
     assert_conflict(build_fork(499).append_to(&open_storage(&original).history, 499..500));
     for size in [0, 130, 499] {
         let fork = build_fork(size);
-        for seed in 0..60 {
+        for seed in 0.. {
             let disk = original.deep_copy();
             let storage = open_storage(&disk);
             disk.fail_after(seed);
@@ -126,6 +126,9 @@ fn a_discarded_suffix_is_replaced_everywhere_despite_a_crash_at_any_operation() 
             fork.assert_served(&storage.history, [0, size, 499].into_iter(), LOG_SIZE);
             let page = build_account_index(&storage).read_page(&OTHER_SENDER, 0..500, 9);
             assert_eq!(page.unwrap().entries, fork.entries[size..=size], "seed {seed}");
+            if result.is_ok() {
+                break;
+            }
         }
     }
 }

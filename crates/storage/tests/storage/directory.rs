@@ -186,3 +186,15 @@ fn a_directory_without_its_journal_stays_bound_to_its_genesis() {
     }
     bind_genesis(own_hash).unwrap();
 }
+
+#[test]
+fn an_unreadable_blob_or_snapshot_counts_as_damaged() {
+    let (disk, key) = (MemoryDisk::new(), Hash([4; 32]));
+    let storage = open_storage(&disk);
+    storage.blobs.put(key, b"transcript").unwrap();
+    storage.snapshots.write(Height(1), [[7; 20]]).unwrap();
+    disk.fail_reads_at(&format!("blobs/{key}"), 0);
+    disk.fail_reads_at(&list_paths(&disk, ".snapshot")[0], 0);
+    assert_eq!(storage.blobs.get(key).unwrap(), None);
+    assert!(read_snapshot(&storage).unwrap_err().is_damage());
+}

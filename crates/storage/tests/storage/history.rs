@@ -387,3 +387,37 @@ fn the_scrubber_finds_damage_in_the_open_segment() {
     Scrubber::new(history.clone()).run_step().unwrap();
     assert_eq!(list_gap_ranges(&history), [(0, 64)]);
 }
+
+#[test]
+fn damage_in_the_open_segment_before_a_snapshot_costs_one_group_at_a_start() {
+    let (log, disk) = (Log::new(500), MemoryDisk::new());
+    let history = Log::new(400).build_history(&disk);
+    history.sync_with_index().unwrap();
+    log.append_to(&history, 400..450).unwrap();
+    disk.edit_file(&list_paths(&disk, ".entries")[0], |bytes| bytes[1000] ^= 1);
+    let history = open_storage(&disk).history;
+    assert_eq!(history.get_size(), 450);
+    log.append_to(&history, 400..500).unwrap();
+    Scrubber::new(history.clone()).run_step().unwrap();
+    assert_eq!(list_gap_ranges(&history), [(0, 64)]);
+    fill_gaps(&history, &log.build_history(&MemoryDisk::new())).unwrap();
+    log.assert_served(&history, 0..500, 500);
+}
+
+#[test]
+fn an_unreadable_sector_is_repaired_like_corruption_and_deletes_no_entries_file() {
+    let (log, peer, original, sealed_path, _) = build_sealed_history();
+    let open_path = list_paths(&original, ".entries").pop().unwrap();
+    let index_path = sealed_path.replace(".entries", ".index");
+    for (path, offset) in [(&sealed_path, 30_000), (&index_path, 0), (&open_path, 1000)] {
+        let disk = original.deep_copy();
+        disk.fail_reads_at(path, offset);
+        let history = open_storage(&disk).history;
+        history.skip_to(&log.frontiers[2000]).unwrap();
+        Scrubber::new(history.clone()).run_step().unwrap();
+        assert_eq!(list_gap_ranges(&history).is_empty(), *path == index_path);
+        assert_eq!(list_paths(&disk, ".unreadable").is_empty(), *path != open_path);
+        fill_gaps(&history, &peer).unwrap();
+        log.assert_served(&history, (0..2000).step_by(31), 2000);
+    }
+}

@@ -382,3 +382,12 @@ fn a_journal_without_any_segment_starts_again_without_a_safety_record() {
     }
     (0..2).for_each(|_| assert!(try_open(&disk).unwrap().1.safety.is_none()));
 }
+
+#[test]
+fn an_unreadable_tail_is_not_removed_as_a_torn_write() {
+    let (disk, mut length) = (build_journal(1 << 20, 5), 0);
+    let path = list_paths(&disk, ".segment").remove(0);
+    disk.edit_file(&path, |bytes| length = bytes.len());
+    disk.fail_reads_at(&path, length - 1);
+    assert!(matches!(try_open(&disk), Err(StorageError::Unreadable { .. })));
+}
