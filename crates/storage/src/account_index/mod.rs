@@ -210,3 +210,31 @@ impl AccountIndex {
         self.volume.remove_file(&get_run_path(start))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use handoff_types::{Action, ChainId, Epoch, Nonce, Outcome, Transaction, TransactionBody};
+
+    use super::{AccountId, AccountIndex, Arc, LogEntry, Position, Storage, Tail, compute_key};
+    use crate::MemoryDisk;
+
+    #[test]
+    fn an_entry_whose_accounts_have_one_key_is_listed_once() {
+        let (sender, action) = (AccountId::default(), Action::Leave {});
+        let body = TransactionBody { sender, nonce: Nonce(0), expires_at_ms: 1, action };
+        let id = body.compute_id(&ChainId([1; 32]));
+        let entry = LogEntry {
+            position: Position(0),
+            epoch: Epoch(0),
+            timestamp_ms: 0,
+            transaction: Transaction { body, signature: Default::default() },
+            outcome: Outcome::Transferred,
+        };
+        let storage = Storage::open(Arc::new(MemoryDisk::new())).unwrap().0;
+        let leaf_hash = entry.compute_leaf_hash();
+        storage.history.append(&[entry], &[id], &[leaf_hash]).unwrap();
+        let index = AccountIndex::open(&storage, 8).unwrap();
+        *index.tail.write() = Tail { positions: 0..1, records: vec![(compute_key(&sender), 0); 2] };
+        assert_eq!(index.read_page(&sender, 0..1, 9).unwrap().entries.len(), 1);
+    }
+}

@@ -3,7 +3,6 @@
 //! One [`Writer`] exists at a time. It holds the state's write lock only to publish what it has
 //! already written.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use handoff_types::merkle::Frontier;
@@ -16,7 +15,7 @@ use super::segment::{
     DIRECTORY, ENTRIES_EXTENSION, Record, Segment, Summary, get_entries_path, get_id_key,
 };
 use crate::frame::Format;
-use crate::volume::Volume;
+use crate::volume::{File, Volume};
 use crate::{ReadError, StorageError};
 
 /// Lists the starts of the segments with damaged groups, which a start verifies again.
@@ -413,7 +412,7 @@ impl Writer<'_> {
         let covered = first..first + records.len() as u64;
         let damaged: Vec<_> =
             self.state.read().damaged_groups.range(covered).map(|(start, _)| *start).collect();
-        let (mut files, mut restored) = (BTreeMap::new(), Vec::new());
+        let (mut writes, mut restored) = (Vec::<(File, u64, Vec<u8>)>::new(), Vec::new());
         for position in damaged {
             let state = self.state.read();
             let Some(segment) = state.find_segment(position) else { continue };
@@ -429,11 +428,22 @@ impl Writer<'_> {
             };
             self.buffer.clear();
             records.iter().for_each(|record| record.append_to(&mut self.buffer));
-            file.write_bytes(range.start.into(), &self.buffer)?;
-            files.insert(start, file);
+            // Adjacent groups share a write, since a partial write of an unreadable page fails.
+            match writes.last_mut() {
+                Some((previous_file, offset, bytes))
+                    if previous_file.get_path() == file.get_path()
+                        && *offset + bytes.len() as u64 == u64::from(range.start) =>
+                {
+                    bytes.extend_from_slice(&self.buffer);
+                }
+                _ => writes.push((file, range.start.into(), self.buffer.clone())),
+            }
             restored.push(position);
         }
-        files.values().try_for_each(|file| file.sync())?;
+        for (file, offset, bytes) in &writes {
+            file.write_bytes(*offset, bytes)?;
+        }
+        writes.iter().try_for_each(|(file, ..)| file.sync())?;
         let previous_starts = self.list_damaged_segments();
         restored.iter().for_each(|position| _ = self.state.write().damaged_groups.remove(position));
         self.store_damage(&previous_starts);
@@ -491,7 +501,11 @@ impl Writer<'_> {
         if floor > self.state.read().floor {
             // Otherwise a crash could leave the floor above the size.
             self.sync()?;
-            self.write_floor(floor)?;
+            // The removal comes first, because a full disk has no space for the new floor. A crash in
+            // between leaves a gap.
+            self.state.write().floor = floor;
+            self.remove_pruned()?;
+            return self.write_floor(floor);
         }
         self.remove_pruned()
     }

@@ -27,6 +27,7 @@ const BLOCK_TAG: u8 = 0;
 const SYNCED_MARKER: u8 = 0xfe;
 /// Also proves that the next segment was durable.
 const SEALED_MARKER: u8 = 0xff;
+const MARKER_BYTES: usize = FRAME_OVERHEAD + 1;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Header {
@@ -262,7 +263,7 @@ impl SegmentReader {
     fn has_marker_after(&self, offset: u32) -> Result<bool, StorageError> {
         let length = self.file.get_length()? - u64::from(offset);
         let tail = self.file.read_bytes(offset.into(), length as usize)?;
-        let mut candidates = tail.windows(FRAME_OVERHEAD + 1).zip(offset..=u32::MAX);
+        let mut candidates = tail.windows(MARKER_BYTES).zip(offset..=u32::MAX);
         Ok(candidates
             .any(|(bytes, offset)| parse_frame(bytes, self.header.get_seed(offset)).is_some()))
     }
@@ -315,7 +316,13 @@ pub fn recover_segments(
         buffer.append_body(|bytes| bytes.extend_from_slice(body));
     }
     // A segment of an older version counts as full, so that it receives no new record.
-    let full_length = if version < VERSION { 0 } else { volume.sample_segment_bytes() };
+    // Any other does not, so that a node can open a full disk and prune it.
+    let full_length = match version < VERSION {
+        true => 0,
+        false => {
+            volume.sample_segment_bytes().max(u64::from(scan.length) + MARKER_BYTES as u64 + 1)
+        }
+    };
     let mut writer = SegmentWriter {
         file,
         buffer,
