@@ -177,6 +177,7 @@ impl Mesh {
     pub(crate) fn update_table(&self, change: impl FnOnce(&mut Table)) {
         let mut table = self.table.lock();
         change(&mut table);
+        self.follow_seed_rotations(&mut table);
         let by_identity = HashMap::with_capacity(table.slots.len());
         let mut routes = Routes { by_identity, peers: Vec::new() };
         let mut quotas = std::mem::take(&mut table.quotas);
@@ -236,6 +237,20 @@ impl Mesh {
         let (table, keyring) = (self.table.lock(), self.keyring.load());
         let mut listed = table.listed_addresses.iter().filter(|(_, listed)| *listed == address);
         listed.any(|(key, _)| keyring.has_identity(key) || self.find_connection(key).is_some())
+    }
+
+    /// A connection survives a key rotation, so no dial reveals the seed's new identity.
+    fn follow_seed_rotations(&self, table: &mut Table) {
+        for identity in table.seed_identities.values_mut() {
+            let Some(connection) = self.find_connection(identity) else { continue };
+            let peer = connection.get_peer();
+            if !peer.get_identities().contains(identity) {
+                *identity = peer.get_identity();
+            }
+        }
+        if **self.seed_identities.load() != table.seed_identities {
+            self.seed_identities.store(Arc::new(table.seed_identities.clone()));
+        }
     }
 
     pub(crate) fn set_seed_identity(&self, address: &str, identity: PublicKey) {

@@ -470,3 +470,14 @@ fn a_duplicate_process_loses_only_the_key_that_it_shares() {
     wait_until(|| peer.network.is_connected(&derive_identity(3)));
     peer.assert_delivery(&original);
 }
+
+#[test]
+fn a_seed_keeps_its_address_after_a_key_rotation() {
+    let seed = start_node(1, |settings| settings.max_observers = 1);
+    let address = seed.get_entry().1;
+    let node = start_node(2, |settings| settings.seeds = vec![address.clone()]);
+    wait_until(|| node.network.is_connected(&seed.identity));
+    wait_until(|| node.network.find_seed(&address) == Some(seed.identity));
+    seed.network.set_keyring(Keyring::from_seeds(&[[3; 32]]));
+    wait_until(|| node.network.find_seed(&address) == Some(derive_identity(3)));
+}
