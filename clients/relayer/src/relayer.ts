@@ -36,8 +36,6 @@ import {
 } from "./log.js";
 import type { Sender } from "./sender.js";
 
-const EMPTY_CALL: ContractCall = { functionName: "verifyHandoffs", args: [[]] };
-
 export interface RelayerOptions {
   genesis: TrustedState;
   nodes: NodeClient[];
@@ -110,7 +108,7 @@ export class Relayer {
   ): Promise<{ latestEpoch: number; renewalTimeMs: number }> {
     const [{ chainId, latestEpoch, trustedAtMs, trustingPeriodMs }, errorName] = await Promise.all([
       view.readState(),
-      view.findRevert(EMPTY_CALL),
+      view.findRevert({ functionName: "verifyHandoffs", args: [[]] }),
     ]);
     const { chain_id } = this.options.genesis;
     const expiryMs = trustedAtMs + trustingPeriodMs;
@@ -186,7 +184,7 @@ async function buildBlockTrigger(view: ContractView): Promise<ContractCall | und
     view.rpc.getBlock({ blockTag: "pending" }),
   ]);
   const idleTimeMs = 1000 * Number(pending.timestamp - newest.timestamp);
-  return idleTimeMs > MAX_CLOCK_DRIFT_MS / 2 ? EMPTY_CALL : undefined;
+  return idleTimeMs > MAX_CLOCK_DRIFT_MS / 2 ? { functionName: "progress", args: [] } : undefined;
 }
 
 function areMessagesDifferent(first: SignedMessage, second: SignedMessage | undefined): boolean {
