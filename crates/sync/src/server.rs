@@ -178,6 +178,17 @@ impl Server {
         Ok(page.filter(is_requested).map(Response::LogPage))
     }
 
+    /// Damaged blocks count as absent, since this node has executed them and other peers have them.
+    fn read_blocks(&self, from: Height) -> Result<Option<CommittedBlocks>, StorageError> {
+        match self.storage.journal.read_committed(from, BLOCK_PAGE_BYTES) {
+            Err(error) if error.is_damage() => {
+                tracing::error!(%error, "this node cannot restart until it has pruned a damaged segment");
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
     fn build_catch_up(&self, request: &CatchUpRequest) -> Result<Option<Response>, StorageError> {
         let signed = self.retention.get_signed();
         // A later epoch at a lower height shows the peer that it is on another history.
@@ -186,8 +197,7 @@ impl Server {
         });
         if request.accepts_blocks
             && signed.is_none_or(|(_, snapshot)| !is_far_behind(request, snapshot))
-            && let Some(page) =
-                self.storage.journal.read_committed(request.height.next(), BLOCK_PAGE_BYTES)?
+            && let Some(page) = self.read_blocks(request.height.next())?
         {
             return Ok(Some(Response::Blocks(Box::new(page))));
         }

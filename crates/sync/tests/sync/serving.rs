@@ -94,3 +94,19 @@ fn wire_format_is_unchanged() {
     let expected = [2, 0, 2, 0, 0, 0, 0, 0, 0, 0, 1, 3, 0, 0, 0, 0, 0, 0, 0, 4, 5, 0, 0, 0];
     assert_eq!(Message::Request { id: 2, request }.to_bytes(), expected);
 }
+
+#[test]
+fn a_request_for_a_damaged_block_gets_a_snapshot_offer() {
+    let mut cluster = Cluster::new(1, 10);
+    cluster.commit_transfers(40);
+    cluster.publish_blocks();
+    let disk = &cluster.nodes[0].disk;
+    let path = disk.list_paths().into_iter().find(|path| path.ends_with(".segment")).unwrap();
+    disk.edit_file(&path, |bytes| bytes[1000] ^= 1);
+    let (height, epoch) = (Height(0), Epoch(0));
+    let request =
+        Request::CatchUp(CatchUpRequest { height, log_size: 0, epoch, accepts_blocks: true });
+    let (sender, bytes) = (cluster.identities[1], Message::Request { id: 1, request }.to_bytes());
+    let response = deliver_bytes(&mut cluster, sender, &bytes);
+    assert!(matches!(response, Some(Message::Response { response: Response::Offer(_), .. })));
+}
