@@ -5,8 +5,9 @@ use std::sync::Arc;
 use handoff_chain::{Application, Chain, ExecutedBlock, SnapshotError};
 use handoff_dkg::Participant;
 use handoff_storage::{JournalRecord, Storage, StorageError};
+use handoff_sync::Archives;
 use handoff_types::{
-    AccountId, Amount, Genesis, Randomness, SafetyRecord, SignedCheckpoint, decode,
+    AccountId, Amount, Genesis, Position, Randomness, SafetyRecord, SignedCheckpoint, decode,
 };
 
 use crate::archive::Archive;
@@ -68,6 +69,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
             ledger
         }
     };
+    prune_without_archives(&storage, ledger.get_log_size(), &setup.options)?;
     archive.skip_to_state(ledger.take_snapshot())?;
     tracing::info!(height = %ledger.get_head().height, "loaded the snapshot or genesis");
     replay_journal(&storage, &mut ledger, |executed| {
@@ -145,6 +147,20 @@ fn detect_rollback(record: Option<&SafetyRecord>, options: &Options) -> bool {
         );
     }
     is_rolled_back
+}
+
+/// Prunes the log before the replay writes to it, if that needs no confirmation. This frees a full disk.
+fn prune_without_archives(
+    storage: &Storage,
+    snapshot_log_size: u64,
+    options: &Options,
+) -> Result<(), StorageError> {
+    match (options.retained_log_entries, &options.archives) {
+        (Some(retained_count), Archives::Listed(addresses)) if addresses.is_empty() => {
+            storage.history.prune_below(Position(snapshot_log_size.saturating_sub(retained_count)))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A damaged snapshot counts as absent: the node then catches up from its peers.

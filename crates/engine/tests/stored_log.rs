@@ -74,12 +74,20 @@ fn build_disk(chain: &TestChain, block_count: usize) -> MemoryDisk {
 }
 
 fn start_engine(chain: &TestChain, disk: &MemoryDisk) -> Result<Engine, EngineError> {
+    start_configured_engine(chain, disk, Options::default())
+}
+
+fn start_configured_engine(
+    chain: &TestChain,
+    disk: &MemoryDisk,
+    options: Options,
+) -> Result<Engine, EngineError> {
     open_engine::<Ledger>(Setup {
         disk: Arc::new(disk.clone()),
         genesis: &chain.genesis,
         load_balances: &|| Ok(chain.balances.clone()),
         keyring: Keyring::from_iter([derive_keys(9)]),
-        options: Options::default(),
+        options,
         randomness: Randomness::from_seed(1),
     })
 }
@@ -156,19 +164,38 @@ fn only_a_certified_page_with_another_parent_stops_the_node() {
     assert_stopped(deliver_page(certify_last_block(&fork, 3)), &chain, &disk);
 }
 
+/// Starts a node, and lets it write a snapshot of the head of `chain`.
+fn write_snapshot(chain: &TestChain, disk: &MemoryDisk) -> Storage {
+    let Engine { mut actors, storage } = start_engine(chain, disk).unwrap();
+    let checkpoint = chain.sign_checkpoint(chain.ledger.compute_checkpoint());
+    let signed = SignedSnapshot { snapshot: chain.ledger.take_snapshot(), checkpoint };
+    let host = &mut RecordingHost::default();
+    actors.snapshots.handle_input(SnapshotsInput::Persist(Box::new(signed)), host).unwrap();
+    actors.snapshots.poll(host).unwrap();
+    storage
+}
+
 #[test]
 fn the_first_snapshot_after_a_restart_prunes_the_journal() {
     let disk = build_disk(&build_chain(&[1; 40]), 40);
     for (height, expected) in [(20, [true, true]), (40, [false, true])] {
         let chain = build_chain(&vec![1; height]);
-        let Engine { mut actors, storage } = start_engine(&chain, &disk).unwrap();
-        let checkpoint = chain.sign_checkpoint(chain.ledger.compute_checkpoint());
-        let signed = SignedSnapshot { snapshot: chain.ledger.take_snapshot(), checkpoint };
-        let host = &mut RecordingHost::default();
-        actors.snapshots.handle_input(SnapshotsInput::Persist(Box::new(signed)), host).unwrap();
-        actors.snapshots.poll(host).unwrap();
+        let storage = write_snapshot(&chain, &disk);
         let has_block =
             |height| storage.journal.read_committed(Height(height), 0).unwrap().is_some();
         assert_eq!([1, 20].map(has_block), expected);
+    }
+}
+
+#[test]
+fn a_start_prunes_the_log_only_if_no_archive_has_to_confirm_it() {
+    let chain = build_chain(&[1; 40]);
+    let disk = build_disk(&chain, 40);
+    write_snapshot(&chain, &disk);
+    for (addresses, expected) in [(vec!["archive.invalid:1".to_owned()], 0), (Vec::new(), 30)] {
+        let archives = handoff_sync::Archives::Listed(addresses);
+        let options = Options { retained_log_entries: Some(10), archives, ..Options::default() };
+        let history = start_configured_engine(&chain, &disk, options).unwrap().storage.history;
+        assert_eq!(history.get_first_retained(), Position(expected));
     }
 }
