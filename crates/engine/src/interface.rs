@@ -38,6 +38,8 @@ pub enum RecoveryState {
 #[derive(Clone, Debug)]
 pub struct ReplicaStatus {
     pub view: Arc<EpochState>,
+    /// The members that a freeze at `head` would select.
+    pub pending_members: Arc<[MemberIdentity]>,
     /// The parameters of the current epoch.
     pub parameters: handoff_types::Parameters,
     pub head: ChainHead,
@@ -57,6 +59,32 @@ pub struct ReplicaStatus {
     pub timeout_count: u64,
     /// The takeovers by a standby that have committed since the start.
     pub takeover_count: u64,
+}
+
+impl ReplicaStatus {
+    /// Yields the members of the current set, and then those of the frozen set.
+    pub fn iter_live_members(&self) -> impl Iterator<Item = MemberIdentity> {
+        let sets = [self.view.get_validators()].into_iter().chain(self.view.get_next_validators());
+        sets.flat_map(|set| set.get_members()).map(MemberIdentity::from)
+    }
+
+    /// Yields the members of the current, the frozen and the pending set, in that order.
+    pub fn iter_members(&self) -> impl Iterator<Item = MemberIdentity> {
+        self.iter_live_members().chain(self.pending_members.iter().copied())
+    }
+}
+
+/// How one set names a validator. Either field may differ in the next set.
+#[derive(Clone, Copy, Debug)]
+pub struct MemberIdentity {
+    pub account: AccountId,
+    pub identity_key: PublicKey,
+}
+
+impl From<&handoff_types::Validator> for MemberIdentity {
+    fn from(member: &handoff_types::Validator) -> Self {
+        Self { account: member.account, identity_key: member.keys.identity_key }
+    }
 }
 
 /// What the actors tell the runner.

@@ -28,7 +28,7 @@ pub use inputs::{
 };
 pub use interface::{
     Actor, Actors, BoxedActor, Engine, EngineError, Host, MIN_CPU_BOUND_VALIDATOR_COUNT,
-    Notification, Options, RecoveryState, ReplicaStatus, Setup,
+    MemberIdentity, Notification, Options, RecoveryState, ReplicaStatus, Setup,
 };
 pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, hash_proposal};
 pub use open::{open_engine, read_chain};

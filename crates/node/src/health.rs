@@ -3,14 +3,15 @@
 //! The replica knows only whether it commits. Readiness also requires usable keys and a disk that
 //! makes progress, and the replica's own report counts only while it is recent.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use handoff_engine::ReplicaStatus;
+use handoff_engine::{MemberIdentity, ReplicaStatus};
 use handoff_network::DuplicateProcess;
-use handoff_storage::StorageError;
-use handoff_types::{AccountId, ClockFault, PublicKey, Transport, Validator};
+use handoff_storage::{StorageError, ValidatorRecord};
+use handoff_types::{AccountId, ClockFault, PublicKey, Transport};
 
 use crate::NodeHandle;
 use crate::diagnosis::DiagnosisMonitor;
@@ -48,62 +49,67 @@ pub enum HealthFault {
 pub struct Findings {
     pub key_file_error: Option<String>,
     /// The validator whose keys this node has or had, until it leaves or runs elsewhere.
-    pub account: Option<AccountId>,
+    pub validator: Option<ValidatorRecord>,
     pub stalled_component: Option<&'static str>,
 }
 
+fn is_recorded_validator(member: &MemberIdentity, record: &ValidatorRecord) -> bool {
+    member.account == record.account || record.identity_keys.contains(&member.identity_key)
+}
+
+/// Describes the validator whose entry in some set satisfies `is_match`.
+fn build_validator_record(
+    replica: &ReplicaStatus,
+    is_match: impl Fn(&MemberIdentity) -> bool,
+) -> Option<ValidatorRecord> {
+    let accounts: Vec<_> =
+        replica.iter_members().filter(is_match).map(|member| member.account).collect();
+    let members = replica.iter_members().filter(|member| accounts.contains(&member.account));
+    let keys: BTreeSet<_> = members.map(|member| member.identity_key).collect();
+    Some(ValidatorRecord { account: *accounts.last()?, identity_keys: keys.into_iter().collect() })
+}
+
 impl Node {
-    fn has_identity(&self, member: &Validator) -> bool {
-        self.latest.identities.borrow().contains(&member.keys.identity_key)
+    fn has_identity(&self, member: &MemberIdentity) -> bool {
+        self.latest.identities.borrow().contains(&member.identity_key)
     }
 
-    fn is_running_elsewhere(&self, member: &Validator) -> bool {
-        !self.has_identity(member) && self.network.is_connected(&member.keys.identity_key)
-    }
-
-    /// Lists the members of the current, the next and the pending set that satisfy `is_match`.
-    fn list_members(
-        &self,
-        replica: &ReplicaStatus,
-        is_match: impl Fn(&Validator) -> bool,
-    ) -> Vec<Validator> {
-        let (state, snapshot) = (&replica.view, self.get_snapshot());
-        let sets = [state.get_validators()].into_iter().chain(state.get_next_validators());
-        let members =
-            sets.flat_map(|set| set.get_members()).chain(snapshot.list_pending_validators());
-        members.filter(|member| is_match(member)).cloned().collect()
+    fn is_running_elsewhere(&self, member: &MemberIdentity) -> bool {
+        !self.has_identity(member) && self.network.is_connected(&member.identity_key)
     }
 
     /// Whether a current, frozen or pending set names this node, or the validator that it ran.
     pub(crate) fn is_in_any_set(&self, replica: &ReplicaStatus) -> bool {
-        let account = self.latest.findings.borrow().account;
-        let is_own = |member: &Validator| {
-            self.has_identity(member)
-                || (Some(member.account) == account && !self.is_running_elsewhere(member))
+        let record = self.latest.findings.borrow().validator.clone();
+        let is_own = |member: MemberIdentity| {
+            let is_recorded = record.iter().any(|record| is_recorded_validator(&member, record));
+            self.has_identity(&member) || (is_recorded && !self.is_running_elsewhere(&member))
         };
-        replica.own_index.is_some() || !self.list_members(replica, is_own).is_empty()
+        replica.own_index.is_some() || replica.iter_members().any(is_own)
     }
 
     /// A validator of the current set is not at fault if its next keys are on another machine.
-    fn find_missing_key(&self, replica: &ReplicaStatus, account: AccountId) -> Option<HealthFault> {
-        let state = &replica.view;
-        let mut sets = [state.get_validators()].into_iter().chain(state.get_next_validators());
-        let member = sets.find_map(|set| Some(&set[set.find_account(&account)?]))?;
-        let is_missing = !self.has_identity(member) && !self.is_running_elsewhere(member);
-        is_missing
-            .then_some(HealthFault::MissingKey { account, identity_key: member.keys.identity_key })
+    fn find_missing_key(
+        &self,
+        replica: &ReplicaStatus,
+        record: &ValidatorRecord,
+    ) -> Option<HealthFault> {
+        let member @ MemberIdentity { account, identity_key } =
+            replica.iter_live_members().find(|member| is_recorded_validator(member, record))?;
+        let is_missing = !self.has_identity(&member) && !self.is_running_elsewhere(&member);
+        is_missing.then_some(HealthFault::MissingKey { account, identity_key })
     }
 
     /// Returns why this node is not ready, whatever `replica.is_current` says.
     pub(crate) fn find_health_fault(&self, replica: &ReplicaStatus) -> Option<HealthFault> {
-        let Findings { key_file_error, account, stalled_component } =
+        let Findings { key_file_error, validator, stalled_component } =
             self.latest.findings.borrow().clone();
         let has_invalid_shares = self.latest.dkg_status.borrow().has_valid_shares == Some(false);
         let duplicate = self.network.find_duplicate_process().filter(|other| other.has_priority);
         (duplicate.map(HealthFault::DuplicateProcess))
             .or(key_file_error.map(HealthFault::KeyFile))
             .or_else(|| self.signer.as_ref()?.get_status().fault.map(HealthFault::Signer))
-            .or_else(|| self.find_missing_key(replica, account?))
+            .or_else(|| self.find_missing_key(replica, &validator?))
             .or(has_invalid_shares.then_some(HealthFault::InvalidShares))
             .or(stalled_component.map(HealthFault::Stalled))
     }
@@ -145,8 +151,8 @@ pub(crate) struct HealthMonitor {
 
 impl HealthMonitor {
     pub(crate) fn new(node: NodeHandle, data_directory: PathBuf) -> Result<Self, StorageError> {
-        let account = node.storage.read_validator_account()?;
-        node.latest.findings.send_modify(|findings| findings.account = account);
+        let record = node.storage.read_validator_record()?;
+        node.latest.findings.send_modify(|findings| findings.validator = record);
         Ok(Self {
             node,
             diagnosis: DiagnosisMonitor::new(data_directory),
@@ -213,21 +219,26 @@ impl HealthMonitor {
         }
     }
 
-    /// Stores the account, so that a node that restarts without its keys knows what it lacks.
+    /// Stores the validator, so that a node that restarts without its keys knows what it lacks.
     fn track_account(&self, replica: &ReplicaStatus) {
         let node = &self.node;
-        let previous = node.latest.findings.borrow().account;
-        let account = match replica.own_index {
-            Some(index) => Some(replica.view.get_validators()[index].account),
-            None => match node.list_members(replica, |member| node.has_identity(member)).first() {
-                Some(member) => Some(member.account),
-                // Only the present state shows that the validator has left or moved.
-                None => previous.filter(|_| !replica.is_current || node.is_in_any_set(replica)),
-            },
+        let previous = node.latest.findings.borrow().validator.clone();
+        let own_account =
+            replica.own_index.map(|index| replica.view.get_validators()[index].account);
+        let is_own = |member: &MemberIdentity| {
+            Some(member.account) == own_account || node.has_identity(member)
         };
-        if account != previous {
-            node.latest.findings.send_modify(|findings| findings.account = account);
-            if let Err(error) = node.storage.write_validator_account(account) {
+        let record = build_validator_record(replica, is_own).or_else(|| match &previous {
+            // Only the present state shows that the validator has changed, left or moved.
+            Some(previous) if replica.is_current => {
+                build_validator_record(replica, |member| is_recorded_validator(member, previous))
+                    .filter(|_| node.is_in_any_set(replica))
+            }
+            _ => previous.clone(),
+        });
+        if record != previous {
+            node.latest.findings.send_modify(|findings| findings.validator.clone_from(&record));
+            if let Err(error) = node.storage.write_validator_record(record.as_ref()) {
                 tracing::warn!(%error, "cannot record which validator this node runs");
             }
         }

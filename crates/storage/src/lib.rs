@@ -19,11 +19,12 @@ mod inspection;
 mod journal;
 mod recovery;
 mod snapshots;
+mod validator;
 mod volume;
 
 use std::sync::Arc;
 
-use handoff_types::{AccountId, Hash, PublicKey, SafetyRecord};
+use handoff_types::{Hash, PublicKey, SafetyRecord};
 
 pub use account_index::{AccountIndex, AccountPage, DEFAULT_RUN_LENGTH};
 pub use blobs::Blobs;
@@ -35,6 +36,7 @@ pub use inspection::{check_stored_genesis, has_journal_file, has_snapshot_file};
 pub use journal::{Journal, JournalRecord, Recovered, SPLIT_PAGE_BYTES};
 pub use recovery::RecoveryMetadata;
 pub use snapshots::{SnapshotReader, Snapshots};
+pub use validator::ValidatorRecord;
 
 use frame::Format;
 use volume::Volume;
@@ -42,7 +44,6 @@ use volume::Volume;
 const GENESIS_PATH: &str = "journal/genesis";
 /// This copy binds the history if `journal/` is lost.
 const HISTORY_GENESIS_PATH: &str = "history/genesis";
-const VALIDATOR_PATH: &str = "journal/validator";
 
 /// A cheap handle to one data directory.
 #[derive(Clone)]
@@ -77,19 +78,6 @@ impl Storage {
         let history = History::open(volume.clone())?;
         let (snapshots, blobs) = (Snapshots::new(volume.clone()), Blobs::new(volume.clone()));
         Ok((Self { journal, history, snapshots, blobs, volume }, recovered))
-    }
-
-    /// Returns what [`Storage::write_validator_account`] stored. A corrupt file counts as absent.
-    pub fn read_validator_account(&self) -> Result<Option<AccountId>, StorageError> {
-        match self.volume.read_value(VALIDATOR_PATH, Format::Validator) {
-            Err(error) if error.is_damage() => Ok(None),
-            result => result.map(Option::flatten),
-        }
-    }
-
-    /// Records which validator this node runs. Only diagnostics depend on it.
-    pub fn write_validator_account(&self, account: Option<AccountId>) -> Result<(), StorageError> {
-        self.volume.isolate_failures().write_value(VALIDATOR_PATH, Format::Validator, &account)
     }
 
     /// Records `genesis_hash` on the first call, and refuses any other hash from then on.

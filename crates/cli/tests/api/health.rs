@@ -8,7 +8,7 @@ use handoff_client::NodeClient;
 use handoff_client::api::{ErrorCode, Status};
 use handoff_devnet::{CONFIG_FILE, NodePool};
 use handoff_node::files::{Config, KeyFile, Seed, WriteMode};
-use handoff_types::{Action, Randomness};
+use handoff_types::{Action, Epoch, Parameters, Randomness, Stake};
 
 use crate::cluster::{
     Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, get_error_code, wait_until,
@@ -104,4 +104,52 @@ async fn the_old_node_of_a_validator_that_moved_retires() -> Result<()> {
         target.client.get_status().await.is_ok_and(|it| it.validator == Some(account))
     })
     .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_joiner_stops_being_retired_when_its_join_commits() -> Result<()> {
+    let parameters = Parameters {
+        epoch_duration_ms: LONG_EPOCH_MS,
+        checkpoint_interval_ms: 5000,
+        ..Parameters::default()
+    };
+    let cluster = Cluster::start_with_parameters(parameters).await?;
+    let joiner = cluster.local.acquire_node().await?.context("no node is free")?;
+    let (chain_id, randomness) = (&cluster.local.network.chain_id, &mut Randomness::from_os());
+    let owner_key = KEYS.derive_load_key(0);
+    let keys = KEYS.derive_online_keys(joiner.index).prove_keys(
+        chain_id,
+        &owner_key.get_public_key(),
+        randomness,
+    );
+    wait_for_status(&joiner.client, |status| status.has_retired).await?;
+    let (keys, address) = (Box::new(keys), joiner.peer_address.clone());
+    let action = Action::Join { stake: Stake(1000), keys, address };
+    let join = handoff_client::sign_action(chain_id, &owner_key, action, randomness);
+    cluster.client.submit_transaction(&join).await?;
+    let status =
+        wait_for_status(&joiner.client, |status| status.is_ready && status.log_size == 1).await?;
+    assert!(!status.has_retired && !status.is_disk_removable);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_misses_its_keys_although_the_owner_changed_while_it_was_stopped() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let (local, account) = (&cluster.nodes[0], cluster.nodes[0].node.account);
+    wait_until(async || local.data_directory.join("journal/validator").exists()).await?;
+    local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    let (chain_id, key) = (&cluster.local.network.chain_id, KEYS.derive_load_key(0));
+    let owner = key.get_public_key();
+    commit_action(&cluster, 0, Action::SetOwner { owner }).await?;
+    let action = Action::AcceptOwnership { account };
+    let acceptance =
+        handoff_client::sign_action(chain_id, &key, action, &mut Randomness::from_os());
+    let epoch = Epoch(cluster.client.submit_transaction(&acceptance).await?.epoch.0 + 2);
+    wait_for_status(cluster.get_node(1), |status| status.local_epoch >= epoch).await?;
+
+    let path = Config::read(&local.directory.join(CONFIG_FILE))?.key_file;
+    KeyFile { seeds: vec![Seed::generate()] }.write(&path, WriteMode::Replace)?;
+    local.start_process().await?;
+    assert_unhealthy(&cluster, &format!("{owner}, which is still in the set")).await
 }

@@ -179,6 +179,12 @@ impl Replica {
         host.notify(Notification::ReplicaStatus(ReplicaStatus {
             parameters: self.chain.get_parameters().clone(),
             view: live.state.clone(),
+            pending_members: self
+                .chain
+                .list_pending_validators()
+                .into_iter()
+                .map(Into::into)
+                .collect(),
             head,
             log_size: self.chain.get_log_size(),
             round: live.consensus.core.get_round(),
