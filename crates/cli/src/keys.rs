@@ -193,9 +193,11 @@ impl Command {
             Self::Add(config) => {
                 let config = config.read_key_config()?;
                 let source = &mut config.build_passphrase_source();
-                let file = KeyFile::update(&config.key_file, source, |file| {
-                    file.seeds.push(Seed::generate())
-                })?;
+                // A running node reads the marker when the key file changes.
+                let seed = Seed::generate();
+                let identity = seed.derive_online_keys().public.identity_key;
+                files::record_generated_key(&config.data_directory, identity)?;
+                let file = KeyFile::update(&config.key_file, source, |file| file.seeds.push(seed))?;
                 json!({ "identity_keys": list_identities(&file) })
             }
             Self::Show { owner_key: Some(path), config } => describe_account(

@@ -21,7 +21,7 @@ use crate::{
     VerifiedBatches,
 };
 
-/// The inputs of the replica. A runner creates the first four variants.
+/// The inputs of the replica. A runner creates the first five variants.
 pub enum ReplicaInput {
     Message {
         peer: Peer,
@@ -33,6 +33,8 @@ pub enum ReplicaInput {
     },
     /// The key file changed.
     Keyring(Keyring),
+    /// These keys in the key file were generated for this data directory.
+    GeneratedKeys(Vec<PublicKey>),
     /// A remote signer answered a request for a vote, or the request failed.
     SignerAnswered,
     /// Every record up to the [`JournalInput::Append`] with this `sync_id` is durable.

@@ -168,6 +168,7 @@ pub fn run_application_node<A: Application>(
     launcher.spawn_actor(verifier, &mailboxes.verifier)?;
     let sync_thread = launcher.spawn_actor(sync, &mailboxes.sync)?;
     publish_identities(&node, &keyring);
+    report_generated_keys(config, &keyring, &mailboxes);
     let mut active_keyring = keyring;
     let ((counter_stop, stop_receiver), counter_node) = (std::sync::mpsc::channel(), node.clone());
     let counter_thread = spawn_thread("vote-counter".into(), &failures, move || {
@@ -204,6 +205,7 @@ pub fn run_application_node<A: Application>(
             active_keyring = keyring.clone();
             // The replica drops a lost key before any peer can reach it again.
             mailboxes.replica.push(ReplicaInput::Keyring(keyring.clone()));
+            report_generated_keys(config, &keyring, &mailboxes);
             node.network.set_keyring(keyring);
         });
         tokio::select! {
@@ -248,6 +250,15 @@ fn write_vote_counters(mut file: VoteCounterFile, node: &Node, stop: &Receiver<I
             );
         }
         has_failed = error.is_some();
+    }
+}
+
+fn report_generated_keys(config: &Config, keyring: &Keyring, mailboxes: &Mailboxes) {
+    match crate::files::retain_generated_keys(&config.data_directory, keyring) {
+        Ok(identities) => mailboxes.replica.push(ReplicaInput::GeneratedKeys(identities)),
+        Err(error) => {
+            tracing::error!(%error, "cannot use generated_keys/, so an added key waits for a nonce")
+        }
     }
 }
 

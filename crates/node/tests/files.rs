@@ -110,3 +110,24 @@ fn a_balances_file_that_release_0_3_0_hashed_keeps_its_rows() {
     assert_error(read_proposed_balances(&path), &["line 1", "#N/A"]);
     assert_eq!(read_balances(&create_file("").1).unwrap(), []);
 }
+
+#[test]
+fn a_generated_key_is_marked_until_it_leaves_the_key_file() {
+    use handoff_node::files::{
+        initialize_data_directory, record_generated_key, retain_generated_keys,
+    };
+
+    let (directory, mut file) =
+        (TempDir::new().unwrap(), KeyFile { seeds: vec![Seed::generate()] });
+    initialize_data_directory(directory.path()).unwrap();
+    let old_keyring = file.derive_keyring();
+    file.seeds.push(Seed::generate());
+    let keyring = file.derive_keyring();
+    let identity = keyring.iter_identities().last().unwrap();
+    record_generated_key(directory.path(), identity).unwrap();
+    for (keyring, expected) in
+        [(&keyring, vec![identity]), (&old_keyring, vec![]), (&keyring, vec![])]
+    {
+        assert_eq!(retain_generated_keys(directory.path(), keyring).unwrap(), expected);
+    }
+}

@@ -116,6 +116,17 @@ impl SafetyRules {
         self.keys.len() > known_count
     }
 
+    /// Covers keys that have never signed with another record. A record that covers no key is lost
+    /// or old, and stays so.
+    pub fn cover_generated_keys(&mut self, identities: &[PublicKey]) {
+        let is_intact = self.keys.keys().any(|identity| self.is_covered(identity));
+        for identity in identities {
+            if is_intact && self.keys.contains_key(identity) && !self.is_covered(identity) {
+                self.get_covered_keys_mut().push(*identity);
+            }
+        }
+    }
+
     pub fn get_record(&self) -> &SafetyRecord {
         &self.record
     }
@@ -140,8 +151,7 @@ impl SafetyRules {
 
     /// Call it when the record is known to be old. Keys that have not recovered then need a nonce.
     pub fn report_rollback(&mut self) {
-        let keys = self.keys.clone();
-        self.get_covered_keys_mut().retain(|identity| keys[identity] == Some(ALL_EPOCHS));
+        self.get_covered_keys_mut().clear();
     }
 
     /// Returns the record of the voter's epoch, if the voter may sign in it.

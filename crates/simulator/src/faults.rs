@@ -138,6 +138,7 @@ impl Simulation {
             owner,
             keyring: Keyring(Vec::new()),
             has_unregistered_keys: false,
+            generated_keys: Vec::new(),
             relay: None,
             backup: disk.deep_copy(),
             disk,
@@ -245,6 +246,7 @@ impl Simulation {
         let endpoint = &mut self.network.endpoints[node];
         (endpoint.started_at, endpoint.stopped_at) = (self.now, Duration::MAX);
         ActorId::ALL.into_iter().for_each(|actor_id| self.wake_actor(node, actor_id, self.now));
+        self.report_generated_keys(node);
         Ok(())
     }
 

@@ -28,6 +28,8 @@ pub struct Node {
     pub keyring: Keyring,
     /// Whether no transaction names the newest keys in `keyring` yet.
     pub has_unregistered_keys: bool,
+    /// The keys that rotations generated on this machine.
+    pub generated_keys: Vec<PublicKey>,
     pub disk: MemoryDisk,
     pub backup: MemoryDisk,
     pub options: Options,
@@ -59,19 +61,6 @@ pub struct Node {
 impl Node {
     pub fn is_faulty(&self) -> bool {
         self.signing.is_none() || self.lost_disk_at.is_some()
-    }
-
-    /// Whether the safety record on the disk lacks a key that a rotation added. Like a lost disk, such a
-    /// key signs nothing until the other validators commit a nonce.
-    pub fn has_uncovered_key(&self) -> bool {
-        let find_covered_keys = || {
-            let (_, recovered) = Storage::open(Arc::new(self.disk.deep_copy())).ok()?;
-            recovered.safety?.covered_keys
-        };
-        self.keyring.0.len() > 1
-            && find_covered_keys().is_none_or(|covered_keys| {
-                self.keyring.iter_identities().any(|it| !covered_keys.contains(&it))
-            })
     }
 }
 

@@ -80,6 +80,15 @@ impl Simulation {
             }
         }
         self.nodes[node].has_unregistered_keys = true;
+        self.nodes[node].generated_keys.push(derive_keys(owner, key_count).public.identity_key);
+        self.report_generated_keys(node);
+    }
+
+    pub(crate) fn report_generated_keys(&mut self, node: NodeIndex) {
+        let identities = self.nodes[node].generated_keys.clone();
+        if !identities.is_empty() {
+            self.post_input(node, handoff_engine::ReplicaInput::GeneratedKeys(identities));
+        }
     }
 
     /// Prepares the nodes for `change`, and submits it until it commits.
@@ -127,16 +136,10 @@ impl Simulation {
     }
 
     /// Whether the faulty nodes and `candidates` together hold less than 1/3 of `stakes`.
-    ///
-    /// If there is any such node, the nodes with an uncovered key count too. Otherwise the quorum that
-    /// signs `Ready` can commit their nonces.
     pub(crate) fn is_within_budget(&self, stakes: &Stakes, candidates: &[NodeIndex]) -> bool {
         let is_faulty =
             |node: &NodeIndex| self.nodes[*node].is_faulty() || candidates.contains(node);
-        let has_faulty_node = (0..self.nodes.len()).any(|node| is_faulty(&node));
-        let faulty = (0..self.nodes.len()).filter(|node| {
-            is_faulty(node) || has_faulty_node && self.nodes[*node].has_uncovered_key()
-        });
+        let faulty = (0..self.nodes.len()).filter(is_faulty);
         let accounts: Vec<_> = faulty.map(|node| self.get_account(node)).collect();
         let faulty_stakes = stakes.iter().filter(|(account, _)| accounts.contains(account));
         3 * faulty_stakes.map(|(_, stake)| stake).sum::<u64>() < stakes.values().sum()

@@ -258,6 +258,9 @@ impl Actor for Replica {
             ReplicaInput::Evidence(evidence) => self.receive_evidence(&evidence),
             ReplicaInput::Checkpoint(signed) => self.receive_checkpoint(signed, host),
             ReplicaInput::Keyring(keyring) => self.set_keyring(keyring, host),
+            ReplicaInput::GeneratedKeys(identities) => {
+                self.safety.cover_generated_keys(&identities)
+            }
             // The poll that follows notices a disconnected leader, and releases signed votes.
             ReplicaInput::Disconnected { .. } | ReplicaInput::SignerAnswered => {}
         }

@@ -213,3 +213,27 @@ fn a_node_whose_nonce_committed_in_the_tail_is_not_current_before_its_next_nonce
     assert_eq!(simulation.get_status(node).unwrap().recovery, RecoveryState::Recovered);
     simulation.finish().map(drop)
 }
+
+/// Node 3 rotates its keys while it is down. It then restarts after `fault`, and node 2 loses its disk.
+fn rotate_keys_while_down(fault: Fault) -> Result<Simulation, Violation> {
+    let mut simulation = start_configured_network(Config::new(10, vec![1; 4]))?;
+    simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
+    let id = simulation.change_stake(StakeChange::RotateKeys { node: 3 })?;
+    crate::wait_for_commits(&mut simulation, vec![id])?;
+    wait_for_handoffs(&mut simulation, 2)?;
+    simulation.inject_fault(&[2], Fault::WipeDisk, SECOND)?;
+    simulation.inject_fault(&[3], fault, SECOND).map(|()| simulation)
+}
+
+#[test]
+fn a_rotation_while_down_and_one_lost_disk_do_not_stop_the_chain() -> Outcome {
+    rotate_keys_while_down(Fault::Kill)?.finish().map(drop)
+}
+
+#[test]
+fn a_restored_record_does_not_cover_a_generated_key() -> Outcome {
+    let mut simulation = rotate_keys_while_down(Fault::RollbackDisk { is_declared: true })?;
+    simulation.run_for(60 * SECOND)?;
+    assert_eq!(simulation.get_status(3).unwrap().recovery, RecoveryState::AwaitingNonce);
+    Ok(())
+}

@@ -1,0 +1,47 @@
+//! The markers with which `handoff keys add` states that it generated a key for one data directory.
+//!
+//! Such a key has signed nothing elsewhere, so that directory's safety record covers it. A key that
+//! was copied into the key file has no marker.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use handoff_signer::Keyring;
+use handoff_types::PublicKey;
+
+use super::{FileError, Visibility, WriteMode, write_file};
+
+const DIRECTORY: &str = "generated_keys";
+
+/// Does nothing if no node uses `data_directory`, as on a remote signer's machine.
+pub fn record_generated_key(data_directory: &Path, identity: PublicKey) -> Result<(), FileError> {
+    if !handoff_storage::has_journal_file(data_directory) {
+        return Ok(());
+    }
+    let path = data_directory.join(DIRECTORY).join(identity.to_string());
+    write_file(&path, Visibility::Public, WriteMode::CreateNew, |_| Ok(()))
+}
+
+/// Returns the identities in `keyring` that have a marker. It removes the other markers, because a
+/// key that has left the key file may sign elsewhere.
+pub fn retain_generated_keys(
+    data_directory: &Path,
+    keyring: &Keyring,
+) -> io::Result<Vec<PublicKey>> {
+    let (directory, mut identities) = (data_directory.join(DIRECTORY), Vec::new());
+    let entries = match directory.read_dir() {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(identities),
+        result => result?,
+    };
+    for entry in entries {
+        let path = entry?.path();
+        match keyring.iter_identities().find(|identity| path.ends_with(identity.to_string())) {
+            Some(identity) => identities.push(identity),
+            None => {
+                std::fs::remove_file(path)?;
+                std::fs::File::open(&directory)?.sync_all()?;
+            }
+        }
+    }
+    Ok(identities)
+}
