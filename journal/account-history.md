@@ -74,5 +74,23 @@ A node keeps no earlier states, so it undoes the account's later entries. Unbond
 fee is not stored, so the node refuses wherever the entries do not determine the balance. Logging every balance change would
 remove that limit, at the cost of a second history that a backfill cannot verify against the log.
 
-The table in `docs/exchanges.md` was measured on 32 AMD EPYC cores at a load average of 28 to 149, with recipients of a few entries to a million.
+| Request | 12,000 entries: p50, p99 | 29 million entries: p50 | p99 |
+| --- | --- | --- | --- |
+| `entries`, a page of 100 | 0.3, 4.1 | 0.9 to 1.3 | 2.6 to 7.5 |
+| `entries`, a page of 1,000 | 0.4, 5.2 | 3.6 to 5.3 | **12 to 18** |
+| `proof` with `min_position` | 0.2, 2.0 | 0.5 to 1.0 | 2.7 to 5.5 |
+| `proof` without it, which waits for a commit | 49, 63 | 48 to 50 | 58 to 68 |
+| `balance` up to 100,000 entries back, likewise | 51, 55 | 50 to 52 | 63 to 67 |
+
+A page of 1,000 **misses** the target of 10 ms when its entries are spread over the whole log: that takes 8 to 10 ms of CPU time.
+
+The index takes 24 bytes and 1.3 µs of a low-priority thread for each transfer. Rebuilding it for 29 million entries took
+90 s. A proof is 5 KB of JSON on a small chain and up to 93 KB on this one, which had several million accounts.
+
+```sh
+cargo run --release -p handoff-devnet --example large_node -- target/release/handoff large 4 29000000   # prints URL
+cargo run --release -p handoff-client --example endpoint_benchmark -- URL /v1/accounts
+```
+
+The table is in ms, over loopback with a warm page cache. It was measured on 32 AMD EPYC cores at a load average of 28 to 149, with recipients of a few entries to a million.
 Its pages at 29 million entries are seven runs of a release build, and its other ranges three runs of the optimized `dev` profile.

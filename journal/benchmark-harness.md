@@ -43,6 +43,17 @@ transfers that had expired. The limit had counted requests. It now counts transf
 4,000/s, 602 of 376,000 at 20,000/s). The SDK cancels a request when its hedge wins, and the HTTP/2 server
 closed a connection after 20 such resets. With the limit raised, six runs at 20,000/s had none.
 
+## Several drivers
+
+The machines' clocks need not agree with each other for the check. An upload measures their offset to within half a round
+trip, plus 200 ppm for drift. The real-time order between drivers is checked with that margin, and within each without one.
+
+| Cost, on a 32-core machine with four validators beside the drivers | Measured |
+| --- | --- |
+| A transfer in a batch of 100 | 35 to 43 µs of CPU time, about three quarters of it signing |
+| A transfer in a request of its own | 156 µs |
+| Checking 4.2 million entries | 7.8 s, and 690 MiB in driver 0 |
+
 ## Injecting faults
 
 A TCP proxy between peers cannot tell DKG messages from votes inside TLS, and cannot forge either. So the

@@ -94,3 +94,76 @@ Neither cause is known. The release build of `4f4e9db` then met the target in on
 The checker now accepts a parent for which it has observed a quorum of honest votes. A review found that its first version also counted unobserved
 votes, and that was removed. **With that checker, all of the seeds 3,000,000 to 3,099,999 pass.** An unsent certificate that needs a Byzantine vote would still raise a false alarm.
 `repeated-justification` was not found again in five minutes at that commit, so it left CI. Its scripted test remains.
+
+## The second trace
+
+The rest of this entry is from [an unmerged branch](unmerged-speed-work.md). Its changes for speed are not in the product. The slow leader of the last section
+[is now replaced](slow-leader-keeps-term.md).
+
+All 170 nodes logged at the trace level, with aligned clocks. The lead had never gone back and forth: the report's `leaders` come from polls of
+different nodes, some of which lag. What the trace did show, with one run for each figure unless stated:
+
+| Cause | Change | Effect |
+| --- | --- | --- |
+| A new leader's connections had a receive window of 64 KiB | [A wide window](cold-connections.md) | Blocks had been up to 240 ms late after every change of leader |
+| The leader got every sum of every round | It gets a sample | Its gaps between blocks had a p99 of 27 to 31 ms. Not measured alone |
+| Jitter probably pushed round trips past 15 ms, which divides a region | The limit is a fifth of the round trip to a quorum | With the previous row, the calm p99 under jitter was about 525, after a steady p99 of 1,045 |
+| Europe tied with US west as a preferred location, at a floor 50 ms higher | A second selection | No European leader was seen again. Asia still led after US east had been cut off |
+| A takeover of the tail did not reach an epoch that had begun | Roles follow the tail until the first proposal | 944 to 649 under jitter, on different seeds |
+| The handover for restarted validators had no notice | It has one | Simulated gains were small, and the test also passes without it |
+| An observer's only upstream paused | Two upstreams | Its transfers had taken 400 to 700 ms longer |
+| Overloaded aggregators worked through every round | They skip rounds | In 24 simulated CPU shortages, 6 had a p99 above 2 s before, and none after. Skipping from half an interval on left one |
+| A slow leader's queue | The gateways relay in turn, which halves their packets | No gain was visible on other hosts. It costs about 2 ms by calculation |
+| Aggregators linger for 5 ms | 2.5 ms, not kept | At most 2 ms for each phase, and no better p99 |
+
+With the leader and nine others paused and a leader in US west, a block reached these steps at these median times, in ms:
+
+| | First arrival | Prepare vote | Its sum | Certificate | Commit vote | Its sum | Commit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Asia | 52 | 60 | 69 | 236 | 239 | 248 | 341 |
+| South America | 91 | 98 | 106 | 197 | 200 | 208 | 376 |
+
+South America's floor is 344. Its 32 ms of excess are a dozen steps of 1 to 9 ms: fan-out, two syncs, two sums and two certificates. Forwarding adds
+up to 120, so the p99 is 505 to 525 while nothing else goes wrong, against about 480 under a leader in US east. **The misses are what a slow host adds to
+that**: some leaders queued all regions' transfers for 70 to 190 ms. Not tried: a handover by a slow leader, and leaders from US east alone, which would give a
+minority there most terms. The steady p50 is about 362 under US east and 388 under US west, so 355 needs more than either.
+
+### Takeover against a view change under jitter and loss
+
+`eb77987` ran `reference_stopped_leaders.toml` with seed 9410, once as it is and once naming no standbys. Takeover stays.
+
+| | At the transcript | In the tail | At the epoch's start | Longest gap | Timeouts |
+| --- | --- | --- | --- | --- | --- |
+| Takeover | 568 | 649 | 557 | 79 | 0 |
+| View change | 1,013 | 2,033 | 1,056 | 819 | 6 |
+
+## The final runs
+
+`bbb4d21` alternated with `ac56dab`. Two small fixes of the mempool came later. The jitter rows of [performance](../docs/performance.md) are from `eb77987`.
+The ten minutes without faults were not repeated.
+
+| Seed | 0.4.0: the four handoffs' p99 | Gap | Now | Gap | Worst window |
+| --- | --- | --- | --- | --- | --- |
+| 9511 | 531, 526, 837, 1,091 | 449 | 439, 441, 490, 528 | 63 | 529 |
+| 9512 | 535, 527, 1,292, 1,218 | 597 | 460, 435, 512, 604 | 66 | 604 |
+| 9513, in which the ten largest reached 37% of the stake | 459, 593, 1,466, 8,105 | 5,781 | 431, 438, 482, 8,443 | 6,187 | 8,443 |
+| 9514, with one host lost. The new program's check was cut short | 540, 518, 1,752, 1,073 | 747 | 459, 442, 541, 500 | 138 | 617 |
+| 9514 again | | | 447, 442, 540, 529 | 152 | 642 |
+
+Offered 100,000/s with seeds 9521 to 9523, 0.4.0 committed 39,482, 67,527 and 70,600 a second in 352 to 375 MiB. The present program commits more, in more
+memory. The stall of 4.6 s at 60,000/s (seed 9531) and the timeout with 490 validators (seed 9543) are not diagnosed. A host was lost at about the time of the
+latter, and an earlier run of 490 had a worst p99 of 875 and no timeout. The stopped leaders' gaps of 236 and 279 ms (seed 9541, one host lost) are not diagnosed either.
+
+One run of each program reported violations of P2, of the form "entry 3366000 is at position 3341000". In the new program's, the logs show that the next network had
+started at the same addresses while the driver still read the log, and its empty pages shifted the rest. That of 0.4.0 also ended at its time limit, and was not examined.
+The checker now stops at the first missing page.
+
+Of the seeds 4,000,000 to 4,100,024, three [retained flooded barriers](minority-review.md). After that fix, all of 5,000,000 to 5,099,999 pass at `6264856`.
+
+## A slow leader can keep its term
+
+`slow_leader_is_replaced` failed in 3 of 8 runs on an idle machine. Its leader released a block every 110 ms, and with a window of one block it
+announces about 100, so it was never silent. It lost its term only if a backlog happened to build up, and otherwise cost a p99 of 225 to 511 ms. 0.4.0
+had replaced it by a rule on cumulative lateness, which no longer exists. An injector that counted from the announced gap passed 12 of 12 runs, but an
+independent review found that test weaker, so it was reverted. **The test is unchanged, and still fails intermittently.** Not built: announcing the block
+interval once everything has committed, which would let a standby replace that leader, or restoring the rule.

@@ -66,4 +66,4 @@ Both causes are inferred, and the fixes have not been timed on real processes. W
 same network, so credits are not the limit. It takes 2.5 s to get there, since blocks grow by at most 40% over the last second's rate.
 
 The executor shares the replay index with its readers, because a copy for each block is too large. It holds the write lock only to
-insert ids. All other state is a snapshot for each commit, which makes the next block copy each page that it writes.
+insert ids. [The capacity profile](capacity-profile.md) continues these measurements.

@@ -20,10 +20,19 @@ mounts either the ledger's four routes or `/v1/state/{key}`, so a ledger node's 
 
 ## Timing
 
-`handoff-key-value demo`, `dev` profile, 32 cores at a load average of 280 to 730. `docs/applications.md` has one run each of 1,000
+`handoff-key-value demo`, `dev` profile, 32 cores at a load average of 280 to 730. The table has one run each of 1,000
 and 500,000 keys. The time of a get does not depend on the size. In five runs of 1,000 keys, the batch that follows the kill took
 97, 100, 1,246, 1,246 and 9,547 ms. The slowest run was at the peak of the load, where one get took 2.7 s; it was not diagnosed
 further.
+
+| Step, with 64-byte values | 1,000 keys | 500,000 keys |
+| --- | --- | --- |
+| Put all keys, one batch of 1,000 at a time, with one node down | 0.1 s | 46 s |
+| Start that node, catch up and get a key | 0.2 s | 0.6 s |
+| Get a key | 57 ms | 62 ms |
+| Restart all nodes and get a key | 2.0 s | 4.0 s |
+
+The client waits for each batch, so the first row is not a throughput limit.
 
 ## Open
 

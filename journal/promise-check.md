@@ -228,3 +228,76 @@ the log before its first submission. With that registration added, the same seed
 
 `scripts/test-upgrade.sh` passed at all five points with seed 70431 and the 0.3.0 binary, including the old clients and the old contract.
 It took five attempts to stop in `key_committed`, and two at `switch`.
+
+## Release 0.5.0
+
+The rest of this entry is from [an unmerged branch](unmerged-speed-work.md), which was not released. Its additions to the checker and to the commands are not in the product.
+
+A model that wrote none of the product listed the promises again. P1 to P5 are unchanged. The checker had never run with a fee, a killed signer or
+pruning, and it accepted every `pruned` answer. These promises of the docs now have checks:
+
+| Promise | Check |
+| --- | --- |
+| Every entry pays the fee, and a sender that can pay is not refused | The owners vote for a fee under load. The replay charges it, and compares each `unknown_account` with the sender's balances during the request |
+| P1 to P5 hold while signers fail, and peers name a validator without its signer | `kill_signer`. Full restarts and upgrades kill the signers too |
+| A node keeps its last `retained_log_entries`, and whatever an archive lacks | `RETENTION` and `kill_archive` |
+| The gate and P4 apply to `freeze-now` | `emergency_handoff` removes a killed validator while up to 30% of stake is down |
+| Participation figures from blocks are equal on all nodes, and no proof accuses an honest validator | `PARTICIPATION` |
+
+The checker sets the fee by vote and the retention by editing `config.toml`, as operators do. Options of the devnet would have been simpler, but the
+0.4.0 program lacks them. The inclusion bound, takeover and Byzantine faults remain with the simulator.
+
+### Findings
+
+| Finding | Found by | State |
+| --- | --- | --- |
+| A pruning node that was milliseconds behind answered the permanent error `pruned` for a transaction that another node had just acknowledged | `RETENTION`, 19 times in a run of 7 validators | Fixed: the read barrier comes first |
+| `governance show` listed the voters of a proposal, but not the proposal | Following the runbook | Fixed |
+| `--dry-run` accepted `freeze-now` for a wrong epoch | The same | Fixed, also for a mistyped account |
+| `light-client` takes 15 s for an update while one provider is paused | The same | Kept, since a fast provider could otherwise exclude a distant one from the comparison |
+| Just after a launch or a switch, `wait` can print an outdated list of missing validators beside `is_ready` | The same | Open |
+
+The first new checks had two errors of their own: they took an account that was only read for a funded one, and they rejected `pruned` for an id
+that had not committed yet, which a pruning node cannot rule out.
+
+### Rehearsals
+
+| Commit | Seed | Validators | Transfers/s | Fault kinds | Handoffs | Log entries | Requests | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `6d5550b` | 7301 | 150 | 4,000 | Three planned | 7 | | | **Unfinished** |
+| `d78bc82` | 7302 | 22 | 1,500 | All 13 | 23 | 176,118 | 30,298 | 0 |
+| `03b3b78` | 7303 | 150 | 1,000 | Two | 5 | 46,244 | 20,769 | 0 |
+
+The first shared 32 cores with compilers at a load average of up to 587, and was stopped unchecked after five minutes. Handoffs took up to 47 s and
+the checker's batches of votes about 3 s, but the devnet's own load fell from 300 to under 20 transfers/s and stayed there. The cause was not traced.
+
+Of two more runs with 22 validators, seed 7305 on `809a23b` violated `PARTICIPATION`. After a crash and before its next commit, a node served 21 of an
+ended epoch's 105 blocks with `has_all_blocks`. `032aad8` fixed that.
+
+### Closing runs
+
+Both started 150 validators on tmpfs with 30 remote signers, a fee of 40 and a retention of 100,000 entries, and offered 4,000 transfers/s.
+All 13 fault kinds took effect in each. Other jobs shared the machine at times. The second run followed the last fix.
+
+| Commit | Seed | Epoch | Handoffs | Log entries | Paid entries | Nodes that pruned | Requests | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `9d3040b` | 50817 | 8 s | 32 | 1,358,455 | 1,329,736 | 317 | 75,471 | 0 |
+| `6264856` | 50819 | 6 s | 31 | 114,026 | 85,401 | 68 | 52,372 | 0 |
+
+**In the second run the load collapsed, so it is no evidence for 4,000 transfers/s.** The devnet's client was behind from its first seconds and then met
+two full restarts. For five minutes it got mostly under 250 acknowledgements a second at a median of 30 to 80 s, also after the last fault. The set
+shrank to 107. The checker's own batches had a median of 0.1 to 0.6 s throughout. That suggests the Rust SDK's backlog and retries, as in the first
+rehearsal, but the cause has not been traced.
+
+These ran on `9d3040b`:
+
+| Check | Result |
+| --- | --- |
+| `scripts/test-upgrade.sh` at all five points from 0.3.0, and from 0.4.0 with five signers and a fee; seed 50818 | No violation in ten runs |
+| Each release's contract on anvil, light client and TypeScript SDK, running across the upgrade | All followed, with the new relayer and with that of 0.4.0. No transfer failed |
+| Two-hour epochs, ten validators, 4,000 transfers/s: a killed validator is identified from its record and removed | The new key signed 136 ms after the last vote. The relayer sent the handoff after 2.4 s, and the light client had it after 4.6 s |
+| `cargo run --release -- devnet` in a fresh clone, also on two cores | Transfers committed through six and three handoffs |
+| `cargo test --workspace` in that clone | **Failed** in `slow_leader_is_replaced`, beside the upgrade runs |
+
+In that test, a leader that became slow at a freeze kept the lead for the whole 4 s of the fault. The cause has not been traced.
+A second run, with `--no-fail-fast`, ended with 1088 tests passed and 0 failed, so the failure is intermittent.

@@ -1,0 +1,15 @@
+# One slow disk in the quorum caused endless view changes
+
+**Found by** a model tester. With one of four validators down and syncs of 800 ms on another, commits were 21 s apart.
+
+**Cause.** Timeouts used the median sync time, but a quorum waits for its slowest member. Only the backoff covered that, and each commit reset it. A node also became stale after
+2.5 s without a commit, whatever the sync time.
+
+**Fix.** The sync time is at least the one that more than 1/3 of stake reaches, where disconnected validators count as slower than any. Less than 1/3 of stake, faulty and
+disconnected together, cannot move it. The age at which a node is stale includes it.
+
+**Cost.** After a general shortage in a large set, timeouts can stay extended for up to 10 s, the lifetime of an answer.
+
+**Result.** In the tester's script, the longest time without a commit was 2.5 s.
+
+**Test.** `the_timeouts_adapt_to_one_slow_disk_that_the_quorum_needs` in `crates/simulator/tests/scenarios/leaders.rs`.
