@@ -1,7 +1,6 @@
 //! Deciding what to vote for. A vote is first reserved in the safety record, and signed once that
 //! record is durable and the payloads are verified, so the sync and the verification overlap.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use handoff_signer::{PrepareRequest, Reservation, SafetyRules, Voter};
@@ -18,6 +17,7 @@ pub const MAX_CLOCK_DRIFT_MS: u64 = 2000;
 /// A stopped chain has no vote that would replace a sync delay, so this limits how long an outdated
 /// one extends the timeouts. The backoff covers slower disks.
 const MAX_SYNC_DELAY: Duration = Duration::from_secs(5);
+const WAIT_SAMPLE_COUNT: usize = 8;
 
 /// A validator that has several blocks to vote for signs the newest, and every third one. So
 /// validators that lag by different amounts still sign some blocks in common.
@@ -37,10 +37,12 @@ struct ReservedVote {
 #[derive(Default)]
 pub(crate) struct OwnVotes {
     reserved: Vec<ReservedVote>,
-    /// The shorter of the last two waits for the disk and the signer. One pause does not change it.
+    /// The second longest of `recent_waits`, which one pause does not extend.
     pub sync_delay: Duration,
-    /// The last wait. Votes that began waiting before its end are not measured.
-    last_wait: Range<Duration>,
+    /// How long the last votes waited for the disk and the signer.
+    recent_waits: [Duration; WAIT_SAMPLE_COUNT],
+    /// The end of the last of those waits. Votes that began waiting earlier are not measured.
+    measured_at: Duration,
 }
 
 impl OwnVotes {
@@ -145,11 +147,13 @@ impl OwnVotes {
         self.reserved.retain_mut(|ReservedVote { kind, target, reservation, waiting_since }| {
             let (kind, target) = (*kind, *target);
             if let Some(since) = waiting_since.take_if(|_| safety.is_releasable(reservation))
-                && since >= self.last_wait.end
+                && since >= self.measured_at
             {
-                let previous = std::mem::replace(&mut self.last_wait, since..now);
-                let previous_delay = previous.end.saturating_sub(previous.start);
-                self.sync_delay = now.saturating_sub(since).min(previous_delay).min(MAX_SYNC_DELAY);
+                self.measured_at = now;
+                self.recent_waits.rotate_right(1);
+                self.recent_waits[0] = now.saturating_sub(since).min(MAX_SYNC_DELAY);
+                let mut waits = self.recent_waits;
+                self.sync_delay = *waits.select_nth_unstable(WAIT_SAMPLE_COUNT - 2).1;
             }
             if !core.store.is_new(kind, target.round) {
                 return false;

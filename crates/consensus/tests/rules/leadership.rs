@@ -355,7 +355,8 @@ fn many_small_validators_with_under_a_third_of_the_stake_do_not_move_the_timeout
 #[test]
 fn a_pong_reports_only_a_sync_delay_that_has_repeated() {
     let (mut committee, mut parent) = (Committee::new(), None);
-    let cases = [(25_000, 0), (800, 800), (25_000, 800), (25_000, 5000), (1, 1)];
+    let slow_cases = [(25_000, 0), (800, 800), (25_000, 5000)];
+    let cases = [&slow_cases[..], &[(1, 5000); 5], &[(1, 800), (1, 1)]].concat();
     for ((delay_ms, expected_ms), index) in cases.into_iter().zip(0..) {
         let block = build_block(parent.as_ref(), build_round(1, index));
         committee.deliver_block(&block, None).unwrap();

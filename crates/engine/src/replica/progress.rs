@@ -155,7 +155,8 @@ impl Replica {
     }
 
     pub(super) fn update_sync_status(&mut self, host: &mut dyn Host) {
-        let (max_age, now) = (STALE_AFTER + 2 * self.get_base_timeout(), host.get_time().monotonic);
+        let timeout = self.get_base_timeout() + 2 * self.epochs.current.consensus.get_sync_delay();
+        let (max_age, now) = (STALE_AFTER + 2 * timeout, host.get_time().monotonic);
         // A nonce in the tail recovers only the epoch that is ending, which makes no node current.
         let is_current = super::recovery::has_recovered(&self.epochs.current, &self.safety)
             && self.safety.has_recovered_any_key()

@@ -230,14 +230,15 @@ fn the_chain_continues_after_three_of_four_clocks_were_eight_hours_ahead() -> Ou
 
 #[test]
 fn the_timeouts_adapt_to_one_slow_disk_that_the_quorum_needs() -> Outcome {
-    for (seed, max_delay_ms) in [(1, 600), (2, 1600)] {
+    for (seed, max_delay_ms) in [(1, 600), (2, 1600), (3, 3000)] {
         let mut simulation = start_default_network(seed, vec![1; 4])?;
         let max_delay = Duration::from_millis(max_delay_ms);
         let fault = Fault::SlowActor { actor_id: ActorId::Journal, max_delay };
         simulation.inject_fault(&[1], fault, INDEFINITELY)?;
         simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
         simulation.run_for(30 * SECOND)?;
-        simulation.check_latency(&[0, 2], 60 * SECOND, 6 * max_delay)?;
+        let summary = simulation.check_latency(&[0, 2], 60 * SECOND, 6 * max_delay)?;
+        assert_eq!(summary.refusal_count, 0, "{summary}");
     }
     Ok(())
 }
