@@ -320,7 +320,10 @@ impl SafetyRules {
         let request =
             VoteRequest::Timeout { term, highest: highest.clone(), previous: previous.cloned() };
         self.find_term_proof(voter, &request)?;
-        self.abandon_term(voter.epoch, term, highest);
+        // A stopped chain repeats its timeouts, and cannot prune the journal.
+        if term > record.abandoned_term || target.round > record.get_lock_round() {
+            self.abandon_term(voter.epoch, term, highest);
+        }
         let message =
             encode_timeout_message(voter.epoch, &voter.start_block_hash, term, target.round);
         Some(self.reserve_message(voter, message, request))
@@ -385,15 +388,17 @@ impl SafetyRules {
         request: VoteRequest,
     ) -> Reservation {
         assert!(
-            self.is_record_changed || matches!(request, VoteRequest::Complaint { .. }),
-            "a vote or a timeout follows a change of the record"
+            self.is_record_changed
+                || matches!(request, VoteRequest::Complaint { .. } | VoteRequest::Timeout { .. }),
+            "a vote follows a change of the record"
         );
         let remote_vote = match voter.membership.keys.get_consensus_key() {
             ConsensusKeyHolder::Local(_) => None,
             ConsensusKeyHolder::Remote(signer) => Some(signer.request_vote(voter.epoch, request)),
         };
         Reservation {
-            sync_id: self.requested_sync_id + 1,
+            // The latest sync covers an unchanged record, since a recovery always changes it.
+            sync_id: self.requested_sync_id + u64::from(self.is_record_changed),
             voter: voter.clone(),
             message,
             remote_vote,

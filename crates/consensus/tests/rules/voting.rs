@@ -215,3 +215,19 @@ fn the_signer_needs_a_certificate_for_a_vote_two_terms_ahead_or_a_timeout_one_te
         assert_eq!(safety.reserve_timeout(voter, Term(2), &highest, None).is_some(), is_allowed);
     }
 }
+
+#[test]
+fn a_repeated_timeout_needs_no_further_sync() {
+    let mut committee = Committee::new();
+    (0..3).for_each(|sender| committee.deliver_complaint(sender, Term(1)));
+    let is_timeout = |message: &ConsensusMessage| matches!(message, ConsensusMessage::Timeout(_));
+    assert!(committee.run_node().iter().any(is_timeout));
+    committee.now.monotonic += std::time::Duration::from_secs(60);
+    let effects = committee.poll_node();
+    assert!(committee.safety.take_sync_request().is_none());
+    assert!(
+        effects
+            .iter()
+            .any(|effect| matches!(effect, Effect::Send(_, message) if is_timeout(message)))
+    );
+}
