@@ -26,6 +26,7 @@ async fn an_isolated_node_serves_immutable_facts_and_nothing_about_the_present()
     let epoch = status.local_epoch;
     let paths = [
         "/v1/epoch".into(),
+        "/v1/status/epoch".into(),
         format!("/v1/epochs/{epoch}"),
         format!("/v1/epochs/{}", epoch.next()),
         format!("/v1/handoffs?from={}", epoch.next()),

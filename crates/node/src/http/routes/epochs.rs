@@ -135,15 +135,20 @@ impl Api {
     }
 }
 
-/// Returns the epoch of this node's last checkpoint height. It takes no barrier, so it works while
-/// the chain is stopped, and a later epoch may have started.
+/// Returns the current epoch, from behind the read barrier. If that fails, it still answers while more
+/// than a third of the stake reports to this node that the chain has stopped.
 #[utoipa::path(
     get,
     path = "/v1/status/epoch",
-    responses((status = 200, body = EpochInfo, description = "The local epoch."))
+    responses((status = 200, body = EpochInfo, description = "The current epoch."))
 )]
 pub async fn get_local_epoch(State(api): ApiState) -> Result<Response> {
-    let state = api.node.get_snapshot();
+    let state = api.read_present_state().await.or_else(|error| {
+        let (state, replica) = (api.node.get_snapshot(), api.node.get_replica_status());
+        let is_latest_epoch = state.get_view().get_epoch() == replica.view.get_epoch()
+            && api.node.latest.diagnosis.borrow().is_stop_confirmed;
+        if is_latest_epoch { Ok(state) } else { Err(error) }
+    })?;
     let epoch = state.get_view().get_epoch();
     api.encode_epoch(state, epoch, |reader| reader.read_info()).await
 }

@@ -1,5 +1,5 @@
-// Polls the node's API and renders it. Only the upcoming changes need a read barrier, so the rest
-// of the page works while the chain is stopped.
+// Polls the node's API and renders it. No other part of the page waits for a request that takes a
+// read barrier, so the page works while the chain is stopped.
 
 /** @import {Epoch, NextValidators, Participation, Reading, Status, View} from "./api.js" */
 import { fetchReading } from "./api.js";
@@ -25,6 +25,10 @@ let next = {};
 let epochReadings = new Map();
 /** @type {View["records"]} */
 let records = new Map();
+/** @type {Reading<Epoch>} */
+let localEpoch = {};
+/** @type {Promise<void> | undefined} */
+let localEpochRequest;
 
 /** Returns the epoch of the URL's fragment, or else the local one. @param {Status} status */
 const getSelectedEpoch = (status) =>
@@ -71,14 +75,25 @@ function renderPage() {
   renderChanges(view);
 }
 
+/** Returns the previous reading if the request, which then continues, outlasts a poll interval. */
+async function fetchLocalEpoch() {
+  localEpochRequest ??= fetchReading("v1/status/epoch", localEpoch).then((reading) => {
+    localEpoch = reading;
+    localEpochRequest = undefined;
+  });
+  const timeout = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+  await Promise.race([localEpochRequest, timeout]);
+  return localEpoch;
+}
+
 /** Returns a reading of `number`. An ended epoch never changes. @type {(number: number, status: Status) =>
  *   Promise<[number, Reading<Epoch>]>} */
 async function fetchEpoch(number, status) {
   const known = epochReadings.get(number) ?? {};
   if (known.value?.phase === "ended") return [number, known];
   if (number > status.local_epoch) return [number, { error: "it has not started on this node" }];
-  const path = number === status.local_epoch ? "v1/status/epoch" : `v1/epochs/${number}`;
-  const reading = await fetchReading(path, known);
+  const isLocal = number === status.local_epoch;
+  const reading = await (isLocal ? fetchLocalEpoch() : fetchReading(`v1/epochs/${number}`, known));
   // The local epoch may have changed between the two requests.
   return [number, reading.value && reading.value.epoch !== number ? known : reading];
 }
