@@ -34,6 +34,8 @@ async fn bad_input_gets_a_stable_error_that_names_its_cause() -> Result<()> {
         ("GET /v1/receipts/18446744073709551615", empty(), 404, "not_found", "past the end"),
         ("GET /v1/log?limit=0", empty(), 400, "invalid_request", "limit"),
         ("GET /v1/log?form=1", empty(), 400, "invalid_request", "form"),
+        ("GET /v1/epochs/0?log_size=1", empty(), 400, "invalid_request", "log_size"),
+        ("GET /v1/log?from=0&%77ait=true", empty(), 400, "invalid_request", "`wait`"),
         ("GET /v1/status?min_position=5", empty(), 503, "stale", "min_position is 5"),
         ("GET /v1/accounts/abc", empty(), 400, "invalid_request", "64 hex digits"),
         (submit, empty(), 400, "invalid_request", "EOF"),

@@ -33,7 +33,7 @@ pub(super) fn describe_invalid_input(name: &str, cause: impl Display) -> Error {
     Error::new(ErrorCode::InvalidRequest, format!("invalid {name}: {cause}"))
 }
 
-/// The query parameters of all routes. Any other name is an error.
+/// The query parameters of all routes. The router refuses those that a route does not declare.
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Query {

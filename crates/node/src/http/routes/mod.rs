@@ -13,19 +13,22 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Bytes;
+use axum::extract::{MatchedPath, Query, Request, State};
+use axum::middleware::map_request_with_state;
 use axum::routing::get;
 use handoff_api::ApiError;
 use handoff_chain::Snapshot;
 use handoff_ledger::Ledger;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, Paths, Ref, RefOr, ResponseBuilder};
 use utoipa::{OpenApi, PartialSchema, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub(super) use self::transactions::MAX_TRANSACTION_BYTES;
-use super::Api;
+use super::request::describe_invalid_input;
 use super::response::build_json_response;
+use super::{Api, Result};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -54,6 +57,33 @@ fn complete_document(document: &mut utoipa::openapi::OpenApi) {
                 operation.parameters.get_or_insert_default().push(min_position.clone().into());
             }
         }
+    }
+}
+
+/// Refuses a query parameter that the `/v1` route does not declare, and would therefore ignore.
+async fn check_query_names(
+    State(paths): State<Arc<Paths>>,
+    route: MatchedPath,
+    Query(pairs): Query<Vec<(String, String)>>,
+    request: Request,
+) -> Result<Request> {
+    let route = route.as_str();
+    let is_declared = |name: &str| {
+        let item = &paths.paths[route];
+        let operations = item.get.iter().chain(&item.post);
+        let mut parameters = operations.flat_map(|operation| operation.parameters.iter().flatten());
+        parameters.any(|parameter| match parameter {
+            RefOr::T(parameter) => {
+                parameter.parameter_in == ParameterIn::Query && parameter.name == name
+            }
+            RefOr::Ref(_) => false,
+        })
+    };
+    match pairs.iter().find(|(name, _)| route.starts_with("/v1/") && !is_declared(name)) {
+        Some((name, _)) => {
+            Err(describe_invalid_input("query", format!("{route} has no parameter `{name}`")))
+        }
+        None => Ok(request),
     }
 }
 
@@ -98,6 +128,8 @@ pub(super) fn build_router(state: &Snapshot) -> Router<Arc<Api>> {
         .merge(build_application_router(state))
         .split_for_parts();
     complete_document(&mut document);
+    let paths = Arc::new(document.paths.clone());
+    let router = router.route_layer(map_request_with_state(paths, check_query_names));
     let mut document = serde_json::json!(document);
     handoff_api::normalize_openapi_document(&mut document);
     let json = Bytes::from(document.to_string());
