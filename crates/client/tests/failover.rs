@@ -295,6 +295,31 @@ async fn a_large_batch_is_split_and_fails_over() {
 }
 
 #[tokio::test]
+async fn the_batches_of_one_call_share_its_timeout() {
+    let (nodes, client) = start_nodes([Behavior::Hang]).await;
+    let transactions: Vec<_> = (0..3000).map(build_transaction).collect();
+    let results = client.with_timeout(Duration::from_millis(500)).submit_batch(&transactions).await;
+    assert_eq!(results.len(), transactions.len());
+    assert!(results.iter().all(|result| matches!(result, Err(SubmitError::Timeout { .. }))));
+    assert!(nodes[0].get_submission_count() <= 1);
+}
+
+#[tokio::test]
+async fn a_batch_behind_a_backlog_fails_unsent() {
+    let (_nodes, client) = start_nodes([Behavior::Refuse(ErrorCode::Overloaded)]).await;
+    let batch: Vec<_> = (0..1000).map(build_transaction).collect();
+    let backlog = futures_util::future::join_all((0..16).map(|_| client.submit_batch(&batch)));
+    let last_client = client.with_timeout(Duration::from_secs(1));
+    let results = tokio::select! {
+        biased;
+        _ = backlog => panic!("the backlog ended before its timeout"),
+        results = last_client.submit_batch(&batch) => results,
+    };
+    let Err(SubmitError::Unresolved(error)) = &results[0] else { panic!("{:?}", results[0]) };
+    assert!(error.to_string().contains("was not sent"), "{error}");
+}
+
+#[tokio::test]
 async fn a_slow_batch_is_not_repeated_while_its_node_acknowledges_others() {
     let (nodes, client) = start_nodes([Behavior::Commit { latency: Duration::from_secs(4) }]).await;
     let (batch, mut single_count) = ([build_transaction(0)], 0);

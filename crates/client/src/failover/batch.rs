@@ -21,6 +21,9 @@ use crate::node::DEFAULT_TIMEOUT;
 /// The first attempt ends after this long without any acknowledgement from its node. The timeout
 /// doubles each time, in case the chain is that slow.
 const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+/// This many transactions of a batch count as one active submission, so that the active ones fit the
+/// nodes' default queues. The retries of an unlimited backlog would take the nodes' CPU time.
+const TRANSACTIONS_PER_PERMIT: usize = 8;
 
 /// The progress of one transaction of a batch.
 struct Slot<'a> {
@@ -66,17 +69,29 @@ async fn send_attempt(
 }
 
 impl Client {
-    /// Submits any number of transactions, one batch at a time. Returns one result for each.
+    /// Submits any number of transactions, one batch at a time and all within the client's timeout.
+    /// Returns one result for each.
     pub async fn submit_batch(
         &self,
         transactions: &[Transaction],
     ) -> Vec<Result<Commit, SubmitError>> {
         let mut all_results = Vec::with_capacity(transactions.len());
+        let deadline = Instant::now() + self.timeout;
         for batch in transactions.chunks(MAX_BATCH_SIZE) {
+            let permit_count = batch.len().div_ceil(TRANSACTIONS_PER_PERMIT) as u32;
+            let expiries_ms = batch.iter().map(|transaction| transaction.body.expires_at_ms);
+            let permit =
+                self.acquire_permits(permit_count, expiries_ms.fold(0, u64::max), deadline).await;
+            if let Err(error) = permit {
+                all_results.extend(vec![Err(error); batch.len()]);
+                continue;
+            }
             let create_slot =
                 |transaction| Slot { transaction, refusals: Refusals::default(), result: None };
             let mut slots: Vec<_> = batch.iter().map(create_slot).collect();
-            let _ = tokio::time::timeout(self.timeout, self.retry_batch(&mut slots)).await;
+            if Instant::now() < deadline {
+                let _ = tokio::time::timeout_at(deadline, self.retry_batch(&mut slots)).await;
+            }
             all_results.extend(slots.into_iter().map(|Slot { refusals, result, .. }| {
                 let last_error = refusals.get_last_error();
                 result.unwrap_or(Err(SubmitError::Timeout { timeout: self.timeout, last_error }))

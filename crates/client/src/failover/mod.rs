@@ -31,7 +31,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use handoff_api::{ApiError, Commit, ErrorCode};
 use handoff_types::{Randomness, Transaction};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use self::health::Node;
@@ -215,17 +215,8 @@ impl Client {
         transaction: &Transaction,
         observer: impl FnMut(Attempt<'_>),
     ) -> Result<Commit, SubmitError> {
-        // Without this deadline, sustained overload would send each transaction after its expiry.
-        let lifetime_ms = transaction.body.expires_at_ms.saturating_sub(get_unix_time_ms());
-        let queue_timeout = self.timeout.min(Duration::from_millis(lifetime_ms)) / 2;
-        let started_at = Instant::now();
-        let acquisition = timeout_at(started_at + queue_timeout, self.active_submissions.acquire());
-        let Ok(_permit) = acquisition.await else {
-            let message =
-                format!("the transaction was not sent: no node was free for {queue_timeout:?}");
-            let error = ApiError::new(ErrorCode::Overloaded, message);
-            return Err(SubmitError::Unresolved(error.into()));
-        };
+        let deadline = Instant::now() + self.timeout;
+        let _permit = self.acquire_permits(1, transaction.body.expires_at_ms, deadline).await?;
         let mut submission = Submission {
             state: &self.state,
             observer,
@@ -237,12 +228,32 @@ impl Client {
             wake_at: Instant::now(),
         };
         let attempts = Box::pin(submission.run_attempts(encode_json(transaction)));
-        let result = timeout_at(started_at + self.timeout, attempts).await;
+        let result = timeout_at(deadline, attempts).await;
         for request in std::mem::take(&mut submission.in_flight) {
             submission.report_attempt(&request, AttemptResult::Abandoned);
         }
         let last_error = submission.refusals.get_last_error();
         result.unwrap_or(Err(SubmitError::Timeout { timeout: self.timeout, last_error }))
+    }
+
+    /// Waits until a submission that counts as `permit_count` may become active.
+    async fn acquire_permits(
+        &self,
+        permit_count: u32,
+        expires_at_ms: u64,
+        deadline: Instant,
+    ) -> Result<SemaphorePermit<'_>, SubmitError> {
+        // Without this timeout, sustained overload would send each transaction after its expiry.
+        let lifetime = Duration::from_millis(expires_at_ms.saturating_sub(get_unix_time_ms()));
+        let queue_timeout = lifetime.min(deadline - Instant::now()) / 2;
+        let acquisition = self.active_submissions.acquire_many(permit_count);
+        let Ok(Ok(permit)) = tokio::time::timeout(queue_timeout, acquisition).await else {
+            let message =
+                format!("the transaction was not sent: no node was free for {queue_timeout:.0?}");
+            let error = ApiError::new(ErrorCode::Overloaded, message);
+            return Err(SubmitError::Unresolved(error.into()));
+        };
+        Ok(permit)
     }
 }
 
