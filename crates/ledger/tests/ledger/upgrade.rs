@@ -155,3 +155,43 @@ fn an_owner_change_of_release_0_4_0_gives_the_new_owner_the_frozen_member() {
         [0, 8].map(|seed| chain.commit_action(seed, Action::Withdraw { epoch: Epoch(1) }));
     assert_eq!(outcomes, [Outcome::Rejected(Rejection::NotValidator), expect_change(1)]);
 }
+
+/// The code of commit `6d5550b` computed the expected roots from the same workloads.
+#[test]
+fn blocks_of_commit_6d5550b_replay_to_its_state_roots() {
+    let compute_root = |seed| {
+        let (transaction_fee, max_validators) = (Amount(u128::from(seed) % 2), 4 + seed as u16 / 8);
+        let parameters = Parameters { transaction_fee, max_validators, ..build_parameters() };
+        let mut chain =
+            start_legacy_chain(Parameters { has_stake_limits: seed % 4 < 2, ..parameters });
+        if seed % 3 == 0 {
+            run_random_workload(&mut chain, seed + 100);
+        }
+        chain.has_legacy_payloads = false;
+        for (account, voter) in
+            (0..ACCOUNT_COUNT as u64).flat_map(|account| (0..4).map(move |voter| (account, voter)))
+        {
+            let proposal = Proposal::Admit { account: derive_account(account), stake: Stake(120) };
+            let vote =
+                chain.build_transaction(voter, Action::Vote { proposal: Box::new(proposal) });
+            chain.commit_block(vec![vote], None);
+        }
+        run_random_workload(&mut chain, seed);
+        chain.ledger.compute_checkpoint().state_root.to_string()[..16].to_owned()
+    };
+    let expected = [
+        "9a7530588f218a55",
+        "e1d49fe847760388",
+        "9b5b6955a4969b69",
+        "917c7db3c1f30669",
+        "b7a6e8c6ddd8c72f",
+        "6e0d49d8cc5e9565",
+        "393c3ac6cca75549",
+        "4c98ab50939d3a01",
+        "fbfbd66dbf633a58",
+        "dfd8b29f19b5e2dc",
+        "e3eebdad3b0270c2",
+        "e9117b71f732d223",
+    ];
+    assert_eq!((0..12).map(compute_root).collect::<Vec<_>>(), expected);
+}
