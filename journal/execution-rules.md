@@ -55,3 +55,9 @@ erased inactivity, and the old account could register keys that were still in us
 
 `freeze-now` sets a field that the next block's ordinary freeze step reads. Freezing inside the deciding block would have needed a second
 place that freezes, with transactions of one block on both sides of it. The cost is one block interval.
+
+## Revision 4
+
+The rules above are revision 3. Revision 4 corrects them, including the choices on displacement and on free entries, and has its own payload
+flag. `RulesVersion::Current` and `is_current` are gone: an application that used them would have replayed its blocks differently after
+each new version, without any error. The code of `6d5550b` computed the state roots of 12 more random workloads before any edit.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: scripts/test-upgrade.sh HANDOFF_BINARY [SEED [POINT...]]
-# For each POINT, kills a devnet of OLD_RELEASE (0.3.0 by default, or 0.4.0) there under load, starts
+# For each POINT, kills a devnet of OLD_RELEASE (0.3.0 by default, 0.4.0 or 6d5550b) there under load, starts
 # HANDOFF_BINARY on its files, and checks the promises and the old clients. It builds OLD_RELEASE from
 # this repository, unless OLD_BINARY is set.
 # Run checker/run.sh once first: it creates the Python environment.
@@ -20,8 +20,9 @@ old_release=${OLD_RELEASE:-0.3.0}
 case $old_release in
   0.3.0) old_commit=c634743 old_package=handoff ;;
   0.4.0) old_commit=ac56dab old_package=handoff-cli ;;
+  6d5550b) old_commit=6d5550b old_package=handoff-cli ;;
   *)
-    echo "OLD_RELEASE: expected 0.3.0 or 0.4.0, actual $old_release" >&2
+    echo "OLD_RELEASE: expected 0.3.0, 0.4.0 or 6d5550b, actual $old_release" >&2
     exit 2
     ;;
 esac

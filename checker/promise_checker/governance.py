@@ -4,6 +4,8 @@ from .encoding import DEFAULT_EXTENSION, Json
 
 VOTE_LIFETIME_MS = 7 * 24 * 60 * 60 * 1000
 MAX_VOTES_PER_OWNER = 8
+FREE_ENTRY_INTERVAL_MS = 60_000
+MAX_FREE_ENTRY_COUNT = 64
 
 
 class Governance:
@@ -18,6 +20,17 @@ class Governance:
         self.freeze_request_times_ms: dict[int, int] = {}
         # The owner, the proposal and the timestamp of each vote, oldest first.
         self.votes: list[tuple[str, Json, int]] = []
+        # The chain time at which each owner's allowance of free entries is full again.
+        self.refill_times_ms: dict[str, int] = {}
+
+    def consume_allowance(self, entry: Json) -> bool:
+        """Returns whether the sender of `entry` had a free entry left."""
+        sender, timestamp_ms = entry["transaction"]["body"]["sender"], entry["timestamp_ms"]
+        refill_time_ms = max(self.refill_times_ms.get(sender, 0), timestamp_ms) + FREE_ENTRY_INTERVAL_MS
+        if refill_time_ms > timestamp_ms + MAX_FREE_ENTRY_COUNT * FREE_ENTRY_INTERVAL_MS:
+            return False
+        self.refill_times_ms[sender] = refill_time_ms
+        return True
 
     def get_parameters(self, epoch: int) -> Json:
         return self.parameters_by_epoch[max(key for key in self.parameters_by_epoch if key <= epoch)]

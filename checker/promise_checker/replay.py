@@ -5,7 +5,7 @@ released, so the log must be shorter than the unbonding period. The log does not
 show inactivity, so `too_much_unproven_stake` is taken as reported, as is the reason of a rejected vote.
 """
 
-from bisect import bisect_right
+from bisect import bisect_right, insort
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -28,6 +28,7 @@ FULLY_VERIFIED_ENTRY_COUNT = 20_000
 SIGNATURE_SAMPLE_INTERVAL = 97
 LATE_HANDOFF_AGE_MS = 5000
 FEE_ACCOUNT = "00" * 32
+MAX_VALIDATORS = 1024
 
 Outcome = tuple[str, str | None, int | None]
 AccountState = tuple[int, int, list[tuple[int, int]]]
@@ -59,12 +60,16 @@ class Replay:
         self.superseded_at: dict[str, int] = {}
         # The effective epoch of each join that displaced a member, and the stake of that member.
         self.displacements: dict[str, tuple[int, int]] = {}
+        # The members with an accepted change since the latest freeze, and those of them that a join has displaced.
+        self.changed_accounts: set[str] = set()
+        self.departing_accounts: set[str] = set()
         self.start_positions = [0]
         self.freeze_positions: list[int] = []
         self.positions: dict[str, int] = {}
         self.outcomes: list[Outcome] = []
         self.leaf_hashes: list[bytes] = []
-        self.account_states: dict[tuple[int, str], AccountState] = {}
+        # A freeze can change an account without an entry, so one log size may have several states.
+        self.account_states: defaultdict[tuple[int, str], list[AccountState]] = defaultdict(list)
         self.handoff_entry_count = 0
         self.stake_change_count = 0
         self.tree = MerkleTree([])
@@ -125,13 +130,17 @@ class Replay:
         while len(self.freeze_positions) < epoch + is_frozen:
             self.freeze_positions.append(position)
             self.sets.append(self.get_pending_set())
+            if self.departing_accounts:
+                self.remove_members(sorted(self.departing_accounts), len(self.sets), position)
+                self.save_account_states(position)
+            self.changed_accounts.clear()
         while len(self.start_positions) <= epoch:
             self.start_positions.append(position)
 
     def save_account_states(self, log_size: int) -> None:
         for account in self.account_queries.get(log_size, ()):
             state = self.balances[account], self.get_stake(account), list(self.unbondings[account])
-            self.account_states[log_size, account] = state
+            self.account_states[log_size, account].append(state)
 
     def execute_entry(self, entry: Json, position: int, effective_epoch: int) -> None:
         findings, body = self.findings, entry["transaction"]["body"]
@@ -191,7 +200,9 @@ class Replay:
 
     def charge_fee(self, entry: Json) -> bool:
         """Returns whether the sender has paid what `entry` costs."""
-        fee = 0 if self.is_free(entry) else int(self.parameters["transaction_fee"])
+        fee = int(self.parameters["transaction_fee"])
+        if fee and self.is_free(entry) and self.governance.consume_allowance(entry):
+            fee = 0
         is_paid = fee == 0 or self.execute_transfer(entry["transaction"]["body"]["sender"], FEE_ACCOUNT, fee) == SUCCESS
         # Only an entry of release 0.4.0 has a fee of null, and only such an entry may be unpaid.
         if (reported_fee := entry.get("fee", "0")) is not None and (not is_paid or int(reported_fee) != fee):
@@ -209,11 +220,21 @@ class Replay:
         if action["type"] == "accept_ownership":
             self.governance.change_owner(action["account"], effective_epoch, entry["timestamp_ms"])
             self.displacements[sender] = self.displacements.pop(action["account"], (0, 0))
+            if action["account"] in self.departing_accounts:
+                self.departing_accounts ^= {action["account"], sender}
+        if action["type"] == "join":
+            self.governance.admissions.pop(sender, None)
+            if not self.is_in_epoch_set(sender, entry["epoch"]):
+                self.governance.owner_lock_ends_ms.pop(sender, None)
+        self.changed_accounts.add(sender)
         displaced = self.select_displaced(entry)
         self.findings.require_equal("P4", "displaced validator", displaced, entry.get("displaced"))
         if displaced:
             self.displacements[sender] = effective_epoch, self.get_stake(displaced)
-            self.apply_stake_change(displaced, {"type": "leave"}, effective_epoch, entry["position"])
+            if displaced in self.changed_accounts:
+                self.departing_accounts.add(displaced)
+            else:
+                self.remove_members([displaced], effective_epoch, entry["position"])
         self.apply_stake_change(sender, action, effective_epoch, entry["position"])
 
     def execute_decision(self, entry: Json, effective_epoch: int) -> None:
@@ -244,12 +265,24 @@ class Replay:
             self.findings.require("P4", is_active, f"froze epoch {proposal['epoch']}, which is not active")
             self.governance.freeze_request_times_ms[entry["epoch"]] = entry["timestamp_ms"]
         elif proposal["type"] == "remove":
-            for epoch in range(entry["epoch"], effective_epoch + 1):
-                owners = [self.governance.get_owner(epoch, account) for account in proposal["accounts"]]
-                self.remove_members(owners, effective_epoch, entry["position"])
+            owners = [self.find_removed_owner(account, entry["epoch"]) for account in proposal["accounts"]]
+            self.remove_members(owners, effective_epoch, entry["position"])
         else:
             self.governance.change_parameters(effective_epoch, proposal["changes"])
         return effective_epoch
+
+    def find_removed_owner(self, account: str, current_epoch: int) -> str:
+        epochs = (epoch for epoch in (current_epoch, current_epoch + 1) if self.is_member(account, epoch))
+        owners = (self.governance.get_owner(epoch, account) for epoch in epochs)
+        return next((owner for owner in owners if owner in self.pending), account)
+
+    def get_pending_parameters(self) -> Json:
+        return self.governance.get_parameters(len(self.sets))
+
+    def is_set_full(self) -> bool:
+        return len(self.pending.keys() - self.departing_accounts) >= int(
+            self.get_pending_parameters()["max_validators"]
+        )
 
     def remove_members(self, accounts: list[str], effective_epoch: int, position: int) -> None:
         for account in accounts:
@@ -270,14 +303,15 @@ class Replay:
             self.superseded_sets[epoch].append((self.sets[epoch], position))
             self.sets[epoch] = [member for member in self.sets[epoch] if member["account"] not in dropped]
             owners = [self.governance.get_owner(epoch, account) for account in dropped]
-            self.remove_members(owners, epoch + 1, position)
+            self.remove_members(owners, epoch, position)
 
     def select_displaced(self, entry: Json) -> str | None:
         """Returns the member that `entry` displaces, if it is a join into a full set."""
         action = entry["transaction"]["body"]["action"]
-        if action["type"] != "join" or len(self.pending) < self.parameters["max_validators"]:
+        if action["type"] != "join" or not self.is_set_full():
             return None
         owners = {self.governance.get_owner(len(self.sets) - 1, member["account"]) for member in self.sets[-1]}
+        owners -= self.departing_accounts if len(self.pending) < MAX_VALIDATORS else self.changed_accounts
         smallest = min(sorted(owners & self.pending.keys()), key=self.get_stake, default="")
         return smallest if 0 < self.get_stake(smallest) < int(action["stake"]) else None
 
@@ -291,21 +325,23 @@ class Replay:
     def find_rejection(self, entry: Json) -> str | None:
         sender, action = entry["transaction"]["body"]["sender"], entry["transaction"]["body"]["action"]
         reported_reason: str | None = entry.get("reason")
-        has_limits = self.parameters["has_stake_limits"]
+        parameters = self.get_pending_parameters()
+        has_limits = parameters["has_stake_limits"]
         is_join = action["type"] == "join"
         if action["type"] == "accept_ownership":
             is_offered = self.governance.ownership_offers.get(action["account"]) == sender
             return self.find_owner_rejection(entry, action["account"], sender) if is_offered else "no_ownership_offer"
         if is_join == (sender in self.pending):
             return "already_validator" if is_join else "not_validator"
-        if action["type"] == "leave" and len(self.pending) <= self.parameters["min_validators"]:
+        remaining_accounts = self.pending.keys() - self.departing_accounts - {sender}
+        if action["type"] == "leave" and len(remaining_accounts) < parameters["min_validators"]:
             return "too_few_validators"
         entry_epoch, displaced_stake = self.displacements.get(sender, (0, 0))
         is_displacement_pending = entry_epoch >= len(self.sets) and int(action.get("stake", 0)) <= displaced_stake
         if action["type"] == "leave" and is_displacement_pending:
             return "displacement_pending"
         if "stake" in action:
-            if int(action["stake"]) < int(self.parameters["min_stake"]):
+            if int(action["stake"]) < int(parameters["min_stake"]):
                 return "stake_too_low"
             stake, current_set = int(action["stake"]), self.sets[entry["epoch"]]
             min_stake = sum(int(member["stake"]) for member in current_set) // len(current_set) // 100
@@ -314,9 +350,9 @@ class Replay:
             if is_displacement_pending:
                 return "displacement_pending"
             is_approved = stake <= self.governance.admissions.get(sender, 0)
-            if is_join and self.parameters["requires_join_approval"] and not is_approved:
+            if is_join and parameters["requires_join_approval"] and not is_approved:
                 return "join_not_approved"
-            if is_join and len(self.pending) >= self.parameters["max_validators"] and not self.select_displaced(entry):
+            if is_join and self.is_set_full() and not self.select_displaced(entry):
                 return "too_many_validators"
             if int(action["stake"]) - self.get_stake(sender) > self.balances[sender]:
                 return "insufficient_balance"
@@ -335,10 +371,12 @@ class Replay:
             return reported_reason
         return None if verify_key_proofs(self.chain_id, sender, action["keys"]) else "invalid_key_proof"
 
+    def is_in_epoch_set(self, account: str, current_epoch: int) -> bool:
+        epochs = range(max(current_epoch - 1, 0), current_epoch + 2)
+        return any(self.is_member(account, epoch) or self.find_account(account, epoch) for epoch in epochs)
+
     def find_owner_rejection(self, entry: Json, old_owner: str, new_owner: str) -> str | None:
-        epochs = range(max(entry["epoch"] - 1, 0), entry["epoch"] + 2)
-        has_member = any(self.is_member(new_owner, epoch) or self.find_account(new_owner, epoch) for epoch in epochs)
-        if has_member or new_owner in self.pending:
+        if self.is_in_epoch_set(new_owner, entry["epoch"]) or new_owner in self.pending:
             return "owner_in_use"
         is_locked = entry["timestamp_ms"] < self.governance.owner_lock_ends_ms.get(old_owner, 0)
         return "owner_changed_recently" if is_locked else None
@@ -347,14 +385,13 @@ class Replay:
         old_stake = self.get_stake(sender)
         if action["type"] == "leave":
             del self.pending[sender]
-            self.governance.owner_lock_ends_ms.pop(sender, None)
+            self.departing_accounts.discard(sender)
             self.governance.ownership_offers.pop(sender, None)
             self.displacements.pop(sender, None)
         elif action["type"] == "accept_ownership":
             self.pending[sender] = self.pending.pop(action["account"]) | {"account": sender}
             old_stake = self.get_stake(sender)
         else:
-            self.governance.admissions.pop(sender, None)
             fields: Json = {name: action[name] for name in ("stake", "address") if name in action}
             if "keys" in action:
                 fields["keys"] = action["keys"]["keys"]
@@ -363,7 +400,7 @@ class Replay:
         if increase >= 0:
             self.balances[sender] -= increase
         else:
-            self.unbondings[sender].append((-increase, effective_epoch))
+            insort(self.unbondings[sender], (-increase, effective_epoch), key=lambda unbonding: unbonding[1])
         self.stake_change_count += 1
         self.superseded_at[self.pending_hash] = position
         self.pending_hash = compute_set_hash(self.get_pending_set())

@@ -64,7 +64,7 @@ def test_drop_is_valid_only_in_a_late_handoff_before_its_transcript() -> None:
         replay = replay_log(steps, LATE_MS, len(steps))
         assert replay.findings.messages == []
         assert [member["account"] for member in replay.sets[1]] == sorted(ACCOUNTS[:3])
-        assert replay.unbondings[ACCOUNTS[3]] == [(100, 2)]
+        assert replay.unbondings[ACCOUNTS[3]] == [(100, 1)]
         for timestamp_ms, log_size in ((LATE_MS - 1, len(steps)), (LATE_MS, len(steps) - 1)):
             assert "outside a late handoff" in replay_log(steps, timestamp_ms, log_size).findings.messages[0]
 

@@ -1,8 +1,8 @@
 //! Submissions, log entries and accounts.
 
 use handoff_types::{
-    AccountId, Amount, ChainId, Epoch, Height, LogEntry, Outcome, Position, Rejection, Stake,
-    Transaction, TransactionId,
+    AccountId, Amount, ChainId, Epoch, FreeAction, Height, LogEntry, Outcome, Position, Rejection,
+    Stake, Transaction, TransactionId,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
@@ -40,7 +40,8 @@ pub struct Commit {
     /// Present if `outcome` is `rejected`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Rejection>,
-    /// The validator that a join displaced from a full set. It leaves in `effective_epoch`.
+    /// The validator that a join displaced from a full set. It leaves in `effective_epoch`, or one
+    /// epoch later if it has an accepted change for that epoch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub displaced: Option<AccountId>,
     /// Present for a successful vote or retraction.
@@ -162,7 +163,7 @@ pub struct Entry {
     pub timestamp_ms: u64,
     pub transaction: Transaction,
     /// What the sender paid for this entry, also if it was rejected. It is omitted if it is 0, and
-    /// in a receipt, which does not prove it. It is `null` if release 0.4.0 did not record it.
+    /// in a receipt, which does not prove it. It is `null` if the state does not record it.
     #[serde(skip_serializing_if = "is_zero_fee")]
     pub fee: Option<Amount>,
 }
@@ -248,6 +249,9 @@ pub struct AccountInfo {
     pub bonded_stake: Stake,
     /// Oldest first.
     pub unbondings: Vec<Unbonding>,
+    /// The actions for which it has a free entry now. It is omitted if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub free_actions: Vec<FreeAction>,
     pub log_size: u64,
     pub epoch: Epoch,
     pub height: Height,

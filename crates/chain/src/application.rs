@@ -129,8 +129,8 @@ pub enum Refusal {
     #[error("the sender's balance is {balance}, below the transaction fee of {fee}")]
     UnpaidFee { balance: Amount, fee: Amount },
     #[error(
-        "the validator has used all of its free entries, and gets the next one at chain time \
-         {retry_at_ms}"
+        "the sender's balance is below the transaction fee, and its validator gets the next free \
+         entry at chain time {retry_at_ms}"
     )]
     FreeEntryLimit { retry_at_ms: u64 },
 }

@@ -148,7 +148,7 @@ impl Executor<'_> {
         let (first_index, first_position) = (self.ids.len(), Position(self.frontier.get_size()));
         for (id, transaction) in accepted {
             if self.ids[first_index..].contains(&id)
-                || (context.rules_version.is_current()
+                || (context.rules_version >= RulesVersion::Revision3
                     && self.application.check_transaction(context, &transaction.body).is_err())
             {
                 continue;

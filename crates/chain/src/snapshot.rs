@@ -89,7 +89,7 @@ impl Snapshot {
             epoch_state: self.get_view(),
             timestamp_ms: self.get_head().timestamp_ms,
             log_size: self.get_log_size(),
-            rules_version: RulesVersion::Current,
+            rules_version: RulesVersion::default(),
             ended_epochs: &self.ended_epochs,
         }
     }

@@ -33,18 +33,8 @@ pub async fn preview_transaction(
 ) -> Result<()> {
     let account = nodes.query(async |node| node.get_account(&body.sender).await).await?;
     let governance = nodes.query(async |node| node.get_governance().await).await?;
-    let mut offers = governance.ownership_offers.iter();
-    let is_owner = match &body.action {
-        Action::AcceptOwnership { account } => {
-            offers.any(|offer| (offer.account, offer.new_owner) == (*account, body.sender))
-        }
-        // A validator that has left remains a member until its unbonding starts.
-        _ => {
-            account.bonded_stake.0 > 0
-                || account.unbondings.iter().any(|unbonding| unbonding.release_at_ms.is_none())
-        }
-    };
-    let is_free = is_owner && body.action.is_free_for_validators();
+    let is_free =
+        body.action.get_free_action().is_some_and(|action| account.free_actions.contains(&action));
     let fee = if is_free { Amount(0) } else { governance.parameters.transaction_fee };
     let amount = match body.action {
         Action::Transfer { amount, .. } => amount,

@@ -110,7 +110,7 @@ impl Verifier {
         payload: &Payload,
         state: Option<&EpochState>,
     ) -> Result<(), PayloadError> {
-        if payload.is_legacy {
+        if payload.is_legacy() {
             return Err(PayloadError::LegacyRules);
         }
         let actions = payload.transactions.iter().map(|transaction| &transaction.body.action);

@@ -164,9 +164,9 @@ pub fn compute_preference(
     rules_version: RulesVersion,
 ) -> Option<LeaderPreference> {
     let validators = state.get_validators();
-    let landmarks = match rules_version {
-        RulesVersion::Current => Landmarks::for_next_placement(state),
-        _ => Landmarks::for_whole_set(validators),
+    let landmarks = match rules_version >= RulesVersion::Revision3 {
+        true => Landmarks::for_next_placement(state),
+        false => Landmarks::for_whole_set(validators),
     };
     if !matches!(state.phase, Phase::Active) || placement.check_form(state, &landmarks).is_err() {
         return None;
@@ -175,7 +175,7 @@ pub fn compute_preference(
     let compute_score = |index| matrix.compute_score(index).min(matrix.get_max_score(index));
     let scores_ms: Vec<_> = iter_indices(validators).map(compute_score).collect();
     let mut leaders = select_best_scores(validators, &scores_ms);
-    if rules_version.is_current() {
+    if rules_version >= RulesVersion::Revision3 {
         matrix.add_equal_leaders(&mut leaders, &scores_ms);
     }
     Some(LeaderPreference { sequence: placement.sequence + 1, scores_ms, leaders })

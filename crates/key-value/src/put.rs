@@ -16,15 +16,22 @@ pub enum PutError {
     ValueTooLong(usize),
 }
 
-/// Accepts only keys that need no escaping in a URL path.
-pub(crate) fn encode_key(key: &str) -> Result<Key, PutError> {
-    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
-    if !(1..=MAX_KEY_BYTES).contains(&key.len()) || !key.bytes().all(is_allowed) {
-        return Err(PutError::InvalidKey(key.into()));
-    }
+/// Returns `None` if `key` is too long, or if the padding would make it equal to a shorter key.
+pub(crate) fn pad_key(key: &str) -> Option<Key> {
     let mut bytes = Key::default();
-    bytes[..key.len()].copy_from_slice(key.as_bytes());
-    Ok(bytes)
+    bytes.get_mut(..key.len())?.copy_from_slice(key.as_bytes());
+    (!key.ends_with('\0')).then_some(bytes)
+}
+
+/// Accepts only keys that need no escaping in a URL path.
+pub(crate) fn is_valid_key(key: &Key) -> bool {
+    let is_allowed = |byte: &&u8| byte.is_ascii_alphanumeric() || b"-_".contains(byte);
+    let length = key.iter().take_while(is_allowed).count();
+    length > 0 && key[length..].iter().all(|byte| *byte == 0)
+}
+
+pub(crate) fn encode_key(key: &str) -> Result<Key, PutError> {
+    pad_key(key).filter(is_valid_key).ok_or_else(|| PutError::InvalidKey(key.into()))
 }
 
 pub fn encode_put(key: &str, value: &str) -> Result<Action, PutError> {

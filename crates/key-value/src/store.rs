@@ -13,11 +13,11 @@ use handoff_chain::{
 };
 use handoff_types::{
     AccountId, Action, Amount, DecodeError, Genesis, GenesisError, Hash, Outcome, Rejection,
-    TransactionBody, Validator, ValidatorSet, hash_balances,
+    RulesVersion, TransactionBody, Validator, ValidatorSet, hash_balances,
 };
 use parking_lot::RwLock;
 
-use crate::put::{Key, encode_key};
+use crate::put::{Key, is_valid_key, pad_key};
 
 const ROWS_PER_PAGE: usize = 8;
 type Rows = MerkleVector<(Key, String), ROWS_PER_PAGE>;
@@ -127,6 +127,9 @@ impl Application for KeyValueStore {
             Action::Transfer { recipient, reference, .. }
                 if self.membership.writers.contains(&body.sender) =>
             {
+                if context.rules_version >= RulesVersion::Revision4 && !is_valid_key(&recipient.0) {
+                    return Outcome::Rejected(Rejection::NoEffect);
+                }
                 self.put_value(recipient.0, reference.clone());
                 Outcome::Transferred
             }
@@ -143,8 +146,9 @@ impl Application for KeyValueStore {
         self.membership.pending_set.get_members().iter().collect()
     }
 
+    /// It also finds the invalid keys that blocks of earlier releases stored.
     fn query_state(&self, key: &str) -> Option<String> {
-        self.find_row(&encode_key(key).ok()?).map(|(_, value)| value.into())
+        self.find_row(&pad_key(key)?).map(|(_, value)| value.into())
     }
 
     fn take_snapshot(&self) -> Box<dyn Application> {

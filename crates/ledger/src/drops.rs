@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
-use handoff_types::{AccountId, Epoch, Outcome, Phase, Rejection};
+use handoff_types::{AccountId, Epoch, Outcome, Phase, Rejection, RulesVersion};
 
 use crate::Ledger;
 use crate::owners::EpochSet;
@@ -74,27 +74,40 @@ impl Ledger {
         let frozen_set = get_late_set(context, epoch, self.get_withdrawal_time_ms(context))?;
         let (staking, owners) = (&self.staking, self.staking.get_owners());
         let member = owners.find_member(frozen_set, owner).ok_or(Rejection::NotValidator)?;
-        let min_count = context.parameters.min_validators.into();
-        let accounts = self.select_dropped(context, epoch, &[member.account], min_count)?;
+        let parameters = staking.value.governance.get_set_parameters(context, epoch);
+        let pending_parameters = staking.value.governance.get_stake_parameters(context);
+        let min_counts = [parameters.min_validators, pending_parameters.min_validators];
+        let accounts = self.select_dropped(context, epoch, &[member.account], min_counts)?;
         require(!accounts.is_empty(), Rejection::NotValidator)?;
-        if context.rules_version.is_current() {
-            staking.check_pending_change(context, staking.value.pending_set.get(owner), None)?;
+        if context.rules_version >= RulesVersion::Revision3 {
+            match staking.value.pending_set.get(owner) {
+                Some(pending) if context.rules_version >= RulesVersion::Revision4 => {
+                    staking.check_leave(context, pending)?
+                }
+                pending => staking.check_pending_change(context, pending, None)?,
+            }
             let members = (owners.iter_members(frozen_set))
                 .filter(|(_, member)| !self.dropped_accounts.contains(&member.account));
-            staking.check_unproven_stake(context, members, Some((*owner, member)), None)?;
+            staking.check_unproven_stake(
+                context,
+                parameters,
+                members,
+                Some((*owner, member)),
+                None,
+            )?;
         }
         self.drop_members(context, accounts);
         Ok(Outcome::StakeChanged { effective_epoch: epoch })
     }
 
     /// Returns those of `accounts` that are still in the late set of `epoch`. Without them, that
-    /// set and the pending set must keep `min_count` members.
+    /// set must keep `min_frozen_count` members, and the pending set `min_pending_count`.
     pub(crate) fn select_dropped(
         &self,
         context: &ExecutionContext,
         epoch: Epoch,
         accounts: &[AccountId],
-        min_count: usize,
+        [min_frozen_count, min_pending_count]: [u16; 2],
     ) -> Result<Vec<AccountId>, Rejection> {
         let frozen_set = get_late_set(context, epoch, get_late_time_ms(context))?;
         let is_member = |account: &AccountId| {
@@ -104,20 +117,19 @@ impl Ledger {
         let selected: Vec<_> = accounts.iter().copied().filter(is_member).collect();
         let dropped_count = self.dropped_accounts.len() + selected.len();
         let frozen_count = frozen_set.validators.get_members().len() - dropped_count;
-        let (pending_set, owners) = (&self.staking.value.pending_set, self.staking.get_owners());
-        let is_pending = |account: &&AccountId| {
-            pending_set.contains_key(&owners.get_owner(frozen_set, **account))
-        };
-        let pending_count = pending_set.len() - selected.iter().filter(is_pending).count();
-        let has_surplus = frozen_count.min(pending_count) >= min_count;
-        require(selected.is_empty() || has_surplus, Rejection::TooFewValidators)?;
+        if !selected.is_empty() {
+            require(frozen_count >= min_frozen_count.into(), Rejection::TooFewValidators)?;
+            let get_owner = |account: &_| self.staking.get_owners().get_owner(frozen_set, *account);
+            let owners: Vec<_> = selected.iter().map(get_owner).collect();
+            self.staking.check_member_count(&owners, min_pending_count)?;
+        }
         Ok(selected)
     }
 
     /// The epoch machine restarts the DKG after this block's transactions.
     pub(crate) fn drop_members(&mut self, context: &ExecutionContext, accounts: Vec<AccountId>) {
         let frozen_set = EpochSet::get_frozen(context.epoch_state).expect("the handoff is late");
-        if context.rules_version.is_current() && self.dropped_accounts.is_empty() {
+        if context.rules_version >= RulesVersion::Revision3 && self.dropped_accounts.is_empty() {
             let previous = self.get_restart(context).map(|restart| restart.backoff_ms);
             let restart = SessionRestart {
                 epoch: frozen_set.epoch,
@@ -126,8 +138,13 @@ impl Ledger {
             };
             Hashed::make_mut(&mut self.staking.value).extension.session_restart = Some(restart);
         }
+        let effective_epoch = match context.rules_version >= RulesVersion::Revision4 {
+            true => frozen_set.epoch,
+            false => context.epoch_state.get_effective_epoch(),
+        };
         for account in &accounts {
-            self.remove_member(context, self.staking.get_owners().get_owner(frozen_set, *account));
+            let owner = self.staking.get_owners().get_owner(frozen_set, *account);
+            self.remove_member(context, owner, effective_epoch);
         }
         self.dropped_accounts.extend(accounts);
     }

@@ -1,7 +1,8 @@
 //! What each log entry costs.
 //!
-//! While the chain has a fee, every entry is paid for: from its sender's balance, or from a
-//! validator's allowance of free entries. A transaction that can be paid by neither gets no entry.
+//! While the chain has a fee, every entry is paid for: from a validator's allowance of free
+//! entries, or else from its sender's balance. A transaction that can be paid by neither gets no
+//! entry.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -9,8 +10,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed, Refusal};
 use handoff_types::{
-    AccountId, Action, Amount, Epoch, LogEntry, Outcome, Position, PublicKey, Rejection,
-    TransactionBody,
+    AccountId, Amount, Epoch, FreeAction, LogEntry, Outcome, Position, PublicKey, Rejection,
+    RulesVersion, TransactionBody,
 };
 
 use crate::owners::EpochSet;
@@ -23,7 +24,7 @@ pub const FEE_ACCOUNT: AccountId = PublicKey([0; 32]);
 const FREE_ENTRY_INTERVAL_MS: u64 = 60_000;
 const MAX_FREE_ENTRY_COUNT: u64 = 64;
 
-fn is_free_entry(entry: &LogEntry) -> bool {
+fn is_allowance_eligible(entry: &LogEntry) -> bool {
     let is_unauthorized = matches!(
         entry.outcome,
         Outcome::Rejected(Rejection::NotValidator | Rejection::NoOwnershipOffer)
@@ -35,7 +36,8 @@ fn is_free_entry(entry: &LogEntry) -> bool {
 pub struct Fees {
     /// The fee from each epoch on.
     pub history: BTreeMap<Epoch, Amount>,
-    /// The position of the first entry under the current rules, once they have executed a block.
+    /// The position of the first entry after those of release 0.4.0, once later rules have executed
+    /// a block.
     pub first_position: Option<Position>,
     /// The chain time at which each owner's allowance is full again.
     pub refill_times_ms: BTreeMap<AccountId, u64>,
@@ -70,7 +72,16 @@ impl Ledger {
         match self.staking.value.extension.fees.first_position {
             _ if fee.0 == 0 => Some(fee),
             Some(first_position) if entry.position >= first_position => {
-                Some(if is_free_entry(entry) { Amount(0) } else { fee })
+                if !is_allowance_eligible(entry) {
+                    return Some(fee);
+                }
+                let id = entry.transaction.body.compute_id(&context.epoch_state.session.chain_id);
+                let is_paid = self.staking.value.paid_entries.is_paid(entry.timestamp_ms, id)?;
+                (entry.position.0 < context.log_size).then_some(if is_paid {
+                    fee
+                } else {
+                    Amount(0)
+                })
             }
             _ if entry.position.0 < context.log_size => legacy::find_paid_fee(entry, fee),
             _ => None,
@@ -84,23 +95,54 @@ impl Ledger {
         context: &ExecutionContext,
         TransactionBody { sender, action, .. }: &TransactionBody,
     ) -> Result<Option<AccountId>, Rejection> {
-        if !action.is_free_for_validators() {
-            return Ok(None);
-        }
+        let authorize = |action| self.find_allowance_owner(context, sender, action);
+        action.get_free_action().map(authorize).transpose()
+    }
+
+    /// Returns the actions for which the allowance would pay if `sender` sent them now.
+    pub(crate) fn list_free_actions(
+        &self,
+        context: &ExecutionContext,
+        sender: &AccountId,
+    ) -> Vec<FreeAction> {
+        let offers = self.staking.get_owners().offers.keys();
+        let acceptances = offers.map(|account| FreeAction::AcceptOwnership { account: *account });
+        let actions = [FreeAction::Vote, FreeAction::Withdraw, FreeAction::RotateKeys];
+        let is_free = |action: &FreeAction| {
+            let owner = self.find_allowance_owner(context, sender, *action);
+            owner.is_ok_and(|owner| context.timestamp_ms >= self.get_free_entry_time_ms(&owner))
+        };
+        actions.into_iter().chain(acceptances).filter(is_free).collect()
+    }
+
+    fn find_allowance_owner(
+        &self,
+        context: &ExecutionContext,
+        sender: &AccountId,
+        action: FreeAction,
+    ) -> Result<AccountId, Rejection> {
         let (state, owners) = (context.epoch_state, self.staking.get_owners());
         let is_owner = match (action, EpochSet::get_frozen(state)) {
-            (Action::AcceptOwnership { account }, _) => {
-                require(owners.offers.get(account) == Some(sender), Rejection::NoOwnershipOffer)?;
-                return Ok(Some(*account));
+            (FreeAction::AcceptOwnership { account }, _) => {
+                require(owners.offers.get(&account) == Some(sender), Rejection::NoOwnershipOffer)?;
+                let is_own_allowance = context.rules_version >= RulesVersion::Revision4;
+                return Ok(if is_own_allowance { *sender } else { account });
             }
-            (Action::Vote { .. } | Action::RetractVote { .. }, _) => {
+            (FreeAction::Vote, _) => {
                 owners.find_member(EpochSet::get_current(state), sender).is_some()
             }
-            (Action::Withdraw { .. }, Some(frozen_set)) => (owners.find_member(frozen_set, sender))
+            (FreeAction::Withdraw, Some(frozen_set)) => (owners.find_member(frozen_set, sender))
                 .is_some_and(|member| !self.dropped_accounts.contains(&member.account)),
             _ => self.staking.value.pending_set.contains_key(sender),
         };
-        require(is_owner, Rejection::NotValidator).map(|()| Some(*sender))
+        require(is_owner, Rejection::NotValidator).map(|()| *sender)
+    }
+
+    /// Returns the chain time from which the allowance of `owner` has a free entry.
+    fn get_free_entry_time_ms(&self, owner: &AccountId) -> u64 {
+        let refill_time_ms = self.staking.value.extension.fees.refill_times_ms.get(owner);
+        let burst_ms = (MAX_FREE_ENTRY_COUNT - 1) * FREE_ENTRY_INTERVAL_MS;
+        refill_time_ms.map_or(0, |time_ms| time_ms.saturating_sub(burst_ms))
     }
 
     /// Checks that the sender exists, and that its balance or an allowance covers the entry.
@@ -111,10 +153,10 @@ impl Ledger {
     ) -> Result<(), Refusal> {
         let fee = context.parameters.transaction_fee;
         if let Ok(Some(owner)) = self.authorize_free_action(context, body) {
-            let refill_time_ms = self.staking.value.extension.fees.refill_times_ms.get(&owner);
-            let burst_ms = (MAX_FREE_ENTRY_COUNT - 1) * FREE_ENTRY_INTERVAL_MS;
-            let retry_at_ms = refill_time_ms.map_or(0, |time_ms| time_ms.saturating_sub(burst_ms));
-            let is_covered = fee.0 == 0 || context.timestamp_ms >= retry_at_ms;
+            let retry_at_ms = self.get_free_entry_time_ms(&owner);
+            let can_pay = context.rules_version >= RulesVersion::Revision4
+                && self.accounts.get_balance(&body.sender) >= fee;
+            let is_covered = fee.0 == 0 || context.timestamp_ms >= retry_at_ms || can_pay;
             return if is_covered { Ok(()) } else { Err(Refusal::FreeEntryLimit { retry_at_ms }) };
         }
         let balance = match self.accounts.find_account(&body.sender) {
@@ -131,14 +173,24 @@ impl Ledger {
         context: &ExecutionContext,
         body: &TransactionBody,
     ) -> Result<(), Rejection> {
-        if !context.rules_version.is_current() {
+        if context.rules_version < RulesVersion::Revision3 {
             return self.collect_fee(&body.sender, legacy::get_fee(context, body));
         }
         let fee = context.parameters.transaction_fee;
         let authorization = self.authorize_free_action(context, body);
         match authorization {
-            Ok(Some(owner)) if fee.0 > 0 => self.consume_allowance(owner, context.timestamp_ms),
-            _ => self.collect_fee(&body.sender, fee).expect("the payment was checked"),
+            _ if fee.0 == 0 => {}
+            Ok(Some(owner)) if context.timestamp_ms >= self.get_free_entry_time_ms(&owner) => {
+                self.consume_allowance(owner, context.timestamp_ms);
+            }
+            _ => {
+                self.collect_fee(&body.sender, fee).expect("the payment was checked");
+                if matches!(authorization, Ok(Some(_))) {
+                    let id = body.compute_id(&context.epoch_state.session.chain_id);
+                    let value = Hashed::make_mut(&mut self.staking.value);
+                    value.paid_entries.insert_entry(context.timestamp_ms, id);
+                }
+            }
         }
         authorization.map(drop)
     }

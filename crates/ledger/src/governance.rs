@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
 use handoff_types::{
-    AccountId, Epoch, EpochState, Outcome, Parameters, Phase, Proposal, Rejection, Stake, Threshold,
+    AccountId, Epoch, EpochState, Outcome, Parameters, Phase, Proposal, Rejection, RulesVersion,
+    Stake, Threshold,
 };
 
 use crate::Ledger;
@@ -80,6 +81,23 @@ impl Governance {
     fn get_pending_parameters<'a>(&'a self, context: &ExecutionContext<'a>) -> &'a Parameters {
         self.scheduled_parameters.values().next_back().unwrap_or(context.parameters)
     }
+
+    /// Returns the parameters that limit the validator set of `epoch`, which has not started.
+    pub fn get_set_parameters<'a>(
+        &'a self,
+        context: &ExecutionContext<'a>,
+        epoch: Epoch,
+    ) -> &'a Parameters {
+        match self.scheduled_parameters.range(..=epoch).next_back() {
+            Some((_, parameters)) if context.rules_version >= RulesVersion::Revision4 => parameters,
+            _ => context.parameters,
+        }
+    }
+
+    /// Returns the parameters that limit a change of the pending set.
+    pub fn get_stake_parameters<'a>(&'a self, context: &ExecutionContext<'a>) -> &'a Parameters {
+        self.get_set_parameters(context, context.epoch_state.get_effective_epoch())
+    }
 }
 
 impl Ledger {
@@ -132,15 +150,20 @@ impl Ledger {
         Ok(Outcome::VoteRecorded)
     }
 
-    /// Returns the pending validators that `accounts` name in the current, frozen or pending set.
-    fn select_removed(&self, state: &EpochState, accounts: &[AccountId]) -> BTreeSet<AccountId> {
-        let mut selected: BTreeSet<_> = accounts.iter().copied().collect();
-        for set in EpochSet::iter_sets(state).skip(1) {
-            let get_owner = |account: &_| self.staking.get_owners().get_owner(set, *account);
-            selected.extend(accounts.iter().map(get_owner));
-        }
-        selected.retain(|owner| self.staking.value.pending_set.contains_key(owner));
-        selected
+    /// Returns the owners of the pending validators that `accounts` name. An account names one
+    /// validator: the first that it has in the current, the frozen or the pending set.
+    fn select_removed(&self, context: &ExecutionContext, accounts: &[AccountId]) -> Vec<AccountId> {
+        let max_count =
+            if context.rules_version >= RulesVersion::Revision4 { 1 } else { usize::MAX };
+        let selected = accounts.iter().flat_map(|account| {
+            (EpochSet::iter_sets(context.epoch_state).skip(1))
+                .filter(|set| set.validators.find_account(account).is_some())
+                .map(|set| self.staking.get_owners().get_owner(set, *account))
+                .chain([*account])
+                .filter(|owner| self.staking.value.pending_set.contains_key(owner))
+                .take(max_count)
+        });
+        BTreeSet::from_iter(selected).into_iter().collect()
     }
 
     /// Returns what `proposal` would do if it passed now.
@@ -153,20 +176,22 @@ impl Ledger {
         match proposal {
             // `min_validators` must not block this exit, since it changes only at a handoff.
             Proposal::Drop { epoch, accounts } => {
-                let accounts = self.select_dropped(context, *epoch, accounts, 1)?;
+                let accounts = self.select_dropped(context, *epoch, accounts, [1, 1])?;
                 require(!accounts.is_empty(), Rejection::NoEffect)?;
                 Ok(Effect::Drop(accounts))
             }
             Proposal::Remove { accounts } => {
-                let owners = self.select_removed(context.epoch_state, accounts);
+                let owners = self.select_removed(context, accounts);
                 require(!owners.is_empty(), Rejection::NoEffect)?;
-                let remaining_count = pending_set.len() - owners.len();
-                let has_surplus = remaining_count >= context.parameters.min_validators.into();
-                require(has_surplus, Rejection::TooFewValidators)?;
+                let min_count = governance.get_stake_parameters(context).min_validators;
+                self.staking.check_member_count(&owners, min_count)?;
                 Ok(Effect::Remove(owners))
             }
             Proposal::Admit { account, stake } => {
-                require(!pending_set.contains_key(account), Rejection::NoEffect)?;
+                // An admitted account can enter the pending set by a change of owner.
+                let is_revocation =
+                    stake.0 == 0 && context.rules_version >= RulesVersion::Revision4;
+                require(is_revocation || !pending_set.contains_key(account), Rejection::NoEffect)?;
                 let approved_stake = governance.admissions.get(account).copied();
                 require(approved_stake.unwrap_or_default() != *stake, Rejection::NoEffect)?;
                 Ok(Effect::Admit(*account, *stake))
@@ -175,8 +200,10 @@ impl Ledger {
                 let pending = governance.get_pending_parameters(context);
                 let parameters = changes.apply_to(pending);
                 require(parameters != *pending, Rejection::NoEffect)?;
-                let is_valid = match context.rules_version.is_current() {
-                    true => changes.check_changes(pending, pending_set.len()).is_ok(),
+                let is_valid = match context.rules_version >= RulesVersion::Revision3 {
+                    true => [pending_set.len(), self.staking.iter_remaining_members().count()]
+                        .into_iter()
+                        .all(|count| changes.check_changes(pending, count).is_ok()),
                     false => parameters.validate().is_ok(),
                 };
                 require(is_valid, Rejection::InvalidParameters)?;
@@ -205,7 +232,9 @@ impl Ledger {
                 epoch.next()
             }
             Effect::Remove(owners) => {
-                owners.into_iter().for_each(|owner| self.remove_member(context, owner));
+                owners
+                    .into_iter()
+                    .for_each(|owner| self.remove_member(context, owner, effective_epoch));
                 effective_epoch
             }
             Effect::Admit(account, stake) => {
@@ -225,7 +254,7 @@ impl Ledger {
 /// A proposal that has been checked against the current state.
 enum Effect {
     Drop(Vec<AccountId>),
-    Remove(BTreeSet<AccountId>),
+    Remove(Vec<AccountId>),
     Admit(AccountId, Stake),
     SetParameters(Parameters),
     FreezeNow,

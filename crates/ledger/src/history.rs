@@ -23,7 +23,7 @@ pub enum RewindError {
     ReleasedStake,
     #[error("the entry at position {0} does not show how it changed the account's balance")]
     OpaqueEntry(Position),
-    #[error("the fee at position {0} is unknown, because release 0.4.0 did not record it")]
+    #[error("the fee at position {0} is unknown, because the state does not record it")]
     UnknownFee(Position),
     #[error("the account receives the fees, which the log does not record")]
     FeeAccount,

@@ -9,8 +9,8 @@ use handoff_chain::{
 };
 use handoff_types::{
     AccountId, Action, Amount, DecodeError, Epoch, EpochState, Genesis, GenesisError, Hash,
-    LogEntry, Outcome, Parameters, Transaction, TransactionBody, Validator, ValidatorSet,
-    hash_balances,
+    LogEntry, Outcome, Parameters, RulesVersion, Transaction, TransactionBody, Validator,
+    ValidatorSet, hash_balances,
 };
 
 use crate::accounts::{Accounts, Balances};
@@ -74,10 +74,14 @@ impl Application for Ledger {
     }
 
     fn begin_block(&mut self, context: &ExecutionContext) {
-        if context.rules_version.is_current() {
+        if context.rules_version >= RulesVersion::Revision3 {
             self.migrate_state(context);
             self.record_fee(context);
         }
+        if context.rules_version >= RulesVersion::Revision4 {
+            self.staking.clear_former_inactivity(context.epoch_state);
+        }
+        self.remove_departing_members(context);
         self.release_unbonded_stake(context);
     }
 

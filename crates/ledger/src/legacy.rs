@@ -2,6 +2,7 @@
 //! roots, and the migration of their state. None of this may change.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,9 +20,19 @@ use crate::{FEE_ACCOUNT, Ledger};
 /// Each release added fields at the end. The encoding omits trailing fields that have their defaults.
 impl BorshSerialize for StakingValue {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { pending_set, governance, owner_lock_ends_ms, extension } = self;
+        let Self {
+            pending_set,
+            governance,
+            owner_lock_ends_ms,
+            extension,
+            pending_changes,
+            paid_entries,
+        } = self;
         pending_set.serialize(writer)?;
-        if *extension != Default::default() {
+        if *pending_changes != Default::default() || *paid_entries != Default::default() {
+            (governance, owner_lock_ends_ms, extension, pending_changes, paid_entries)
+                .serialize(writer)
+        } else if *extension != Default::default() {
             (governance, owner_lock_ends_ms, extension).serialize(writer)
         } else if !owner_lock_ends_ms.is_empty() {
             (governance, owner_lock_ends_ms).serialize(writer)
@@ -41,6 +52,8 @@ impl BorshDeserialize for StakingValue {
             governance: read_unless_ended(reader)?,
             owner_lock_ends_ms: read_unless_ended(reader)?,
             extension: read_unless_ended(reader)?,
+            pending_changes: read_unless_ended(reader)?,
+            paid_entries: read_unless_ended(reader)?,
         })
     }
 }
@@ -116,6 +129,52 @@ fn migrate_owners(value: &mut StakingValue, state: &EpochState) {
     }
 }
 
+/// Finds the members of `set` that changed both their owner and their identity key. Such a member's
+/// account has left the pending set without unbonding its stake, and its new owner has a lock.
+///
+/// The address, or else the absence of any alternative, identifies the new owner. If neither does,
+/// `FEE_ACCOUNT` becomes the owner, so that no key votes for that member.
+fn migrate_rotated_owners(staking: &mut Staking, state: &EpochState, set: EpochSet) {
+    let (value, owners) = (&staking.value, staking.get_owners());
+    let mut unbonded_stakes = BTreeMap::<_, u128>::new();
+    for release in
+        staking.releases.iter_from(0).filter(|release| release.effective_epoch > set.epoch)
+    {
+        *unbonded_stakes.entry(release.account).or_default() += u128::from(release.stake.0);
+    }
+    let transferred: Vec<_> = (owners.iter_members(set))
+        .filter(|(owner, _)| !value.pending_set.contains_key(owner))
+        .filter(|(owner, member)| unbonded_stakes.get(owner) < Some(&member.stake.0.into()))
+        .map(|(_, member)| member)
+        .collect();
+    let candidates: Vec<_> = (value.owner_lock_ends_ms.keys())
+        .filter(|owner| owners.find_member(set, owner).is_none())
+        .filter_map(|owner| value.pending_set.get(owner))
+        .collect();
+    // If a new owner may have left, the only candidate can be an unrelated joiner.
+    let has_unknown_leaver = unbonded_stakes.keys().any(|account| {
+        set.validators.find_account(account).is_none() && !value.pending_set.contains_key(account)
+    });
+    let find_only_account = |members: &[&Validator], address: &str| {
+        let mut matches = members.iter().filter(|member| member.address == address);
+        matches.next().filter(|_| matches.next().is_none()).map(|member| member.account)
+    };
+    let find_owner = |member: &Validator| match (&transferred[..], &candidates[..]) {
+        ([_], [candidate]) if !has_unknown_leaver => Some(candidate.account),
+        _ => find_only_account(&transferred, &member.address)
+            .and(find_only_account(&candidates, &member.address)),
+    };
+    let changes: Vec<_> =
+        transferred.iter().map(|member| (member.account, find_owner(member))).collect();
+    for (account, owner) in changes {
+        let StakingValue { extension, governance, .. } = Hashed::make_mut(&mut staking.value);
+        extension.owners.changed_owners.insert((set.epoch, account), owner.unwrap_or(FEE_ACCOUNT));
+        if let Some(owner) = owner.filter(|_| set.epoch == state.get_epoch()) {
+            move_value(&mut governance.unreachable_counts, &account, owner);
+        }
+    }
+}
+
 impl Ledger {
     /// Returns the record of the fees, which a state of an earlier release lacks.
     pub(crate) fn get_fees(&self, context: &ExecutionContext) -> Cow<'_, Fees> {
@@ -138,12 +197,17 @@ impl Ledger {
         Cow::Owned(fees)
     }
 
-    /// It runs before each block with the current rules, and changes the state only before the first.
+    /// It runs before each block with later rules, and changes the state only before the first.
     pub(crate) fn migrate_state(&mut self, context: &ExecutionContext) {
         if let Cow::Owned(fees) = self.get_fees(context) {
             let value = Hashed::make_mut(&mut self.staking.value);
             value.extension.fees = fees;
             migrate_owners(value, context.epoch_state);
+            if context.rules_version >= RulesVersion::Revision4 {
+                for set in EpochSet::iter_sets(context.epoch_state) {
+                    migrate_rotated_owners(&mut self.staking, context.epoch_state, set);
+                }
+            }
         }
     }
 }

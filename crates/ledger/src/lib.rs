@@ -1,6 +1,7 @@
 //! The application of the `handoff` node: accounts and staking. `docs/ledger.md` describes its rules.
 
 mod accounts;
+mod displacement;
 mod drops;
 mod fees;
 mod governance;
@@ -9,6 +10,7 @@ mod ledger;
 mod legacy;
 mod limits;
 mod owners;
+mod paid_entries;
 mod queries;
 mod staking;
 #[cfg(feature = "testing")]

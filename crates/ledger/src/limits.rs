@@ -4,8 +4,10 @@
 //! pending set for which the log gives no reason to expect that.
 
 use handoff_chain::{ExecutionContext, Hashed};
+use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
-    AccountId, EpochState, Rejection, RulesVersion, Stake, UNKNOWN_ROUND_TRIP_MS, Validator,
+    AccountId, EpochState, Parameters, Rejection, RulesVersion, Stake, UNKNOWN_ROUND_TRIP_MS,
+    Validator,
 };
 
 use crate::legacy;
@@ -20,19 +22,33 @@ pub const INACTIVE_PLACEMENT_COUNT: u8 = 2;
 /// A stake must be at least the current set's mean stake divided by this.
 const MEAN_STAKE_DIVISOR: u128 = 100;
 
-pub fn has_stake_limits(context: &ExecutionContext) -> bool {
-    context.parameters.has_stake_limits && context.rules_version != RulesVersion::Release030
-}
-
-/// Returns the least stake that a join or a decrease may result in.
-pub fn compute_min_stake(context: &ExecutionContext) -> Stake {
-    let validators = context.epoch_state.get_validators();
-    let mean = validators.get_total_stake() / validators.get_members().len() as u128;
-    let share = if has_stake_limits(context) { (mean / MEAN_STAKE_DIVISOR) as u64 } else { 0 };
-    context.parameters.min_stake.max(Stake(share))
+fn has_stake_limits(context: &ExecutionContext, parameters: &Parameters) -> bool {
+    parameters.has_stake_limits && context.rules_version != RulesVersion::Release030
 }
 
 impl Staking {
+    /// Returns the least stake that a join or a decrease may result in.
+    pub fn compute_min_stake(&self, context: &ExecutionContext) -> Stake {
+        let parameters = self.value.governance.get_stake_parameters(context);
+        let validators = context.epoch_state.get_validators();
+        let mean = validators.get_total_stake() / validators.get_members().len() as u128;
+        let has_limits = has_stake_limits(context, parameters);
+        let share = if has_limits { (mean / MEAN_STAKE_DIVISOR) as u64 } else { 0 };
+        parameters.min_stake.max(Stake(share))
+    }
+
+    /// Forgets the placements of validators outside the current set, so that one that returns is
+    /// a joiner like any other.
+    pub fn clear_former_inactivity(&mut self, state: &EpochState) {
+        let current_set = EpochSet::get_current(state);
+        let former_owners: Vec<_> = (self.value.governance.unreachable_counts.keys().copied())
+            .filter(|owner| self.get_owners().find_member(current_set, owner).is_none())
+            .collect();
+        for owner in former_owners {
+            Hashed::make_mut(&mut self.value).governance.unreachable_counts.remove(&owner);
+        }
+    }
+
     /// Counts the placement that `state` has just applied. A score is unknown only if more than
     /// 1/3 of stake could not reach the validator, so a faulty minority cannot cause it.
     pub fn record_placement(&mut self, state: &EpochState) {
@@ -68,9 +84,11 @@ impl Staking {
         (owner, member): OwnedMember,
     ) -> u128 {
         let state = context.epoch_state;
-        let find_member = |set: EpochSet<'a>, member: &Validator| match context.rules_version {
-            RulesVersion::Current => self.get_owners().find_member(set, &owner),
-            _ => legacy::find_member(set.validators, member),
+        let find_member = |set: EpochSet<'a>, member: &Validator| match context.rules_version
+            >= RulesVersion::Revision3
+        {
+            true => self.get_owners().find_member(set, &owner),
+            false => legacy::find_member(set.validators, member),
         };
         let is_proven = |current: &&Validator| {
             let is_observed = state.get_placement_sequence() > 0
@@ -86,11 +104,12 @@ impl Staking {
     pub fn check_unproven_stake<'a>(
         &self,
         context: &ExecutionContext,
+        parameters: &Parameters,
         members: impl Iterator<Item = OwnedMember<'a>>,
         removed: Option<OwnedMember>,
         added: Option<OwnedMember>,
     ) -> Result<(), Rejection> {
-        if !has_stake_limits(context) {
+        if !has_stake_limits(context, parameters) {
             return Ok(());
         }
         let add_stake = |(proven, unproven), (owner, member): OwnedMember| {
@@ -106,7 +125,8 @@ impl Staking {
         require(2 * unproven < proven || is_no_worse, Rejection::TooMuchUnprovenStake)
     }
 
-    /// Checks the pending set in which `added` replaces `removed`.
+    /// Checks the pending set in which `added` replaces `removed`, with and without its departing
+    /// members.
     pub fn check_pending_change<'a>(
         &'a self,
         context: &ExecutionContext,
@@ -114,22 +134,56 @@ impl Staking {
         added: Option<&'a Validator>,
     ) -> Result<(), Rejection> {
         let add_owner = |member: &'a Validator| (member.account, member);
-        let members = self.value.pending_set.values().map(add_owner);
-        self.check_unproven_stake(context, members, removed.map(add_owner), added.map(add_owner))
+        let parameters = self.value.governance.get_stake_parameters(context);
+        [true, false].into_iter().try_for_each(|includes_departing| {
+            let is_included =
+                |member: &&Validator| includes_departing || !self.is_departing(&member.account);
+            let members = self.value.pending_set.values().filter(is_included).map(add_owner);
+            let [removed, added] =
+                [removed, added].map(|member| member.filter(is_included).map(add_owner));
+            self.check_unproven_stake(context, parameters, members, removed, added)
+        })
+    }
+
+    /// Checks that the pending set keeps `min_count` members without those of `removed_owners`.
+    pub fn check_member_count(
+        &self,
+        removed_owners: &[AccountId],
+        min_count: u16,
+    ) -> Result<(), Rejection> {
+        let members = self.iter_remaining_members();
+        let count = members.filter(|member| !removed_owners.contains(&member.account)).count();
+        require(count >= min_count.into(), Rejection::TooFewValidators)
+    }
+
+    /// Checks that its owner may take `member` out of the pending set, by a leave or a withdrawal.
+    pub fn check_leave(
+        &self,
+        context: &ExecutionContext,
+        member: &Validator,
+    ) -> Result<(), Rejection> {
+        let parameters = self.value.governance.get_stake_parameters(context);
+        self.check_member_count(&[member.account], parameters.min_validators)?;
+        self.check_displacement(context.epoch_state, &member.account, Stake(0))?;
+        self.check_pending_change(context, Some(member), None)
     }
 
     /// Returns the member that a join with `stake` displaces from a full set: the smallest one that
-    /// the latest freeze included. So every accepted join takes effect, and no other change protects
-    /// a member.
+    /// the latest freeze included. A pending change protects a member only while the pending set
+    /// has `MAX_VALIDATORS` members, and so cannot hold it beside the joiner.
     pub fn select_displaced_member(
         &self,
         context: &ExecutionContext,
         stake: Stake,
     ) -> Option<&Validator> {
-        let smallest = if context.rules_version.is_current() {
-            let latest_set = EpochSet::iter_sets(context.epoch_state).last()?;
-            let members = self.get_owners().iter_members(latest_set);
-            let members = members.filter_map(|(owner, _)| self.value.pending_set.get(&owner));
+        let smallest = if context.rules_version >= RulesVersion::Revision3 {
+            let (state, pending_set) = (context.epoch_state, &self.value.pending_set);
+            let has_capacity = pending_set.len() < MAX_VALIDATORS
+                || context.rules_version < RulesVersion::Revision4;
+            let members = (self.get_owners().iter_members(EpochSet::get_latest(state)))
+                .filter_map(|(owner, _)| pending_set.get(&owner))
+                .filter(|member| !self.is_departing(&member.account))
+                .filter(|member| has_capacity || !self.has_pending_change(state, member));
             members.min_by_key(|member| (member.stake, member.account))
         } else {
             legacy::find_displaceable_member(self, context)

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
-use handoff_types::{AccountId, Epoch, EpochState, Outcome, Rejection, Validator, ValidatorSet};
+use handoff_types::{
+    AccountId, Epoch, EpochState, Outcome, Rejection, RulesVersion, Validator, ValidatorSet,
+};
 
 use crate::Ledger;
 use crate::governance::VOTE_LIFETIME_MS;
@@ -34,6 +36,11 @@ impl<'a> EpochSet<'a> {
 
     pub fn get_frozen(state: &'a EpochState) -> Option<Self> {
         Some(Self { epoch: state.get_epoch().next(), validators: state.get_next_validators()? })
+    }
+
+    /// Returns the set of the latest freeze.
+    pub fn get_latest(state: &'a EpochState) -> Self {
+        Self::get_frozen(state).unwrap_or(Self::get_current(state))
     }
 
     pub fn iter_sets(state: &'a EpochState) -> impl Iterator<Item = Self> {
@@ -110,7 +117,7 @@ impl Ledger {
             return Ok(Outcome::Transferred);
         }
         self.check_owner_change(context, &owner, &new_owner)?;
-        if !context.rules_version.is_current() {
+        if context.rules_version < RulesVersion::Revision3 {
             return Ok(self.move_pending_member(context, &owner, new_owner));
         }
         Hashed::make_mut(&mut self.staking.value).extension.owners.offers.insert(owner, new_owner);
@@ -131,6 +138,9 @@ impl Ledger {
         move_value(&mut value.extension.displacements, old_owner, new_owner);
         move_value(&mut value.governance.unreachable_counts, old_owner, new_owner);
         value.governance.votes.remove(old_owner);
+        if value.pending_changes.remove_account(old_owner) {
+            value.pending_changes.record_departure(context, new_owner);
+        }
         Ok(self.move_pending_member(context, old_owner, new_owner))
     }
 
@@ -149,6 +159,18 @@ impl Ledger {
         let lock_end_ms = value.owner_lock_ends_ms.get(old_owner);
         let is_unlocked = lock_end_ms.is_none_or(|end_ms| context.timestamp_ms >= *end_ms);
         require(is_unlocked, Rejection::OwnerChangedRecently)
+    }
+
+    /// A validator that has left keeps its lock while a set contains it, since a join by its owner
+    /// then continues the same validator.
+    pub(crate) fn prune_owner_locks(&mut self, context: &ExecutionContext) {
+        let mut lock_ends_ms = self.staking.value.owner_lock_ends_ms.clone();
+        lock_ends_ms.retain(|owner, _| {
+            self.staking.value.pending_set.contains_key(owner)
+                || (context.rules_version >= RulesVersion::Revision4
+                    && self.staking.is_in_epoch_set(context.epoch_state, owner))
+        });
+        Hashed::make_mut(&mut self.staking.value).owner_lock_ends_ms = lock_ends_ms;
     }
 
     fn move_pending_member(

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use handoff_chain::Snapshot;
-use handoff_types::{AccountId, Amount, Epoch, Parameters, Proposal, Stake, Validator, encode};
+use handoff_types::{
+    AccountId, Amount, Epoch, FreeAction, Parameters, Proposal, Stake, Validator, encode,
+};
 
 use crate::drops::get_late_time_ms;
-use crate::limits::compute_min_stake;
 use crate::{Ledger, Unbonding};
 
 /// What one account owns. An account that never received anything has the default.
@@ -60,6 +61,9 @@ pub trait LedgerQueries {
     /// Scans the unreleased stake decreases of all validators.
     fn get_account(&self, account: &AccountId) -> Account;
 
+    /// Returns the actions for which `account` has a free entry now.
+    fn list_free_actions(&self, account: &AccountId) -> Vec<FreeAction>;
+
     /// Returns the set that the next freeze will copy, ordered by account.
     fn iter_pending_set(&self) -> impl ExactSizeIterator<Item = &Validator>;
 
@@ -111,6 +115,10 @@ impl LedgerQueries for Snapshot {
         get_ledger(self).staking.value.pending_set.get(account)
     }
 
+    fn list_free_actions(&self, account: &AccountId) -> Vec<FreeAction> {
+        get_ledger(self).list_free_actions(&self.get_context(), account)
+    }
+
     fn summarize_governance(&self) -> GovernanceSummary {
         let (staking, state) = (&get_ledger(self).staking, self.get_view());
         let (governance, context) = (&staking.value.governance, self.get_context());
@@ -135,7 +143,7 @@ impl LedgerQueries for Snapshot {
             proposals: proposals.into_values().collect(),
             admissions: governance.admissions.clone().into_iter().collect(),
             scheduled_parameters: scheduled.map(|(epoch, it)| (*epoch, it.clone())).collect(),
-            min_stake: compute_min_stake(&context),
+            min_stake: staking.compute_min_stake(&context),
             unproven_stake: Amount(unproven.sum()),
             inactive_validators: inactive.map(|member| member.account).collect(),
             late_at_ms: get_late_time_ms(&context),

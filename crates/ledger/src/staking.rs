@@ -13,15 +13,17 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed, MerkleVector};
 use handoff_types::{
-    AccountId, Action, Amount, Epoch, EpochState, Outcome, ProvenKeys, Rejection, Stake, Validator,
+    AccountId, Action, Amount, Epoch, EpochState, Outcome, ProvenKeys, Rejection, RulesVersion,
+    Stake, Validator,
 };
 
 use crate::Ledger;
+use crate::displacement::PendingChanges;
 use crate::drops::SessionRestart;
 use crate::fees::Fees;
 use crate::governance::Governance;
-use crate::limits::compute_min_stake;
 use crate::owners::{EpochSet, Owners};
+use crate::paid_entries::PaidEntries;
 
 /// Bounds the work of one block. The rest is released by the following blocks.
 const MAX_RELEASES_PER_BLOCK: usize = 256;
@@ -34,9 +36,11 @@ pub type Releases = MerkleVector<Release, RELEASES_PER_PAGE>;
 pub struct StakingValue {
     pub pending_set: BTreeMap<AccountId, Validator>,
     pub governance: Governance,
-    /// The chain time before which a pending validator cannot change its owner again.
+    /// The chain time before which a validator cannot change its owner again.
     pub owner_lock_ends_ms: BTreeMap<AccountId, u64>,
     pub extension: StakingExtension,
+    pub pending_changes: PendingChanges,
+    pub paid_entries: PaidEntries,
 }
 
 /// The fields that release 0.4.0 lacks. Its blocks leave them at their defaults.
@@ -151,18 +155,15 @@ impl Ledger {
                 return self.join_set(context, member, keys);
             }
             Action::Leave {} => {
-                let member = get_member()?;
-                let member_count = self.staking.value.pending_set.len();
-                let has_surplus = member_count > context.parameters.min_validators.into();
-                require(has_surplus, Rejection::TooFewValidators)?;
-                self.staking.check_displacement(context.epoch_state, sender, Stake(0))?;
-                self.staking.check_pending_change(context, Some(&member), None)?;
+                self.staking.check_leave(context, &get_member()?)?;
                 None
             }
             Action::SetStake { stake } => {
                 let old = get_member()?;
-                require(*stake >= context.parameters.min_stake, Rejection::StakeTooLow)?;
-                let is_meaningful = *stake >= compute_min_stake(context).min(old.stake);
+                let parameters = self.staking.value.governance.get_stake_parameters(context);
+                require(*stake >= parameters.min_stake, Rejection::StakeTooLow)?;
+                let is_meaningful =
+                    *stake >= self.staking.compute_min_stake(context).min(old.stake);
                 require(is_meaningful, Rejection::StakeBelowMeanShare)?;
                 self.staking.check_displacement(context.epoch_state, sender, *stake)?;
                 self.check_balance(sender, stake.0.saturating_sub(old.stake.0))?;
@@ -188,11 +189,12 @@ impl Ledger {
                 return self.retract_vote(context, *sender, proposal);
             }
         };
+        let effective_epoch = context.epoch_state.get_effective_epoch();
         match member {
             Some(member) => self.insert_member(context, member),
-            None => self.remove_member(context, *sender),
+            None => self.remove_member(context, *sender, effective_epoch),
         }
-        Ok(Outcome::StakeChanged { effective_epoch: context.epoch_state.get_effective_epoch() })
+        Ok(Outcome::StakeChanged { effective_epoch })
     }
 
     /// An approved join is exempt from the limit on unproven stake, so that a small set can grow.
@@ -203,28 +205,39 @@ impl Ledger {
         keys: &ProvenKeys,
     ) -> Result<Outcome, Rejection> {
         let StakingValue { pending_set, governance, .. } = &**self.staking.value;
-        let (account, stake, parameters) = (member.account, member.stake, context.parameters);
+        let (account, stake, state) = (member.account, member.stake, context.epoch_state);
+        let parameters = governance.get_stake_parameters(context);
         require(!pending_set.contains_key(&account), Rejection::AlreadyValidator)?;
         require(stake >= parameters.min_stake, Rejection::StakeTooLow)?;
-        require(stake >= compute_min_stake(context), Rejection::StakeBelowMeanShare)?;
+        require(stake >= self.staking.compute_min_stake(context), Rejection::StakeBelowMeanShare)?;
         let is_approved = governance.admissions.get(&account).is_some_and(|max| stake <= *max);
         require(is_approved || !parameters.requires_join_approval, Rejection::JoinNotApproved)?;
         let mut displaced = None;
-        if pending_set.len() >= parameters.max_validators.into() {
+        if self.staking.iter_remaining_members().count() >= parameters.max_validators.into() {
             displaced = self.staking.select_displaced_member(context, stake);
             require(displaced.is_some(), Rejection::TooManyValidators)?;
         }
         self.check_balance(&account, stake.0)?;
+        let is_deferred = context.rules_version >= RulesVersion::Revision4
+            && displaced.is_some_and(|member| self.staking.has_pending_change(state, member));
         if !is_approved {
             self.staking.check_pending_change(context, displaced, Some(&member))?;
+            if is_deferred {
+                self.staking.check_pending_change(context, None, Some(&member))?;
+            }
         }
         self.check_keys(context, &account, keys)?;
 
         let displaced = displaced.map(|member| (member.account, member.stake));
         self.insert_member(context, member);
-        let StakingValue { governance, extension, .. } = Hashed::make_mut(&mut self.staking.value);
+        let is_returning = self.staking.is_in_epoch_set(state, &account);
+        let StakingValue { governance, extension, owner_lock_ends_ms, pending_changes, .. } =
+            Hashed::make_mut(&mut self.staking.value);
         governance.admissions.remove(&account);
-        let current_set = EpochSet::get_current(context.epoch_state);
+        if !is_returning {
+            owner_lock_ends_ms.remove(&account);
+        }
+        let current_set = EpochSet::get_current(state);
         if extension.owners.find_member(current_set, &account).is_none() {
             governance.unreachable_counts.remove(&account);
         }
@@ -232,10 +245,14 @@ impl Ledger {
         let Some((displaced_account, displaced_stake)) = displaced else {
             return Ok(Outcome::StakeChanged { effective_epoch });
         };
-        if context.rules_version.is_current() {
+        if context.rules_version >= RulesVersion::Revision3 {
             extension.displacements.insert(account, (effective_epoch, displaced_stake));
         }
-        self.remove_member(context, displaced_account);
+        if is_deferred {
+            pending_changes.record_departure(context, displaced_account);
+        } else {
+            self.remove_member(context, displaced_account, effective_epoch);
+        }
         Ok(Outcome::Displaced { effective_epoch, account: displaced_account })
     }
 
@@ -270,33 +287,56 @@ impl Ledger {
     /// Bonds or unbonds the difference in stake. The caller has checked the balance.
     fn insert_member(&mut self, context: &ExecutionContext, member: Validator) {
         let (account, new_stake) = (member.account, member.stake.0);
-        let old = Hashed::make_mut(&mut self.staking.value).pending_set.insert(account, member);
+        let value = Hashed::make_mut(&mut self.staking.value);
+        value.pending_changes.record_change(context, account);
+        let old = value.pending_set.insert(account, member);
         let old_stake = old.map_or(0, |old| old.stake.0);
         if new_stake > old_stake {
             let increase = Amount((new_stake - old_stake).into());
             self.accounts.debit_account(&account, increase).expect("the balance was checked");
         } else if new_stake < old_stake {
-            self.unbond_stake(context, account, Stake(old_stake - new_stake));
+            let effective_epoch = context.epoch_state.get_effective_epoch();
+            self.unbond_stake(Release {
+                account,
+                stake: Stake(old_stake - new_stake),
+                effective_epoch,
+            });
         }
     }
 
-    /// Does nothing if `account` is not in the pending set.
-    pub(crate) fn remove_member(&mut self, context: &ExecutionContext, account: AccountId) {
+    /// Does nothing if `account` is not in the pending set. Its stake unbonds from `effective_epoch`.
+    pub(crate) fn remove_member(
+        &mut self,
+        context: &ExecutionContext,
+        account: AccountId,
+        effective_epoch: Epoch,
+    ) {
         let value = Hashed::make_mut(&mut self.staking.value);
-        value.owner_lock_ends_ms.remove(&account);
         value.extension.owners.offers.remove(&account);
         value.extension.displacements.remove(&account);
+        value.pending_changes.remove_account(&account);
         if let Some(old) = value.pending_set.remove(&account) {
-            self.unbond_stake(context, account, old.stake);
+            self.unbond_stake(Release { account, stake: old.stake, effective_epoch });
         }
+        self.prune_owner_locks(context);
     }
 
-    fn unbond_stake(&mut self, context: &ExecutionContext, account: AccountId, stake: Stake) {
-        let effective_epoch = context.epoch_state.get_effective_epoch();
-        self.staking.releases.push_item(Release { account, stake, effective_epoch });
-        if !self.accounts.has_account(&account) {
-            Arc::make_mut(&mut self.staking.unbonding_owners).insert(account);
+    /// Inserts `release` before the releases of later epochs, which only a drop can precede.
+    fn unbond_stake(&mut self, release: Release) {
+        if !self.accounts.has_account(&release.account) {
+            Arc::make_mut(&mut self.staking.unbonding_owners).insert(release.account);
         }
+        let releases = &mut self.staking.releases;
+        let mut index = releases.get_length();
+        releases.push_item(release.clone());
+        while let Some(previous) =
+            index.checked_sub(1).and_then(|index| releases.get_item(index)).cloned()
+            && previous.effective_epoch > release.effective_epoch
+        {
+            *releases.get_item_mut(index) = previous;
+            index -= 1;
+        }
+        *releases.get_item_mut(index) = release;
     }
 
     pub(crate) fn release_unbonded_stake(&mut self, context: &ExecutionContext) {

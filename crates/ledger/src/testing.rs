@@ -77,8 +77,8 @@ pub struct TestChain {
     pub time_ms: u64,
     /// The term of the next block. Term 0 gives the blocks of release 0.3.0, whose switch has no tail.
     pub term: Term,
-    /// Whether the next block is one of release 0.4.0.
-    pub has_legacy_payloads: bool,
+    /// The rules of the next block, unless its term is 0.
+    pub rules_version: RulesVersion,
     /// Every block so far, and its result.
     pub history: Vec<(Block, ExecutedBlock)>,
     keyring: Keyring,
@@ -117,7 +117,7 @@ impl TestChain {
             balances,
             time_ms: START_TIME_MS,
             term: Term(0),
-            has_legacy_payloads: false,
+            rules_version: RulesVersion::default(),
             history: Vec::new(),
             keyring,
             transcripts: vec![(session.recipients, verified)],
@@ -151,8 +151,9 @@ impl TestChain {
         step: Option<ReconfigurationCommand>,
     ) -> Block {
         let (head, epoch) = (self.ledger.get_head(), self.ledger.get_view().get_epoch());
-        let is_legacy = self.has_legacy_payloads || self.term < Term::FIRST;
-        let payload = Payload { transactions, command: step, is_legacy, ..Payload::default() };
+        let rules_version =
+            if self.term < Term::FIRST { RulesVersion::Release030 } else { self.rules_version };
+        let payload = Payload { transactions, command: step, rules_version, ..Payload::default() };
         let parent_hash = self.ledger.get_view().get_expected_parent_hash(&head);
         let mut parent = QuorumCertificate::from_block(epoch, Round(0), parent_hash);
         parent.target.round = head.round;

@@ -100,8 +100,8 @@ pub struct Payload {
     pub transactions: Vec<Transaction>,
     pub barriers: Vec<Barrier>,
     pub command: Option<ReconfigurationCommand>,
-    /// Whether release 0.4.0 or 0.3.0 built it. It then replays under their rules, and gets no vote.
-    pub is_legacy: bool,
+    /// The execution rules of the release that built it. An empty payload does not encode them.
+    pub rules_version: crate::RulesVersion,
 }
 
 impl Payload {

@@ -93,15 +93,34 @@ impl Action {
     /// Whether a validator's owner pays no fee for this action, so that no fee and no empty balance
     /// can prevent a decision or the replacement of a key.
     pub fn is_free_for_validators(&self) -> bool {
-        matches!(
-            self,
-            Self::Vote { .. }
-                | Self::RetractVote { .. }
-                | Self::Withdraw { .. }
-                | Self::RotateKeys { .. }
-                | Self::AcceptOwnership { .. }
-        )
+        self.get_free_action().is_some()
     }
+
+    pub fn get_free_action(&self) -> Option<FreeAction> {
+        match self {
+            Self::Vote { .. } | Self::RetractVote { .. } => Some(FreeAction::Vote),
+            Self::Withdraw { .. } => Some(FreeAction::Withdraw),
+            Self::RotateKeys { .. } => Some(FreeAction::RotateKeys),
+            Self::AcceptOwnership { account } => {
+                Some(FreeAction::AcceptOwnership { account: *account })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A kind of action that is free for the owners that may send it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum FreeAction {
+    /// A vote or its retraction.
+    Vote,
+    Withdraw,
+    RotateKeys,
+    AcceptOwnership {
+        account: AccountId,
+    },
 }
 
 /// The signed part of a transaction.
@@ -345,8 +364,8 @@ pub enum Rejection {
     )]
     HandoffNotLate,
     #[error(
-        "it would change nothing: the application lacks the action, or the proposal has passed \
-         or does not apply to the current epoch"
+        "it would change nothing: the application does not accept the action or its fields, or the \
+         proposal has passed or does not apply to the current epoch"
     )]
     NoEffect,
     #[error("the changed parameters would be out of range; docs/operations.md lists the ranges")]

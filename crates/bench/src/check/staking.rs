@@ -1,7 +1,8 @@
 //! P3 and P4: each entry's epoch, the freeze positions, and the sets that the log implies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
     AccountId, Action, Amount, Epoch, Genesis, GenesisSpec, LogEntry, Outcome, Parameters,
     Proposal, Registration, Rejection, SignedHandoff, Stake, Validator,
@@ -27,6 +28,10 @@ pub(super) struct StakingChecker<'a> {
     frozen_members: Option<Members>,
     /// The stake that each joiner has displaced since the latest freeze.
     displaced_stakes: BTreeMap<AccountId, Stake>,
+    /// The senders of the changes that were accepted since the latest freeze.
+    changed_accounts: BTreeSet<AccountId>,
+    /// The displaced members that stay until the next freeze has included their changes.
+    departing_accounts: BTreeSet<AccountId>,
     /// The epochs whose successor's set has not been compared with the model.
     unchecked_epochs: &'a [EpochRecord],
     governance: GovernanceModel,
@@ -45,6 +50,8 @@ impl<'a> StakingChecker<'a> {
             members: members.collect(),
             frozen_members: None,
             displaced_stakes: BTreeMap::new(),
+            changed_accounts: BTreeSet::new(),
+            departing_accounts: BTreeSet::new(),
             unchecked_epochs: &history.epochs,
             governance: GovernanceModel::new(genesis.spec.parameters.clone()),
         }
@@ -57,7 +64,10 @@ impl<'a> StakingChecker<'a> {
         {
             let expected = self.frozen_members.get_or_insert_with(|| {
                 self.displaced_stakes.clear();
-                self.members.clone()
+                self.changed_accounts.clear();
+                let frozen_members = self.members.clone();
+                self.members.retain(|account, _| !self.departing_accounts.remove(account));
+                frozen_members
             });
             let Some(incoming) = later.first().filter(|it| it.start_position.0 <= log_size) else {
                 return;
@@ -149,19 +159,23 @@ impl<'a> StakingChecker<'a> {
         if !entry.transaction.body.action.is_stake_change() {
             return;
         }
+        let effective_epoch = if is_frozen { epoch.next().next() } else { epoch.next() };
         if let Outcome::Rejected(rejection) = outcome {
             return require!(
                 findings,
                 P4,
-                self.is_justified(entry, rejection),
+                self.is_justified(entry, rejection, effective_epoch),
                 "the stake change at position {position} was wrongly rejected: {rejection}"
             );
         }
-        let effective_epoch = if is_frozen { epoch.next().next() } else { epoch.next() };
         let is_late = timestamp_ms >= due_ms.saturating_add(duration_ms.min(LATE_HANDOFF_AGE_MS));
         let expected = self.apply_action(entry, record, effective_epoch, is_late);
         self.governance.ownership_offers.retain(|owner, _| self.members.contains_key(owner));
         self.displaced_stakes.retain(|owner, _| self.members.contains_key(owner));
+        self.departing_accounts.retain(|owner| self.members.contains_key(owner));
+        if matches!(outcome, Outcome::StakeChanged { .. } | Outcome::Displaced { .. }) {
+            self.changed_accounts.insert(entry.transaction.body.sender);
+        }
         match expected {
             Some(expected) => require!(
                 findings,
@@ -177,11 +191,12 @@ impl<'a> StakingChecker<'a> {
         }
     }
 
-    fn is_justified(&self, entry: &LogEntry, rejection: Rejection) -> bool {
+    fn is_justified(&self, entry: &LogEntry, rejection: Rejection, effective_epoch: Epoch) -> bool {
         let (sender, action) = (&entry.transaction.body.sender, &entry.transaction.body.action);
-        let parameters = self.governance.get_parameters(entry.epoch);
+        let parameters = self.governance.get_parameters(effective_epoch);
         let Parameters { min_stake, min_validators, max_validators, .. } = *parameters;
-        let (is_member, member_count) = (self.members.contains_key(sender), self.members.len());
+        let is_member = self.members.contains_key(sender);
+        let member_count = self.members.len() - self.departing_accounts.len();
         match (rejection, action) {
             (Rejection::AlreadyValidator, Action::Join { .. }) => is_member,
             (Rejection::NotValidator, Action::Join { .. }) => false,
@@ -194,7 +209,8 @@ impl<'a> StakingChecker<'a> {
                 member_count >= max_validators.into()
             }
             (Rejection::TooFewValidators, Action::Leave {}) => {
-                member_count <= min_validators.into()
+                member_count + usize::from(self.departing_accounts.contains(sender))
+                    <= min_validators.into()
             }
             (Rejection::StakeTooLow, Action::Join { stake, .. } | Action::SetStake { stake }) => {
                 *stake < min_stake
@@ -243,7 +259,7 @@ impl<'a> StakingChecker<'a> {
         let displaced_stake = self.displaced_stakes.get(&entry.transaction.body.sender);
         displaced_stake.is_some_and(|displaced_stake| match &entry.transaction.body.action {
             Action::SetStake { stake } => stake <= displaced_stake,
-            action => matches!(action, Action::Leave {}),
+            action => matches!(action, Action::Leave {} | Action::Withdraw { .. }),
         })
     }
 
@@ -281,6 +297,9 @@ impl<'a> StakingChecker<'a> {
                 self.governance.change_owner(entry, old_owner, effective_epoch)?;
                 let displaced_stake = self.displaced_stakes.remove(&old_owner);
                 self.displaced_stakes.extend(displaced_stake.map(|stake| (account, stake)));
+                if self.departing_accounts.remove(&old_owner) {
+                    self.departing_accounts.insert(account);
+                }
                 let member = Validator { account, ..self.members.remove(&old_owner)? };
                 self.members.insert(account, member).is_none().then_some(())?;
             }
@@ -315,23 +334,41 @@ impl<'a> StakingChecker<'a> {
         member: Validator,
         effective_epoch: Epoch,
     ) -> Option<Outcome> {
-        self.governance.owner_lock_ends_ms.remove(&member.account);
+        let epochs = [Epoch(entry.epoch.0.saturating_sub(1)), entry.epoch];
+        if epochs.iter().all(|epoch| self.find_current(*epoch, &member.account).is_none())
+            && self.find_frozen_account(entry.epoch, &member.account).is_none()
+        {
+            self.governance.owner_lock_ends_ms.remove(&member.account);
+        }
         let approved_stake = self.governance.admissions.remove(&member.account);
-        let parameters = self.governance.get_parameters(entry.epoch);
+        let parameters = self.governance.get_parameters(effective_epoch);
         let is_approved =
             approved_stake >= Some(member.stake) || !parameters.requires_join_approval;
         let mut outcome = Outcome::StakeChanged { effective_epoch };
-        if self.members.len() >= parameters.max_validators.into() {
+        if self.members.len() - self.departing_accounts.len() >= parameters.max_validators.into() {
             let has_entered = |other: &&Validator| match self.frozen_members {
                 Some(_) => self.find_frozen_account(entry.epoch, &other.account).is_some(),
                 None => self.find_current(entry.epoch, &other.account).is_some(),
             };
-            let smallest =
-                self.members.values().filter(has_entered).min_by_key(|other| other.stake);
+            let is_displaceable = |other: &&Validator| {
+                !self.departing_accounts.contains(&other.account)
+                    && (self.members.len() < MAX_VALIDATORS
+                        || !self.changed_accounts.contains(&other.account))
+            };
+            let smallest = self
+                .members
+                .values()
+                .filter(has_entered)
+                .filter(is_displaceable)
+                .min_by_key(|other| other.stake);
             let &Validator { account, stake, .. } =
                 smallest.filter(|other| other.stake < member.stake)?;
             self.displaced_stakes.insert(member.account, stake);
-            self.members.remove(&account);
+            if self.changed_accounts.contains(&account) {
+                self.departing_accounts.insert(account);
+            } else {
+                self.members.remove(&account);
+            }
             outcome = Outcome::Displaced { effective_epoch, account };
         }
         (self.members.insert(member.account, member).is_none() && is_approved).then_some(outcome)
@@ -354,8 +391,21 @@ impl<'a> StakingChecker<'a> {
             }
             Proposal::Remove { accounts } => {
                 for account in accounts {
-                    for epoch in [entry.epoch, entry.epoch.next(), effective_epoch] {
-                        self.members.remove(&self.governance.get_owner(epoch, account));
+                    let mut current_members =
+                        find_epoch(self.epochs, entry.epoch)?.validators.iter();
+                    let is_current = current_members.any(|member| member.account == account);
+                    let is_frozen =
+                        self.frozen_members.as_ref().is_some_and(|set| set.contains_key(&account));
+                    let epochs = [
+                        (entry.epoch, is_current),
+                        (entry.epoch.next(), is_frozen),
+                        (effective_epoch, true),
+                    ];
+                    for (epoch, is_member) in epochs {
+                        let owner = self.governance.get_owner(epoch, account);
+                        if is_member && self.members.remove(&owner).is_some() {
+                            break;
+                        }
                     }
                 }
             }

@@ -91,3 +91,16 @@ async fn previews_and_entries_show_the_fee_across_its_change() -> Result<()> {
     assert_eq!((get_balance(Some(0)).await?, get_balance(None).await?), (opening_balance, 0));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn preview_shows_the_fee_of_an_action_that_the_owner_may_no_longer_send() -> Result<()> {
+    let cluster = start_cluster().await?;
+    run_as_owner(&cluster, 1, "validator leave").await?;
+    for (arguments, expected_fee) in
+        [("governance vote freeze-now --epoch 0", "0"), ("validator withdraw --epoch 1", "1000")]
+    {
+        let preview = run_as_owner(&cluster, 1, &format!("{arguments} --dry-run")).await?;
+        assert_eq!(preview["fee"], expected_fee, "{arguments}");
+    }
+    Ok(())
+}

@@ -92,7 +92,15 @@ impl Fixture {
         };
         let block = Block {
             header,
-            payload: Arc::new(Payload { command, is_legacy: self.is_legacy, ..Payload::default() }),
+            payload: Arc::new(Payload {
+                command,
+                rules_version: if self.is_legacy {
+                    handoff_types::RulesVersion::Release040
+                } else {
+                    Default::default()
+                },
+                ..Payload::default()
+            }),
         };
         self.machine.apply_block(&block, &GENESIS.spec.parameters, &mut self.executor)
     }

@@ -56,7 +56,7 @@ fn an_owner_without_a_balance_accepts_a_validator_and_rotates_its_keys() {
 
 #[test]
 fn a_validator_has_64_free_entries_and_gains_one_each_minute() {
-    let mut chain = start_chain_with_fee(Amount(1));
+    let mut chain = start_chain_with_fee(Amount(GENESIS_BALANCE.0 + 1));
     let retraction = Action::RetractVote { proposal: propose_removal(1).into() };
     for (sender, delay_ms, expected_count) in
         [(0, 0, 64), (0, 59_000, 0), (1, 0, 64), (0, 1000, 1), (0, 86_400_000, 64)]

@@ -12,7 +12,7 @@ use crate::staking::build_join;
 
 const TOO_MUCH: Outcome = Outcome::Rejected(Rejection::TooMuchUnprovenStake);
 
-fn set_stake(stake: u64) -> Action {
+pub fn set_stake(stake: u64) -> Action {
     Action::SetStake { stake: Stake(stake) }
 }
 
@@ -95,7 +95,6 @@ fn join_displaces_the_smallest_member_that_a_freeze_has_included() {
     assert_eq!(chain.commit_action(6, build_join(6, 6, 150)), TOO_MUCH);
     chain.finish_epoch();
     assert_eq!(chain.commit_action(6, build_join(6, 6, 10)), full);
-    chain.commit_action(4, Action::SetAddress { address: "moved.invalid:1".into() });
     let expected = Outcome::Displaced { effective_epoch: Epoch(2), account: derive_account(4) };
     assert_eq!(chain.commit_action(6, build_join(6, 6, 150)), expected);
     assert_eq!(chain.ledger.get_account(&derive_account(4)).unbondings[0].amount, Amount(10));

@@ -1,4 +1,4 @@
-//! Blocks of release 0.4.0 replay exactly, and the current rules continue from their state.
+//! Blocks of earlier releases replay exactly, and the current rules continue from their state.
 
 use std::convert::Infallible;
 
@@ -7,7 +7,7 @@ use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, deriv
 use handoff_ledger::{FEE_ACCOUNT, Ledger, LedgerQueries};
 use handoff_types::{
     Action, Amount, Epoch, Outcome, ParameterChanges, Parameters, Proposal, Randomness, Rejection,
-    Stake, Term, UNKNOWN_ROUND_TRIP_MS, decode, encode,
+    RulesVersion, Stake, Term, UNKNOWN_ROUND_TRIP_MS, decode, encode,
 };
 
 use crate::governance::expect_change;
@@ -20,7 +20,7 @@ const ACCOUNT_COUNT: usize = 14;
 
 pub fn start_legacy_chain(parameters: Parameters) -> TestChain {
     let mut chain = TestChain::new(10, parameters);
-    (chain.term, chain.has_legacy_payloads) = (Term::FIRST, true);
+    (chain.term, chain.rules_version) = (Term::FIRST, RulesVersion::Release040);
     chain.commit_block(Vec::new(), None);
     chain
 }
@@ -64,7 +64,7 @@ fn run_random_workload(chain: &mut TestChain, seed: u64) {
         let transactions =
             senders.map(|sender| chain.build_transaction(sender, action.clone())).collect();
         chain.commit_block(transactions, None);
-        // Only the current rules record offers.
+        // Release 0.4.0 records no offers.
         for (account, new_owner) in chain.ledger.summarize_governance().ownership_offers {
             let mut acceptance = chain.build_transaction(0, Action::AcceptOwnership { account });
             acceptance.body.sender = new_owner;
@@ -118,7 +118,11 @@ fn nodes_that_upgrade_at_different_heights_compute_one_state_and_every_fee() {
         run_random_workload(&mut chain, seed);
         let (legacy_block_count, supply) = (chain.history.len(), chain.ledger.compute_supply());
         let legacy_fees = chain.ledger.get_balance(&FEE_ACCOUNT);
-        chain.has_legacy_payloads = false;
+        if seed % 2 == 1 {
+            chain.rules_version = RulesVersion::Revision3;
+            run_random_workload(&mut chain, seed + 200);
+        }
+        chain.rules_version = RulesVersion::default();
         run_random_workload(&mut chain, seed + 100);
         assert_eq!(chain.ledger.compute_supply(), supply, "seed {seed}");
 
@@ -149,7 +153,7 @@ fn an_owner_change_of_release_0_4_0_gives_the_new_owner_the_frozen_member() {
     let mut chain = start_legacy_chain(build_parameters());
     chain.advance_phase();
     assert_eq!(chain.commit_action(0, build_offer(8)), expect_change(2));
-    chain.has_legacy_payloads = false;
+    chain.rules_version = RulesVersion::default();
     chain.time_ms += 5000;
     let outcomes =
         [0, 8].map(|seed| chain.commit_action(seed, Action::Withdraw { epoch: Epoch(1) }));
@@ -167,7 +171,7 @@ fn blocks_of_commit_6d5550b_replay_to_its_state_roots() {
         if seed % 3 == 0 {
             run_random_workload(&mut chain, seed + 100);
         }
-        chain.has_legacy_payloads = false;
+        chain.rules_version = RulesVersion::Revision3;
         for (account, voter) in
             (0..ACCOUNT_COUNT as u64).flat_map(|account| (0..4).map(move |voter| (account, voter)))
         {

@@ -36,11 +36,11 @@ impl Api {
         })
     }
 
-    /// Returns a state that shows the fees up to the last of `entries`. The state of the latest
-    /// checkpoint does, except just after a handoff.
+    /// Returns a state that shows the fees of `entries`. The state of the latest checkpoint does,
+    /// except just after a handoff or an entry that may have been free.
     pub(super) async fn read_fee_state(&self, entries: &[LogEntry]) -> Result<Snapshot> {
         let state = self.node.get_snapshot();
-        let is_sufficient = entries.last().is_none_or(|entry| {
+        let is_sufficient = entries.iter().all(|entry| {
             entry.position.0 < state.get_log_size() || state.get_paid_fee(entry).is_some()
         });
         if is_sufficient { Ok(state) } else { self.read_present_state().await }
@@ -188,6 +188,7 @@ pub async fn get_account(
         balance,
         bonded_stake,
         unbondings: unbondings.collect(),
+        free_actions: state.list_free_actions(&account),
         log_size: state.get_log_size(),
         epoch: state.get_view().get_epoch(),
         height: state.get_head().height,

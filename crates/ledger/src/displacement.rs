@@ -1,0 +1,82 @@
+//! The displacement of a member that has an accepted change.
+//!
+//! That change must take effect, and it must not protect the member. So the member stays beside the
+//! joiner in the set that the next freeze copies, and leaves the pending set right after that
+//! freeze. Until then it is *departing*, and counts toward neither `min_validators` nor
+//! `max_validators`.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_chain::{ExecutionContext, Hashed};
+use handoff_types::{AccountId, Epoch, EpochState, RulesVersion, Validator};
+
+use crate::Ledger;
+use crate::owners::EpochSet;
+use crate::staking::{Staking, StakingValue};
+
+/// What has happened to the members of the pending set since the latest freeze.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PendingChanges {
+    /// It is `None` if nothing is recorded.
+    effective_epoch: Option<Epoch>,
+    changed_accounts: BTreeSet<AccountId>,
+    departing_accounts: BTreeSet<AccountId>,
+}
+
+impl PendingChanges {
+    pub fn record_change(&mut self, context: &ExecutionContext, account: AccountId) {
+        if context.rules_version >= RulesVersion::Revision4 {
+            self.effective_epoch = Some(context.epoch_state.get_effective_epoch());
+            self.changed_accounts.insert(account);
+        }
+    }
+
+    pub fn record_departure(&mut self, context: &ExecutionContext, account: AccountId) {
+        self.record_change(context, account);
+        self.departing_accounts.insert(account);
+    }
+
+    /// Returns whether `account` was departing.
+    pub fn remove_account(&mut self, account: &AccountId) -> bool {
+        self.changed_accounts.remove(account);
+        self.departing_accounts.remove(account)
+    }
+}
+
+impl Staking {
+    pub fn is_departing(&self, account: &AccountId) -> bool {
+        self.value.pending_changes.departing_accounts.contains(account)
+    }
+
+    /// Returns the members of the pending set that are not departing.
+    pub fn iter_remaining_members(&self) -> impl Iterator<Item = &Validator> {
+        self.value.pending_set.values().filter(|member| !self.is_departing(&member.account))
+    }
+
+    /// Whether the pending validator `member` has an accepted change that no freeze has included.
+    /// The comparison finds a new owner, and the changes that earlier rules did not record.
+    pub fn has_pending_change(&self, state: &EpochState, member: &Validator) -> bool {
+        let StakingValue { pending_changes, extension, .. } = &**self.value;
+        pending_changes.changed_accounts.contains(&member.account)
+            || extension.owners.find_member(EpochSet::get_latest(state), &member.account)
+                != Some(member)
+    }
+}
+
+impl Ledger {
+    /// It acts in the block of a freeze. That block may be empty, so it ignores the rules version.
+    pub(crate) fn remove_departing_members(&mut self, context: &ExecutionContext) {
+        let effective_epoch = context.epoch_state.get_effective_epoch();
+        let recorded_epoch = self.staking.value.pending_changes.effective_epoch;
+        if recorded_epoch.is_some_and(|epoch| epoch < effective_epoch) {
+            let changes =
+                std::mem::take(&mut Hashed::make_mut(&mut self.staking.value).pending_changes);
+            let mut context = *context;
+            context.rules_version = RulesVersion::Revision4;
+            for account in changes.departing_accounts {
+                self.remove_member(&context, account, effective_epoch);
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! A displacement voids no accepted change, and no change prevents a displacement.
+
+use handoff_ledger::LedgerQueries;
+use handoff_ledger::testing::{TestChain, build_parameters, derive_account};
+use handoff_types::{Action, Epoch, Outcome, Parameters, Rejection};
+
+use crate::governance::{commit_vote, expect_change, list_seeds, propose_removal, start_chain};
+use crate::limits::set_stake;
+use crate::owners::change_owner;
+use crate::staking::build_join;
+
+/// In epoch 2, the set is full, and member 5 is its smallest.
+fn start_full_chain() -> TestChain {
+    let mut chain =
+        start_chain(Parameters { min_validators: 4, max_validators: 5, ..build_parameters() });
+    chain.commit_action(5, build_join(5, 5, 50));
+    (0..2).for_each(|_| chain.finish_epoch());
+    chain
+}
+
+fn expect_displacement(epoch: u64, seed: u64) -> Outcome {
+    Outcome::Displaced { effective_epoch: Epoch(epoch), account: derive_account(seed) }
+}
+
+#[test]
+fn displaced_member_leaves_one_epoch_after_its_accepted_change_takes_effect() {
+    let rotation = Action::RotateKeys { keys: TestChain::prove_keys(5, 9) };
+    let relocation = Action::SetAddress { address: "moved.invalid:1".into() };
+    for (change, epoch) in [(set_stake(45), 3), (set_stake(50), 4), (rotation, 3), (relocation, 4)]
+    {
+        let mut chain = start_full_chain();
+        let (supply, account) = (chain.ledger.compute_supply(), derive_account(5));
+        if epoch == 4 {
+            chain.advance_phase();
+        }
+        assert_eq!(chain.commit_action(5, change), expect_change(epoch));
+        let expected = chain.ledger.get_pending_validator(&account).unwrap().clone();
+        assert_eq!(chain.commit_action(6, build_join(6, 6, 60)), expect_displacement(epoch, 5));
+        // This also restores the state from its snapshot.
+        commit_vote(&mut chain, 0, &propose_removal(1));
+        (2..epoch).for_each(|_| chain.finish_epoch());
+        let validators = chain.ledger.get_view().get_validators();
+        assert_eq!(list_seeds(validators), [0, 1, 2, 3, 5, 6]);
+        assert!(validators.get_members().contains(&expected));
+        chain.finish_epoch();
+        assert_eq!(list_seeds(chain.ledger.get_view().get_validators()), [0, 1, 2, 3, 6]);
+        let unbonding = chain.ledger.get_account(&account).unbondings.pop().unwrap();
+        assert_eq!(unbonding.effective_epoch, Epoch(epoch + 1));
+        assert_eq!(chain.ledger.compute_supply(), supply);
+    }
+}
+
+#[test]
+fn departing_member_cannot_stay_by_further_changes() {
+    let mut chain = start_full_chain();
+    chain.commit_action(5, set_stake(45));
+    assert_eq!(chain.commit_action(6, build_join(6, 6, 60)), expect_displacement(3, 5));
+    assert_eq!(chain.commit_action(5, set_stake(70)), expect_change(3));
+    assert_eq!(change_owner(&mut chain, 5, 8), expect_change(3));
+    chain.advance_phase();
+    assert_eq!(chain.commit_action(8, set_stake(80)), Outcome::Rejected(Rejection::NotValidator));
+    (0..2).for_each(|_| chain.finish_epoch());
+    assert_eq!(list_seeds(chain.ledger.get_view().get_validators()), [0, 1, 2, 3, 6]);
+}
+
+#[test]
+fn limits_hold_for_the_set_that_remains_after_a_departure() {
+    let mut chain = start_full_chain();
+    chain.commit_action(5, set_stake(45));
+    assert_eq!(chain.commit_action(6, build_join(6, 6, 60)), expect_displacement(3, 5));
+    for (sender, action, expected) in [
+        (7, build_join(7, 7, 60), Outcome::Rejected(Rejection::TooManyValidators)),
+        (6, set_stake(200), Outcome::Rejected(Rejection::TooMuchUnprovenStake)),
+        (0, Action::Leave {}, expect_change(3)),
+        (1, Action::Leave {}, Outcome::Rejected(Rejection::TooFewValidators)),
+        (7, build_join(7, 7, 10), expect_change(3)),
+        (5, Action::Leave {}, expect_change(3)),
+    ] {
+        assert_eq!(chain.commit_action(sender, action), expected, "sender {sender}");
+    }
+}

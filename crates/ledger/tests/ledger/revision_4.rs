@@ -1,0 +1,251 @@
+//! The rules that revision 4 corrects. Each test also shows how a block of revision 3 replays.
+
+use std::fmt::Debug;
+
+use handoff_ledger::testing::{TestChain, build_parameters, derive_account};
+use handoff_ledger::{FEE_ACCOUNT, LedgerQueries};
+use handoff_types::Outcome::{Rejected, VoteRecorded};
+use handoff_types::{
+    Action, Amount, Epoch, Outcome, ParameterChanges, Parameters, Proposal, Rejection,
+    RulesVersion, Stake, UNKNOWN_ROUND_TRIP_MS,
+};
+
+use crate::governance::{
+    commit_vote, expect_change, expect_pass, pass_proposal, propose_removal, start_chain,
+};
+use crate::limits::{commit_placement, set_stake};
+use crate::owners::{build_acceptance, build_offer, change_owner};
+use crate::staking::build_join;
+
+const WITHDRAWAL: Action = Action::Withdraw { epoch: Epoch(1) };
+
+/// `expected` has the result of `run_scenario` under revision 3, and then under revision 4.
+#[track_caller]
+fn compare_revisions<T: Debug + PartialEq>(
+    parameters: Parameters,
+    expected: [T; 2],
+    run_scenario: impl Fn(&mut TestChain) -> T,
+) {
+    let actual = [RulesVersion::Revision3, RulesVersion::Revision4].map(|rules_version| {
+        let mut chain = start_chain(parameters.clone());
+        chain.rules_version = rules_version;
+        run_scenario(&mut chain)
+    });
+    assert_eq!(actual, expected);
+}
+
+fn is_pending(chain: &TestChain, seed: u64) -> bool {
+    chain.ledger.get_pending_validator(&derive_account(seed)).is_some()
+}
+
+#[test]
+fn displacement_keeps_a_member_with_an_accepted_change_in_the_pending_set() {
+    compare_revisions(
+        Parameters { max_validators: 4, ..build_parameters() },
+        [false, true],
+        |chain| {
+            chain.commit_action(3, set_stake(90));
+            assert!(matches!(
+                chain.commit_action(5, build_join(5, 5, 100)),
+                Outcome::Displaced { .. }
+            ));
+            is_pending(chain, 3)
+        },
+    );
+}
+
+#[test]
+fn admission_of_an_account_that_has_accepted_a_validator_is_revocable() {
+    let expected = [Rejected(Rejection::NoEffect), expect_pass(0)];
+    compare_revisions(build_parameters(), [(expected[0], 1), (expected[1], 0)], |chain| {
+        let build_admission = |stake| Proposal::Admit { account: derive_account(8), stake };
+        pass_proposal(chain, build_admission(Stake(5000)));
+        change_owner(chain, 0, 8);
+        let outcomes = [1, 2, 3].map(|voter| commit_vote(chain, voter, &build_admission(Stake(0))));
+        (outcomes[2], chain.ledger.summarize_governance().admissions.len())
+    });
+}
+
+#[test]
+fn owner_key_that_release_0_4_0_replaced_with_the_node_keys_loses_its_vote() {
+    // The votes are those of old owner 0, of its successor 6, and of owner 3, which has left.
+    for (changed_count, has_new_addresses, expected) in [
+        (1, true, [false, true, true]),
+        (2, false, [false, true, true]),
+        (2, true, [false, false, true]),
+    ] {
+        compare_revisions(build_parameters(), [[true, false, true], expected], |chain| {
+            let rules_version =
+                std::mem::replace(&mut chain.rules_version, RulesVersion::Release040);
+            assert_eq!(chain.commit_action(3, Action::Leave {}), expect_change(1));
+            for (old_owner, owner) in (0..changed_count).zip(6..) {
+                chain.commit_action(old_owner, build_offer(owner));
+                chain.commit_action(
+                    owner,
+                    Action::RotateKeys { keys: TestChain::prove_keys(owner, owner) },
+                );
+                if has_new_addresses {
+                    chain.commit_action(
+                        owner,
+                        Action::SetAddress { address: format!("host-{owner}.invalid:1") },
+                    );
+                }
+            }
+            chain.rules_version = rules_version;
+            let proposal = Proposal::FreezeNow { epoch: Epoch(0) };
+            [0, 6, 3].map(|voter| commit_vote(chain, voter, &proposal) == VoteRecorded)
+        });
+    }
+}
+
+#[test]
+fn owner_lock_outlasts_a_leave_while_a_set_contains_the_validator() {
+    for (epoch_count, expected) in
+        [(0, Rejected(Rejection::OwnerChangedRecently)), (2, Outcome::Transferred)]
+    {
+        compare_revisions(build_parameters(), [Outcome::Transferred, expected], |chain| {
+            change_owner(chain, 0, 7);
+            chain.finish_epoch();
+            assert_eq!(chain.commit_action(7, Action::Leave {}), expect_change(2));
+            (0..epoch_count).for_each(|_| chain.finish_epoch());
+            chain.commit_action(7, build_join(7, 0, 100));
+            chain.commit_action(7, build_offer(8))
+        });
+    }
+}
+
+#[test]
+fn stake_change_meets_the_parameters_of_its_effective_epoch() {
+    let (join, unchanged) = (build_join(5, 5, 50), ParameterChanges::default);
+    for (changes, sender, action, rejection) in [
+        (
+            ParameterChanges { max_validators: Some(4), ..unchanged() },
+            5,
+            &join,
+            Rejection::TooManyValidators,
+        ),
+        (
+            ParameterChanges { min_stake: Some(Stake(60)), ..unchanged() },
+            5,
+            &join,
+            Rejection::StakeTooLow,
+        ),
+        (
+            ParameterChanges { min_stake: Some(Stake(60)), ..unchanged() },
+            0,
+            &set_stake(50),
+            Rejection::StakeTooLow,
+        ),
+        (
+            ParameterChanges { requires_join_approval: Some(true), ..unchanged() },
+            5,
+            &join,
+            Rejection::JoinNotApproved,
+        ),
+        (
+            ParameterChanges { min_validators: Some(4), ..unchanged() },
+            0,
+            &Action::Leave {},
+            Rejection::TooFewValidators,
+        ),
+        (
+            ParameterChanges { min_validators: Some(4), ..unchanged() },
+            0,
+            &WITHDRAWAL,
+            Rejection::TooFewValidators,
+        ),
+    ] {
+        compare_revisions(build_parameters(), [expect_change(1), Rejected(rejection)], |chain| {
+            pass_proposal(chain, Proposal::SetParameters { changes: changes.clone() });
+            if *action == WITHDRAWAL {
+                chain.advance_phase();
+                chain.time_ms += 5000;
+            }
+            chain.commit_action(sender, action.clone())
+        });
+    }
+}
+
+#[test]
+fn owner_without_free_entries_pays_the_fee_and_its_entries_show_it() {
+    let parameters = Parameters { transaction_fee: Amount(7), ..build_parameters() };
+    compare_revisions(parameters, [(vec![], 0), (vec![Amount(7)], 7)], |chain| {
+        let rotation = Action::RotateKeys { keys: TestChain::prove_keys(0, 9) };
+        let retraction = Action::RetractVote { proposal: propose_removal(1).into() };
+        let actions = std::iter::repeat_n(retraction, 64).chain([rotation]);
+        let transactions = actions.map(|action| chain.build_transaction(0, action)).collect();
+        let earlier_state = chain.ledger.take_snapshot();
+        let entries = chain.commit_block(transactions, None).entries;
+        assert!(entries.iter().all(|entry| earlier_state.get_paid_fee(entry).is_none()));
+        // This also restores the state from its snapshot.
+        commit_vote(chain, 1, &propose_removal(2));
+        let fees: Vec<_> =
+            entries.iter().map(|entry| chain.ledger.get_paid_fee(entry).unwrap()).collect();
+        assert_eq!(fees[..64], [Amount(0); 64]);
+        (fees[64..].to_vec(), chain.ledger.get_balance(&FEE_ACCOUNT).0)
+    });
+}
+
+#[test]
+fn rejected_acceptances_do_not_use_the_free_entries_of_the_offering_owner() {
+    let parameters = Parameters { transaction_fee: Amount(7), ..build_parameters() };
+    compare_revisions(parameters, [None, Some(Amount(0))], |chain| {
+        chain.commit_action(0, build_offer(5));
+        chain.commit_action(5, build_join(5, 5, 10));
+        (0..64).for_each(|_| _ = chain.commit_action(5, build_acceptance(0)));
+        let vote = chain.build_transaction(0, Action::Vote { proposal: propose_removal(1).into() });
+        let entry = chain.commit_block(vec![vote], None).entries.pop()?;
+        chain.ledger.get_paid_fee(&entry)
+    });
+}
+
+#[test]
+fn validator_that_returns_after_an_epoch_is_not_inactive() {
+    compare_revisions(build_parameters(), [vec![derive_account(0)], vec![]], |chain| {
+        (0..2).for_each(|_| commit_placement(chain, [UNKNOWN_ROUND_TRIP_MS, 1, 1, 1]));
+        pass_proposal(chain, propose_removal(0));
+        chain.advance_phase();
+        assert_eq!(chain.commit_action(0, build_join(0, 0, 100)), expect_change(2));
+        (0..2).for_each(|_| chain.finish_epoch());
+        chain.ledger.summarize_governance().inactive_validators
+    });
+}
+
+#[test]
+fn removal_of_one_account_removes_one_validator() {
+    compare_revisions(build_parameters(), [[false, false], [false, true]], |chain| {
+        change_owner(chain, 0, 8);
+        assert_eq!(chain.commit_action(0, build_join(0, 9, 50)), expect_change(1));
+        pass_proposal(chain, propose_removal(0));
+        [8, 0].map(|seed| is_pending(chain, seed))
+    });
+}
+
+#[test]
+fn displacing_joiner_cannot_free_its_slot_by_a_withdrawal() {
+    let expected = [expect_change(1), Rejected(Rejection::DisplacementPending)];
+    compare_revisions(Parameters { max_validators: 5, ..build_parameters() }, expected, |chain| {
+        chain.commit_action(5, build_join(5, 5, 50));
+        chain.advance_phase();
+        chain.time_ms += 5000;
+        chain.commit_action(5, Action::Leave {});
+        chain.commit_action(6, build_join(6, 6, 10));
+        assert!(matches!(chain.commit_action(5, build_join(5, 5, 101)), Outcome::Displaced { .. }));
+        chain.commit_action(5, WITHDRAWAL)
+    });
+}
+
+#[test]
+fn dropped_stake_unbonds_from_its_effective_epoch_before_an_earlier_decrease() {
+    compare_revisions(build_parameters(), [vec![10, 50], vec![10]], |chain| {
+        chain.commit_action(5, build_join(5, 5, 50));
+        chain.advance_phase();
+        chain.time_ms += 5000;
+        assert_eq!(chain.commit_action(0, set_stake(90)), expect_change(2));
+        assert_eq!(chain.commit_action(5, WITHDRAWAL), expect_change(1));
+        chain.finish_epoch();
+        chain.time_ms += build_parameters().unbonding_period_ms;
+        chain.commit_block(Vec::new(), None);
+        chain.ledger.iter_unbonding_stake().map(|(_, amount)| amount.0).collect()
+    });
+}

@@ -1,0 +1,24 @@
+# After the upgrade from 0.4.0, a replaced owner key kept its vote
+
+## How it showed
+
+A model tester found it at `6d5550b`. On 0.4.0, a validator changed its owner and its node keys in the epoch of
+the upgrade. The old key then voted, and the new one got `not_validator`.
+
+## Cause
+
+Release 0.4.0 did not record changes of owners, and the migration recognized them only by the identity key.
+
+## Fix
+
+A member whose account has left the pending set without unbonding its stake has changed its owner, and each new owner has a lock. The
+migration pairs them if there is only one possibility, or else by a unique address. Otherwise no key votes for that member until the change
+takes effect. Equal stakes are too common to identify anyone.
+
+The state of 0.4.0 does not decide every case. If the old account has also joined again, or has unbonded as much as the member's stake,
+it keeps the vote until that handoff. A chain that `6d5550b` has migrated keeps that result.
+
+## Test
+
+`owner_key_that_release_0_4_0_replaced_with_the_node_keys_loses_its_vote` in `crates/ledger/tests/ledger/revision_4.rs` shows the bug under
+revision 3 of the rules, and the fix under revision 4.
