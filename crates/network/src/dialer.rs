@@ -106,7 +106,12 @@ impl Drop for FirstDial<'_> {
 
 pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
     let Target { address, identity: expected_identity } = target;
-    let mut identity = expected_identity;
+    let (mut identity, mut seed_instance_id) = (expected_identity, None);
+    // A seed that has restarted may be at another address, so only the dialed process counts.
+    let find_connection = |identity: Option<PublicKey>, instance_id: Option<u128>| {
+        let connection = mesh.find_connection(&identity?)?;
+        instance_id.is_none_or(|id| id == connection.instance_id).then_some(connection)
+    };
     let mut backoff = MIN_BACKOFF;
     let mut last_refusal = String::new();
     let refusal = Refusal { mesh: &mesh, identity: expected_identity };
@@ -115,9 +120,7 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
     timeout(MAX_PROBE_DELAY, mesh.has_probed.cancelled()).await.ok();
     loop {
         let started_at = Instant::now();
-        if mesh.is_enabled()
-            && identity.and_then(|identity| mesh.find_connection(&identity)).is_none()
-        {
+        if mesh.is_enabled() && find_connection(identity, seed_instance_id).is_none() {
             // The handshake's state is large and short-lived, so it stays out of this task's.
             match Box::pin(dial_addresses(&mesh, &address, expected_identity)).await {
                 // A load balancer or a name may lead to another node the next time.
@@ -125,7 +128,10 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
                 Ok(Some(session)) => {
                     if expected_identity.is_none() {
                         identity = session.peer.get_identities().last().copied();
-                        identity.inspect(|identity| mesh.set_seed_identity(&address, *identity));
+                        seed_instance_id = Some(session.instance_id);
+                        identity.inspect(|identity| {
+                            mesh.set_seed_identity(&address, (*identity, session.instance_id))
+                        });
                     }
                     mesh.add_session(session);
                 }
@@ -146,7 +152,7 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
             }
         }
         drop(first_dial.take());
-        while let Some(connection) = identity.and_then(|identity| mesh.find_connection(&identity)) {
+        while let Some(connection) = find_connection(identity, seed_instance_id) {
             refusal.set_cause(None);
             connection.closed.cancelled().await;
             mesh.remove_connection(&connection);

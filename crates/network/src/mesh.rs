@@ -63,7 +63,8 @@ pub(crate) struct Table {
     /// Oldest first.
     slots: Vec<Slot>,
     listed_addresses: HashMap<PublicKey, String>,
-    seed_identities: HashMap<String, PublicKey>,
+    /// The identity and the instance id of the process that the last dial of each seed reached.
+    seed_identities: HashMap<String, (PublicKey, u128)>,
     /// Of listed identities and seeds. A quota outlives its connections.
     quotas: HashMap<PublicKey, Arc<Quota>>,
 }
@@ -71,7 +72,7 @@ pub(crate) struct Table {
 impl Table {
     fn is_listed(&self, identity: &PublicKey) -> bool {
         self.listed_addresses.contains_key(identity)
-            || self.seed_identities.values().any(|seed| seed == identity)
+            || self.seed_identities.values().any(|(seed, _)| seed == identity)
     }
 
     fn iter_observers(&self) -> impl Iterator<Item = &Arc<Connection>> {
@@ -94,7 +95,7 @@ pub(crate) struct Mesh {
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) routes: ArcSwap<Routes>,
     /// A copy of the table's, for threads of low priority, which must not take its lock.
-    pub(crate) seed_identities: ArcSwap<HashMap<String, PublicKey>>,
+    pub(crate) seed_identities: ArcSwap<HashMap<String, (PublicKey, u128)>>,
     pub(crate) traffic: [Traffic; 3],
     pub(crate) budgets: SharedBudgets,
     pub(crate) read_turns: ReadTurns,
@@ -241,7 +242,7 @@ impl Mesh {
 
     /// A connection survives a key rotation, so no dial reveals the seed's new identity.
     fn follow_seed_rotations(&self, table: &mut Table) {
-        for identity in table.seed_identities.values_mut() {
+        for (identity, _) in table.seed_identities.values_mut() {
             let Some(connection) = self.find_connection(identity) else { continue };
             let peer = connection.get_peer();
             if !peer.get_identities().contains(identity) {
@@ -253,7 +254,7 @@ impl Mesh {
         }
     }
 
-    pub(crate) fn set_seed_identity(&self, address: &str, identity: PublicKey) {
+    pub(crate) fn set_seed_identity(&self, address: &str, identity: (PublicKey, u128)) {
         let identities = &mut self.table.lock().seed_identities;
         identities.insert(address.to_owned(), identity);
         self.seed_identities.store(Arc::new(identities.clone()));

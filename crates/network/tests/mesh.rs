@@ -481,3 +481,17 @@ fn a_seed_keeps_its_address_after_a_key_rotation() {
     seed.network.set_keyring(Keyring::from_seeds(&[[3; 32]]));
     wait_until(|| node.network.find_seed(&address) == Some(derive_identity(3)));
 }
+
+#[test]
+fn a_seed_that_restarts_at_another_address_loses_the_old_one() {
+    let seed = start_node(1, |settings| settings.max_observers = 1);
+    let (identity, address) = seed.get_entry();
+    let node = start_node(2, |settings| settings.seeds = vec![address.clone()]);
+    wait_until(|| node.network.find_seed(&address) == Some(identity));
+    drop(seed);
+    wait_until(|| !node.network.is_connected(&identity));
+    let moved = start_node(1, |settings| settings.seeds = vec![node.get_entry().1]);
+    wait_until(|| node.network.is_connected(&identity));
+    // The operating system may assign the same port again.
+    assert!(node.network.find_seed(&address).is_none() || moved.get_entry().1 == address);
+}
