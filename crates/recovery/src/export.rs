@@ -5,12 +5,13 @@
 
 use std::path::Path;
 
+use handoff_chain::Snapshot;
 use handoff_ledger::LedgerQueries;
 use handoff_node::files::{
     Config, FileError, WriteMode, read_genesis, write_balances, write_json, write_toml,
 };
 use handoff_storage::has_journal_file;
-use handoff_types::{AccountId, Amount, Epoch, Hash, Height, Validator};
+use handoff_types::{AccountId, Amount, Epoch, Hash, Height, Parameters, Validator};
 use serde::Serialize;
 
 use crate::{NamedReport, Plan, RecoveryError, Report, StoppedNode};
@@ -65,6 +66,12 @@ pub(crate) fn describe_outdated_reports(plan: &Plan, own_report: &Report) -> Opt
         "{cause}, so the reports may be outdated. Stop every node, and write all reports again, \
          also that of this node."
     ))
+}
+
+/// Returns the parameters after every change that has passed, whatever its effective epoch.
+pub(crate) fn get_last_parameters(state: &Snapshot) -> Parameters {
+    let last_change = state.summarize_governance().scheduled_parameters.pop();
+    last_change.map_or_else(|| state.get_parameters().clone(), |(_, parameters)| parameters)
 }
 
 /// Writes `validators.json`, `parameters.toml` and `balances.csv`. It overwrites no file.
@@ -139,7 +146,7 @@ pub fn export_state(
     };
     write_json(&output_directory.join("validators.json"), &file, WriteMode::CreateNew)?;
     let parameters_path = output_directory.join("parameters.toml");
-    write_toml(&parameters_path, chain.get_next_parameters(), WriteMode::CreateNew)?;
+    write_toml(&parameters_path, &get_last_parameters(&chain), WriteMode::CreateNew)?;
     let balances: Vec<_> = chain.iter_balances().collect();
     write_balances(&output_directory.join("balances.csv"), &balances)?;
     Ok(summary)

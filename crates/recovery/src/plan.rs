@@ -22,6 +22,8 @@ use crate::{RecoveryError, Report};
 const TERM_MARGIN: u64 = 2;
 /// The nodes time out each abandoned term in turn, so a higher distance would stall them for hours.
 const MAX_TERM_DISTANCE: u64 = 100_000;
+/// How far the clocks of two operators may differ without making a report count as premature.
+const CLOCK_MARGIN_MS: u64 = 1000;
 
 /// A report and the path of its file.
 pub type NamedReport = (String, Report);
@@ -35,6 +37,8 @@ pub struct Plan {
     pub(crate) blocks: Vec<Block>,
     /// The sets of the live epochs.
     sets: Vec<(Epoch, Arc<ValidatorSet>)>,
+    /// The next set, once its transcript has committed or is in `blocks`.
+    incoming_set: Option<(Epoch, Arc<ValidatorSet>)>,
     /// The first epoch whose DKG has begun neither in the newest state nor in `blocks`.
     first_new_key_epoch: Epoch,
 }
@@ -109,7 +113,7 @@ impl Plan {
     ) -> Result<Self, RecoveryError> {
         reports.sort_by_cached_key(|(_, report)| report.compute_hash());
         check_consistency(genesis.compute_hash(), &reports)?;
-        let (file, Report { state: newest, .. }) = (reports.iter())
+        let (file, Report { state: newest, has_committed_key, .. }) = (reports.iter())
             .max_by_key(|(_, it)| (it.state.epoch, it.state.head.height))
             .expect("there is at least one report");
         newest.verify_validators(genesis).map_err(|cause| describe_invalid(file, cause))?;
@@ -191,8 +195,11 @@ impl Plan {
         let frozen_epoch =
             frozen_epochs.chain(newest.next_validators.as_ref().map(|_| epoch)).max();
         let first_new_key_epoch = frozen_epoch.map_or(epoch, Epoch::next).next();
+        let incoming_set = (newest.next_validators.clone())
+            .filter(|_| *has_committed_key || blocks.iter().any(has_dkg_result))
+            .map(|validators| (epoch.next(), validators));
         let reports = reports.into_iter().map(|(_, report)| report).collect();
-        Ok(Self { summary, reports, records, blocks, sets, first_new_key_epoch })
+        Ok(Self { summary, reports, records, blocks, sets, incoming_set, first_new_key_epoch })
     }
 
     /// Returns the members of `validators` that have a report, and the others.
@@ -211,9 +218,9 @@ impl Plan {
         (reports, missing)
     }
 
-    /// Fails unless the reports can form a quorum in each live epoch.
+    /// Fails unless the reports can form a quorum in each live epoch, and after a certain switch.
     fn check_quorums(&self) -> Result<(), RecoveryError> {
-        for &(epoch, ref validators) in &self.sets {
+        for &(epoch, ref validators) in self.sets.iter().chain(&self.incoming_set) {
             let (reports, missing) = self.match_reports(validators);
             let actual = validators.sum_stake(reports.into_keys());
             let required = validators.get_required_stake(Threshold::TwoThirds);
@@ -238,6 +245,9 @@ impl Plan {
                 report.iter_intact_keys().any(|key| *key == validators[*index].keys.identity_key)
                     && !self.has_unrecorded_signature(report, epoch, *index)
             });
+            let claimed_count = reports.len();
+            reports.retain(|_, report| !self.is_premature(report));
+            let premature_count = claimed_count - reports.len();
             let (total, intact) =
                 (validators.get_total_stake(), validators.sum_stake(reports.into_keys()));
             let summary = &mut self.summary;
@@ -248,12 +258,26 @@ impl Plan {
                      chain time {} ms, may be lost.",
                     summary.log_size, summary.timestamp_ms
                 ));
+                summary.possible_loss.extend((premature_count > 0).then(|| {
+                    format!(
+                        "{premature_count} of the intact reports predate another node's last vote, \
+                         and do not count. Stop every node, check the clocks, and write all reports \
+                         again."
+                    )
+                }));
             }
             let [total, reported, intact] = [total, reported, intact].map(Amount);
             summary.stake.push(StakeSummary { epoch, total, reported, intact });
             summary.missing_validators.extend(missing);
         }
         self.summary.is_lossless = self.summary.possible_loss.is_empty();
+    }
+
+    /// Whether some node voted after `report` was written, so that its node may have run again too.
+    fn is_premature(&self, report: &Report) -> bool {
+        let last_vote_at_ms = self.reports.iter().filter_map(|other| other.last_vote_at_ms).max();
+        (report.written_at_ms)
+            .is_some_and(|time_ms| Some(time_ms.saturating_add(CLOCK_MARGIN_MS)) < last_vote_at_ms)
     }
 
     /// Clears `is_lossless` unless some report holds each committed entry.

@@ -26,6 +26,12 @@ pub struct Report {
     /// The log positions that the node has verified on its disk. Earlier releases omit them.
     #[serde(default)]
     pub(crate) log_ranges: Vec<Range<u64>>,
+    /// Whether the next epoch's transcript has committed, after which the switch is certain.
+    #[serde(default)]
+    pub(crate) has_committed_key: bool,
+    /// Unix times by the node's clock.
+    pub(crate) written_at_ms: Option<u64>,
+    pub(crate) last_vote_at_ms: Option<u64>,
     #[serde(with = "hex_encoded")]
     pub(crate) state: DiskState,
 }

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use handoff_chain::Chain;
 use handoff_ledger::Ledger;
@@ -16,7 +17,7 @@ use handoff_node::files::{
 use handoff_node::list_identities;
 use handoff_storage::{JournalRecord, OsDisk, Recovered, RecoveryMetadata, Storage};
 use handoff_types::{
-    ChainHead, Hash, PublicKey, Randomness, SafetyRecord, SignedCheckpoint, decode,
+    ChainHead, Hash, Phase, PublicKey, Randomness, SafetyRecord, SignedCheckpoint, decode,
 };
 
 use crate::report::{DiskState, REPORT_FORMAT_VERSION, list_uncovered_ranges};
@@ -126,6 +127,10 @@ impl StoppedNode {
             record.covered_keys =
                 record.covered_keys.map(|keys| [keys, metadata.suspended_keys].concat());
         }
+        let counter_metadata = self.config.get_vote_counter_file().metadata();
+        let last_vote_at = counter_metadata.and_then(|metadata| metadata.modified()).ok();
+        let [written_at_ms, last_vote_at_ms] = [Some(SystemTime::now()), last_vote_at]
+            .map(|time| Some(time?.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64));
         Ok(Report {
             format_version: REPORT_FORMAT_VERSION,
             genesis_hash: self.chain.get_genesis_hash(),
@@ -133,6 +138,10 @@ impl StoppedNode {
             identity_keys: Vec::new(),
             is_intact: false,
             log_ranges: Vec::new(),
+            has_committed_key: matches!(state.phase, Phase::KeyCommitted { .. }),
+            written_at_ms,
+            // A time in the future is from a wrong clock, and would outdate every report.
+            last_vote_at_ms: last_vote_at_ms.filter(|_| last_vote_at_ms <= written_at_ms),
             state: DiskState {
                 epoch: state.get_epoch(),
                 head: ChainHead { block_hash: state.get_expected_parent_hash(&head), ..head },

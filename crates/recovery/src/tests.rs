@@ -4,11 +4,11 @@ use handoff_crypto::aggregate_signatures;
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_keys};
 use handoff_signer::Signer;
 use handoff_types::{
-    Block, Certificate, CommitProof, Epoch, Hash, MultiSignature, QuorumCertificate, SafetyRecord,
-    Term, VoteKind,
+    Action, Block, Certificate, CommitProof, Epoch, Hash, MultiSignature, ParameterChanges,
+    Proposal, QuorumCertificate, SafetyRecord, Term, ValidatorSet, VoteKind,
 };
 
-use crate::export::describe_outdated_reports;
+use crate::export::{describe_outdated_reports, get_last_parameters};
 use crate::report::{DiskState, REPORT_FORMAT_VERSION};
 use crate::{Plan, RecoveryError, Report};
 
@@ -35,6 +35,9 @@ impl Fixture {
             identity_keys: list_keys(seed),
             is_intact: true,
             log_ranges: Vec::new(),
+            has_committed_key: false,
+            written_at_ms: None,
+            last_vote_at_ms: None,
             state: DiskState {
                 epoch: Epoch(0),
                 head: chain.ledger.get_head(),
@@ -270,4 +273,44 @@ fn a_report_stays_current_after_an_interrupted_write_of_the_plan_blocks() {
     let state = DiskState { blocks: blocks[..1].to_vec(), ..reports[0].state.clone() };
     assert!(reports[0].has_state_before_plan(state.clone(), &blocks));
     assert!(!reports[0].has_state_before_plan(state, &blocks[1..]));
+}
+
+#[test]
+fn a_report_from_before_another_nodes_last_vote_is_not_intact() -> Result<(), RecoveryError> {
+    let mut fixture = Fixture::new();
+    fixture.reports[2..].iter_mut().for_each(|report| report.is_intact = false);
+    fixture.reports[3].last_vote_at_ms = Some(20_000);
+    for (written_at_ms, expected) in [(10_000, false), (20_000, true)] {
+        fixture.reports[0].written_at_ms = Some(written_at_ms);
+        assert_eq!(fixture.compute_plan()?.summary.is_lossless, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_committed_key_requires_a_quorum_of_the_incoming_set() {
+    let mut fixture = Fixture::new();
+    let leaver_key = fixture.reports[0].identity_keys[0];
+    let mut members = fixture.reports[0].state.validators.get_members().to_vec();
+    members.retain(|member| member.keys.identity_key != leaver_key);
+    let incoming = ValidatorSet::new(members).ok().map(std::sync::Arc::new);
+    fixture.reports.pop();
+    fixture.reports.iter_mut().for_each(|report| report.state.next_validators = incoming.clone());
+    assert!(fixture.compute_plan().is_ok());
+    fixture.reports.iter_mut().for_each(|report| report.has_committed_key = true);
+    fixture.assert_refusal("the reports cover 200 stake of epoch 1");
+}
+
+#[test]
+fn an_export_has_the_parameters_that_passed_after_the_freeze() {
+    let mut chain = TestChain::with_current_rules(4, build_parameters());
+    chain.commit_action(0, build_transfer(1, 5));
+    chain.advance_phase();
+    let changes = ParameterChanges { epoch_duration_ms: Some(20_000), ..Default::default() };
+    for voter in 0..3 {
+        let proposal = Proposal::SetParameters { changes: changes.clone() };
+        chain.commit_action(voter, Action::Vote { proposal: Box::new(proposal) });
+    }
+    assert_eq!(chain.ledger.get_next_parameters().epoch_duration_ms, 10_000);
+    assert_eq!(get_last_parameters(&chain.ledger).epoch_duration_ms, 20_000);
 }
