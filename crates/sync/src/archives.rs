@@ -1,6 +1,6 @@
 //! What a node that keeps its whole log confirms to the nodes that prune.
 //!
-//! Only synced entries are confirmed, and only after their checksums were read from the disk.
+//! Only synced entries are confirmed. Those that the peer would delete are first read and verified.
 //! Queries cause at most one sync in each [`SYNC_INTERVAL`].
 
 use std::collections::BTreeMap;
@@ -10,11 +10,14 @@ use std::time::Duration;
 
 use handoff_storage::{History, StorageError};
 
+use crate::requests::Context;
+
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// Entries are verified in aligned batches of this length.
 const BATCH_LENGTH: u64 = 1024;
-/// One query reads at most this many entries, which are about 28 MB of transfers.
-const MAX_CONFIRMED_ENTRIES: u64 = 128 * BATCH_LENGTH;
+/// One query reads at most this many entries, about 28 MB, for each second of the query interval.
+/// That exceeds the rate of backfill, so that pruning overtakes it.
+const MAX_VERIFIED_ENTRIES_PER_SECOND: u64 = 128 * BATCH_LENGTH;
 /// How long the verification of a batch also answers the queries of other peers.
 const VERIFICATION_LIFETIME: Duration = Duration::from_secs(3);
 
@@ -27,8 +30,9 @@ pub struct DurableRanges {
 }
 
 pub struct Confirmation {
-    /// The prefix of the queried positions that is durable and intact. It may be empty.
+    /// The durable positions without known damage from the first queried one. It may be empty.
     pub positions: Range<u64>,
+    pub verified_end: u64,
     pub read_entry_count: u64,
 }
 
@@ -48,8 +52,9 @@ impl DurableRanges {
     pub fn confirm_positions(
         &mut self,
         queried: Range<u64>,
-        now: Duration,
+        context: &Context,
     ) -> Result<Confirmation, StorageError> {
+        let now = context.now.monotonic;
         if now >= self.next_sync_at {
             // Entries that are appended during the sync may not be durable, so the list comes first.
             let ranges = self.history.list_present();
@@ -57,8 +62,10 @@ impl DurableRanges {
             (self.ranges, self.next_sync_at) = (ranges, now + SYNC_INTERVAL);
             self.verification_expiries.retain(|_, expires_at| now < *expires_at);
         }
-        let Range { start, end } = find_covered_prefix(queried, &self.ranges);
-        let end = end.clamp(start, start.saturating_add(MAX_CONFIRMED_ENTRIES));
+        let (start, durable) =
+            (queried.start, find_covered_prefix(queried.start..u64::MAX, &self.ranges));
+        let max_count = MAX_VERIFIED_ENTRIES_PER_SECOND * context.get_query_interval().as_secs();
+        let end = queried.end.clamp(start, durable.end.min(start.saturating_add(max_count)));
         let mut read_entry_count = 0;
         for index in (start / BATCH_LENGTH..end.div_ceil(BATCH_LENGTH)).filter(|_| start < end) {
             if let Entry::Vacant(entry) = self.verification_expiries.entry(index) {
@@ -67,7 +74,7 @@ impl DurableRanges {
                 read_entry_count += BATCH_LENGTH;
             }
         }
-        let positions = find_covered_prefix(start..end, &self.history.list_present());
-        Ok(Confirmation { positions, read_entry_count })
+        let positions = find_covered_prefix(durable, &self.history.list_present());
+        Ok(Confirmation { verified_end: end.min(positions.end), positions, read_entry_count })
     }
 }

@@ -114,8 +114,9 @@ impl Backfill {
             && self.missing_blobs.is_empty()
             && !self.has_unsynced_pages
             && (gaps.is_empty() || has_pruned_peers);
-        let is_pruning = first_retained > Position(0) || has_pruned_peers;
-        Ok(HistoryReport { queried_at_ms, extent: is_complete.then_some(extent), is_pruning })
+        let start = if has_pruned_peers { Position(gaps[0].positions.end) } else { first_retained };
+        let pruning_horizon = (start > Position(0)).then_some(start);
+        Ok(HistoryReport { queried_at_ms, extent: is_complete.then_some(extent), pruning_horizon })
     }
 
     /// Looks for missing data and, unless `is_paused`, requests some. Returns when to call again.

@@ -33,10 +33,12 @@ pub enum Message {
         sent_at_ms: u64,
         positions: Range<u64>,
     },
-    /// The sender never prunes, and has just verified that `positions` are durable on its disk.
+    /// The sender never prunes, and `positions` are durable on its disk. It has just verified the
+    /// checksums of those below `verified_end`.
     ArchiveReport {
         queried_at_ms: u64,
         positions: Range<u64>,
+        verified_end: u64,
     },
 }
 
@@ -53,8 +55,8 @@ pub struct HistoryReport {
     pub queried_at_ms: u64,
     /// What the sender holds, apart from pruned entries. `None` while it lacks any part of it.
     pub extent: Option<HistoryExtent>,
-    /// Whether the sender's log begins at a pruning horizon, or is configured to.
-    pub is_pruning: bool,
+    /// Where the sender's log begins, if that is a pruning horizon or is configured to become one.
+    pub pruning_horizon: Option<Position>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

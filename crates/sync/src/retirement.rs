@@ -3,8 +3,8 @@
 //! Reports are claims. More than 2/3 of the current stake includes more than 1/3 that is honest.
 //! A node outside the set keeps following the chain, so the history that it requires keeps growing.
 //!
-//! A node that prunes has declared old entries disposable, so it also counts validators that prune.
-//! A node that keeps the whole log may have the last copy, so it does not.
+//! A node that prunes also counts a validator that prunes, if its archives hold what that validator
+//! lacks. A node that keeps the whole log may have the last copy, so it does not.
 //!
 //! A validator may lose its disk or begin to prune. So the queries never end, and a report counts
 //! only while it is recent and its sender stays connected.
@@ -22,14 +22,14 @@ use crate::{HistoryReport, Message, SyncStage, SyncStatus};
 
 /// How much of a leaver's log a validator holds.
 struct Holding {
-    /// Whether it holds only the entries from a pruning horizon.
-    is_pruning: bool,
+    pruning_horizon: Option<Position>,
     expires_at: Duration,
 }
 
 #[derive(Default)]
 pub struct Retirement {
-    pub is_pruning: bool,
+    /// On a node that prunes, the position below which validators need not hold its entries.
+    pub disposable_end: Option<Position>,
     /// What this node held at its last two queries, oldest first. Reports must cover the older one,
     /// because a validator may execute the newest blocks slightly later than this node.
     own_extents: Option<[HistoryExtent; 2]>,
@@ -45,8 +45,9 @@ impl Retirement {
         is_sufficient: bool,
         validators: &ValidatorSet,
     ) -> impl Iterator<Item = ValidatorIndex> {
-        let holders = (self.holders.iter())
-            .filter(move |(_, holding)| (self.is_pruning || !holding.is_pruning) == is_sufficient);
+        let holders = (self.holders.iter()).filter(move |(_, holding)| {
+            (holding.pruning_horizon <= self.disposable_end) == is_sufficient
+        });
         holders.filter_map(|(identity, _)| validators.find_identity(identity))
     }
 
@@ -54,12 +55,20 @@ impl Retirement {
         validators.sum_stake(self.iter_holders(is_sufficient, validators))
     }
 
+    pub fn get_highest_horizon(&self) -> Position {
+        self.holders
+            .values()
+            .filter_map(|holding| holding.pruning_horizon)
+            .max()
+            .unwrap_or(Position(0))
+    }
+
     /// Discards the reports that are no longer current, and periodically asks for new ones.
     /// `log_size` is the size of this node's history.
     pub fn query_validators(&mut self, local: &LocalState, log_size: u64, context: &mut Context) {
         let now = context.now.monotonic;
         if local.is_member() {
-            *self = Self { is_pruning: self.is_pruning, ..Self::default() };
+            *self = Self { disposable_end: self.disposable_end, ..Self::default() };
             return;
         }
         self.holders.retain(|identity, holding| {
@@ -84,7 +93,8 @@ impl Retirement {
         {
             let queried_at = Duration::from_millis(report.queried_at_ms).min(context.now.monotonic);
             let expires_at = queried_at + context.get_report_lifetime();
-            self.holders.insert(identity, Holding { is_pruning: report.is_pruning, expires_at });
+            self.holders
+                .insert(identity, Holding { pruning_horizon: report.pruning_horizon, expires_at });
         } else {
             self.holders.remove(&identity);
         }
@@ -103,7 +113,9 @@ impl Retirement {
         status.removal_expires_at = expiries.min().filter(|_| status.is_safe_to_remove);
         let (pruned_stake, total_stake) =
             (self.sum_holder_stake(false, validators), validators.get_total_stake());
-        status.removal_error = (total_stake - pruned_stake < required_stake).then(|| {
+        let needs_operator =
+            self.disposable_end.is_none() && total_stake - pruned_stake < required_stake;
+        status.removal_error = needs_operator.then(|| {
             format!(
                 "validators with {pruned_stake} of {total_stake} stake have pruned their logs or \
                  will, so this node may have the last copy: keep its disk as an archive, or set \

@@ -123,10 +123,11 @@ impl Synchronizer {
     }
 
     /// Makes this node prune its log. It then confirms nothing as an archive, and validators that
-    /// prune count as holders of its history when it leaves.
+    /// prune can count as holders of its history when it leaves.
     pub fn enable_pruning(&mut self, policy: PruningPolicy) {
-        self.retirement.is_pruning = true;
-        self.log_role = LogRole::Pruning(Pruner::new(policy, self.server.storage.history.clone()));
+        let pruner = Pruner::new(policy, self.server.storage.history.clone());
+        self.retirement.disposable_end = Some(Position(pruner.get_disposable_end()));
+        self.log_role = LogRole::Pruning(pruner);
     }
 
     /// Reports that a snapshot of `log_size` entries is durable. Only those entries are pruned.
@@ -221,7 +222,9 @@ impl Synchronizer {
                 if !self.server.admit_request(peer, local, now.monotonic) => {}
             Ok(Message::HistoryQuery { sent_at_ms }) => {
                 let mut report = self.backfill.build_report(local, sent_at_ms)?;
-                report.is_pruning |= self.retirement.is_pruning;
+                if let LogRole::Pruning(_) = self.log_role {
+                    report.pruning_horizon.get_or_insert(Position(0));
+                }
                 let bytes = Message::HistoryReport(report).to_bytes();
                 transport.send(&[peer.get_identity()], Channel::Sync, bytes);
             }
@@ -230,16 +233,20 @@ impl Synchronizer {
             }
             Ok(Message::ArchiveQuery { sent_at_ms, positions }) => {
                 if let LogRole::Archive(durable) = &mut self.log_role {
-                    let Confirmation { positions, read_entry_count } =
-                        durable.confirm_positions(positions, now.monotonic)?;
+                    let Confirmation { positions, verified_end, read_entry_count } =
+                        durable.confirm_positions(positions, context)?;
                     self.server.charge_entries(peer, read_entry_count, local, now.monotonic);
-                    let report = Message::ArchiveReport { queried_at_ms: sent_at_ms, positions };
+                    let report = Message::ArchiveReport {
+                        queried_at_ms: sent_at_ms,
+                        positions,
+                        verified_end,
+                    };
                     transport.send(&[peer.get_identity()], Channel::Sync, report.to_bytes());
                 }
             }
-            Ok(Message::ArchiveReport { queried_at_ms, positions }) => {
+            Ok(Message::ArchiveReport { queried_at_ms, positions, verified_end }) => {
                 if let LogRole::Pruning(pruner) = &mut self.log_role {
-                    pruner.record_report(peer, queried_at_ms, positions);
+                    pruner.record_report(peer, queried_at_ms, positions, verified_end);
                 }
             }
             Ok(Message::Response { .. }) => {}
@@ -268,7 +275,9 @@ impl Synchronizer {
         let backfill_deadline = self.backfill.run_pass(is_paused, local, requests, context)?;
         self.retirement.query_validators(local, self.server.storage.history.get_size(), context);
         if let LogRole::Pruning(pruner) = &mut self.log_role {
-            pruner.run_round(context)?;
+            let gaps = self.backfill.list_permanent_gaps();
+            pruner.run_round(&gaps, self.retirement.get_highest_horizon(), context)?;
+            self.retirement.disposable_end = Some(Position(pruner.get_disposable_end()));
         }
         let deadlines = catch_up_deadline.into_iter().chain(requests.get_deadline());
         Ok(deadlines.fold(backfill_deadline, Duration::min))

@@ -1,4 +1,4 @@
-use handoff_sync::{Archives, Response};
+use handoff_sync::{Archives, PruningPolicy, Response};
 use handoff_types::{Action, Position};
 
 use crate::cluster::{CLIENT, Cluster, build_mutation_fault};
@@ -87,4 +87,41 @@ fn a_confirmation_from_before_a_pause_permits_no_pruning() {
         cluster.run_for(5000);
         assert_eq!(get_first_retained(&cluster), 0, "pause at {pause_start_ms} ms");
     }
+}
+
+#[test]
+fn a_new_node_backfills_exactly_the_old_entries_that_its_archive_lacks() {
+    for is_archive_connected in [false, true] {
+        let mut cluster = Cluster::new(1, 20);
+        cluster.fault =
+            Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
+        cluster.run_epochs(3);
+        cluster.run_until(1000, Cluster::is_client_current);
+        cluster.nodes[CLIENT].transport.peers.pop_if(|_| !is_archive_connected);
+        cluster.enable_pruning(CLIENT, Archives::Listed(vec!["3".into()]));
+        cluster.run_for(3000);
+        cluster.fault = build_mutation_fault(0, 1);
+        cluster.run_for(15_000);
+        let present = cluster.nodes[CLIENT].storage.history.list_present();
+        assert_eq!(present.first(), Some(&(if is_archive_connected { 110 } else { 0 }..120)));
+    }
+}
+
+#[test]
+fn a_pruning_leaver_waits_until_its_archive_has_what_the_validators_pruned() {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.chain.commit_action(0, Action::Leave {});
+    cluster.run_epochs(3);
+    (1..CLIENT).for_each(|index| cluster.enable_pruning(index, Archives::Listed(Vec::new())));
+    let archives = Archives::Listed(vec![CLIENT.to_string()]);
+    let policy = PruningPolicy { retained_log_entries: 1000, archives };
+    cluster.nodes[0].synchronizer.enable_pruning(policy);
+    let archive_peers = std::mem::take(&mut cluster.nodes[CLIENT].transport.peers);
+    cluster.run_for(10_000);
+    let is_removable =
+        |cluster: &Cluster| cluster.nodes[0].synchronizer.get_status().is_safe_to_remove;
+    assert!(!is_removable(&cluster));
+    cluster.nodes[CLIENT].transport.peers = archive_peers;
+    cluster.run_until(15_000, is_removable);
+    assert!(cluster.nodes[CLIENT].storage.history.get_entry(Position(0)).is_ok());
 }
