@@ -117,8 +117,8 @@ export function buildCheckpointCall(signer: Signer, checkpoint: SignedMessage): 
 }
 
 /**
- * Halts the contract. If the signing key is retired, `statements` are the messages of the accepted
- * handoffs from the one that introduced that key to the latest.
+ * Halts the contract. If the signing key is retired, `statements` has the message of the accepted
+ * handoff that introduced it. An older contract also needs those of all later handoffs, in order.
  */
 export function buildHandoffConflictCall(
   first: EncodedMessage,

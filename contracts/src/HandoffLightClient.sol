@@ -57,13 +57,12 @@ contract HandoffLightClient {
     uint64 public immutable TRUSTING_PERIOD_MS;
     uint64 private immutable ANCHOR_EPOCH;
     uint64 private immutable ANCHOR_TRUSTED_AT_MS;
-    bytes32 private immutable ANCHOR_COMMITMENT;
 
     Progress private storedProgress;
     /// The highest verified checkpoint. `messageHash` is zero until there is one.
     Checkpoint public checkpoint;
-    /// `commitToEpoch` of the current and the latest epoch, each at the index `epoch % 2`.
-    bytes32[2] private commitments;
+    /// `commitToEpoch` of every accepted epoch, so that no number of handoffs enlarges a report.
+    mapping(uint64 epoch => bytes32 commitment) private commitments;
 
     event HandoffVerified(uint64 epoch, bytes32 statementHash);
     /// The SHA-256 hashes of the two conflicting messages. The stored checkpoint's message is empty.
@@ -92,10 +91,8 @@ contract HandoffLightClient {
         TRUSTING_PERIOD_MS = anchor.trustingPeriodMs;
         ANCHOR_EPOCH = anchor.epoch;
         ANCHOR_TRUSTED_AT_MS = anchor.trustedAtMs;
-        ANCHOR_COMMITMENT = commitToEpoch(anchor.statementHash, anchor.groupKey);
+        commitments[anchor.epoch] = commitToEpoch(anchor.statementHash, anchor.groupKey);
         storedProgress = Progress(anchor.epoch, anchor.epoch, anchor.trustedAtMs, false);
-        // Both slots are filled, so that the first handoff costs no more than the others.
-        commitments[0] = commitments[1] = ANCHOR_COMMITMENT;
     }
 
     function progress() external view returns (uint64 currentEpoch, uint64 latestEpoch, uint64 trustedAtMs) {
@@ -148,7 +145,7 @@ contract HandoffLightClient {
         if (messageHash == checkpoint.messageHash) return (logSize, logRoot);
 
         bytes memory signingKey = ThresholdSignature.compressGroupKey(signed.points);
-        if (commitments[epoch % 2] != commitToEpoch(signed.statementHash, signingKey)) revert WrongSigner(epoch);
+        if (commitments[epoch] != commitToEpoch(signed.statementHash, signingKey)) revert WrongSigner(epoch);
         ThresholdSignature.verifySignature(CHAIN_ID, epoch, message, signed.points);
         uint64 timestampMs = message.readUint64(173);
         checkTimestamp(timestampMs);
@@ -217,16 +214,16 @@ contract HandoffLightClient {
         bytes32 statementHash = sha256(message);
         bytes32 commitment = commitToEpoch(statementHash, message[92:188]);
         if (epoch <= state.latestEpoch) {
-            if (commitments[epoch % 2] != commitment) revert ConflictingHandoff(epoch);
+            if (commitments[epoch] != commitment) revert ConflictingHandoff(epoch);
             return;
         }
         if (epoch != state.latestEpoch + 1) revert EpochGap(state.latestEpoch + 1, epoch);
         bytes memory signingKey = ThresholdSignature.compressGroupKey(handoff.points);
-        if (commitments[state.latestEpoch % 2] != commitToEpoch(message.readBytes32(268), signingKey)) {
+        if (commitments[state.latestEpoch] != commitToEpoch(message.readBytes32(268), signingKey)) {
             revert WrongPredecessor(epoch);
         }
         ThresholdSignature.addSignature(batch, CHAIN_ID, state.latestEpoch, message, handoff.points);
-        commitments[epoch % 2] = commitment;
+        commitments[epoch] = commitment;
         (state.currentEpoch, state.latestEpoch) = (state.latestEpoch, epoch);
         uint64 timestampMs = message.readUint64(260);
         if (timestampMs > state.trustedAtMs) state.trustedAtMs = timestampMs;
@@ -279,38 +276,28 @@ contract HandoffLightClient {
         Progress memory state = loadProgress();
         if (epoch > state.latestEpoch) revert UnknownKey(epoch, state.latestEpoch);
         if (epoch < ANCHOR_EPOCH) revert RetiredKey(epoch, state.currentEpoch);
-        bytes32 expected = commitments[epoch % 2];
         if (epoch < state.currentEpoch) {
-            uint256 trustedAtMs = ANCHOR_TRUSTED_AT_MS;
-            expected = ANCHOR_COMMITMENT;
-            if (epoch != ANCHOR_EPOCH) {
-                bytes calldata statement = findAcceptedStatement(state, epoch, statements);
-                (expected, trustedAtMs) = (commitToEpoch(sha256(statement), statement[92:188]), statement.readUint64(260));
-            }
+            uint256 trustedAtMs = epoch == ANCHOR_EPOCH
+                ? ANCHOR_TRUSTED_AT_MS
+                : findAcceptedStatement(state, epoch, statements).readUint64(260);
             if (block.timestamp * 1000 >= trustedAtMs + TRUSTING_PERIOD_MS) revert RetiredKey(epoch, state.currentEpoch);
         }
-        if (expected != commitToEpoch(statementHash, ThresholdSignature.compressGroupKey(points))) {
+        if (commitments[epoch] != commitToEpoch(statementHash, ThresholdSignature.compressGroupKey(points))) {
             revert WrongSigner(epoch);
         }
     }
 
-    /// @dev Follows `previous_hash` backward to the statement of `epoch`. `statements` are consecutive,
-    /// oldest first, and end with that of the current or the latest epoch.
+    /// @dev Returns the statement of `epoch` among `statements`, and ignores those of other epochs.
     function findAcceptedStatement(Progress memory state, uint64 epoch, bytes[] calldata statements)
         private
         view
         returns (bytes calldata)
     {
-        bytes32 previousHash;
-        for (uint256 count = statements.length; count > 0; --count) {
-            bytes calldata statement = statements[count - 1];
-            uint64 statementEpoch = readStatementEpoch(statement);
-            bool isAccepted = count == statements.length
-                ? commitments[statementEpoch % 2] == commitToEpoch(sha256(statement), statement[92:188])
-                : previousHash == sha256(statement);
-            if (!isAccepted) revert WrongPredecessor(statementEpoch);
-            if (statementEpoch == epoch) return statement;
-            previousHash = statement.readBytes32(268);
+        for (uint256 index = 0; index < statements.length; ++index) {
+            bytes calldata statement = statements[index];
+            if (readStatementEpoch(statement) != epoch) continue;
+            if (commitments[epoch] != commitToEpoch(sha256(statement), statement[92:188])) revert WrongPredecessor(epoch);
+            return statement;
         }
         revert RetiredKey(epoch, state.currentEpoch);
     }

@@ -140,11 +140,7 @@ test("a retired key halts the contract only with the accepted statements", async
   const { contract, first, second, third, fourth, fifth } = await deployAtEpoch5();
   const foreign = signHandoff(first);
   await assertRevert(contract, buildForkReport(second), "RetiredKey");
-  await assertRevert(
-    contract,
-    buildForkReport(second, [second, fourth, fifth]),
-    "WrongPredecessor",
-  );
+  await assertRevert(contract, buildForkReport(second, [third, fourth, fifth]), "RetiredKey");
   await assertRevert(contract, buildForkReport(foreign, [foreign]), "WrongPredecessor");
   await assertRevert(
     contract,
@@ -159,6 +155,12 @@ test("a retired key halts the contract only with the accepted statements", async
     [second, third, fourth, fifth].map(({ message }) => message),
   );
   await contract.sendCall(report, NOW_MS);
+  assert.equal(await readValue(contract, "isHalted"), true);
+});
+
+test("a report by a retired key needs no later statement", async () => {
+  const { contract, second } = await deployAtEpoch5();
+  await contract.sendCall(buildForkReport(second, [second]), NOW_MS);
   assert.equal(await readValue(contract, "isHalted"), true);
 });
 

@@ -3,15 +3,30 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import { describeEpoch } from "@handoff/client";
-import { type Hex, parseGwei, toFunctionSelector, zeroHash } from "viem";
+import {
+  type Hex,
+  decodeFunctionData,
+  parseGwei,
+  parseTransaction,
+  toFunctionSelector,
+  zeroHash,
+} from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 
-import { buildHandoffsCall, encodeCall } from "../relayer/calldata.js";
-import { type RelayerProcess, startEvm } from "./bridge.js";
+import { RELAYER_ABI, buildHandoffsCall, encodeCall } from "../relayer/calldata.js";
+import { type RelayerProcess, startEvm, startServer } from "./bridge.js";
 import { waitUntil } from "./devnet.js";
-import { type ForkEpoch, signHandoff } from "./forks.js";
+import { artifact } from "./fixtures.js";
+import {
+  type ForkEpoch,
+  createAnchor,
+  createFirstEpoch,
+  signCheckpoint,
+  signHandoff,
+} from "./forks.js";
 import {
   type RpcOverride,
   listEvents,
@@ -32,14 +47,20 @@ function signHandoffs(signer: ForkEpoch, count: number): ForkEpoch[] {
   return Array.from({ length: count }, () => (signer = signHandoff(signer)));
 }
 
-/** Starts a contract that has accepted epochs 2 to 4, and a node with other handoffs after epoch 1. */
-async function startForkedBridge(context: TestContext, nodeHandoffCount = 3) {
-  const bridge = await startForkBridge(context);
-  const { evm, first, address } = bridge;
-  const data = encodeCall(buildHandoffsCall(describeEpoch(first.message), signHandoffs(first, 3)));
+type Bridge = Awaited<ReturnType<typeof startForkBridge>>;
+
+async function relayHandoffs({ evm, address }: Bridge, signer: ForkEpoch, handoffs: ForkEpoch[]) {
+  const data = encodeCall(buildHandoffsCall(describeEpoch(signer.message), handoffs));
   const [account = null] = await evm.rpc.getAddresses();
   const hash = await evm.rpc.sendTransaction({ account, chain: null, to: address, data });
   await evm.rpc.waitForTransactionReceipt({ hash, pollingInterval: 100 });
+}
+
+/** Starts a contract that has accepted epochs 2 to 4, and a node with other handoffs after epoch 1. */
+async function startForkedBridge(context: TestContext, nodeHandoffCount = 3) {
+  const bridge = await startForkBridge(context);
+  const { first } = bridge;
+  await relayHandoffs(bridge, first, signHandoffs(first, 3));
   const nodeUrl = await startForkNode(context, [first, ...signHandoffs(first, nodeHandoffCount)]);
   return { ...bridge, nodeUrl };
 }
@@ -219,3 +240,144 @@ test(
     await waitUntil("the contract is at epoch 2", async () => (await getLatestEpoch()) === 2);
   },
 );
+
+test("a report lists only the statement of its retired key", OPTIONS, async (context) => {
+  const bridge = await startForkBridge(context);
+  const { evm, first, startRelayer } = bridge;
+  const second = signHandoff(first);
+  await relayHandoffs(bridge, first, [second, ...signHandoffs(second, 5)]);
+  const nodeUrl = await startForkNode(context, [first, second, signHandoff(second)]);
+  assert.equal(await startRelayer([nodeUrl]).exitCode, 7);
+  const [report] = (await evm.rpc.getBlock({ includeTransactions: true })).transactions;
+  const { args } = decodeFunctionData({ abi: RELAYER_ABI, data: report?.input ?? "0x" });
+  assert.deepEqual(args[2], [`0x${second.message}`]);
+});
+
+test("conflicting checkpoints are reported after one key has retired", OPTIONS, async (context) => {
+  const bridge = await startForkBridge(context);
+  const { first, startRelayer, isHalted } = bridge;
+  const second = signHandoff(first);
+  const third = signHandoff(second);
+  const fourth = signHandoff(third);
+  await relayHandoffs(bridge, first, [second, third, fourth]);
+  const relayer = startRelayer([
+    await startForkNode(context, [first, second], signCheckpoint(second, 9, 9)),
+    await startForkNode(context, [first, second, third, fourth], signCheckpoint(fourth, 10, 1)),
+  ]);
+  assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
+});
+
+test(
+  "a fork is reported after a reorganization has removed a later handoff",
+  OPTIONS,
+  async (context) => {
+    const bridge = await startForkBridge(context);
+    const { evm, first, startRelayer, isHalted } = bridge;
+    const second = signHandoff(first);
+    await relayHandoffs(bridge, first, [second]);
+    const id = await evm.rpc.snapshot();
+    await relayHandoffs(bridge, second, [signHandoff(second)]);
+    let isDiscarding = true;
+    const { url } = await startProxy(context, evm.url, (method) =>
+      isDiscarding && method === "eth_sendRawTransaction" ? { result: zeroHash } : undefined,
+    );
+    const nodeUrl = await startForkNode(context, [first, signHandoff(first)]);
+    const relayer = startRelayer([nodeUrl], "--rpc", url, "--replacement-timeout-ms", "500");
+    await waitUntil("the relayer has sent a report", () => hasSentReport(relayer));
+    await evm.rpc.revert({ id });
+    const failureCount = listEvents(relayer, "provider_failed").length;
+    await waitUntil(
+      "a new step has started",
+      () => listEvents(relayer, "provider_failed").length > failureCount + 4,
+    );
+    isDiscarding = false;
+    assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
+  },
+);
+
+test("a backlog above the block gas limit is relayed in parts", OPTIONS, async (context) => {
+  const { evm, first, startRelayer, getLatestEpoch } = await startForkBridge(context);
+  await evm.rpc.setBlockGasLimit({ gasLimit: 1_000_000n });
+  await evm.rpc.mine({ blocks: 1 });
+  startRelayer([await startForkNode(context, [first, ...signHandoffs(first, 10)])]);
+  await waitUntil("the contract is at epoch 11", async () => (await getLatestEpoch()) === 11);
+});
+
+for (const [baseFeeGwei, message] of [
+  ["140", "replacement transaction underpriced"],
+  ["20", "INTERNAL_ERROR: could not replace existing tx"],
+] as const) {
+  test(
+    `the tip rises at a base fee of ${baseFeeGwei} gwei after "${message}"`,
+    OPTIONS,
+    async (context) => {
+      const { evm, first, keyPath, startRelayer, getLatestEpoch } = await startForkBridge(context);
+      const account = privateKeyToAccount(readFileSync(keyPath, "utf8") as Hex);
+      const fees = { maxFeePerGas: parseGwei("4"), maxPriorityFeePerGas: parseGwei("2") };
+      await evm.rpc.setAutomine(false);
+      await evm.rpc.sendTransaction({ account, chain: null, to: account.address, ...fees });
+      await evm.rpc.setNextBlockBaseFeePerGas({ baseFeePerGas: parseGwei(baseFeeGwei) });
+      await evm.rpc.mine({ blocks: 1 });
+      const { url } = await startProxy(context, evm.url, (method, [data, blockTag]) => {
+        if (method === "eth_getTransactionCount" && blockTag === "pending")
+          return { result: "0x1" };
+        if (method !== "eth_sendRawTransaction") return undefined;
+        const { maxPriorityFeePerGas: tip = 0n } = parseTransaction(data as Hex);
+        return tip < parseGwei("2.2") ? { error: { code: -32000, message } } : undefined;
+      });
+      const nodeUrl = await startForkNode(context, [first, signHandoff(first)]);
+      const relayer = startRelayer([nodeUrl], "--rpc", url, "--replacement-timeout-ms", "200");
+      await waitUntil(
+        "the relayer replaces the transaction",
+        () => listEvents(relayer, "replaced").length > 0,
+      );
+      await relayer.kill();
+      await evm.rpc.mine({ blocks: 1 });
+      assert.equal(await getLatestEpoch(), 2);
+    },
+  );
+}
+
+test("the last checkpoint of a stopped chain renews the trust", OPTIONS, async (context) => {
+  const { evm, first, startRelayer } = await startForkBridge(context);
+  const periodMs = createAnchor(first).trusting_period_ms;
+  const anchor = createFirstEpoch(Date.now() - 0.75 * periodMs);
+  const address = await evm.deployContract(
+    artifact,
+    "--state",
+    evm.writeFile(JSON.stringify(createAnchor(anchor))),
+  );
+  const timestampMs = anchor.timestampMs + 0.25 * periodMs;
+  const checkpoint = signCheckpoint({ ...anchor, timestampMs }, 1, 1);
+  startRelayer([await startForkNode(context, [anchor], checkpoint)], "--contract", address);
+  await waitUntil(
+    "the trust is renewed",
+    async () => (await evm.readProgress(address)).trustedAtMs === timestampMs,
+  );
+});
+
+test("a step stops asking a slow node, and relays from another", OPTIONS, async (context) => {
+  const bridge = await startForkBridge(context);
+  const { first, startRelayer, getLatestEpoch } = bridge;
+  const second = signHandoff(first);
+  await relayHandoffs(bridge, first, [second]);
+  const body = JSON.stringify({
+    handoffs: [{ message: signHandoff(first).message, signature: second.signature }],
+  });
+  let requestCount = 0;
+  const slowUrl = await startServer(context, (_, response) => {
+    requestCount++;
+    void setTimeout(6000).then(() => response.end(body));
+  });
+  const nodeUrl = await startForkNode(context, [first, second, signHandoff(second)]);
+  startRelayer([slowUrl, nodeUrl], "--poll-interval-ms", "60000");
+  await waitUntil("the contract is at epoch 3", async () => (await getLatestEpoch()) === 3);
+  // Three concurrent requests and one more take 12 s.
+  assert.ok(requestCount <= 4, `the slow node got ${requestCount} requests in one step`);
+});
+
+test("an address without code ends the relayer with code 2", OPTIONS, async (context) => {
+  const { first, startRelayer } = await startForkBridge(context);
+  const nodeUrl = await startForkNode(context, [first]);
+  assert.equal(await startRelayer([nodeUrl], "--contract", `0x${"11".repeat(20)}`).exitCode, 2);
+});

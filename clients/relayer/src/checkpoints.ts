@@ -21,6 +21,7 @@ import { keccak256 } from "viem";
 
 import type { CheckpointSummary, ContractView } from "./contract.js";
 import { EXIT_VERIFICATION_FAILED, FatalError, collectResults, logEvent } from "./log.js";
+import { addStatements } from "./statements.js";
 
 export interface NodeCheckpoint extends CheckpointWithSigner {
   node: NodeClient;
@@ -63,7 +64,7 @@ export class CheckpointMonitor {
     const reports = await collectResults(
       this.#conflicts,
       ({ candidate }) => getUrl(candidate),
-      (conflict) => buildReport(conflict, latestEpoch),
+      (conflict) => buildReport(view, conflict, latestEpoch),
     );
     const needsLogReport = reports.every((call) => call.functionName === "reportConflictingLogs");
     if (reports[0] && needsLogReport && !(await view.canHalt("reportConflictingLogs"))) {
@@ -166,19 +167,17 @@ async function fetchDivergenceProof(
 }
 
 /** Prefers `reportConflictingCheckpoints`, which contracts without `reportConflictingLogs` accept too. */
-async function buildReport(
+function buildReport(
+  view: ContractView,
   { reference, candidate, proof }: Conflict,
   latestEpoch: number,
 ): Promise<ContractCall> {
   const signerEpochs = [reference, candidate].flatMap(({ summary, signed }) =>
     signed ? [summary.epoch] : [],
   );
-  // No statement enters epoch 0, and the key of `latestEpoch` is never retired.
-  const from = Math.max(1, Math.min(...signerEpochs));
-  const handoffs =
-    from < latestEpoch ? await candidate.signed.node.getHandoffs(from, latestEpoch - from + 1) : [];
-  const statements = handoffs.map(({ message }) => message);
-  return reference.signed && proof.length === 0
-    ? buildCheckpointConflictCall(reference.signed, candidate.signed, statements)
-    : buildLogConflictCall(reference.signed, candidate.signed, proof, statements);
+  return addStatements(view, candidate.signed.node, signerEpochs, latestEpoch, (statements) =>
+    reference.signed && proof.length === 0
+      ? buildCheckpointConflictCall(reference.signed, candidate.signed, statements)
+      : buildLogConflictCall(reference.signed, candidate.signed, proof, statements),
+  );
 }

@@ -8,7 +8,6 @@ import {
   describeEpoch,
 } from "@handoff/client";
 import {
-  type CheckpointWithSigner,
   type ContractCall,
   buildCheckpointConflictCall,
   buildHandoffConflictCall,
@@ -17,17 +16,39 @@ import {
 } from "@handoff/contracts";
 import { sha256 } from "viem";
 
+import type { NodeCheckpoint } from "./checkpoints.js";
 import type { AcceptedHandoff, ContractView } from "./contract.js";
 import { HandoffEvents } from "./events.js";
 import { collectResults, logFailure } from "./log.js";
+import { addStatements, needsAllStatements } from "./statements.js";
 
-export function listCheckpointReports(checkpoints: CheckpointWithSigner[]): ContractCall[] {
-  const decode = ({ checkpoint }: CheckpointWithSigner) => decodeCheckpoint(checkpoint.message);
-  return checkpoints.flatMap((first, index) =>
-    checkpoints
+export function listCheckpointReports(
+  view: ContractView,
+  checkpoints: NodeCheckpoint[],
+  latestEpoch: number,
+): Promise<ContractCall[]> {
+  const decode = ({ checkpoint }: NodeCheckpoint) => decodeCheckpoint(checkpoint.message);
+  // The node of the later epoch has the statements of both keys.
+  const sorted = checkpoints.toSorted(
+    (first, second) => decode(first).epoch - decode(second).epoch,
+  );
+  const pairs = sorted.flatMap((first, index) =>
+    sorted
       .slice(index + 1)
       .filter((second) => areCheckpointsInConflict(decode(first), decode(second)))
-      .map((second) => buildCheckpointConflictCall(first, second)),
+      .map((second) => [first, second] as const),
+  );
+  return collectResults(
+    pairs,
+    ([, { node }]) => node.url,
+    (pair) =>
+      addStatements(
+        view,
+        pair[1].node,
+        pair.map((signed) => decode(signed).epoch),
+        latestEpoch,
+        (statements) => buildCheckpointConflictCall(...pair, statements),
+      ),
   );
 }
 
@@ -81,13 +102,17 @@ export class HistoryMonitor {
     if (handoff === undefined) return undefined;
     const { group_key } = await fetchSigner(node, this.genesis, epoch - 1);
     const shared = epoch > 1 ? await node.getHandoffs(epoch - 1, 1) : [];
+    const [accepted] = await fetchAcceptedMessages(view, unshared.slice(0, 1));
+    if (accepted === undefined) return undefined;
+    const buildCall = (laterStatements: string[]) =>
+      buildHandoffConflictCall(accepted, buildSignedMessage(group_key, handoff), [
+        ...shared.map(({ message }) => message),
+        ...laterStatements,
+      ]);
+    const call = buildCall([]);
+    if (!(await needsAllStatements(view, call))) return call;
     const fork = await fetchAcceptedMessages(view, unshared);
-    if (fork[0] === undefined) return undefined;
-    const statements = [
-      ...shared.map(({ message }) => message),
-      ...fork.map(({ message }) => message.slice(2)),
-    ];
-    return buildHandoffConflictCall(fork[0], buildSignedMessage(group_key, handoff), statements);
+    return buildCall(fork.map(({ message }) => message.slice(2)));
   }
 }
 

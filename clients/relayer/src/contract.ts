@@ -17,6 +17,7 @@ export interface AcceptedHandoff {
   epoch: number;
   statementHash: string;
   transactionHash: Hex;
+  blockNumber: bigint;
 }
 
 /** The fields of a checkpoint that the contract stores. */
@@ -79,11 +80,15 @@ export class ContractView {
     };
   }
 
+  readCode(): Promise<Hex | undefined> {
+    return this.rpc.getCode({ address: this.address, blockNumber: this.blockNumber });
+  }
+
   /** Returns whether the contract has the report function `name`. That of release 0.3.0 has none. */
   async canHalt(
     name: "reportConflictingHandoffs" | "reportConflictingLogs" = "reportConflictingHandoffs",
   ): Promise<boolean> {
-    const code = await this.rpc.getCode({ address: this.address, blockNumber: this.blockNumber });
+    const code = await this.readCode();
     if (code === undefined) throw new Error(`the provider has no code for ${this.address}`);
     return RELAYER_ABI.some(
       (item) =>
@@ -123,10 +128,11 @@ export class ContractView {
       toBlock,
       strict: true,
     });
-    return logs.map(({ args, transactionHash }) => ({
+    return logs.map(({ args, transactionHash, blockNumber }) => ({
       epoch: Number(args.epoch),
       statementHash: args.statementHash.slice(2),
       transactionHash,
+      blockNumber,
     }));
   }
 

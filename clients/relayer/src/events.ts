@@ -41,10 +41,13 @@ export class HandoffEvents {
         end >= 0n && end > lastBlock - this.windowBlockCount;
         end -= pageSize
       ) {
-        const page = await view.listAcceptedHandoffs(
-          end < pageSize ? 0n : end - pageSize + 1n,
-          end,
-        );
+        const start = end < pageSize ? 0n : end - pageSize + 1n;
+        const page = await view.listAcceptedHandoffs(start, end);
+        // A reorganization may have removed an event of these blocks, or shortened the EVM chain.
+        for (const { epoch, blockNumber } of this.#handoffs.values()) {
+          if ((blockNumber >= start && blockNumber <= end) || blockNumber > view.blockNumber)
+            this.#handoffs.delete(epoch);
+        }
         for (const handoff of page) this.#handoffs.set(handoff.epoch, handoff);
       }
     } catch (error) {

@@ -26,6 +26,7 @@ import {
 import { privateKeyToAccount } from "viem/accounts";
 
 import { EXIT_VERIFICATION_FAILED, EXIT_USAGE, FatalError, describeError } from "./log.js";
+import { TimeLimitedNode } from "./nodes.js";
 import { Relayer } from "./relayer.js";
 import { Sender } from "./sender.js";
 import { Worker, runWorkers } from "./workers.js";
@@ -155,10 +156,13 @@ function prepareRelaying(options: Options): () => Promise<void> {
   const monitoredBlockCount = BigInt(parsePositiveInteger(options, "monitored-blocks"));
   const genesis = readGenesis(options);
   const address = getAddress(requireOption(options, "contract"));
-  const nodes = requireOption(options, "api").map((url) => new NodeClient(url, REQUEST_TIMEOUT_MS));
+  const nodeUrls = requireOption(options, "api");
+  // The only node delays no other, so it may take as long as it needs.
+  const NodeClass = nodeUrls.length > 1 ? TimeLimitedNode : NodeClient;
   const rpcs = requireOption(options, "rpc").map(createRpc);
   const account = readAccount(options);
   const workers = rpcs.map((rpc) => {
+    const nodes = nodeUrls.map((url) => new NodeClass(url, REQUEST_TIMEOUT_MS));
     const sender = new Sender(account, maxFeeWei, replacementTimeoutMs);
     return new Worker(rpc, address, new Relayer({ genesis, nodes, sender, monitoredBlockCount }));
   });

@@ -34,6 +34,7 @@ import {
   collectResults,
   logEvent,
 } from "./log.js";
+import { TimeLimitedNode } from "./nodes.js";
 import type { Sender } from "./sender.js";
 
 export interface RelayerOptions {
@@ -55,6 +56,21 @@ async function requireSuccess(view: ContractView, call: ContractCall): Promise<C
   throw new Error(`the contract refuses ${call.functionName} with ${errorName}`);
 }
 
+/** Halves `extension` until its simulation succeeds. Too little gas looks like an invalid signature. */
+async function selectAcceptedPrefix(view: ContractView, extension: Extension): Promise<Extension> {
+  const { signer, handoffs } = extension;
+  try {
+    await requireSuccess(view, buildHandoffsCall(signer, handoffs));
+    return extension;
+  } catch (error) {
+    if (handoffs.length === 1) throw error;
+    return selectAcceptedPrefix(view, {
+      signer,
+      handoffs: handoffs.slice(0, handoffs.length >> 1),
+    });
+  }
+}
+
 export class Relayer {
   readonly #monitor: HistoryMonitor;
   readonly #checkpointMonitor = new CheckpointMonitor();
@@ -70,7 +86,8 @@ export class Relayer {
 
   async runStep(view: ContractView): Promise<void> {
     const { nodes, sender } = this.options;
-    const { latestEpoch, renewalTimeMs } = await this.#checkContract(view);
+    for (const node of nodes) if (node instanceof TimeLimitedNode) node.startStep();
+    const { latestEpoch, trustedAtMs, renewalTimeMs } = await this.#checkContract(view);
     const getUrl = (node: NodeClient) => node.url;
     const [extensions, checkpoints, historyReports] = await Promise.all([
       collectResults(nodes, getUrl, (node) => this.#fetchExtension(view, node, latestEpoch)),
@@ -85,7 +102,7 @@ export class Relayer {
     const report =
       (await selectValid([
         ...historyReports,
-        ...listCheckpointReports(checkpoints),
+        ...(await listCheckpointReports(view, checkpoints, latestEpoch)),
         ...logReports,
       ])) ?? (await findExtensionReport(view, extensions));
     if (report !== undefined) {
@@ -93,8 +110,13 @@ export class Relayer {
       return sender.sendCall(view, report, "report");
     }
     // Checkpoints keep the contract alive while a handoff is overdue.
+    const getTimeMs = ({ checkpoint }: NodeCheckpoint) =>
+      decodeCheckpoint(checkpoint.message).timestamp_ms;
+    const isRenewal = (timeMs: number) =>
+      timeMs > trustedAtMs && Math.max(timeMs, Date.now()) > renewalTimeMs;
     const renewals = checkpoints
-      .filter(({ checkpoint }) => decodeCheckpoint(checkpoint.message).timestamp_ms > renewalTimeMs)
+      .filter((checkpoint) => isRenewal(getTimeMs(checkpoint)))
+      .sort((first, second) => getTimeMs(second) - getTimeMs(first))
       .map(({ signer, checkpoint }) => buildCheckpointCall(signer, checkpoint));
     const call =
       buildUndisputedCall(extensions) ??
@@ -105,7 +127,13 @@ export class Relayer {
 
   async #checkContract(
     view: ContractView,
-  ): Promise<{ latestEpoch: number; renewalTimeMs: number }> {
+  ): Promise<{ latestEpoch: number; trustedAtMs: number; renewalTimeMs: number }> {
+    // Once the contract has answered, missing code is a failure of the provider.
+    if (this.#loggedProgress === "" && (await view.readCode()) === undefined)
+      throw new FatalError(
+        EXIT_USAGE,
+        `--contract ${view.address} has no code at block ${view.blockNumber}`,
+      );
     const [{ chainId, latestEpoch, trustedAtMs, trustingPeriodMs }, errorName] = await Promise.all([
       view.readState(),
       view.findRevert({ functionName: "verifyHandoffs", args: [[]] }),
@@ -134,7 +162,7 @@ export class Relayer {
         trust_expires_at_ms: expiryMs,
       });
     this.#loggedProgress = progress;
-    return { latestEpoch, renewalTimeMs: trustedAtMs + trustingPeriodMs / 2 };
+    return { latestEpoch, trustedAtMs, renewalTimeMs: trustedAtMs + trustingPeriodMs / 2 };
   }
 
   async #fetchExtension(
@@ -154,8 +182,7 @@ export class Relayer {
         throw new Error(`expected the handoff to epoch ${expected}, found epoch ${epoch}`);
     }
     const signer = await fetchSigner(node, this.options.genesis.current, latestEpoch);
-    await requireSuccess(view, buildHandoffsCall(signer, handoffs));
-    return { signer, handoffs };
+    return selectAcceptedPrefix(view, { signer, handoffs });
   }
 
   /** Returns the node's newest checkpoint if it is well formed and the contract knows its epoch. */

@@ -17,6 +17,8 @@ const MIN_REPLACEMENT_FEE_PERCENT = 110n;
 const REPLACEMENT_FEE_PERCENT = 125n;
 /** An update stays below the fee limit, so that a report can replace it. */
 const MAX_UPDATE_FEE_PERCENT = 90n;
+/** At the fee limit, refused replacements raise the tip up to this share of the limit. */
+const MAX_ESCALATED_TIP_PERCENT = 10n;
 const GAS_MARGIN_PERCENT = 120n;
 /** EVM nodes have no error code for a nonce that another transaction has taken. */
 const NONCE_CONFLICT_PATTERN =
@@ -29,6 +31,8 @@ interface Attempt {
   nonce: number;
   startTimeMs: number;
   fees: FeeValuesEIP1559;
+  /** If it is false, the pending transaction has other fees, which are unknown. */
+  isAccepted: boolean;
 }
 
 const selectMin = (first: bigint, second: bigint) => (first < second ? first : second);
@@ -50,18 +54,21 @@ export class Sender {
     kind: CallKind,
   ): Promise<void> {
     const request = { account: this.account.address, to: address, data: encodeCall(call) };
-    const [nonce, pendingNonce, marketFees, gas, chainId] = await Promise.all([
+    const [nonce, pendingNonce, marketFees, gas, chainId, { gasLimit }] = await Promise.all([
       rpc.getTransactionCount({ address: request.account, blockNumber }),
       rpc.getTransactionCount({ address: request.account, blockTag: "pending" }),
       rpc.estimateFeesPerGas(),
       // An estimate on the pending state omits the work of the transaction that this one replaces.
       rpc.estimateGas({ ...request, blockNumber }),
       rpc.getChainId(),
+      rpc.getBlock({ blockNumber }),
     ]);
     const startTimeMs = performance.now();
     if (this.#attempt?.nonce !== nonce) {
       this.#attempt =
-        pendingNonce > nonce ? { kind: "update", nonce, startTimeMs, fees: marketFees } : undefined;
+        pendingNonce > nonce
+          ? { kind: "update", nonce, startTimeMs, fees: marketFees, isAccepted: false }
+          : undefined;
     }
     const previous = this.#attempt;
     const isUrgent = kind === "report" && previous?.kind === "update";
@@ -75,7 +82,7 @@ export class Sender {
         data: request.data,
         chainId,
         nonce,
-        gas: (gas * GAS_MARGIN_PERCENT) / 100n,
+        gas: selectMin((gas * GAS_MARGIN_PERCENT) / 100n, gasLimit),
         ...fees,
       });
       const fields = {
@@ -97,14 +104,24 @@ export class Sender {
       }
     };
     const fees = this.#selectFees(kind, marketFees, previous);
-    const isAccepted = await sendTransaction(previous ? "replaced" : "sent", nonce, fees);
+    const isAccepted = await sendTransaction(previous ? "replaced" : "sent", nonce, fees).catch(
+      (error: unknown) => {
+        // An unknown error is retried in each step. It may be a refused replacement in other words, so
+        // the offer also rises after each timeout, unless the account cannot pay it.
+        const retryTimeMs = startTimeMs - this.replacementTimeoutMs;
+        const isDue = previous && retryTimeMs - previous.startTimeMs >= this.replacementTimeoutMs;
+        if (isDue && !/insufficient ?funds/i.test(describeError(error)))
+          this.#attempt = { ...previous, startTimeMs: retryTimeMs, fees, isAccepted: false };
+        throw error;
+      },
+    );
     if (!isAccepted && kind === "report") {
       // The other transaction appeared during this step, and the next step replaces it.
       if (previous === undefined) return;
       await sendTransaction("sent", nonce + 1, this.#selectFees(kind, marketFees));
     }
     // The pending transaction's fees may be unknown, so a refused replacement also raises the next offer.
-    this.#attempt = { kind, nonce, startTimeMs, fees };
+    this.#attempt = { kind, nonce, startTimeMs, fees, isAccepted };
   }
 
   #selectFees(kind: CallKind, market: FeeValuesEIP1559, previous?: Attempt): FeeValuesEIP1559 {
@@ -121,9 +138,12 @@ export class Sender {
     // A report must outbid unknown fees at once. Only the base fee and the tip are paid.
     if (kind === "report" && previous.kind === "update")
       return applyLimit(limit, selectMax(tip, 2n * market.maxPriorityFeePerGas));
-    // At the limit no tip makes a replacement valid. The offer matters only if the pool has dropped the nonce.
-    if (previous.fees.maxFeePerGas * MIN_REPLACEMENT_FEE_PERCENT > limit * 100n)
-      return applyLimit(limit, market.maxPriorityFeePerGas);
+    if (previous.fees.maxFeePerGas * MIN_REPLACEMENT_FEE_PERCENT > limit * 100n) {
+      // No tip replaces a transaction at the limit, and the offer matters only if the pool has dropped
+      // the nonce. A transaction with unknown fees may need only a higher tip.
+      const maxTip = previous.isAccepted ? 0n : (limit * MAX_ESCALATED_TIP_PERCENT) / 100n;
+      return applyLimit(limit, selectMax(market.maxPriorityFeePerGas, selectMin(tip, maxTip)));
+    }
     return applyLimit(raiseFee("maxFeePerGas"), tip);
   }
 }

@@ -1,0 +1,21 @@
+# The relayer's offer depended on a provider's error text
+
+## Symptom
+
+A model tester found this at `6d5550b`. After "could not replace existing tx", it repeated the same offer.
+
+## Cause
+
+Only known texts counted as a refused replacement.
+
+## Fix
+
+After any error except a lack of funds, the offer rises once for each replacement timeout.
+
+## Cost and limits
+
+A provider that fails to accept transactions for other reasons raises the offer too, within the fee limit.
+
+## Test
+
+"the tip rises at a base fee of 20 gwei" in `contracts/test/relayer-faults.e2e.ts` failed with the previous relayer.
