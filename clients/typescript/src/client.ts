@@ -5,7 +5,7 @@ import { base64 } from "@scure/base";
 import { parseAccount } from "./account.js";
 import type { BalanceProof } from "./balance.js";
 import { ChainCheck, IDENTITY_TIMEOUT_MS } from "./chain-check.js";
-import { type Hex, bytesToHex, decodeHex } from "./encoding.js";
+import { type Hex, bytesToHex, decodeHex, parseExactJson } from "./encoding.js";
 import { ApiError, UnknownOutcomeError, hasApiErrorCode } from "./errors.js";
 import { NodePool } from "./failover.js";
 import type { Heartbeat } from "./heartbeats.js";
@@ -100,9 +100,9 @@ export class NodeClient {
         const message = `${url}: status ${response.status}; check the credentials in the node URL`;
         throw new ApiError("access_denied", message, false);
       }
-      const value: unknown = await new Response(
-        limitBody(response, MAX_RESPONSE_BYTES, signal),
-      ).json();
+      const value = parseExactJson(
+        await new Response(limitBody(response, MAX_RESPONSE_BYTES, signal)).text(),
+      );
       if (response.ok) return value as T;
       const { code, message, retryable } = value as Partial<ApiError>;
       if (code === undefined) throw new Error(`status ${response.status} without an error code`);

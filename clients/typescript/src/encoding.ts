@@ -8,7 +8,20 @@ import { VerificationError } from "./errors.js";
 /** Hex digits without a prefix. Inputs may have either case; outputs are lower-case. */
 export type Hex = string;
 
+/** An integer that any sender chooses. It is a decimal string from 2^53 on, and a number below. */
+export type Uint64 = number | string;
+
 export { bytesToHex, concatBytes };
+
+/** Like `JSON.parse`, but an integer that a number would round becomes a decimal string. */
+export function parseExactJson(text: string): unknown {
+  // The patterns below require valid JSON.
+  const value: unknown = JSON.parse(text);
+  if (!/[:,[]\s*\d{16}/.test(text)) return value;
+  const quoteIfUnsafe = (token: string) =>
+    /^\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `"${token}"` : token;
+  return JSON.parse(text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|[-\d][-+.\deE]*/g, quoteIfUnsafe));
+}
 
 export function createMalformedError(message: string): VerificationError {
   return new VerificationError("malformed", message);

@@ -3,7 +3,7 @@
 export * from "./account.js";
 export * from "./balance.js";
 export * from "./client.js";
-export { type Hex, decodeHex } from "./encoding.js";
+export { type Hex, type Uint64, decodeHex } from "./encoding.js";
 export {
   ApiError,
   UnknownOutcomeError,

@@ -24,6 +24,8 @@ import {
 
 const PAGE_SIZE = 100;
 const HANDOFF_WAIT_MS = 1000;
+/** A node whose newest checkpoint is older may be partitioned from the chain. */
+const MAX_CHECKPOINT_AGE_MS = 5000;
 
 export interface Update {
   state: TrustedState;
@@ -34,6 +36,13 @@ export interface Update {
 export interface VerifiedReceipt extends Update {
   entry: LogEntry;
   receipt: Receipt;
+}
+
+/** A valid update, which counts only if no other node has a newer one. */
+class OutdatedUpdateError<T extends Update> extends Error {
+  constructor(readonly update: T) {
+    super(`the checkpoint is older than ${MAX_CHECKPOINT_AGE_MS} ms`);
+  }
 }
 
 /** This module throws these codes only for proofs with valid signatures. */
@@ -138,9 +147,12 @@ export class LightClient {
     return this.#state;
   }
 
-  /** Follows the handoffs to a node's newest checkpoint. Call it within each trusting period. */
+  /**
+   * Follows the handoffs to a recent checkpoint, or else to the newest one that any node has. Call it
+   * within each trusting period, which counts from the `trusted_at_ms` of the resulting state.
+   */
   updateState(): Promise<Update> {
-    return this.#applyUpdate(async (node) => {
+    const fetchUpdate = async (node: NodeClient) => {
       const checkpoint = await node.getCheckpoint();
       const { state, handoffs } = await fetchHandoffs(
         node,
@@ -151,8 +163,12 @@ export class LightClient {
       const verified = verifyCheckpoint(state, checkpoint, this.getTimeMs());
       // A node that lags changes nothing, and cannot prove anything about a longer log.
       if (verified.checkpoint !== state.checkpoint) await checkLog(node, state, checkpoint);
-      return { state: verified, handoffs };
-    });
+      const update = { state: verified, handoffs };
+      const ageMs = this.getTimeMs() - decodeCheckpoint(checkpoint.message).timestamp_ms;
+      if (ageMs > MAX_CHECKPOINT_AGE_MS) throw new OutdatedUpdateError(update);
+      return update;
+    };
+    return this.#applyUpdate(fetchUpdate);
   }
 
   /** Returns the verified entry at `position`. Check its `id` and its `outcome`. */
@@ -208,11 +224,14 @@ export class LightClient {
   }
 
   #applyUpdate<T extends Update>(fetchUpdate: (node: NodeClient) => Promise<T>): Promise<T> {
+    const outdatedUpdates: T[] = [];
     const runAttempt = async (node: NodeClient) => {
       try {
         return await fetchUpdate(node);
       } catch (error) {
-        if (isConflict(error)) {
+        if (error instanceof OutdatedUpdateError) {
+          outdatedUpdates.push(error.update as T);
+        } else if (isConflict(error)) {
           this.#conflict ??= error;
         } else if (error instanceof VerificationError || hasApiErrorCode(error, "stale")) {
           // A failed request or an invalid handoff proves no conflict, so `error` remains the cause.
@@ -225,11 +244,20 @@ export class LightClient {
     const checkConflict = () => {
       if (this.#conflict !== undefined) throw this.#conflict;
     };
+    const endsRetries = (error: unknown) =>
+      error instanceof OutdatedUpdateError || hasApiErrorCode(error, "not_found");
+    const selectNewestUpdate = (error: unknown) => {
+      const [newest] = outdatedUpdates.sort(
+        (first, second) => second.state.trusted_at_ms - first.state.trusted_at_ms,
+      );
+      if (newest === undefined || isFinalError(error)) throw error;
+      return newest;
+    };
     const result = this.#queue.then(async () => {
       checkConflict();
-      const update = await this.client.runWithFailover(runAttempt, isFinalError, (error) =>
-        hasApiErrorCode(error, "not_found"),
-      );
+      const update = await this.client
+        .runWithFailover(runAttempt, isFinalError, endsRetries)
+        .catch(selectNewestUpdate);
       checkConflict();
       this.#records = appendRecords(this.#records, this.#state, update.handoffs);
       this.#state = update.state;

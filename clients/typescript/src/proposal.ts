@@ -3,6 +3,7 @@
 import {
   type Hex,
   type Reader,
+  type Uint64,
   createMalformedError,
   decodeHex,
   encodeInteger,
@@ -12,14 +13,14 @@ const MAX_PROPOSAL_ACCOUNTS = 32;
 const PROPOSAL_TYPES = ["drop", "remove", "admit", "set_parameters", "freeze_now"] as const;
 
 export interface ParameterChanges {
-  epoch_duration_ms?: number;
-  checkpoint_interval_ms?: number;
+  epoch_duration_ms?: Uint64;
+  checkpoint_interval_ms?: Uint64;
   min_stake?: string;
   min_validators?: number;
   max_validators?: number;
-  leader_term_rounds?: number;
-  block_interval_ms?: number;
-  min_round_timeout_ms?: number;
+  leader_term_rounds?: Uint64;
+  block_interval_ms?: Uint64;
+  min_round_timeout_ms?: Uint64;
   transaction_fee?: string;
   requires_join_approval?: boolean;
   has_stake_limits?: boolean;
@@ -42,11 +43,11 @@ const CHANGE_FIELDS = [
 
 /** `accounts` has 1 to 32 items, in increasing order. */
 export type Proposal =
-  | { type: "drop"; epoch: number; accounts: Hex[] }
+  | { type: "drop"; epoch: Uint64; accounts: Hex[] }
   | { type: "remove"; accounts: Hex[] }
   | { type: "admit"; account: Hex; stake: string }
   | { type: "set_parameters"; changes: ParameterChanges }
-  | { type: "freeze_now"; epoch: number };
+  | { type: "freeze_now"; epoch: Uint64 };
 
 export function checkProposalForm(proposal: Proposal): void {
   if (!("accounts" in proposal)) return;

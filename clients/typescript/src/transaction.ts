@@ -7,6 +7,7 @@ import { parseAccount } from "./account.js";
 import { isDialableAddress } from "./address.js";
 import {
   type Hex,
+  type Uint64,
   type Reader,
   bytesToHex,
   concatBytes,
@@ -50,7 +51,7 @@ export type Action =
   | { type: "set_stake"; stake: string }
   | { type: "rotate_keys"; keys: ProvenKeys }
   | { type: "set_address"; address: string }
-  | { type: "withdraw"; epoch: number }
+  | { type: "withdraw"; epoch: Uint64 }
   | { type: "set_owner"; owner: Hex }
   | { type: "accept_ownership"; account: Hex }
   | { type: "vote" | "retract_vote"; proposal: Proposal };

@@ -377,3 +377,35 @@ test(
     );
   },
 );
+
+test("an old checkpoint of the first node does not end an update", async (context) => {
+  const urls = await Promise.all([
+    startServer(context, () => [200, getCheckpoint("epoch_0")]),
+    startProvider(context, getReceipt("transfer_epoch_2")),
+    startServer(context, () => "disconnect"),
+  ]);
+  const client = new Client(urls, { retryTimeoutMs: Infinity });
+  const light = new LightClient(lightClientVectors.initial_state, client, () => NOW_MS + 60_000);
+  const { state, handoffs } = await light.updateState();
+  assert.deepEqual([state.current.epoch, handoffs.length], [2, 2]);
+});
+
+test("an integer of 2^53 or more is returned exactly, as a decimal string", async (context) => {
+  const reference = '\\":9007199254740993';
+  const server = createServer((_, response) => {
+    response.end(
+      `[${JSON.stringify(reference)},9007199254740993,9007199254740991,0.9007199254740993]`,
+    );
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => {
+    server.close().closeAllConnections();
+  });
+  const client = new Client([`http://127.0.0.1:${(server.address() as AddressInfo).port}`]);
+  assert.deepEqual(await client.getJson("/v1/log"), [
+    reference,
+    "9007199254740993",
+    2 ** 53 - 1,
+    0.9007199254740993,
+  ]);
+});
