@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { type ClientRequest, type IncomingMessage, request } from "node:http";
 import { join } from "node:path";
+import { json } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 
 import { TEST_OPTIONS, startDevnet, startProcess } from "#devnet";
@@ -110,3 +111,18 @@ for (const [name, site] of Object.entries({
     }
   });
 }
+
+test(
+  "nginx refuses an oversized body with the node's error code",
+  TEST_OPTIONS,
+  async (context) => {
+    const { nodes } = await startDevnet(context, "--rate 0");
+    const socketPath = await startNginx(context, SITE, nodes[0].api_url);
+    const headers = { "content-length": 2 ** 20 + 1, expect: "100-continue" };
+    const pending = request({ socketPath, method: "POST", path: BATCH_PATH, headers });
+    const [response] = (await once(pending, "response")) as [IncomingMessage];
+    const { code, retryable } = (await json(response)) as Record<string, unknown>;
+    pending.destroy();
+    assert.deepEqual([response.statusCode, code, retryable], [413, "too_large", false]);
+  },
+);
