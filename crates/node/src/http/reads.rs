@@ -20,6 +20,7 @@ use crate::handle::ReadError;
 
 const MIN_POSITION_TIMEOUT: Duration = Duration::from_secs(1);
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
+const STALENESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// Returns whether `predicate` held within `timeout`.
@@ -95,12 +96,41 @@ impl Api {
         Ok(state)
     }
 
-    /// Waits for `event` for as long as the query's `wait_ms` allows.
+    /// Returns the error `stale` once this node is not current and cannot commit a barrier.
+    async fn wait_for_staleness(&self) -> Error {
+        loop {
+            tokio::time::sleep(STALENESS_CHECK_INTERVAL).await;
+            if !self.node.get_replica_status().is_current
+                && let Err(error @ ReadError::Timeout) =
+                    self.node.read_current_snapshot(BARRIER_TIMEOUT).await
+            {
+                return self.describe_stale(&error.to_string());
+            }
+        }
+    }
+
+    /// Waits for an `event` of the chain. It fails early on a stale node, which would miss the event.
     pub(super) async fn run_long_poll(&self, query: &Query, event: impl Future) -> Result<()> {
+        let wait_for_event = async {
+            tokio::select! {
+                biased;
+                _ = event => Ok(()),
+                error = self.wait_for_staleness() => Err(error),
+            }
+        };
+        self.run_local_poll(query, wait_for_event).await
+    }
+
+    /// Waits for `event` for as long as the query's `wait_ms` allows.
+    pub(super) async fn run_local_poll(
+        &self,
+        query: &Query,
+        event: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let timeout = query.get_poll_timeout();
         if !timeout.is_zero() {
             let _permit = self.long_polls.acquire_permits(1)?;
-            tokio::time::timeout(timeout, event).await.ok();
+            tokio::time::timeout(timeout, event).await.unwrap_or(Ok(()))?;
         }
         Ok(())
     }

@@ -153,7 +153,11 @@ impl Api {
 )]
 pub async fn get_status(State(api): ApiState, query: Query) -> Result<Json<Status>> {
     if let Some(token) = query.changed_from {
-        api.run_long_poll(&query, api.wait_for_milestone(token)).await?;
+        let wait_for_change = async {
+            api.wait_for_milestone(token).await;
+            Ok(())
+        };
+        api.run_local_poll(&query, wait_for_change).await?;
     }
     api.build_status().map(Json)
 }
