@@ -1,17 +1,21 @@
 //! An account's entries, and its balance with a proof or at a log size.
 
 use std::num::NonZeroUsize;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use handoff_client::api::parse_account;
-use handoff_client::{LightClient, NodeClient};
-use handoff_types::{AccountId, Action, Position};
+use handoff_client::api::{ErrorCode, parse_account};
+use handoff_client::{LightClient, LightClientError, NodeClient};
+use handoff_types::{AccountId, Action, BalanceProof, Position};
 use serde_json::json;
 
 use crate::nodes::Nodes;
 use crate::output::Output;
 use crate::proofs::TrustSource;
+
+/// It exceeds the longest `checkpoint_interval_ms`.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(65);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct ListEntries {
@@ -94,10 +98,31 @@ pub struct VerifyBalance {
 }
 
 impl VerifyBalance {
+    /// A node's wait for a checkpoint may be shorter than `checkpoint_interval_ms`. The retries have
+    /// a fixed `min_position`, since each would otherwise require a later checkpoint.
+    async fn fetch_proof(
+        &self,
+        client: &mut LightClient,
+    ) -> Result<BalanceProof, LightClientError> {
+        let (started_at, mut min_position) = (Instant::now(), self.min_position);
+        loop {
+            match client.fetch_balance(&self.account, min_position).await {
+                Err(LightClientError::Request(error))
+                    if error.get_code() == Some(ErrorCode::HistoryUnavailable)
+                        && started_at.elapsed() < CHECKPOINT_TIMEOUT => {}
+                result => return result,
+            }
+            // This read fails if the chain has stopped, and then no checkpoint follows.
+            let fetch_present =
+                async |node: &NodeClient| node.get_balance(&self.account, None).await;
+            let log_size = self.nodes.query(fetch_present).await?.log_size;
+            min_position = min_position.or(log_size.checked_sub(1).map(Position));
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
     pub async fn run_command(self, output: &Output) -> Result<()> {
-        let fetch_balance = async |client: &mut LightClient| {
-            client.fetch_balance(&self.account, self.min_position).await
-        };
+        let fetch_balance = async |client: &mut LightClient| self.fetch_proof(client).await;
         let proof = self.trust.run_light_client(&self.nodes, fetch_balance).await?;
         let checkpoint = &proof.checkpoint.checkpoint;
         output.print_result(&json!({

@@ -196,9 +196,16 @@ async fn run_client_command(command: ClientCommand, output: &Output) -> Result<(
     }
 }
 
+fn run_future(future: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(future);
+    // Dropping the runtime would wait for the name look-up of an abandoned request.
+    runtime.shutdown_background();
+    result
+}
+
 fn run_command(command: Command, output: &Output) -> Result<()> {
     handoff_crypto::SimdLimit::read_environment()?;
-    let build_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     match command {
         Command::Node { config, restored, trusted_hash } => {
             let _log_guard = handoff_node::init_logging();
@@ -208,12 +215,12 @@ fn run_command(command: Command, output: &Output) -> Result<()> {
         }
         Command::Devnet(arguments) => handoff_devnet::run_devnet(arguments),
         Command::Config(command) => command.run_command(output),
-        Command::Keys(command) => build_runtime()?.block_on(command.run_command(output)),
+        Command::Keys(command) => run_future(command.run_command(output)),
         Command::Signer(command) => command.run_command(output),
         Command::Genesis(command) => command.run_command(output),
         Command::Recover(command) => command.run_command(output),
         Command::Export(command) => command.run_command(output),
-        Command::Client(command) => build_runtime()?.block_on(run_client_command(*command, output)),
+        Command::Client(command) => run_future(run_client_command(*command, output)),
     }
 }
 
@@ -223,4 +230,24 @@ fn main() -> ExitCode {
     let exit = exit::classify_error(&error);
     output.print_error(exit, &error);
     ExitCode::from(exit as u8)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    #[test]
+    fn a_command_does_not_wait_for_an_abandoned_blocking_task() -> anyhow::Result<()> {
+        let (release_sender, release_receiver) = std::sync::mpsc::channel();
+        super::run_future(async {
+            let (start_sender, start_receiver) = tokio::sync::oneshot::channel();
+            tokio::task::spawn_blocking(move || {
+                start_sender.send(()).ok();
+                release_receiver.recv_timeout(Duration::from_secs(30))
+            });
+            Ok(start_receiver.await?)
+        })?;
+        assert!(release_sender.send(()).is_ok(), "run_future waited for the blocking task");
+        Ok(())
+    }
 }

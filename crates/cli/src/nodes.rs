@@ -3,6 +3,7 @@
 //! With several nodes, an answer counts only if all nodes that respond belong to one chain. Otherwise
 //! a failover could report a committed transaction as expired, or return a cursor of another log.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use handoff_client::api::{ErrorCode, TransactionStatus};
@@ -46,6 +47,11 @@ pub struct Nodes {
 impl Nodes {
     pub fn create_clients(&self) -> Result<Vec<NodeClient>, ClientError> {
         self.urls.iter().map(|url| NodeClient::new(url)).collect()
+    }
+
+    /// Returns the first node, for questions about one node's own state, which no other can answer.
+    pub fn create_first_client(&self) -> Result<NodeClient, ClientError> {
+        Ok(self.create_clients()?.swap_remove(0))
     }
 
     /// A call of one of these clients fails early if its node is silent and another answers.
@@ -116,6 +122,38 @@ impl Nodes {
         Err(select_error(errors))
     }
 
+    /// Like [`Nodes::query`], for an answer without a read barrier, which is current only on a ready
+    /// node. While the chain is stopped no node is ready, so the highest `get_rank` then decides.
+    pub async fn query_ready_node<T, Rank: Ord>(
+        &self,
+        request: impl AsyncFn(&NodeClient) -> Result<T, ClientError>,
+        get_rank: impl Fn(&T) -> Rank,
+    ) -> Result<T, ClientError> {
+        let fallback_answers = RefCell::new(Vec::new());
+        let request_if_ready = async |node: &NodeClient| {
+            // The check comes first, since a node may catch up between the two requests.
+            let readiness = node.check_readiness().await;
+            if let Err(error @ (ClientError::Silent { .. } | ClientError::Timeout { .. })) =
+                readiness
+            {
+                return Err(error);
+            }
+            let answer = request(node).await?;
+            if let Err(error) = readiness {
+                fallback_answers.borrow_mut().push(answer);
+                return Err(error);
+            }
+            Ok(answer)
+        };
+        match self.query(request_if_ready).await {
+            Err(error @ ClientError::ChainMismatch { .. }) => Err(error),
+            Err(error) if error.get_code() != Some(ErrorCode::NotFound) => {
+                fallback_answers.take().into_iter().max_by_key(get_rank).ok_or(error)
+            }
+            result => result,
+        }
+    }
+
     /// Asks each node in turn until one knows the transaction, since only some may have it queued.
     pub async fn find_transaction(
         &self,
@@ -130,7 +168,13 @@ impl Nodes {
                 Err(error) => errors.push(error),
             }
         }
-        unknown_status.ok_or_else(|| select_error(errors))
+        match unknown_status {
+            Some(status) => Ok(status),
+            None if errors.iter().any(|error| matches!(error, ClientError::Silent { .. })) => {
+                self.query(async |node| node.get_transaction(id).await).await
+            }
+            None => Err(select_error(errors)),
+        }
     }
 }
 

@@ -22,8 +22,12 @@ pub struct Output {
 
 fn escape_controls(text: &str) -> String {
     let escape = |character: char| match character {
-        '"' | '\'' | '\\' => character.to_string(),
-        _ => character.escape_debug().to_string(),
+        // These are the line and paragraph separators, and the controls of the text's direction.
+        '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => {
+            character.escape_unicode().to_string()
+        }
+        _ if character.is_control() => character.escape_debug().to_string(),
+        _ => character.to_string(),
     };
     text.chars().map(escape).collect()
 }
@@ -113,6 +117,14 @@ impl Output {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn text_keeps_combining_marks_and_joiners() {
+        for text in ["\u{e1a}\u{e34}\u{e25}", "e\u{301}", "\u{2764}\u{fe0f}\u{200d}\u{1f525}"] {
+            assert_eq!(format_lines(&json!(text)), [text]);
+        }
+        assert_eq!(escape_controls("\u{202e}\u{2028}\u{9b}"), r"\u{202e}\u{2028}\u{9b}");
+    }
 
     #[test]
     fn text_has_tables_and_no_control_characters() {

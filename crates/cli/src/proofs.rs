@@ -1,15 +1,15 @@
 //! Commands that trust no node: they start from a genesis file or a saved trusted state.
 
-use std::cell::RefCell;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use handoff_client::api::{ErrorCode, Handoff, MAX_PAGE_SIZE, ReceiptInfo};
+use handoff_client::api::{Handoff, MAX_PAGE_SIZE, ReceiptInfo};
 use handoff_client::verifier::{TrustedState, VerifyError};
 use handoff_client::{
-    ClientError, LightClient, LightClientError, NodeClient, audit_chain, get_unix_time_ms,
+    AuditError, AuditedEpoch, ClientError, LightClient, LightClientError, NodeClient, audit_chain,
+    get_unix_time_ms,
 };
 use handoff_node::files::{self, FileError, WriteMode};
 use handoff_types::{Epoch, Hash, Position};
@@ -76,30 +76,10 @@ impl FetchReceipt {
         Ok(ReceiptFile { receipt, handoffs })
     }
 
-    /// Prefers a ready node, because the checkpoint of any other may have a retired key. While the
-    /// chain is stopped no node is ready, so the highest checkpoint is then the result.
-    async fn fetch_current_file(&self) -> Result<ReceiptFile, ClientError> {
-        let fallback_files = RefCell::new(Vec::new());
-        let fetch_from_ready_node = async |node: &NodeClient| {
-            let file = self.fetch_file(node).await?;
-            if let Err(error) = node.check_readiness().await {
-                fallback_files.borrow_mut().push(file);
-                return Err(error);
-            }
-            Ok(file)
-        };
-        match self.nodes.query(fetch_from_ready_node).await {
-            Err(error @ ClientError::ChainMismatch { .. }) => Err(error),
-            Err(error) if error.get_code() != Some(ErrorCode::NotFound) => {
-                let files = fallback_files.take().into_iter();
-                files.max_by_key(|file| file.receipt.checkpoint.height).ok_or(error)
-            }
-            result => result,
-        }
-    }
-
     pub async fn run_command(self, output: &Output) -> Result<()> {
-        let file = self.fetch_current_file().await?;
+        let fetch_file = async |node: &NodeClient| self.fetch_file(node).await;
+        let file =
+            self.nodes.query_ready_node(fetch_file, |file| file.receipt.checkpoint.height).await?;
         files::write_json(&self.output, &file, WriteMode::CreateNew)?;
         output.print_result(&json!({
             "position": self.position,
@@ -298,16 +278,21 @@ pub struct Audit {
 impl Audit {
     pub async fn run_command(self, output: &Output) -> Result<()> {
         let genesis = files::read_genesis(&self.genesis)?;
-        let select_node =
-            async |node: &NodeClient| node.check_readiness().await.map(|()| node.clone());
-        let node = self.nodes.query(select_node).await?;
-        let last = audit_chain(&genesis, &node, |audited| {
+        let report_progress = |audited: &AuditedEpoch| {
             let (epoch, dealers, validators) =
                 (audited.epoch, audited.dealer_count, audited.validator_count);
             print_progress(format_args!(
                 "verified epoch {epoch}: {dealers} dealers, {validators} validators"
             ));
-        });
-        output.print_result(&last.await?)
+        };
+        // Only a failed request moves the audit to the next node. A failed verification is its result.
+        let audit_node = async |node: &NodeClient| {
+            node.check_readiness().await?;
+            match audit_chain(&genesis, node, report_progress).await {
+                Err(AuditError::Request(error)) => Err(error),
+                result => Ok(result),
+            }
+        };
+        output.print_result(&self.nodes.query(audit_node).await??)
     }
 }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use handoff_client::api::format_checksummed_account;
+use handoff_client::api::{Status, format_checksummed_account};
 use handoff_client::{ClientError, NodeClient};
-use handoff_types::{AccountId, Epoch};
+use handoff_types::{AccountId, Epoch, Hash};
 use serde_json::{Value, json};
 
 use crate::nodes::Nodes;
-use crate::output::Output;
+use crate::output::{Output, print_progress};
 
 pub async fn show_account(account: AccountId, nodes: &Nodes, output: &Output) -> Result<()> {
     let mut result = json!(nodes.query(async |node| node.get_account(&account).await).await?);
@@ -40,17 +40,28 @@ pub async fn show_epoch(epoch: Option<Epoch>, nodes: &Nodes, output: &Output) ->
     output.print_result(&nodes.query(async |node| fetch_epoch(node, epoch).await).await?)
 }
 
+/// The inner error is an invalid answer, after which no other node is asked.
+async fn fetch_trusted_hash(node: &NodeClient) -> Result<(Status, Result<Hash>), ClientError> {
+    let status = node.get_status().await?;
+    if status.local_epoch == Epoch(0) {
+        return Ok((status, Ok(node.get_genesis().await?.compute_hash())));
+    }
+    let page = node.get_handoffs(status.local_epoch, 1, Duration::ZERO).await?;
+    let handoff = page.handoffs.first().context("the node lacks its epoch's handoff");
+    Ok((status, handoff.and_then(|handoff| Ok(handoff.decode()?.statement.compute_hash()))))
+}
+
 /// Needs no read barrier, so it works while the chain is stopped.
 pub async fn show_trusted_hash(nodes: &Nodes, output: &Output) -> Result<()> {
-    let status = nodes.query(async |node| node.get_status().await).await?;
-    let epoch = status.local_epoch;
-    let hash = if epoch == Epoch(0) {
-        nodes.query(async |node| node.get_genesis().await).await?.compute_hash()
-    } else {
-        let page = nodes.query(async |node| node.get_handoffs(epoch, 1, Duration::ZERO).await);
-        let handoff = page.await?.decode()?.pop();
-        handoff.context("the node lacks its epoch's handoff")?.statement.compute_hash()
-    };
+    // A recovery may lower the epoch and the height, so the newest block decides.
+    let (status, hash) =
+        nodes.query_ready_node(fetch_trusted_hash, |(status, _)| status.timestamp_ms).await?;
+    let (epoch, hash) = (status.local_epoch, hash?);
+    if let Some(reason) = &status.not_ready_reason {
+        print_progress(format_args!(
+            "warning: epoch {epoch} may have ended, since no --node is ready: {reason}"
+        ));
+    }
     output.print_result(&json!({
         "local_epoch": epoch,
         "last_block_timestamp_ms": status.timestamp_ms,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use handoff_network::{Network, Settings};
 use handoff_node::files::Seed;
 use handoff_signer::Keyring;
-use handoff_types::{Action, ChainId, PublicKey, TransactionBody, Transport};
+use handoff_types::{Action, ChainId, PublicKey, Transaction, TransactionBody, Transport};
 
 use crate::exit::Exit;
 use crate::nodes::Nodes;
@@ -44,9 +44,11 @@ pub struct ReachabilityCheck {
 
 impl ReachabilityCheck {
     /// Passes unless `body` is an uncommitted join or rotation whose keys no node proves.
+    /// The transactions of `batch` are submitted with it, and may commit first.
     pub async fn check_transaction(
         &self,
         body: &TransactionBody,
+        batch: &[Transaction],
         chain_id: ChainId,
         nodes: &Nodes,
     ) -> Result<()> {
@@ -55,12 +57,24 @@ impl ReachabilityCheck {
             Action::Join { keys, address, .. } => (keys, address.clone()),
             Action::RotateKeys { keys } => {
                 let sets = nodes.query(async |node| node.get_next_validators().await).await?;
-                let mut members = sets.pending.validators.into_iter();
+                let find_address = |account| {
+                    let mut members = sets.pending.validators.iter();
+                    members.find(|member| member.account == account).map(|member| &member.address)
+                };
+                let mut own_bodies = batch
+                    .iter()
+                    .map(|other| &other.body)
+                    .filter(|other| other.sender == body.sender);
+                let future_address = own_bodies.find_map(|other| match &other.action {
+                    Action::AcceptOwnership { account } => find_address(*account),
+                    Action::Join { address, .. } => Some(address),
+                    _ => None,
+                });
                 // The ledger rejects the rotation of any other sender.
-                let Some(member) = members.find(|it| it.account == body.sender) else {
+                let Some(address) = find_address(body.sender).or(future_address) else {
                     return Ok(());
                 };
-                (keys, member.address)
+                (keys, address.clone())
             }
             _ => return Ok(()),
         };

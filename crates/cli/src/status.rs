@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use handoff_client::api::{DkgPhase, HandoffGate, MissingValidator, Status};
-use handoff_client::get_unix_time_ms;
+use handoff_client::{ClientError, NodeClient, get_unix_time_ms};
 use handoff_types::Epoch;
 use serde_json::{Value, json};
 
@@ -122,7 +122,7 @@ fn print_status(status: &Status, output: &Output) -> Result<()> {
 }
 
 pub async fn show_status(allow_not_ready: bool, nodes: &Nodes, output: &Output) -> Result<()> {
-    let status = nodes.query(async |node| node.get_status().await).await?;
+    let status = nodes.create_first_client()?.get_status().await?;
     print_status(&status, output)?;
     status.not_ready_reason.filter(|_| !allow_not_ready).map_or(Ok(()), |reason| {
         Err(Exit::Unavailable.create_error(format!("the node is not ready: {reason}")))
@@ -169,12 +169,21 @@ impl Wait {
         error.filter(|_| self.disk_removable && status.has_retired)
     }
 
+    /// Any node can show that the chain has reached `--epoch`. The other conditions concern `first_node`.
+    async fn fetch_status(&self, first_node: &NodeClient) -> Result<Status, ClientError> {
+        if self.epoch.is_none() || self.retired || self.disk_removable {
+            return first_node.get_status().await;
+        }
+        self.nodes.query_ready_node(NodeClient::get_status, |status| status.timestamp_ms).await
+    }
+
     pub async fn run_command(self, output: &Output) -> Result<()> {
+        let first_node = self.nodes.create_first_client()?;
         let mut last_condition = "the node has not answered".to_owned();
         let mut next_report_at = Instant::now();
         let poll = async {
             loop {
-                let condition = match self.nodes.query(async |node| node.get_status().await).await {
+                let condition = match self.fetch_status(&first_node).await {
                     Ok(status) if let Some(reason) = self.find_removal_error(&status) => {
                         return Err(Exit::Unavailable.create_error(reason));
                     }

@@ -102,7 +102,7 @@ impl Sender {
             return output
                 .print_result(&json!({ "id": id, "expires_at_ms": expires_at_ms, "file": path }));
         }
-        self.reachability.check_transaction(&transaction.body, chain_id, &self.nodes).await?;
+        self.reachability.check_transaction(&transaction.body, &[], chain_id, &self.nodes).await?;
         submit_transactions(vec![transaction], &chain_id, &self.nodes, output).await
     }
 }
@@ -177,7 +177,9 @@ pub async fn submit_files(
             let chain_name = &status.chain_name;
             FileError::new(path, format!("invalid on the node's chain {chain_name:?}: {error}"))
         })?;
-        reachability.check_transaction(&transaction.body, status.chain_id, nodes).await?;
+        reachability
+            .check_transaction(&transaction.body, &transactions, status.chain_id, nodes)
+            .await?;
     }
     submit_transactions(transactions, &status.chain_id, nodes, output).await
 }

@@ -6,6 +6,7 @@
 //! Only proofs whose signatures this client has verified are returned or compared.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
@@ -266,11 +267,24 @@ impl LightClient {
     ) -> Result<(Vec<SignedHandoff>, T)> {
         self.check_conflict()?;
         self.history.retain_trusted(&self.state, get_unix_time_ms());
-        let results = join_all(
-            (self.providers.iter())
-                .map(|provider| self.fetch_update(provider, fetch_proof(provider.clone()))),
-        );
-        match self.select_update(results.await).await {
+        let unlinked_providers: Vec<_> =
+            self.providers.iter().map(|provider| provider.with_alternatives(&[])).collect();
+        let mut requests = Vec::new();
+        for provider in &self.providers {
+            requests.push(self.fetch_update(provider, fetch_proof(provider.clone())));
+        }
+        let mut results = join_all(requests).await;
+        // If no provider has an answer, the silent ones are asked again with the full timeout.
+        let mut retries = Vec::new();
+        if results.iter().all(|(_, result)| is_unanswered(result)) {
+            for ((_, result), provider) in results.iter().zip(&unlinked_providers) {
+                if is_silent(result) {
+                    retries.push(self.fetch_update(provider, fetch_proof(provider.clone())));
+                }
+            }
+        }
+        results.extend(join_all(retries).await);
+        match self.select_update(results).await {
             Ok((Update { handoffs, state, .. }, proof)) => {
                 self.history.append_handoffs(&self.state, &handoffs);
                 self.state = state;
@@ -293,7 +307,10 @@ impl LightClient {
         let state = self.state.clone();
         let mut update = Update { provider, handoffs: Vec::new(), checkpoint: None, state };
         let verification = async {
-            let proof = request.await?;
+            let proof = match request.await {
+                Ok(proof) => proof,
+                Err(error) => return Err(self.diagnose_refusal(&mut update, error).await),
+            };
             let signed = proof.get_checkpoint();
             if let Err(error) = update.advance_to_checkpoint(signed).await {
                 return Err(self.diagnose_failure(provider, signed, error).await);
@@ -309,6 +326,25 @@ impl LightClient {
         };
         let result = verification.await;
         (update, result)
+    }
+
+    /// A provider may lack an entry or an account because it has another history. So its newest
+    /// checkpoint is added to `update`, to be compared in place of the refused proof.
+    async fn diagnose_refusal(
+        &self,
+        update: &mut Update<'_>,
+        error: LightClientError,
+    ) -> LightClientError {
+        if matches!(error, LightClientError::Request(ClientError::Api(_)))
+            && let Ok(checkpoint) = update.provider.get_checkpoint().await
+            && let Ok(signed) = checkpoint.decode()
+            && let Err(cause) = update.advance_to_checkpoint(&signed).await
+            && let conflict @ LightClientError::Conflict(_) =
+                self.diagnose_failure(update.provider, &signed, cause).await
+        {
+            return conflict;
+        }
+        error
     }
 
     /// Distinguishes a fork and a lagging provider from an invalid proof, after `signed` was refused.
@@ -411,10 +447,13 @@ impl LightClient {
     pub async fn restore_trust(&mut self, trusted_hash: Hash) -> Result<()> {
         self.check_conflict()?;
         let mut result = Err(LightClientError::NoProviders);
-        for provider in &self.providers {
-            result = self.find_trusted_statement(provider, trusted_hash).await;
-            if result.is_ok() {
-                break;
+        let mut providers = VecDeque::from(self.providers.clone());
+        while result.is_err()
+            && let Some(provider) = providers.pop_front()
+        {
+            result = self.find_trusted_statement(&provider, trusted_hash).await;
+            if is_silent(&result) {
+                providers.push_back(provider.with_alternatives(&[]));
             }
         }
         // The trusted hash selects one history, so a fork before it is no longer a conflict.
@@ -440,6 +479,18 @@ impl LightClient {
             }
             page = fetch_page(provider, state.get_latest().epoch.next(), last_epoch).await?;
         }
+    }
+}
+
+fn is_silent<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(LightClientError::Request(ClientError::Silent { .. })))
+}
+
+fn is_unanswered<T>(result: &Result<T>) -> bool {
+    match result {
+        Err(LightClientError::Request(error)) => error.get_code() != Some(ErrorCode::NotFound),
+        Err(LightClientError::PrunedLog { .. }) => true,
+        _ => false,
     }
 }
 

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::Uri;
+use axum::http::{StatusCode, Uri};
 use axum::routing::get;
 use axum::{Json, Router};
-use handoff_api::{BalanceProofInfo, CheckpointInfo, ConsistencyProof, Handoff, HandoffPage};
+use handoff_api::{
+    ApiError, BalanceProofInfo, CheckpointInfo, ConsistencyProof, ErrorCode, Handoff, HandoffPage,
+};
 use handoff_client::{LightClient, LightClientError, NodeClient, get_unix_time_ms};
 use handoff_ledger::prove_balance;
 use handoff_ledger::testing::{TestChain, build_parameters, derive_account};
@@ -23,6 +25,8 @@ struct Proofs {
     checkpoint: SignedCheckpoint,
     /// It is served for every account.
     balance: BalanceProofInfo,
+    /// The provider answers `not_found` in place of `balance`.
+    lacks_account: bool,
     /// It is served for every pair of sizes.
     consistency_proof: Vec<Hash>,
 }
@@ -42,8 +46,12 @@ fn build_chain() -> (TestChain, TrustedState, Proofs) {
     let account = derive_account(0);
     let (balance, path) = prove_balance(&chain.ledger, &account).expect("the account exists");
     let balance = BalanceProof { account, balance, path, checkpoint: checkpoint.clone() }.into();
-    let (first_page, consistency_proof) = Default::default();
-    (chain, state, Proofs { handoffs, first_page, checkpoint, balance, consistency_proof })
+    let (first_page, lacks_account, consistency_proof) = Default::default();
+    (
+        chain,
+        state,
+        Proofs { handoffs, first_page, checkpoint, balance, lacks_account, consistency_proof },
+    )
 }
 
 fn append_epochs(chain: &mut TestChain, proofs: &mut Proofs, epoch_count: usize) {
@@ -66,7 +74,12 @@ async fn serve_handoffs(State(proofs): State<SharedProofs>, uri: Uri) -> Json<Ha
 /// The provider serves the present content of the returned [`SharedProofs`].
 async fn start_provider(proofs: &Proofs) -> (NodeClient, SharedProofs) {
     let proofs = Arc::new(Mutex::new(proofs.clone()));
-    let serve_balance = async |proofs: State<SharedProofs>| Json(proofs.lock().balance.clone());
+    let serve_balance = async |proofs: State<SharedProofs>| {
+        let (proofs, error) =
+            (proofs.lock(), ApiError::new(ErrorCode::NotFound, "no such account"));
+        let balance = (!proofs.lacks_account).then(|| Json(proofs.balance.clone()));
+        balance.ok_or((StatusCode::NOT_FOUND, Json(error)))
+    };
     let serve_consistency_proof = async |proofs: State<SharedProofs>| {
         Json(ConsistencyProof { proof: proofs.lock().consistency_proof.clone() })
     };
@@ -369,4 +382,17 @@ async fn a_saved_history_proves_a_fork_only_within_the_trusting_period() {
     assert_eq!(history.get_epoch_range(), Some(Epoch(2)..=Epoch(2)));
     history.retain_trusted(&genesis_state, expiry_ms);
     assert_eq!(history.get_epoch_range(), None);
+}
+
+#[tokio::test]
+async fn a_provider_that_lacks_the_account_is_compared_by_its_checkpoint() {
+    let (chain, state, complete) = build_chain();
+    let lacking = Proofs { lacks_account: true, ..complete.clone() };
+    let mut client = start_client(&state, &[&complete, &lacking]).await;
+    client.fetch_balance(&derive_account(0), None).await.expect("the checkpoints agree");
+
+    let restored = fork_checkpoint(&chain, &lacking, |fork| fork.timestamp_ms += 1);
+    let mut client = start_client(&state, &[&complete, &restored]).await;
+    let result = client.fetch_balance(&derive_account(0), None).await;
+    assert!(matches!(result, Err(LightClientError::Conflict(_))), "{result:?}");
 }

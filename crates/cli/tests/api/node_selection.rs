@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use handoff_client::api::ErrorCode;
 use handoff_devnet::{CONFIG_FILE, Signal};
 use handoff_node::files::Config;
-use handoff_types::{Epoch, Position};
+use handoff_types::{Epoch, Parameters, Position};
 
 use crate::cluster::*;
 use crate::command::{assert_failure, build_command, run_command};
-use crate::static_provider::start_static_provider;
+use crate::static_provider::{start_static_provider, start_static_routes};
 
 /// It is below the 15 s timeout of a request, which a command must not wait for.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(14);
@@ -26,6 +27,7 @@ async fn commands_leave_a_paused_node_before_the_request_timeout() -> Result<()>
         "submit tx.json".into(),
         format!("entries {account}"),
         format!("verify-balance {account} --genesis genesis.json"),
+        "light-client --genesis genesis.json --state state.json --once".into(),
     ] {
         let arguments = format!("{command} --node {urls}");
         let run = run_command(cluster.directory.path(), &arguments, 0);
@@ -101,4 +103,120 @@ async fn a_receipt_comes_from_a_node_that_is_not_ready_only_as_a_fallback() -> R
     assert!(fetch_epoch("new.json", &format!("{stale_url},{urls}")).await? > old_epoch);
     assert_eq!(fetch_epoch("old.json", &stale_url).await?, old_epoch);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_trusted_hash_does_not_come_from_a_stale_first_node() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
+    cluster.wait_for_epoch(Epoch(1)).await?;
+    let mut status = node.get_status().await?;
+    (status.local_epoch, status.timestamp_ms) = (Epoch(0), 0);
+    status.not_ready_reason = Some("the node has no peers".into());
+    let genesis = String::from_utf8(node.get_bytes("/v1/genesis").await?.into())?;
+    let routes = vec![("/v1/status", serde_json::to_string(&status)?), ("/v1/genesis", genesis)];
+    let stale_url = start_static_routes(routes).await?;
+    let urls = format!("{stale_url},{}", node.get_url());
+    let result = run_command(directory, &format!("trusted-hash --node {urls}"), 0).await?;
+    assert_ne!(result["local_epoch"], 0);
+    run_command(directory, &format!("wait --epoch 1 --timeout-seconds 60 --node {urls}"), 0)
+        .await?;
+    assert_failure(directory, &format!("trusted-hash --node {stale_url}"), 0, "may have ended")
+        .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_other_node_answers_for_the_state_of_the_first() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    cluster.commit_transfers(0..1).await?;
+    let failing_url = start_static_routes(Vec::new()).await?;
+    for command in ["status", "wait --timeout-seconds 2"] {
+        let arguments = format!("{command} --node {failing_url},{}", cluster.get_node(0).get_url());
+        run_command(cluster.directory.path(), &arguments, 4).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_leaves_a_node_that_fails_after_its_readiness_check() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    cluster.wait_for_epoch(Epoch(0)).await?;
+    let health = serde_json::json!({ "status": "ready" });
+    let failing_url = start_static_provider("/health/ready", &health).await?;
+    let urls = [0, 1, 2, 3].map(|index| cluster.get_node(index).get_url()).join(",");
+    let arguments = format!("audit --genesis genesis.json --node {failing_url},{urls}");
+    assert_eq!(run_command(cluster.directory.path(), &arguments, 0).await?["epoch"], 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_node_is_asked_again_if_no_other_has_the_answer() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let commit = cluster.commit_transfers(0..1).await?[0];
+    let node = cluster.get_node(0);
+    retry_request(async || node.get_receipt(commit.position).await).await?;
+    let stale_url = start_static_provider("/health/live", &()).await?;
+    for command in [
+        &format!("transaction {}", commit.id),
+        "light-client --genesis genesis.json --state state.json --once",
+    ] {
+        let arguments = format!("{command} --node {},{stale_url}", node.get_url());
+        cluster.send_signal(&[0], Signal::STOP)?;
+        let resume_node = async {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            cluster.send_signal(&[0], Signal::CONT)
+        };
+        tokio::try_join!(run_command(cluster.directory.path(), &arguments, 0), resume_node)?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_node_ends_a_long_poll_early() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let node = cluster.get_node(0);
+    cluster.send_signal(&[1, 2, 3], Signal::STOP)?;
+    wait_until(async || node.check_readiness().await.is_err()).await?;
+    let poll = node.get_log(Position(0), 1, Duration::from_secs(30));
+    let result = tokio::time::timeout(Duration::from_secs(29), poll).await?;
+    assert_eq!(get_error_code(result), Some(ErrorCode::Stale));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_balance_is_verified_with_a_long_checkpoint_interval() -> Result<()> {
+    let parameters = Parameters { checkpoint_interval_ms: 10_000, ..Default::default() };
+    let cluster = Cluster::start_with_parameters(parameters).await?;
+    let (account, url) = (KEYS.derive_load_key(1).get_public_key(), cluster.get_node(0).get_url());
+    let arguments = format!("verify-balance {account} --genesis genesis.json --node {url}");
+    // The second transfer commits just after a checkpoint.
+    for nonce in 0..2 {
+        let position = cluster.commit_transfers(nonce..nonce + 1).await?[0].position;
+        let result = run_command(cluster.directory.path(), &arguments, 0).await?;
+        assert_eq!(result["log_size"], position.next().0);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotation_that_follows_an_acceptance_needs_a_reachable_node() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    // The keys are those of node 1, so the address of node 0 does not prove them.
+    let (directory, validator) = (&cluster.nodes[1].directory, cluster.nodes[0].node.account);
+    let owner = run_command(directory, "keys generate-owner --output new.key", 0).await?;
+    let owner = owner["account"].as_str().context("account is missing")?;
+    for arguments in [
+        &format!("keys prove --account {owner} --output proof.json"),
+        &format!(
+            "validator accept-ownership --account {validator} --owner-key new.key --output accept.json"
+        ),
+        "validator rotate-keys --keys proof.json --owner-key new.key --output rotate.json",
+    ] {
+        let output =
+            build_command(directory, arguments).args(["--chain-name", CHAIN_NAME]).output().await?;
+        assert!(output.status.success(), "{output:?}");
+    }
+    cluster.commit_transfers(0..1).await?;
+    let submit = format!("submit accept.json rotate.json --node {}", cluster.get_node(0).get_url());
+    assert_failure(directory, &submit, 4, "nothing was submitted").await
 }

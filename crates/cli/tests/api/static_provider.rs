@@ -5,10 +5,11 @@ use handoff_client::api::{ApiError, ErrorCode};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
-async fn send_response(stream: TcpStream, path: &str, body: String) -> Result<()> {
+async fn send_response(stream: TcpStream, routes: Vec<(&str, String)>) -> Result<()> {
     let (mut stream, mut head) = (BufReader::new(stream), String::new());
     while stream.read_line(&mut head).await? > "\r\n".len() {}
-    let (status, body) = if head.split(' ').nth(1) == Some(path) {
+    let route = routes.into_iter().find(|(path, _)| head.split(' ').nth(1) == Some(path));
+    let (status, body) = if let Some((_, body)) = route {
         ("200 OK", body)
     } else {
         let error = ApiError::new(ErrorCode::Stale, "the node has no peers");
@@ -23,11 +24,16 @@ pub async fn start_static_provider(
     path: &'static str,
     value: &impl serde::Serialize,
 ) -> Result<String> {
-    let (listener, body) = (TcpListener::bind("127.0.0.1:0").await?, serde_json::to_string(value)?);
+    start_static_routes(vec![(path, serde_json::to_string(value)?)]).await
+}
+
+/// Like [`start_static_provider`], for several pairs of a path and a body.
+pub async fn start_static_routes(routes: Vec<(&'static str, String)>) -> Result<String> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
     let url = format!("http://{}", listener.local_addr()?);
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
-            tokio::spawn(send_response(stream, path, body.clone()));
+            tokio::spawn(send_response(stream, routes.clone()));
         }
     });
     Ok(url)
