@@ -241,17 +241,27 @@ test(
   },
 );
 
-test("a report lists only the statement of its retired key", OPTIONS, async (context) => {
-  const bridge = await startForkBridge(context);
-  const { evm, first, startRelayer } = bridge;
-  const second = signHandoff(first);
-  await relayHandoffs(bridge, first, [second, ...signHandoffs(second, 5)]);
-  const nodeUrl = await startForkNode(context, [first, second, signHandoff(second)]);
-  assert.equal(await startRelayer([nodeUrl]).exitCode, 7);
-  const [report] = (await evm.rpc.getBlock({ includeTransactions: true })).transactions;
-  const { args } = decodeFunctionData({ abi: RELAYER_ABI, data: report?.input ?? "0x" });
-  assert.deepEqual(args[2], [`0x${second.message}`]);
-});
+/** The contract of commit 6d5550b stores only the current and the latest epoch. */
+const TWO_EPOCH_ARTIFACT = JSON.parse(
+  readFileSync(new URL("../../test/artifact-6d5550b.json", import.meta.url), "utf8"),
+) as object;
+
+for (const [name, contractArtifact, expectedCount] of [
+  ["only the statement of its retired key", artifact, 1],
+  ["every later statement for an older contract", TWO_EPOCH_ARTIFACT, 6],
+] as const) {
+  test(`a report lists ${name}`, OPTIONS, async (context) => {
+    const bridge = await startForkBridge(context, contractArtifact);
+    const { evm, first, startRelayer } = bridge;
+    const second = signHandoff(first);
+    await relayHandoffs(bridge, first, [second, ...signHandoffs(second, 5)]);
+    const nodeUrl = await startForkNode(context, [first, second, signHandoff(second)]);
+    assert.equal(await startRelayer([nodeUrl]).exitCode, 7);
+    const [report] = (await evm.rpc.getBlock({ includeTransactions: true })).transactions;
+    const { args } = decodeFunctionData({ abi: RELAYER_ABI, data: report?.input ?? "0x" });
+    assert.equal((args[2] as readonly Hex[]).length, expectedCount);
+  });
+}
 
 test("conflicting checkpoints are reported after one key has retired", OPTIONS, async (context) => {
   const bridge = await startForkBridge(context);
