@@ -15,7 +15,8 @@ the short one.
 
 ## Cost and limits
 
-A handoff takes 238,735 gas, about 17,000 more. A deployed contract must be replaced to gain this.
+A handoff takes 238,735 gas, about 17,000 more. The tests' limit rose by as much, to 242,000.
+A deployed contract must be replaced to gain this.
 
 ## Test
 

@@ -10,7 +10,8 @@ Only known texts counted as a refused replacement.
 
 ## Fix
 
-After any error except a lack of funds, the offer rises once for each replacement timeout.
+After any error except a lack of funds, the offer rises once for each replacement timeout. The first attempt did so only if the
+provider counted a pending transaction, which not every provider does below the base fee.
 
 ## Cost and limits
 

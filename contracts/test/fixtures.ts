@@ -11,7 +11,7 @@ import { DeployedContract } from "../tools/evm.js";
 
 export * from "@handoff/client/test-vectors";
 
-export const MAX_HANDOFF_GAS = 225_000;
+export const MAX_HANDOFF_GAS = 242_000;
 export const artifact = compileContract();
 
 export function deployLightClient(

@@ -313,9 +313,9 @@ test("a backlog above the block gas limit is relayed in parts", OPTIONS, async (
   await waitUntil("the contract is at epoch 11", async () => (await getLatestEpoch()) === 11);
 });
 
-for (const [baseFeeGwei, message] of [
-  ["140", "replacement transaction underpriced"],
-  ["20", "INTERNAL_ERROR: could not replace existing tx"],
+for (const [baseFeeGwei, isCounted, message] of [
+  ["140", true, "replacement transaction underpriced"],
+  ["20", false, "INTERNAL_ERROR: could not replace existing tx"],
 ] as const) {
   test(
     `the tip rises at a base fee of ${baseFeeGwei} gwei after "${message}"`,
@@ -329,7 +329,8 @@ for (const [baseFeeGwei, message] of [
       await evm.rpc.setNextBlockBaseFeePerGas({ baseFeePerGas: parseGwei(baseFeeGwei) });
       await evm.rpc.mine({ blocks: 1 });
       const { url } = await startProxy(context, evm.url, (method, [data, blockTag]) => {
-        if (method === "eth_getTransactionCount" && blockTag === "pending")
+        // Only some providers count a transaction below the base fee as pending.
+        if (isCounted && method === "eth_getTransactionCount" && blockTag === "pending")
           return { result: "0x1" };
         if (method !== "eth_sendRawTransaction") return undefined;
         const { maxPriorityFeePerGas: tip = 0n } = parseTransaction(data as Hex);

@@ -109,9 +109,15 @@ export class Sender {
         // An unknown error is retried in each step. It may be a refused replacement in other words, so
         // the offer also rises after each timeout, unless the account cannot pay it.
         const retryTimeMs = startTimeMs - this.replacementTimeoutMs;
-        const isDue = previous && retryTimeMs - previous.startTimeMs >= this.replacementTimeoutMs;
+        const isDue = !previous || retryTimeMs - previous.startTimeMs >= this.replacementTimeoutMs;
         if (isDue && !/insufficient ?funds/i.test(describeError(error)))
-          this.#attempt = { ...previous, startTimeMs: retryTimeMs, fees, isAccepted: false };
+          this.#attempt = {
+            kind: previous?.kind ?? "update",
+            nonce,
+            startTimeMs: retryTimeMs,
+            fees,
+            isAccepted: false,
+          };
         throw error;
       },
     );
