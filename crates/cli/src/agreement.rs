@@ -16,6 +16,7 @@ use handoff_types::{
 use serde_json::{Value, json};
 
 use crate::exit::Exit;
+use crate::genesis::read_json_files;
 use crate::output::print_progress;
 
 /// A summary of a balances file.
@@ -59,6 +60,9 @@ pub struct Expectations {
     /// Check that this registration is included unchanged. May be repeated
     #[arg(long = "registration", value_name = "FILE")]
     registrations: Vec<PathBuf>,
+    /// Check that the state machine has this name, if the nodes do not run the ledger
+    #[arg(long, value_name = "NAME")]
+    application: Option<String>,
 }
 
 /// Fails at the first field that differs, or that only one of the objects has.
@@ -80,6 +84,12 @@ impl Expectations {
 
     /// Returns the summary of the balances, if their file was given.
     pub fn check_spec(&self, spec: &GenesisSpec) -> Result<Option<Balances>> {
+        if self.application.is_some() && self.application != spec.application {
+            let [expected, actual] = [&self.application, &spec.application].map(|name| json!(name));
+            let cause =
+                format!("application is {actual} in the specification, expected {expected}");
+            return Err(Exit::VerificationFailed.create_error(cause));
+        }
         for path in &self.registrations {
             let expected: Registration = files::read_json(path)?;
             let actual = spec.validators.iter().find(|it| it.account == expected.account);
@@ -97,13 +107,18 @@ impl Expectations {
     }
 
     /// Returns the options whose absence left a part of the specification unchecked.
-    pub fn list_unchecked(&self) -> Vec<&'static str> {
+    pub fn list_unchecked(&self, spec: &GenesisSpec) -> Result<Vec<&'static str>> {
+        let registrations: Vec<Registration> = read_json_files(&self.registrations)?;
+        let is_checked = |validator: &Registration| {
+            registrations.iter().any(|registration| registration.account == validator.account)
+        };
         let options = [
             ("--balances", self.balances.is_none()),
             ("--parameters", self.parameters.is_none()),
-            ("--registration", self.registrations.is_empty()),
+            ("--registration", !spec.validators.iter().all(is_checked)),
+            ("--application", self.application != spec.application),
         ];
-        options.into_iter().filter_map(|(name, is_absent)| is_absent.then_some(name)).collect()
+        Ok(options.into_iter().filter_map(|(name, is_absent)| is_absent.then_some(name)).collect())
     }
 }
 

@@ -175,7 +175,7 @@ impl Command {
                 let mut result = describe_spec(&spec, balances.as_ref());
                 result["dealer"] =
                     json!({ "account": own.account, "stake": own.stake, "address": own.address });
-                result["unchecked"] = json!(expectations.list_unchecked());
+                result["unchecked"] = json!(expectations.list_unchecked(&spec)?);
                 result["file"] = json!(path);
                 result
             }
@@ -193,7 +193,7 @@ impl Command {
                 genesis.verify(randomness).with_context(|| path.display().to_string())?;
                 let balances = expectations.check_spec(&genesis.spec)?;
                 let mut result = describe_genesis(&genesis, balances.as_ref());
-                result["unchecked"] = json!(expectations.list_unchecked());
+                result["unchecked"] = json!(expectations.list_unchecked(&genesis.spec)?);
                 result
             }
         };

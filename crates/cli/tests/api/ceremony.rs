@@ -161,3 +161,26 @@ async fn the_hash_of_a_specification_covers_its_application() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_validator_or_an_application_that_the_coordinator_added_is_unchecked() -> Result<()> {
+    let ((directory, _), (other_directory, _)) =
+        tokio::try_join!(register_validator(), register_validator())?;
+    let path = directory.path();
+    fs::copy(other_directory.path().join("registration.json"), path.join("added.json"))?;
+    run_command(path, &format!("{SPEC_COMMAND} added.json --application store/1"), 0).await?;
+    fs::write(path.join("parameters.toml"), "")?;
+    let deal = "genesis deal --spec spec.json --output dealing.json --balances opening.csv \
+                --parameters parameters.toml --registration registration.json";
+    let arguments = format!("{deal} --application store/2");
+    assert_failure(path, &arguments, 7, "application is \"store/1\"").await?;
+    for (options, expected) in [
+        ("--registration registration.json", json!(["--registration", "--application"])),
+        ("--registration added.json --application store/1", json!([])),
+    ] {
+        let result = run_command(path, &format!("{deal} {options}"), 0).await?;
+        assert_eq!(result["unchecked"], expected);
+        fs::remove_file(path.join("dealing.json"))?;
+    }
+    Ok(())
+}
