@@ -131,3 +131,21 @@ fn a_generated_key_is_marked_until_it_leaves_the_key_file() {
         assert_eq!(retain_generated_keys(directory.path(), keyring).unwrap(), expected);
     }
 }
+
+#[test]
+fn key_file_errors_omit_a_seed_whose_digits_are_grouped() {
+    let seed = ["abababab"; 8].join(" ");
+    for text in [format!(r#"{{"seeds": "{seed}"}}"#), format!(r#"{{"{seed}": 1}}"#)] {
+        let message = KeyFile::read(&create_file(text).1).err().unwrap().to_string();
+        assert!(message.contains("line 1") && !message.contains("abab"), "{message}");
+    }
+}
+
+#[test]
+fn a_rewrite_of_a_key_file_removes_only_its_own_temporary_files() {
+    let (directory, path) = create_file("");
+    let copies = [".input.tmpAbc123", ".other.tmpAbc123"].map(|name| directory.path().join(name));
+    copies.iter().for_each(|copy| fs::write(copy, "seed").unwrap());
+    KeyFile { seeds: vec![Seed::generate()] }.write(&path, WriteMode::Replace).unwrap();
+    assert_eq!(copies.map(|copy| copy.exists()), [false, true]);
+}

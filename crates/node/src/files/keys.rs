@@ -21,8 +21,6 @@ use super::{
 };
 
 const KEY_FORMAT_VERSION: u32 = 1;
-/// An error message loses every alphanumeric run of this length, since it may be part of a seed.
-const REDACTED_LENGTH: usize = 16;
 /// It exceeds the size of any key file, so that no buffer grows and leaves a copy of a seed behind.
 const PLAINTEXT_CAPACITY_BYTES: usize = 4096;
 
@@ -42,13 +40,13 @@ struct Content {
     seeds: Vec<Seed>,
 }
 
-fn redact_seeds(message: &str) -> String {
-    let is_separator = |character: char| !character.is_ascii_alphanumeric();
-    let words = message.split_inclusive(is_separator).map(|part| {
-        let (word, separator) = part.split_at(part.trim_end_matches(is_separator).len());
-        [if word.len() < REDACTED_LENGTH { word } else { "<redacted>" }, separator]
-    });
-    words.flatten().collect()
+/// Omits the parser's message, which may quote a seed.
+fn describe_parse_error(error: &serde_json::Error) -> String {
+    let expected = match error.is_data() {
+        true => "only format_version, kind and seeds, a list of strings of 64 hexadecimal digits",
+        false => "JSON",
+    };
+    format!("line {} column {}: expected {expected}", error.line(), error.column())
 }
 
 impl Content {
@@ -77,7 +75,7 @@ fn read_content(
     let (plaintext, passphrase) = decrypted.unzip();
     let content =
         serde_json::from_slice(plaintext.as_deref().map_or(text.as_bytes(), Vec::as_slice))
-            .map_err(|error| FileError::new(path, redact_seeds(&error.to_string())))?;
+            .map_err(|error| FileError::new(path, describe_parse_error(&error)))?;
     Ok((content, passphrase))
 }
 

@@ -101,7 +101,13 @@ fn write_file(
         ownership::create_directories(directory)?;
         let is_public = visibility == Visibility::Public;
         let permissions = Permissions::from_mode(if is_public { 0o644 } else { 0o600 });
-        let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let prefix = if is_public { ".tmp".into() } else { format!(".{name}.tmp") };
+        if !is_public && mode == WriteMode::Replace {
+            remove_temporary_files(directory, &prefix)?;
+        }
+        let mut builder = tempfile::Builder::new();
+        let mut file = builder.prefix(&prefix).permissions(permissions).tempfile_in(directory)?;
         let owner = match path.metadata() {
             Ok(replaced) if mode == WriteMode::Replace => {
                 if is_public {
@@ -125,6 +131,17 @@ fn write_file(
         ErrorKind::AlreadyExists => FileError::new(path, "already exists and was not overwritten"),
         _ => FileError::new(path, error),
     })
+}
+
+/// Removes the copies of a secret that killed commands have left in `directory`.
+fn remove_temporary_files(directory: &Path, prefix: &str) -> io::Result<()> {
+    for entry in directory.read_dir()? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(prefix) {
+            std::fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 fn get_directory(path: &Path) -> &Path {
