@@ -1,6 +1,6 @@
 //! The checks of a node's start, without its effects. They also pass while that node is running.
 
-use std::fs::{File, TryLockError};
+use std::fs::{DirEntry, File, TryLockError};
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
@@ -14,7 +14,13 @@ use rustix::fs::{Access, access};
 use crate::files::{Config, FileError, VoteCounterFile, read_application_genesis, read_balances};
 use crate::{NodeError, list_identities};
 
-/// Checks that this user can write `path` and everything below it.
+/// Whether `entry` belongs to the file system, like `lost+found` or `.snapshot`. No node opens it.
+fn is_system_entry(entry: &DirEntry) -> bool {
+    let name = entry.file_name();
+    name == "lost+found" || name.as_encoded_bytes().starts_with(b".")
+}
+
+/// Checks that this user can write `path` and the node's files below it.
 fn check_write_access(path: &Path) -> Result<(), FileError> {
     let entries = match access(path, Access::READ_OK | Access::WRITE_OK) {
         // A running node has just removed the file.
@@ -22,7 +28,9 @@ fn check_write_access(path: &Path) -> Result<(), FileError> {
         Err(error) => return Err(FileError::new(path, format!("is not writable: {error}"))),
         Ok(()) => path.read_dir().into_iter().flatten().flatten(),
     };
-    entries.into_iter().try_for_each(|entry| check_write_access(&entry.path()))
+    entries
+        .filter(|entry| !is_system_entry(entry))
+        .try_for_each(|entry| check_write_access(&entry.path()))
 }
 
 fn check_data_directory(path: &Path, genesis: &Genesis) -> Result<(), FileError> {

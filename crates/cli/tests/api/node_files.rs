@@ -123,3 +123,15 @@ async fn config_check_refuses_a_genesis_validator_with_only_its_key_file() -> Re
     KeyFile { seeds: vec![Seed::generate()] }.write(&key_file, WriteMode::Replace)?;
     run_command(directory, "config check", 0).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn config_check_ignores_the_entries_of_the_file_system() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let local = &cluster.nodes[0];
+    for (name, expected_code) in [("lost+found", 0), (".snapshot", 0), ("participation-v1", 3)] {
+        // A link to itself is inaccessible even to root.
+        std::os::unix::fs::symlink(name, local.data_directory.join(name))?;
+        run_command(&local.directory, "config check", expected_code).await?;
+    }
+    Ok(())
+}
