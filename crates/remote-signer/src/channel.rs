@@ -5,6 +5,7 @@
 //! its own `Hello`, or with the reason for a refusal.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,7 +13,7 @@ use handoff_crypto::{Signature, SigningKey};
 use handoff_network::tls::{create_endpoints, export_channel_binding};
 use handoff_types::{Domain, Hash, decode, encode_into, get_encoded_size};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use zeroize::Zeroizing;
 
@@ -125,8 +126,17 @@ impl Credentials {
 
     /// Connects to the signer at `address`, which is `host:port`.
     pub(crate) async fn connect(&self, address: &str) -> io::Result<Stream> {
+        self.connect_after_lookup(lookup_host(address)).await
+    }
+
+    /// The resolver has its own timeouts, which exceed the handshake's if a name server is down.
+    async fn connect_after_lookup(
+        &self,
+        lookup: impl Future<Output = io::Result<impl Iterator<Item = SocketAddr>>>,
+    ) -> io::Result<Stream> {
+        let addresses: Vec<_> = lookup.await?.collect();
         limit_time(HANDSHAKE_TIMEOUT, "handshake", async {
-            let socket = TcpStream::connect(address).await?;
+            let socket = TcpStream::connect(&addresses[..]).await?;
             socket.set_nodelay(true)?;
             let server_name = socket.peer_addr()?.ip().into();
             let mut stream = self.connector.connect(server_name, socket).await?.into();
@@ -154,5 +164,24 @@ impl Credentials {
             result.map(|()| stream)
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_lookup_may_take_longer_than_the_handshake_timeout() -> io::Result<()> {
+        let credentials = Credentials::new(SigningKey::from_seed(&[1; 32]), Hash::default())?;
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let lookup = async {
+            tokio::time::sleep(HANDSHAKE_TIMEOUT + Duration::from_millis(200)).await;
+            listener.local_addr().map(std::iter::once)
+        };
+        let accept = async { credentials.accept(listener.accept().await?.0).await };
+        tokio::try_join!(credentials.connect_after_lookup(lookup), accept).map(drop)
     }
 }

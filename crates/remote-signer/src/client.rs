@@ -39,12 +39,17 @@ pub trait NodeLink: Send + Sync {
 
 #[derive(Clone, Debug, Default)]
 pub struct LinkStatus {
+    /// Whether the signer answers in time, also the requests that wait for its disk.
     pub is_connected: bool,
+    /// Whether it refuses the node's epoch, or all of its recent votes.
+    pub is_refusing: bool,
     /// Why the signer is unusable or needs attention.
     pub fault: Option<String>,
     pub refusal_count: u64,
     /// When the signer last signed a vote.
     pub signed_at: Option<Instant>,
+    /// When a vote last timed out.
+    pub timed_out_at: Option<Instant>,
 }
 
 /// Dropping it without an outcome fails the vote.

@@ -12,8 +12,9 @@ use handoff_crypto::CryptoError;
 use handoff_signer::{
     Anchor, Keyring, Membership, Reservation, SafetyRules, Seed, TermProof, VoteRequest, Voter,
 };
+use handoff_types::limits::MAX_KEYRING_KEYS;
 use handoff_types::{
-    Certificate, CertificateError, ChainId, Epoch, EpochKey, Hash, Round, SafetyRecord,
+    Certificate, CertificateError, ChainId, Epoch, EpochKey, Hash, PublicKey, Round, SafetyRecord,
     SignedHandoff, Term, ValidatorSet,
 };
 use parking_lot::Mutex;
@@ -105,7 +106,7 @@ impl SigningService {
         service
     }
 
-    /// Follows a change of the key file. A key that a trusted set names stays until a restart.
+    /// Follows a change of the key file. A key that a set may name stays until a restart.
     pub fn set_seeds(&self, seeds: &[Seed]) {
         let keyring: Keyring = seeds.iter().map(Seed::derive_online_keys).collect();
         let identities = seeds.iter().zip(&keyring.0).map(|(seed, keys)| ExportedIdentity {
@@ -114,12 +115,7 @@ impl SigningService {
         });
         let identities = identities.collect();
         let state = &mut *self.state.lock();
-        state.keyring.0.retain(|keys| {
-            let identity = &keys.get_public_keys().identity_key;
-            !keyring.has_identity(identity)
-                && state.validator_sets.values().any(|set| set.find_identity(identity).is_some())
-        });
-        state.keyring.0.extend(keyring.0);
+        state.merge_keyring(&keyring);
         (state.identities, state.key_file_error) = (identities, None);
     }
 
@@ -159,6 +155,31 @@ impl SigningService {
 }
 
 impl State {
+    /// Adds the keys of `loaded`. The signer does not know the frozen and the pending set, so it
+    /// keeps a removed key unless a started set shows that a newer key has replaced it.
+    fn merge_keyring(&mut self, loaded: &Keyring) {
+        let is_named = |identity: &PublicKey| {
+            self.validator_sets.values().any(|set| set.find_identity(identity).is_some())
+        };
+        let identities: Vec<_> = self.keyring.iter_identities().collect();
+        let unused_identities: Vec<_> = (identities.iter().rev())
+            .take_while(|identity| !is_named(identity))
+            .filter(|identity| !loaded.has_identity(identity))
+            .take(MAX_KEYRING_KEYS)
+            .collect();
+        self.keyring.0.retain(|keys| {
+            let identity = &keys.get_public_keys().identity_key;
+            loaded.has_identity(identity)
+                || is_named(identity)
+                || unused_identities.contains(&identity)
+        });
+        let added = loaded
+            .0
+            .iter()
+            .filter(|keys| !identities.contains(&keys.get_public_keys().identity_key));
+        self.keyring.0.extend(added.cloned());
+    }
+
     fn refuse_epoch(&self, actual: Epoch) -> Refusal {
         Refusal::Epoch { trusted: self.record.newest_epoch.epoch, actual }
     }

@@ -31,6 +31,9 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// It allows for the verification of the largest transcript on a slow machine.
 const DKG_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// A signer with a slow disk still answers heartbeats, so the fault of a vote that timed out lasts
+/// until the next signature, or this long.
+const TIMEOUT_FAULT_DURATION: Duration = Duration::from_secs(30);
 /// This many refused votes in a row are a fault. A few follow a crash of the node.
 const MAX_REFUSED_VOTES: u32 = 32;
 
@@ -79,10 +82,14 @@ impl<'a> Session<'a> {
     async fn enforce_timeouts(&self) -> io::Result<Infallible> {
         loop {
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-            for (waiter, sent_at) in self.state.borrow().waiters.values() {
+            let waiters = &self.state.borrow().waiters;
+            for (waiter, sent_at) in waiters.values() {
                 let is_dkg = matches!(waiter, Waiter::Dkg(_));
                 let timeout = if is_dkg { DKG_ANSWER_TIMEOUT } else { ANSWER_TIMEOUT };
                 if sent_at.elapsed() > timeout {
+                    if waiters.values().any(|(waiter, _)| matches!(waiter, Waiter::Vote(_))) {
+                        self.link.status.lock().timed_out_at = Some(Instant::now());
+                    }
                     return Err(io::Error::other(format!("no answer within {timeout:?}")));
                 }
             }
@@ -200,7 +207,12 @@ impl<'a> Session<'a> {
                 .or(state.follow_refusal.as_ref().map(|it| format!("it refuses this epoch: {it}")))
                 .or(state.vote_refusal.as_ref().map(|it| format!("it refuses to vote: {it}")));
             let status = &mut *self.link.status.lock();
-            (status.is_connected, status.fault) = (true, fault);
+            status.is_refusing = state.follow_refusal.is_some() || state.vote_refusal.is_some();
+            let is_slow = status.timed_out_at > status.signed_at
+                && status.timed_out_at.is_some_and(|time| time.elapsed() < TIMEOUT_FAULT_DURATION);
+            if !is_slow {
+                (status.is_connected, status.fault) = (true, fault);
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use handoff_crypto::SigningKey;
 use handoff_remote_signer::protocol::{MAX_REQUEST_BYTES, PROTOCOL_VERSION};
 use handoff_remote_signer::{Credentials, NodeLink, RemoteSigner, fetch_status, serve_nodes};
-use handoff_signer::{ConsensusKeyHolder, VoteOutcome, VoteRequest};
+use handoff_signer::{ConsensusKeyHolder, Seed, VoteOutcome, VoteRequest};
 use handoff_types::{
     Domain, Epoch, EpochState, EpochSummary, Hash, LeaderPreference, Phase, Position,
     SignedHandoff, encode,
@@ -198,4 +198,38 @@ fn another_version_a_reflected_role_and_an_oversized_frame_end_only_their_connec
         }
     });
     fetch_status(&address, &build_credentials(&fixture, 1)).unwrap();
+}
+
+#[test]
+fn only_a_signature_ends_the_fault_of_a_vote_that_timed_out() {
+    let fixture = Fixture::new();
+    // This signer answers only inside `serve_until`.
+    let server = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let serve_until = |is_satisfied: &dyn Fn() -> bool| {
+        wait_until(|| {
+            server.block_on(async { tokio::time::sleep(Duration::from_millis(20)).await });
+            is_satisfied()
+        });
+    };
+    let listener = server.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let (address, service) = (listener.local_addr().unwrap(), Arc::new(fixture.start_service()));
+    server.spawn(serve_nodes(listener, build_credentials(&fixture, 1), service.clone()));
+    let client = RemoteSigner::start(address.to_string(), build_credentials(&fixture, 1)).unwrap();
+    let get_keyring = || client.subscribe_keyring().borrow().clone();
+    serve_until(&|| get_keyring().is_some());
+    let header = fixture.build_header(None, build_round(1, 0), 1);
+    let build_request = || fixture.build_prepare(&[&header], None);
+    assert!(matches!(request_vote(&client, build_request()), VoteOutcome::NotSigned));
+
+    // A new key shows that the client has reconnected and received responses.
+    service.set_seeds(&[0, 9].map(|byte| Seed::from_bytes([byte; 32])));
+    serve_until(&|| get_keyring().is_some_and(|keyring| keyring.0.len() == 2));
+    let status = client.get_status();
+    assert!(!status.is_connected && status.fault.is_some(), "{status:?}");
+
+    std::thread::scope(|scope| {
+        let request = build_request();
+        let voter = scope.spawn(|| request_vote(&client, request));
+        serve_until(&|| voter.is_finished() && client.get_status().fault.is_none());
+    });
 }

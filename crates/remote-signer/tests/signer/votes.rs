@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use handoff_remote_signer::SigningService;
 use handoff_remote_signer::protocol::{ConsensusRequest, EpochStart, Response};
-use handoff_signer::{PrepareRequest, VoteRequest};
+use handoff_signer::{PrepareRequest, Seed, VoteRequest};
 use handoff_types::{
     Certificate, Epoch, Hash, Round, Term, ValidatorSet, VoteKind, encode_timeout_message,
 };
@@ -176,4 +177,19 @@ fn a_timeout_needs_a_valid_certificate_that_its_term_has_begun() {
     assert_refused(request_timeout(None), UNSAFE);
     assert_refused(request_timeout(Some(MINORITY)), INVALID);
     assert!(matches!(request_timeout(Some(QUORUM)), Response::Signature(_)));
+}
+
+#[test]
+fn a_key_that_is_removed_before_its_first_epoch_signs_in_that_epoch() {
+    let fixture = Fixture::new();
+    let seeds = [9, 0].map(|byte| Seed::from_bytes([byte; 32]));
+    let service = SigningService::new(fixture.chain_id, fixture.open_record().unwrap(), &seeds);
+    // The second reload must not drop what the first has kept.
+    service.set_seeds(&seeds[..1]);
+    service.set_seeds(&seeds[..1]);
+    let epochs = vec![fixture.build_start(0, fixture.genesis.compute_hash())];
+    send_request(&service, ConsensusRequest::Follow { handoffs: Vec::new(), epochs });
+    let header = fixture.build_header(None, build_round(1, 0), 1);
+    let response = request_vote(&service, fixture.build_prepare(&[&header], None));
+    assert!(matches!(response, Response::Signature(_)));
 }
