@@ -189,6 +189,7 @@ impl Host for NodeHost {
             Notification::Peers(peers) => self.network.set_peers(peers),
             Notification::ReplicaStatus(status) => {
                 self.mailboxes.tracer.lock().own_index = status.own_index;
+                node.participation.detect_skipped_blocks(status.head.height);
                 node.signer.as_ref().inspect(|signer| signer.follow_state(&status.view));
                 if let Some(previous) = &*latest.replica_status.borrow() {
                     node.metrics.record_progress(previous, &status);

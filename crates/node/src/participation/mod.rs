@@ -13,7 +13,8 @@ use std::time::Duration;
 use handoff_api::ConflictProof;
 use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
-    ChainId, ConflictingVotes, Epoch, EpochState, Header, PublicKey, Signers, ValidatorSet, encode,
+    ChainId, ConflictingVotes, Epoch, EpochState, Header, Height, PublicKey, Signers, ValidatorSet,
+    encode,
 };
 use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::counter::Counter;
@@ -28,7 +29,7 @@ use crate::handle::Node;
 const DIRECTORY_NAME: &str = "participation-v1";
 /// A crash loses the counts of at most this long.
 const WRITE_INTERVAL: Duration = Duration::from_secs(10);
-/// The oldest record is dropped if this many wait for the disk.
+/// An old record is dropped if this many wait for the disk.
 const MAX_UNWRITTEN_RECORDS: usize = 64;
 
 #[derive(Default)]
@@ -91,13 +92,24 @@ impl ParticipationStore {
             if let Some((last, first)) = records.back_mut().zip(headers.first()) {
                 last.has_all_blocks &= last.last_height + 1 == first.height.0;
             }
-            records.drain(..records.len().saturating_sub(MAX_UNWRITTEN_RECORDS));
+            // The first record stays, because it must replace a file that has only a part of it.
+            if records.len() > MAX_UNWRITTEN_RECORDS {
+                records.remove(1);
+            }
             records.push_back(EpochRecord::new(epoch, validator_count, state.first_leader));
         }
         let record = records.back_mut().expect("the epoch has a record");
         for header in headers {
             record.add_header(header, chain_time_ms);
             chain_time_ms = chain_time_ms.max(header.timestamp_ms);
+        }
+    }
+
+    /// Marks the newest record as incomplete if it ends below `head_height`. The replay of the
+    /// journal and the installation of a snapshot advance the head without adding headers.
+    pub(crate) fn detect_skipped_blocks(&self, head_height: Height) {
+        if let Some(record) = self.state.lock().records.back_mut() {
+            record.has_all_blocks &= record.last_height >= head_height.0;
         }
     }
 
@@ -214,6 +226,21 @@ mod tests {
     use handoff_types::{Hash, Stake, Validator, VoteKind, VoteTarget, decode};
 
     use super::*;
+
+    #[test]
+    fn a_record_that_a_crash_truncated_is_incomplete_before_the_next_commit() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut record = EpochRecord::new(Epoch(3), 1, 0);
+        record.last_height = 20;
+        let path = ParticipationStore::open(directory.path()).get_record_path(record.epoch);
+        write_json(&path, &record, WriteMode::Replace).unwrap();
+        let store = ParticipationStore::open(directory.path());
+        for (head_height, expected) in [(19, true), (20, true), (21, false)] {
+            store.detect_skipped_blocks(Height(head_height));
+            let actual = store.read_record(record.epoch).unwrap().unwrap();
+            assert_eq!(actual.has_all_blocks, expected, "head_height {head_height}");
+        }
+    }
 
     #[test]
     fn one_verified_proof_of_a_validator_survives_a_restart() {
