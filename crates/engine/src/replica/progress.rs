@@ -47,6 +47,13 @@ impl Progress {
         }
     }
 
+    /// Returns the height for the status. Identities are free, so that of an unstaked peer counts
+    /// only if this node can ask no validator.
+    fn get_credible_height(&self, has_validator_peer: impl FnOnce() -> bool) -> Option<Height> {
+        let advertised = self.advertised.as_ref()?;
+        (advertised.is_validator || !has_validator_peer()).then_some(advertised.height)
+    }
+
     /// `epoch` and `head` are this node's.
     pub fn record_message(
         &mut self,
@@ -176,7 +183,12 @@ impl Replica {
 
     pub(super) fn report_status(&self, host: &mut dyn Host) {
         let (live, head) = (&self.epochs.current, self.chain.get_head());
-        let advertised_height = self.progress.advertised.as_ref().map(|it| it.height);
+        let advertised_height = self.progress.get_credible_height(|| {
+            live.state
+                .get_validators()
+                .iter_identities()
+                .any(|identity| host.is_connected(&identity))
+        });
         host.notify(Notification::ReplicaStatus(ReplicaStatus {
             parameters: self.chain.get_parameters().clone(),
             view: live.state.clone(),
@@ -199,5 +211,22 @@ impl Replica {
             timeout_count: self.timeout_count,
             takeover_count: self.takeover_count,
         }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_height_of_an_unstaked_peer_counts_only_without_a_connected_validator() {
+        let (peer, height, expires_at) = (PublicKey([1; 32]), Height(1 << 40), Duration::MAX);
+        for (is_validator, has_validator_peer, expected) in
+            [(true, true, Some(height)), (false, false, Some(height)), (false, true, None)]
+        {
+            let advertised = Some(AdvertisedHeight { peer, is_validator, height, expires_at });
+            let progress = Progress { advertised, ..Progress::default() };
+            assert_eq!(progress.get_credible_height(|| has_validator_peer), expected);
+        }
     }
 }
