@@ -103,6 +103,10 @@ async fn a_short_jump_leaves_chain_time_alone_and_a_lasting_one_is_named() -> Re
         missing.map(|validator| (validator.account, validator.reason)).eq(expected)
     })
     .await?;
+    wait_for_status(&nodes[3].node.client, |status| {
+        status.not_ready_reason.as_ref().is_some_and(|reason| reason.contains("signs no votes"))
+    })
+    .await?;
 
     // The runbook's procedure: with every clock set right, commits and receipts continue.
     offset_ms.store(0, Ordering::Relaxed);

@@ -32,7 +32,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     storage.bind_genesis(setup.genesis.compute_hash())?;
     storage.check_conflict()?;
     storage.history.withhold_entries();
-    let mut metadata = storage.read_recovery_metadata()?;
+    let metadata = storage.read_recovery_metadata()?;
 
     setup.options.is_restored |= detect_rollback(recovered.safety.as_ref(), &setup.options);
     let requires_nonce = setup.options.is_restored || recovered.safety.is_none();
@@ -43,13 +43,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
              validators commit its nonce; if 1/3 or more of the stake waits like this, the chain \
              stops, and only `handoff recover` restarts it"
         );
-        if let Some(keys) = record.covered_keys.replace(Vec::new()).filter(|keys| !keys.is_empty())
-        {
-            (metadata.suspended_keys, metadata.suspended_progress) = (keys, record.get_progress());
-            storage.write_recovery_metadata(&metadata)?;
-        }
-        storage.journal.append(&JournalRecord::Safety(record.clone()))?;
-        storage.journal.sync()?;
+        suspend_voting(&storage, &mut record)?;
     }
 
     if setup.options.retained_log_entries.is_none() {
@@ -116,6 +110,18 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         payload: Box::new(payload),
     };
     Ok(Engine { actors, storage })
+}
+
+/// Durably makes `record` cover no key, so that every later start waits for a committed nonce.
+pub fn suspend_voting(storage: &Storage, record: &mut SafetyRecord) -> Result<(), StorageError> {
+    let mut metadata = storage.read_recovery_metadata()?;
+    if let Some(keys) = record.covered_keys.replace(Vec::new()).filter(|keys| !keys.is_empty()) {
+        (metadata.suspended_keys, metadata.suspended_progress) = (keys, record.get_progress());
+        storage.write_recovery_metadata(&metadata)?;
+    }
+    storage.journal.append(&JournalRecord::Safety(record.clone()))?;
+    storage.journal.sync()?;
+    Ok(())
 }
 
 /// Returns the state in which [`open_engine`] would start, and writes nothing. This blocks.

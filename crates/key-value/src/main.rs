@@ -1,6 +1,7 @@
 //! The node program of the key-value store, and a demo on four local nodes.
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
@@ -8,7 +9,9 @@ use clap::Parser;
 use handoff_client::NodeClient;
 use handoff_key_value::{Cluster, KeyValueStore, TIMEOUT, get_value};
 use handoff_node::files::Config;
-use handoff_node::{Hooks, StartOptions, abort_on_panic, init_logging, run_application_node};
+use handoff_node::{
+    Hooks, StartOptions, abort_on_panic, init_logging, run_application_node, write_final_output,
+};
 use handoff_types::Hash;
 
 const EPOCH_DURATION_MS: u64 = 3000;
@@ -74,7 +77,7 @@ async fn run_demo(key_count: u32) -> Result<()> {
     cluster.local.stop_nodes().await
 }
 
-fn main() -> Result<()> {
+fn run_command() -> Result<()> {
     handoff_crypto::SimdLimit::read_environment()?;
     match Command::parse() {
         Command::Node { config, restored, trusted_hash } => {
@@ -88,4 +91,10 @@ fn main() -> Result<()> {
             tokio::runtime::Runtime::new()?.block_on(run_demo(key_count))
         }
     }
+}
+
+fn main() -> ExitCode {
+    let Err(error) = run_command() else { return ExitCode::SUCCESS };
+    write_final_output(move || eprintln!("Error: {error:?}"));
+    ExitCode::FAILURE
 }

@@ -8,10 +8,11 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use handoff_api::AbsenceReason;
 use handoff_engine::{MemberIdentity, ReplicaStatus};
 use handoff_network::DuplicateProcess;
 use handoff_storage::{StorageError, ValidatorRecord};
-use handoff_types::{AccountId, ClockFault, PublicKey, Transport};
+use handoff_types::{AccountId, ClockFault, PublicKey, Transport, ValidatorIndex};
 
 use crate::NodeHandle;
 use crate::diagnosis::DiagnosisMonitor;
@@ -40,6 +41,15 @@ pub enum HealthFault {
     DuplicateProcess(DuplicateProcess),
     #[error("this validator cannot decrypt its shares of the current group key")]
     InvalidShares,
+    #[error("a thread has failed, so the process is ending")]
+    Failed,
+    #[error("this validator signs no votes: check its signer, its clock and its disk")]
+    NoVotes,
+    #[error(
+        "this node also has the keys of validator {0}, but votes for only one validator: move that \
+         one to a node of its own"
+    )]
+    SecondValidator(AccountId),
     #[error("{0} has made no progress for {STALL_TIMEOUT:?}: check the disk and the CPU")]
     Stalled(&'static str),
 }
@@ -51,6 +61,7 @@ pub struct Findings {
     /// The validator whose keys this node has or had, until it leaves or runs elsewhere.
     pub validator: Option<ValidatorRecord>,
     pub stalled_component: Option<&'static str>,
+    pub has_failed: bool,
 }
 
 fn is_recorded_validator(member: &MemberIdentity, record: &ValidatorRecord) -> bool {
@@ -100,18 +111,42 @@ impl Node {
         is_missing.then_some(HealthFault::MissingKey { account, identity_key })
     }
 
+    fn find_second_validator(&self, replica: &ReplicaStatus) -> Option<AccountId> {
+        let (set, own_index) = (replica.view.get_validators(), replica.own_index?);
+        let identities = self.latest.identities.borrow();
+        let mut indices = identities.iter().filter_map(|identity| set.find_identity(identity));
+        let is_local =
+            |index: ValidatorIndex| !self.network.is_connected(&set[index].keys.identity_key);
+        indices
+            .find(|index| *index != own_index && is_local(*index))
+            .map(|index| set[index].account)
+    }
+
+    /// A restart or a busy machine also costs votes, so only a clock fault counts at once.
+    fn has_stopped_voting(&self, replica: &ReplicaStatus) -> bool {
+        let account = replica.own_index.map(|index| replica.view.get_validators()[index].account);
+        self.latest.diagnosis.borrow().missing_validators.iter().any(|missing| {
+            (Some(missing.account), missing.reason) == (account, AbsenceReason::NotVoting)
+                && (Duration::from_millis(missing.missing_for_ms) >= STALL_TIMEOUT
+                    || self.clock.get_status().fault.is_some())
+        })
+    }
+
     /// Returns why this node is not ready, whatever `replica.is_current` says.
     pub(crate) fn find_health_fault(&self, replica: &ReplicaStatus) -> Option<HealthFault> {
-        let Findings { key_file_error, validator, stalled_component } =
+        let Findings { key_file_error, validator, stalled_component, has_failed } =
             self.latest.findings.borrow().clone();
         let has_invalid_shares = self.latest.dkg_status.borrow().has_valid_shares == Some(false);
         let duplicate = self.network.find_duplicate_process().filter(|other| other.has_priority);
         (duplicate.map(HealthFault::DuplicateProcess))
+            .or(has_failed.then_some(HealthFault::Failed))
             .or(key_file_error.map(HealthFault::KeyFile))
             .or_else(|| self.signer.as_ref()?.get_status().fault.map(HealthFault::Signer))
             .or_else(|| self.find_missing_key(replica, &validator?))
             .or(has_invalid_shares.then_some(HealthFault::InvalidShares))
             .or(stalled_component.map(HealthFault::Stalled))
+            .or_else(|| self.find_second_validator(replica).map(HealthFault::SecondValidator))
+            .or_else(|| self.has_stopped_voting(replica).then_some(HealthFault::NoVotes))
     }
 
     pub(crate) fn is_ready(&self, replica: &ReplicaStatus) -> bool {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use handoff_chain::Snapshot;
 use handoff_engine::ReplicaInput;
+use handoff_network::bind_listener;
 use handoff_remote_signer::{Credentials, NodeLink, RemoteSigner, fetch_status};
 use handoff_signer::Keyring;
-use handoff_types::{Epoch, Hash, PublicKey, SignedHandoff};
+use handoff_types::{Epoch, Genesis, Hash, PublicKey, SignedHandoff};
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::watch;
 
@@ -18,7 +19,11 @@ use crate::files::{
     RemoteSignerConfig,
 };
 use crate::handle::Node;
+use crate::http::serve_without_keys;
 use crate::mailbox::Mailbox;
+use crate::runtime::describe_listen;
+
+const SIGNER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) enum KeySource {
     File(KeyFileWatcher),
@@ -67,18 +72,33 @@ impl KeySource {
     /// Waits until a remote signer answers, because a node needs an identity key to reach its peers.
     pub(crate) async fn open(
         config: &Config,
-        genesis_hash: Hash,
+        genesis: &Genesis,
     ) -> Result<(Self, Keyring, Option<RemoteSigner>), NodeError> {
         let Some(signer) = &config.remote_signer else {
             refuse_signer_config(config)?;
             let (file, watcher) = KeyFileWatcher::open(config)?;
             return Ok((Self::File(watcher), file.derive_keyring(), None));
         };
-        let credentials = read_credentials(config, signer, genesis_hash)?;
+        let credentials = read_credentials(config, signer, genesis.compute_hash())?;
         tracing::info!(address = signer.address, "waiting for the signer");
         let signer = RemoteSigner::start(signer.address.clone(), credentials)?;
         let mut receiver = signer.subscribe_keyring();
-        let keyring = wait_for_keyring(&mut receiver).await?;
+        let serve_api = async {
+            // The port closes again while the state loads, so it opens only if the signer is down.
+            while signer.get_status().fault.is_none() {
+                tokio::time::sleep(SIGNER_POLL_INTERVAL).await;
+            }
+            let address = config.api_address;
+            let listener =
+                bind_listener(address).map_err(describe_listen("api_address", address))?;
+            serve_without_keys(listener, genesis.spec.get_chain_id(), &signer)
+                .await
+                .map_err(NodeError::from)
+        };
+        let keyring = tokio::select! {
+            result = wait_for_keyring(&mut receiver) => result?,
+            result = serve_api => match result? {},
+        };
         Ok((Self::Remote(receiver), keyring, Some(signer)))
     }
 

@@ -27,7 +27,7 @@ pub use clock::GetClockOffset;
 pub use handle::NodeHandle;
 pub use key_source::list_identities;
 pub use preflight::check_start;
-pub use process::{abort_on_panic, init_logging};
+pub use process::{LogGuard, abort_on_panic, init_logging, write_final_output};
 pub use runtime::{Hooks, NodeError, StartOptions, WrapActors, run_application_node, run_node};
 pub use signer_process::{initialize_signer, run_signer};
 pub use submissions::{Submission, SubmissionState};

@@ -1,6 +1,7 @@
 //! Settings and measurements of the whole process.
 
 use std::io::IsTerminal;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -16,11 +17,38 @@ const FILE_LIMIT: u64 = 1 << 20;
 /// The descriptors that no connection may take: for storage, the key file and the runtimes.
 const RESERVED_DESCRIPTORS: u64 = 128;
 
+/// How long a process that ends waits for a write to its standard output or standard error.
+const OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Runs `write_output` on another thread, and waits at most 5 s for it. A process that is ending
+/// uses it, so that a blocked standard output or standard error cannot keep it running.
+pub fn write_final_output(write_output: impl FnOnce() + Send + 'static) {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let thread = std::thread::Builder::new().name("output".into()).spawn(move || {
+        write_output();
+        sender.send(()).ok();
+    });
+    if thread.is_ok() {
+        receiver.recv_timeout(OUTPUT_TIMEOUT).ok();
+    }
+}
+
+/// Dropping it writes the queued log lines with [`write_final_output`].
+#[must_use]
+pub struct LogGuard(Option<WorkerGuard>);
+
+impl Drop for LogGuard {
+    fn drop(&mut self) {
+        let guard = self.0.take();
+        write_final_output(|| drop(guard));
+    }
+}
+
 /// Logs to standard error. `RUST_LOG` selects levels, as in `info,handoff_network=debug`.
 ///
 /// A thread does the writing, so a blocked standard error stops no actor. Dropping the result
 /// writes the queued lines.
-pub fn init_logging() -> WorkerGuard {
+pub fn init_logging() -> LogGuard {
     let (writer, guard) = NonBlockingBuilder::default()
         .buffered_lines_limit(MAX_QUEUED_LOG_LINES)
         .thread_name("log")
@@ -30,7 +58,7 @@ pub fn init_logging() -> WorkerGuard {
     let format = tracing_subscriber::fmt::layer().with_writer(writer);
     let format = format.with_ansi(std::io::stderr().is_terminal());
     tracing_subscriber::registry().with(format).with(filter).init();
-    guard
+    LogGuard(Some(guard))
 }
 
 /// Makes a panic on any thread fatal, also in a build from packaged crates, which lacks this
@@ -38,6 +66,12 @@ pub fn init_logging() -> WorkerGuard {
 pub fn abort_on_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // `print_panic` never returns if standard error is blocked.
+        let abort_after_timeout = || {
+            std::thread::sleep(OUTPUT_TIMEOUT);
+            std::process::abort();
+        };
+        std::thread::Builder::new().spawn::<_, ()>(abort_after_timeout).ok();
         print_panic(panic);
         std::process::abort();
     }));

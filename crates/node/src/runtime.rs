@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread::JoinHandle;
@@ -16,12 +17,12 @@ use std::time::Duration;
 use handoff_chain::Application;
 use handoff_engine::{
     ActorId, ActorInput, Actors, BoxedActor, Engine, EngineError, MIN_CPU_BOUND_VALIDATOR_COUNT,
-    Options, ReplicaInput, Setup, open_engine,
+    Options, ReplicaInput, Setup, open_engine, suspend_voting,
 };
 use handoff_ledger::Ledger;
 use handoff_network::{Network, Settings, bind_listener};
 use handoff_signer::Keyring;
-use handoff_storage::{AccountIndex, DEFAULT_RUN_LENGTH, OsDisk, StorageError};
+use handoff_storage::{AccountIndex, DEFAULT_RUN_LENGTH, OsDisk, Storage, StorageError};
 use handoff_sync::Archives;
 use handoff_types::{Epoch, Genesis, Hash, Randomness, Round};
 use tokio::runtime::{Builder, Runtime};
@@ -103,26 +104,49 @@ pub fn run_application_node<A: Application>(
 ) -> Result<(), NodeError> {
     let clock = Clock::new(hooks.get_clock_offset_ms);
     process::raise_file_limit();
-    // The handler comes before the state is loaded, so that SIGHUP never stops the process.
+    // The handlers come first: without them, SIGHUP stops the process, and PID 1 ignores SIGTERM.
     let signal_runtime = build_runtime()?;
-    let mut hangup = signal_runtime.block_on(async { signal(SignalKind::hangup()) })?;
+    let handle_signal = |kind| signal_runtime.block_on(async { signal(kind) });
+    let mut hangup = handle_signal(SignalKind::hangup())?;
+    let mut terminate = handle_signal(SignalKind::terminate())?;
+    let mut interrupt = handle_signal(SignalKind::interrupt())?;
+    let mut stop_signal = pin!(async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    });
     signal_runtime.spawn(async move {
         while hangup.recv().await.is_some() {
             tracing::info!("ignoring SIGHUP: only a restart reloads the configuration");
         }
     });
     let genesis = read_application_genesis::<A>(&config.genesis_file)?;
-    let (key_source, keyring, signer) =
-        signal_runtime.block_on(KeySource::open(config, genesis.compute_hash()))?;
+    // The keys may never become available, and the next start may lack the flag.
+    if options.is_restored {
+        record_restore(config, &genesis)?;
+    }
+    let keys = {
+        let (config, genesis) = (config.clone(), genesis.clone());
+        let load = move || build_runtime()?.block_on(KeySource::open(&config, &genesis));
+        signal_runtime.block_on(run_loader(&mut stop_signal, load))?
+    };
+    let Some((key_source, keyring, signer)) = keys else { return Ok(()) };
     let counter_file =
         VoteCounterFile::read(&config.get_vote_counter_file(), genesis.compute_hash())?;
     let vote_counter = counter_file.get_counter();
     let is_cpu_bound = is_cpu_bound_network(config, &genesis);
     let (failures, mut first_failure) = mpsc::unbounded_channel();
-    let Engine { actors, storage } = {
+    let engine = {
         let (config, genesis, keyring) = (config.clone(), genesis.clone(), keyring.clone());
-        run_loader(move || load_engine::<A>(&config, options, vote_counter, &genesis, &keyring))?
+        let load = move || {
+            // It yields to the nodes that share its cores.
+            process::lower_thread_priority();
+            load_engine::<A>(&config, options, vote_counter, &genesis, &keyring)
+        };
+        signal_runtime.block_on(run_loader(&mut stop_signal, load))?
     };
+    let Some(Engine { actors, storage }) = engine else { return Ok(()) };
     let executor_thread = ExecutorThread::spawn(&failures)?;
 
     let http_runtime = build_runtime()?;
@@ -195,8 +219,6 @@ pub fn run_application_node<A: Application>(
     })?;
 
     signal_runtime.block_on(async {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
         let reload = key_source.follow_keys(&node, active_keyring.clone(), |loaded| {
             publish_identities(&node, &loaded);
             let state = node.latest.snapshot.borrow().clone();
@@ -209,9 +231,11 @@ pub fn run_application_node<A: Application>(
             node.network.set_keyring(keyring);
         });
         tokio::select! {
-            Some(failure) = first_failure.recv() => Err(failure),
-            _ = terminate.recv() => Ok(()),
-            _ = interrupt.recv() => Ok(()),
+            Some(failure) = first_failure.recv() => {
+                node.latest.findings.send_modify(|findings| findings.has_failed = true);
+                Err(failure)
+            }
+            () = &mut stop_signal => Ok(()),
             result = reload => Ok(result?),
         }
     })?;
@@ -266,7 +290,10 @@ fn publish_identities(node: &Node, keyring: &Keyring) {
     node.latest.identities.send_replace(keyring.iter_identities().collect());
 }
 
-fn describe_listen(name: &'static str, address: SocketAddr) -> impl Fn(io::Error) -> NodeError {
+pub(crate) fn describe_listen(
+    name: &'static str,
+    address: SocketAddr,
+) -> impl Fn(io::Error) -> NodeError {
     move |cause| NodeError::Listen { name, address, cause }
 }
 
@@ -274,6 +301,13 @@ fn build_runtime() -> io::Result<Runtime> {
     let mut builder = Builder::new_current_thread();
     builder.thread_name("http-blocking").max_blocking_threads(MAX_HTTP_BLOCKING_THREADS);
     builder.enable_all().build()
+}
+
+fn record_restore(config: &Config, genesis: &Genesis) -> Result<(), StorageError> {
+    let (storage, recovered) = Storage::open(Arc::new(OsDisk::open(&config.data_directory)?))?;
+    storage.bind_genesis(genesis.compute_hash())?;
+    storage.check_conflict()?;
+    suspend_voting(&storage, &mut recovered.safety.unwrap_or_default())
 }
 
 fn load_engine<A: Application>(
@@ -389,18 +423,23 @@ impl Launcher<'_> {
     }
 }
 
-/// Runs `load` on a thread of low priority, so that it yields to the nodes that share its cores.
-/// An unprivileged thread cannot raise its priority again, so that thread then ends.
-fn run_loader(
-    load: impl FnOnce() -> Result<Engine, NodeError> + Send + 'static,
-) -> Result<Engine, NodeError> {
+/// Runs `load` on a thread that then ends, because an unprivileged thread cannot raise its priority
+/// again. Returns `None` if `stop_signal` comes first.
+async fn run_loader<T: Send + 'static>(
+    stop_signal: impl Future<Output = ()>,
+    load: impl FnOnce() -> Result<T, NodeError> + Send + 'static,
+) -> Result<Option<T>, NodeError> {
+    let (end_sender, end_receiver) = oneshot::channel::<Infallible>();
     let thread = std::thread::Builder::new().name("loader".into()).spawn(|| {
-        process::lower_thread_priority();
+        let _end_sender = end_sender;
         load()
     })?;
-    thread
-        .join()
-        .map_err(|_| NodeError::Thread { thread: "loader".into(), cause: "it panicked".into() })?
+    let describe_panic =
+        |_| NodeError::Thread { thread: "loader".into(), cause: "it panicked".into() };
+    tokio::select! {
+        () = stop_signal => Ok(None),
+        _ = end_receiver => thread.join().map_err(describe_panic)?.map(Some),
+    }
 }
 
 /// The executor's thread before it has its task. It must be the first thread that starts after the

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use handoff_client::api::Recovery;
 use handoff_devnet::{LocalSigner, Signal};
 use handoff_node::files::{ConnectionKeyFile, PassphraseSource};
 use handoff_remote_signer::{Credentials, RemoteSigner};
@@ -12,6 +13,7 @@ use handoff_types::{Certificate, Epoch, Header, Term};
 
 use crate::cluster::{Cluster, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, wait_until};
 use crate::command::{assert_failure, build_command, run_command};
+use crate::health::wait_for_status;
 use crate::passphrases::{rotate_to_newest_keys, write_secret};
 
 async fn read_metric(cluster: &Cluster, name: &str) -> Result<f64> {
@@ -206,4 +208,25 @@ async fn a_running_validator_moves_its_keys_to_an_encrypted_signer() -> Result<(
     write_secret(directory, "node.key", "{")?;
     wait_for_fault(&cluster, "its key file is unusable").await?;
     wait_for_handoffs(&cluster, 1).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_waits_for_its_signer_is_live_stops_and_remembers_a_restore() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let (local, signer) = (&cluster.nodes[0], cluster.local.add_signer(&cluster.nodes[0])?);
+    let node = cluster.get_node(0);
+    let mut process =
+        build_command(&local.directory, "node --restored").kill_on_drop(true).spawn()?;
+    wait_until(async || node.check_liveness().await.is_ok()).await?;
+    let response = cluster.send_request("GET /health/ready", b"").await?;
+    assert_eq!(response.status, 503);
+    assert!(response.body.contains("waiting for the signer"), "{}", response.body);
+    let pid = process.id().and_then(|id| rustix::process::Pid::from_raw(id as i32));
+    rustix::process::kill_process(pid.context("the node has exited")?, Signal::TERM)?;
+    assert!(tokio::time::timeout(TIMEOUT, process.wait()).await??.success());
+
+    signer.start_process().await?;
+    local.start_process().await?;
+    assert_eq!(wait_for_status(node, |_| true).await?.recovery, Recovery::AwaitingNonce);
+    Ok(())
 }

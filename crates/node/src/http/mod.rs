@@ -16,6 +16,7 @@ mod request;
 mod response;
 mod routes;
 mod signatures;
+mod startup;
 mod status_page;
 mod unread_body;
 
@@ -36,6 +37,7 @@ use self::latency::LatencyWindow;
 use self::memory::MemoryBudget;
 use self::response::{Error, Result};
 use self::signatures::SignatureQueue;
+pub(crate) use self::startup::serve_without_keys;
 use crate::NodeHandle;
 
 /// Each transaction of a batch counts as one.

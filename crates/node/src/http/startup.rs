@@ -1,0 +1,55 @@
+//! The API of a node that waits for its remote signer: it is live, and everything else is stale.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use axum::http::HeaderValue;
+use axum::routing::get;
+use axum::{Json, Router};
+use handoff_api::{ErrorCode, Health, headers};
+use handoff_remote_signer::RemoteSigner;
+use handoff_types::ChainId;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpListener;
+
+use super::Limit;
+use super::response::Error;
+
+/// A further connection is closed at once.
+const MAX_CONNECTIONS: usize = 256;
+const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Serves until it is dropped. Its connections end with the runtime.
+pub(crate) async fn serve_without_keys(
+    listener: TcpListener,
+    chain_id: ChainId,
+    signer: &RemoteSigner,
+) -> io::Result<Infallible> {
+    let connections = Limit::new("connections", MAX_CONNECTIONS);
+    let chain_id = HeaderValue::try_from(chain_id.to_string()).map_err(io::Error::other)?;
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let Ok(permit) = connections.acquire_permits(1) else { continue };
+        let cause = signer.get_status().fault.unwrap_or_else(|| "it has sent no keys yet".into());
+        let error = Error::new(ErrorCode::Stale, format!("waiting for the signer: {cause}"));
+        let headers = [(headers::CHAIN_ID, chain_id.clone())];
+        let router = Router::new().fallback((headers.clone(), error)).route(
+            "/health/live",
+            get(move || async move { (headers, Json(Health { status: "live".into() })) }),
+        );
+        tokio::spawn(async move {
+            let (_permit, mut builder) = (permit, Builder::new(TokioExecutor::new()));
+            builder.http1().keep_alive(false);
+            let connection =
+                builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+            tokio::time::timeout(CONNECTION_LIFETIME, connection).await.ok();
+        });
+    }
+}
