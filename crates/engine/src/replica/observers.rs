@@ -1,7 +1,7 @@
 //! Feeding committed blocks to nodes that get no proposals.
 //!
 //! An observer subscribes to one validator, which passes on each commit with its proof, and says
-//! who proposes. The observer moves to another validator when commits stop.
+//! who proposes. The observer moves to another validator when commits stop or lag.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +28,8 @@ const MAX_ANNOUNCED_PROPOSERS: usize = 8;
 struct Upstream {
     identity: PublicKey,
     chosen_at: Duration,
+    /// The lowest difference between this node's monotonic time and the chain time since `chosen_at`.
+    min_lag_ms: i128,
     renew_at: Duration,
     /// Whether this node left a working upstream for this one.
     is_improvement: bool,
@@ -127,10 +129,14 @@ impl Replica {
         let busy_peers =
             if is_loaded { self.observers.get_upstream_proposers().to_vec() } else { Vec::new() };
         let max_silence = self.epochs.current.consensus.get_base_timeout();
+        let lag_ms = now.as_millis() as i128 - i128::from(self.chain.get_head().timestamp_ms);
         let (observers, heard_at) =
             (&mut self.observers, self.progress.last_live_commit_at.unwrap_or_default());
         let failed = observers.upstream.take_if(|upstream| {
-            !host.is_connected(&upstream.identity)
+            upstream.min_lag_ms = upstream.min_lag_ms.min(lag_ms);
+            // A Byzantine upstream can pass on the commits ever later without a pause.
+            lag_ms - upstream.min_lag_ms >= max_silence.as_millis() as i128
+                || !host.is_connected(&upstream.identity)
                 || now >= heard_at.max(upstream.chosen_at) + max_silence
         });
         observers.failed_improvement_count +=
@@ -160,6 +166,7 @@ impl Replica {
                 observers.upstream = Some(Upstream {
                     identity,
                     chosen_at: now,
+                    min_lag_ms: lag_ms,
                     renew_at: now,
                     is_improvement,
                     proposers,

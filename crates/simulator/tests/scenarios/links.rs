@@ -1,8 +1,10 @@
 //! Links that fail between single pairs of nodes, and networks of several regions.
 
+use handoff_engine::Message;
+
 use crate::{
-    Config, Fault, INDEFINITELY, Outcome, Regions, SECOND, Study, StudyFault, run_study,
-    start_configured_network, wait_for_handoffs,
+    Config, Content, Fault, INDEFINITELY, Outcome, Regions, SECOND, Study, StudyFault, Verdict,
+    run_study, start_configured_network, wait_for_handoffs,
 };
 
 /// Cuts the leader from one node and stops a third. The fourth connects the remaining 3/4 of stake.
@@ -52,4 +54,23 @@ fn honest_leaders_keep_their_terms_while_every_node_lacks_cpu_time() -> Outcome 
     assert_eq!(report.timeout_count, 0, "{}", report.summary);
     assert!(report.summary.transfers.p99 < 3 * SECOND, "{}", report.summary);
     Ok(())
+}
+
+#[test]
+fn an_observer_leaves_an_upstream_that_passes_on_the_commits_at_half_speed() -> Outcome {
+    let mut config = Config::with_default_parameters(1, vec![1; 15]);
+    config.regions = Some(Regions::load_benchmark());
+    let mut simulation = start_configured_network(config)?;
+    let observer = simulation.add_observer()?;
+    simulation.run_for(6 * SECOND)?;
+    let (started_at, mut slow_nodes) = (simulation.get_time(), Vec::new());
+    simulation.set_filter(move |packet| {
+        if !matches!(packet.content, Content::Consensus(Message::Committed(_))) {
+            return Verdict::Deliver;
+        }
+        let age = packet.sent_at - started_at;
+        slow_nodes.extend((age < SECOND / 4).then_some(packet.sender));
+        if slow_nodes.contains(&packet.sender) { Verdict::Delay(age) } else { Verdict::Deliver }
+    });
+    simulation.check_latency(&[observer], 6 * SECOND, SECOND * 3 / 2).map(drop)
 }
