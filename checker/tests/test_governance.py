@@ -93,3 +93,17 @@ def test_epoch_freezes_early_only_after_its_proposal_has_passed() -> None:
     votes = [(0, vote, RECORDED), (1, vote, RECORDED), (2, vote, PASSED)]
     assert replay_log([*votes, leave], FREEZE_MS - 1, 3).findings.messages == []
     assert "stake change outcome" in replay_log([*votes[:2], leave], FREEZE_MS - 1, 2).findings.messages[0]
+
+
+def test_displaced_member_stays_until_a_freeze_has_included_its_change() -> None:
+    replay = replay_log([], 0, 0)
+    replay.governance.change_parameters(2, {"max_validators": 4})
+    member, joiner = ACCOUNTS[3], encoding.get_account(KEYS[4])
+    join = read_vectors("genesis.json")["spec"]["validators"][0] | {"type": "join", "stake": "95"}
+    for sender, action, displaced in ((member, {"type": "set_stake", "stake": "90"}, None), (joiner, join, member)):
+        transaction = {"body": {"sender": sender, "action": action}}
+        replay.execute_stake_change({"epoch": 0, "position": 0, "transaction": transaction, "displaced": displaced}, 2)
+    replay.advance_phase(2, True, 0)
+    stakes = [{validator["account"]: validator["stake"] for validator in members} for members in replay.sets[2:]]
+    assert [(stake.get(member), stake[joiner]) for stake in stakes] == [("90", "95"), (None, "95")]
+    assert (replay.findings.messages, replay.unbondings[member]) == ([], [(10, 2), (90, 3)])
