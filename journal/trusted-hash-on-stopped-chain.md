@@ -1,0 +1,24 @@
+# `--trusted-hash` did not resume a stopped chain
+
+Model testers stopped a chain for longer than its trusting period, or recovered an old chain after two lost disks. A validator of an earlier
+epoch never caught up with the runbook's hash, and the quorum needed it. Others found that a chain that stopped in a handoff's tail resumed for only that tail.
+
+## Cause
+
+A node with expired trust accepts only a snapshot whose checkpoint the trusted key has signed. Restarted peers offered only the snapshot on their disks.
+The hash also matched only one epoch, so the trust expired again when old blocks entered the next.
+
+## Fix
+
+A start keeps the replayed state of its [journaled checkpoint](checkpoint-lost-at-restart.md), and offers it. The operator's trust passes to an
+epoch that the node enters by old blocks.
+
+## What remains
+
+A chain can stop before its new epoch's first checkpoint, with too few shares in that epoch to sign one. The hash then authenticates no state. Signing the
+checkpoint again after the start failed in that case. Accepting the previous key by default would let a leaked key forge the state, so the operator
+decides: the runbook gives the lagging node the previous epoch's hash.
+
+## Tests
+
+`stopped_chain.rs` of the simulator has each case. `a_trusted_hash_resumes_a_chain_that_stopped_before_the_first_checkpoint_of_its_epoch` is expected to fail.
