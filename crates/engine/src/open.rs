@@ -115,8 +115,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
 /// Durably makes `record` cover no key, so that every later start waits for a committed nonce.
 pub fn suspend_voting(storage: &Storage, record: &mut SafetyRecord) -> Result<(), StorageError> {
     let mut metadata = storage.read_recovery_metadata()?;
-    if let Some(keys) = record.covered_keys.replace(Vec::new()).filter(|keys| !keys.is_empty()) {
-        (metadata.suspended_keys, metadata.suspended_progress) = (keys, record.get_progress());
+    if metadata.suspend_keys(record) {
         storage.write_recovery_metadata(&metadata)?;
     }
     storage.journal.append(&JournalRecord::Safety(record.clone()))?;

@@ -76,13 +76,14 @@ impl StoppedNode {
         self.storage.history.verify_entries(0..self.chain.get_log_size())?;
         restore_owner(&self.config)?;
         let (identity_keys, log_ranges) = (self.list_identities()?, self.list_log_ranges()?);
-        let report = Report {
+        let mut report = Report {
             nonce,
             identity_keys,
             is_intact,
             log_ranges,
             ..self.build_anonymous_report()?
         };
+        report.state.record.bind_keys(report.identity_keys.clone());
         match report.state.find_rollback_reason().filter(|_| is_intact) {
             Some(reason) => Err(RecoveryError::NotIntact { reason }),
             None => Ok(report),
@@ -107,7 +108,8 @@ impl StoppedNode {
 
     /// Whether `report` describes the present files, apart from what an interrupted `plan` wrote.
     fn is_report_current(&self, report: &Report, plan: &Plan) -> Result<bool, RecoveryError> {
-        let present = self.build_anonymous_report()?.state;
+        let mut present = self.build_anonymous_report()?.state;
+        present.record.bind_keys(report.identity_keys.clone());
         let held = self.list_log_ranges()?;
         let is_held = |range: &Range<u64>| list_uncovered_ranges(range.clone(), &held).is_empty();
         Ok(report.has_state_before_plan(present, &plan.blocks)
@@ -123,10 +125,7 @@ impl StoppedNode {
         let uncovered = SafetyRecord { covered_keys: Some(Vec::new()), ..SafetyRecord::default() };
         let mut record = safety.unwrap_or(uncovered);
         let metadata = self.storage.read_recovery_metadata()?;
-        if record.get_progress() == metadata.suspended_progress {
-            record.covered_keys =
-                record.covered_keys.map(|keys| [keys, metadata.suspended_keys].concat());
-        }
+        metadata.restore_keys(&mut record);
         let counter_metadata = self.config.get_vote_counter_file().metadata();
         let last_vote_at = counter_metadata.and_then(|metadata| metadata.modified()).ok();
         let [written_at_ms, last_vote_at_ms] = [Some(SystemTime::now()), last_vote_at]

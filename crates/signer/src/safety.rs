@@ -94,7 +94,7 @@ pub struct SafetyRules {
 impl SafetyRules {
     /// `identities` are those of the key file at the start.
     pub fn new(mut record: SafetyRecord, identities: &[PublicKey]) -> Self {
-        record.covered_keys.get_or_insert_with(|| identities.to_vec());
+        record.bind_keys(identities.iter().copied());
         let mut rules = Self {
             record,
             keys: BTreeMap::new(),

@@ -1,7 +1,7 @@
 //! What a node and `handoff recover` tell each other, apart from the safety record.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_types::{Epoch, PublicKey, Round};
+use handoff_types::{Epoch, PublicKey, Round, SafetyRecord};
 
 use crate::frame::Format;
 use crate::{AccountIndex, DEFAULT_RUN_LENGTH, Storage, StorageError, conflict};
@@ -13,10 +13,36 @@ pub struct RecoveryMetadata {
     /// The key of an earlier epoch may have signed a history that a recovery plan discarded.
     pub first_trusted_epoch: Epoch,
     /// The keys that the safety record covered until a start with `--restored`. Only the operator's
-    /// statement that the disk was intact makes them count again.
+    /// statement that the disk was intact makes them count again. It is empty if the record was not
+    /// bound to a key file yet, as after release 0.3.0.
     pub suspended_keys: Vec<PublicKey>,
     /// The progress of the safety record at that start. `suspended_keys` apply to no other record.
     pub suspended_progress: (Epoch, Round),
+}
+
+impl RecoveryMetadata {
+    /// Makes `record` cover no key. Returns whether this metadata has changed.
+    pub fn suspend_keys(&mut self, record: &mut SafetyRecord) -> bool {
+        let keys = record.covered_keys.replace(Vec::new());
+        let was_covering = keys != record.covered_keys;
+        if was_covering {
+            self.suspended_keys = keys.unwrap_or_default();
+            self.suspended_progress = record.get_progress();
+        }
+        was_covering
+    }
+
+    /// Undoes [`Self::suspend_keys`], unless `record` has advanced since.
+    pub fn restore_keys(&self, record: &mut SafetyRecord) {
+        if record.get_progress() != self.suspended_progress {
+            return;
+        }
+        record.covered_keys.iter_mut().for_each(|keys| keys.extend(&self.suspended_keys));
+        // The default progress also stands for a directory in which nothing was suspended.
+        if self.suspended_progress != Default::default() {
+            record.covered_keys.take_if(|keys| keys.is_empty());
+        }
+    }
 }
 
 impl Storage {
@@ -34,5 +60,26 @@ impl Storage {
         AccountIndex::open(self, DEFAULT_RUN_LENGTH)?.remove_runs_after(log_size)?;
         self.history.truncate_log(log_size)?;
         self.volume.remove_file_durably(conflict::PATH)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_types::LegacySafetyRecord;
+
+    use super::{PublicKey, RecoveryMetadata, Round, SafetyRecord};
+
+    #[test]
+    fn restore_keys_undoes_repeated_suspensions_of_any_record() {
+        let legacy = LegacySafetyRecord { last_voted_round: Round(7), ..Default::default() };
+        for covered_keys in [None, Some(Vec::new()), Some(vec![PublicKey([1; 32])])] {
+            let expected = SafetyRecord { covered_keys, ..legacy.clone().into() };
+            let (mut metadata, mut record) = (RecoveryMetadata::default(), expected.clone());
+            metadata.suspend_keys(&mut record);
+            assert!(!metadata.suspend_keys(&mut record));
+            assert_eq!(record.covered_keys, Some(Vec::new()));
+            metadata.restore_keys(&mut record);
+            assert_eq!(record, expected);
+        }
     }
 }

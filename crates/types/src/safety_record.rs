@@ -37,6 +37,11 @@ pub struct SafetyRecord {
 }
 
 impl SafetyRecord {
+    /// Makes a record that is not yet bound to a key file cover `identities`.
+    pub fn bind_keys(&mut self, identities: impl IntoIterator<Item = PublicKey>) {
+        self.covered_keys.get_or_insert_with(|| identities.into_iter().collect());
+    }
+
     /// Returns `None` for an epoch below `first_epoch`, and an empty record for a future one.
     pub fn get_voting_record(&self, epoch: Epoch) -> Option<&VotingRecord> {
         const EMPTY: &VotingRecord = &VotingRecord {

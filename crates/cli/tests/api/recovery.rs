@@ -345,6 +345,15 @@ async fn a_launch_with_a_wrong_genesis_on_two_nodes_is_repaired() -> Result<()> 
     assert_commits_kept(&cluster, &load.list_commits()).await
 }
 
+/// Like a migrated record of release 0.3.0, a test network's first record names no key.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_that_names_no_key_counts_as_intact() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let plan = plan_recovery(&cluster, &[0, 1]).await?;
+    assert_eq!(plan["is_lossless"], true, "{plan}");
+    resume_chain(&cluster, &format_apply_command(&plan)).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_launch_with_only_the_key_files_is_repaired() -> Result<()> {
     let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
