@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use handoff_chain::{ExecutedBlock, Snapshot};
 use handoff_storage::{JournalRecord, Storage, StorageError};
-use handoff_types::{Epoch, Height, Randomness, SignedCheckpoint, encode};
+use handoff_types::{Epoch, Hash, Height, Randomness, SignedCheckpoint, encode};
 
 use crate::{Actor, ArchiveInput, EngineError, Host, JournalInput, Notification, SignedSnapshot};
 
@@ -37,6 +37,8 @@ pub(crate) struct Archive {
     candidates: VecDeque<Snapshot>,
     checkpoints: VecDeque<SignedCheckpoint>,
     executed_height: Height,
+    /// The hash of the statement that began the executed epoch.
+    statement_hash: Hash,
     /// The height of the last published checkpoint.
     published_height: Height,
     /// The last epoch whose set and transcript are stored.
@@ -56,6 +58,7 @@ impl Archive {
             candidates: VecDeque::new(),
             checkpoints: VecDeque::new(),
             executed_height: Height(0),
+            statement_hash: Hash::default(),
             published_height: Height(0),
             stored_epoch: None,
             new_snapshot: None,
@@ -98,6 +101,7 @@ impl Archive {
         self.executed_height = snapshot.get_head().height;
         let epoch_state = snapshot.get_view();
         if self.stored_epoch.replace(epoch_state.get_epoch()) != Some(epoch_state.get_epoch()) {
+            self.statement_hash = epoch_state.compute_statement_hash();
             let (blobs, summary) = (&self.storage.blobs, &epoch_state.summary);
             blobs.put(summary.validator_set_hash, &encode(epoch_state.get_validators()))?;
             blobs.put(summary.transcript_hash, &encode(&epoch_state.transcript))?;
@@ -119,7 +123,7 @@ impl Archive {
             self.checkpoints.iter().filter(|signed| heights.contains(&signed.checkpoint.height));
         if let Some(signed) = executed.max_by_key(|signed| signed.checkpoint.height) {
             self.published_height = signed.checkpoint.height;
-            let records = vec![JournalRecord::Checkpoint(signed.clone())];
+            let records = vec![JournalRecord::Checkpoint(signed.clone(), self.statement_hash)];
             host.post(JournalInput::Append { records, sync_id: None });
             host.notify(Notification::Checkpoint(signed.clone()));
         }

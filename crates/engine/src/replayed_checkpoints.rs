@@ -2,11 +2,12 @@
 //! and both receipts and a peer's catch-up need one.
 
 use handoff_chain::{ExecutedBlock, Snapshot};
-use handoff_types::SignedCheckpoint;
+use handoff_types::{Hash, SignedCheckpoint};
 
 pub(crate) struct ReplayedCheckpoints {
-    /// The journal's newest checkpoint. It counts only if the replay executes its block.
-    journaled: Option<SignedCheckpoint>,
+    /// The journal's newest checkpoint, which is served only if the replay executes its block, and
+    /// the statement hash that this node trusted then.
+    pub journaled: Option<(SignedCheckpoint, Hash)>,
     /// The log size of the snapshot on disk, or 0.
     pub durable_log_size: u64,
     /// The newest state with a signed checkpoint.
@@ -19,7 +20,7 @@ impl ReplayedCheckpoints {
     /// `loaded` is the snapshot on disk.
     pub fn new(
         loaded: Option<(Snapshot, SignedCheckpoint)>,
-        journaled: Option<SignedCheckpoint>,
+        journaled: Option<(SignedCheckpoint, Hash)>,
     ) -> Self {
         let durable_log_size = loaded.as_ref().map_or(0, |(snapshot, _)| snapshot.get_log_size());
         Self { journaled, durable_log_size, signed: loaded, unsigned: None }
@@ -28,11 +29,11 @@ impl ReplayedCheckpoints {
     pub fn record_block(&mut self, ExecutedBlock { head, checkpoint, .. }: &ExecutedBlock) {
         let Some(snapshot) = checkpoint else { return };
         match &self.journaled {
-            Some(signed) if signed.checkpoint.block_hash == head.block_hash => {
+            Some((signed, _)) if signed.checkpoint.block_hash == head.block_hash => {
                 self.signed = Some((snapshot.clone(), signed.clone()));
             }
             // A retained state would make the replay copy the pages that it shares.
-            Some(signed) if signed.checkpoint.height > head.height => {}
+            Some((signed, _)) if signed.checkpoint.height > head.height => {}
             _ => self.unsigned = Some(snapshot.clone()),
         }
     }

@@ -49,6 +49,9 @@ impl SyncActor {
         if let Some((snapshot, checkpoint)) = replayed.signed.clone() {
             synchronizer.restore_offer(snapshot, checkpoint);
         }
+        if let Some((signed, statement_hash)) = &replayed.journaled {
+            synchronizer.restore_trust(*statement_hash, signed.checkpoint.timestamp_ms);
+        }
         if let Some(snapshot) = replayed.unsigned.clone() {
             synchronizer.restore_unsigned(snapshot);
         }

@@ -39,6 +39,8 @@ pub(crate) struct LocalState {
     spec: GenesisSpec,
     pub keyring: Keyring,
     trusted_hash: Option<Hash>,
+    /// The statement hash that this node trusted before its start, and when that trust expires.
+    journaled_trust: Option<(Hash, u64)>,
 }
 
 impl LocalState {
@@ -59,7 +61,9 @@ impl LocalState {
     }
 
     pub fn build_trust_chain(&self, now_ms: u64) -> TrustChain {
-        TrustChain::new(&self.spec, &self.view, &self.head, self.trusted_hash, now_ms)
+        let journaled = self.journaled_trust.filter(|(_, expiry_ms)| now_ms < *expiry_ms);
+        let trusted_hash = self.trusted_hash.or(journaled.map(|(hash, _)| hash));
+        TrustChain::new(&self.spec, &self.view, &self.head, trusted_hash, now_ms)
     }
 
     fn advance_head(&mut self, view: &Arc<EpochState>, head: ChainHead) {
@@ -111,6 +115,7 @@ impl Synchronizer {
                 spec: genesis.spec.clone(),
                 keyring,
                 trusted_hash,
+                journaled_trust: None,
             },
             requests: Requests::new(randomness),
             server,
@@ -135,6 +140,13 @@ impl Synchronizer {
         if let LogRole::Pruning(pruner) = &mut self.log_role {
             pruner.record_snapshot(log_size);
         }
+    }
+
+    /// Trusts `statement_hash` for one trusting period from `timestamp_ms`, so that a node whose
+    /// snapshot is damaged need not trust the key of genesis.
+    pub fn restore_trust(&mut self, statement_hash: Hash, timestamp_ms: u64) {
+        let expiry_ms = timestamp_ms.saturating_add(self.local.spec.parameters.trusting_period_ms);
+        self.local.journaled_trust = Some((statement_hash, expiry_ms));
     }
 
     pub fn set_trusted_hash(&mut self, trusted_hash: Hash) {

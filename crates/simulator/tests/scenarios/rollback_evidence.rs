@@ -85,3 +85,12 @@ fn a_silent_observer_delays_intact_validators_by_a_few_seconds() -> Outcome {
     assert!(duration < 8 * SECOND, "{duration:?}");
     simulation.finish().map(drop)
 }
+
+/// `docs/safety.md` proves that no node can tell this from a power loss.
+#[test]
+#[should_panic(expected = "is not the block committed at height")]
+fn no_validator_resumes_after_a_rollback_that_no_running_node_witnessed() {
+    let mut simulation = roll_back_validators().unwrap();
+    simulation.inject_fault(&[OBSERVER], Fault::Kill, INDEFINITELY).unwrap();
+    assert_no_validator_resumes(&mut simulation).unwrap();
+}

@@ -42,8 +42,8 @@ pub enum JournalRecord {
         proof: CommitProof,
     },
     Safety(SafetyRecord),
-    /// The newest signed checkpoint of an executed block.
-    Checkpoint(SignedCheckpoint),
+    /// The newest signed checkpoint of an executed block, and the statement hash of the node's epoch.
+    Checkpoint(SignedCheckpoint, Hash),
     ResumeFloor(ResumeFloor),
 }
 
@@ -56,8 +56,8 @@ pub struct Recovered {
     pub blocks: Vec<Block>,
     /// The highest commit. Heights below it may be missing after a snapshot catch-up.
     pub last_commit: Option<(Height, CommitProof)>,
-    /// The last checkpoint appended.
-    pub checkpoint: Option<SignedCheckpoint>,
+    /// The last checkpoint appended, with its statement hash.
+    pub checkpoint: Option<(SignedCheckpoint, Hash)>,
     /// The last floor appended.
     pub resume_floor: ResumeFloor,
 }

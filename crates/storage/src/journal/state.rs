@@ -29,7 +29,7 @@ pub struct Location {
 #[derive(Default)]
 pub struct State {
     safety: Option<SafetyRecord>,
-    checkpoint: Option<SignedCheckpoint>,
+    checkpoint: Option<(SignedCheckpoint, Hash)>,
     resume_floor: Option<ResumeFloor>,
     highest_commit: Option<(Height, Hash, CommitProof)>,
     /// All in the current segment.
@@ -50,7 +50,7 @@ impl State {
             }
             JournalRecord::LegacySafety(legacy) => self.safety = Some(legacy.into()),
             JournalRecord::Safety(safety) => self.safety = Some(safety),
-            JournalRecord::Checkpoint(checkpoint) => self.checkpoint = Some(checkpoint),
+            JournalRecord::Checkpoint(signed, hash) => self.checkpoint = Some((signed, hash)),
             JournalRecord::ResumeFloor(floor) => self.resume_floor = Some(floor),
             JournalRecord::Commit { height, block_hash, proof } => {
                 let epoch = proof.certificate.target.epoch;
@@ -105,7 +105,8 @@ impl State {
             .clone()
             .map(|(height, block_hash, proof)| JournalRecord::Commit { height, block_hash, proof });
         let blocks = self.list_blocks().into_iter().map(JournalRecord::Block);
-        let checkpoint = self.checkpoint.clone().map(JournalRecord::Checkpoint);
+        let checkpoint =
+            self.checkpoint.clone().map(|(signed, hash)| JournalRecord::Checkpoint(signed, hash));
         let floor = self.resume_floor.map(JournalRecord::ResumeFloor);
         safety.into_iter().chain(commit).chain(checkpoint).chain(floor).chain(blocks).collect()
     }

@@ -69,6 +69,19 @@ fn expired_key_is_refused_until_the_operator_names_a_statement() {
 }
 
 #[test]
+fn a_node_without_its_snapshot_trusts_its_journaled_statement_for_one_period() {
+    let mut cluster = Cluster::new(1, 10);
+    cluster.run_epochs(11);
+    let (hash, period_ms) =
+        (get_statement_hash(&cluster, 10), build_parameters().trusting_period_ms);
+    for (age_ms, expected) in [(period_ms, false), (period_ms - 1, true)] {
+        cluster.nodes[CLIENT].synchronizer.restore_trust(hash, cluster.chain.time_ms - age_ms);
+        cluster.run_for(1000);
+        assert_eq!(cluster.is_client_current(), expected, "age_ms = {age_ms}");
+    }
+}
+
+#[test]
 fn trust_that_expires_during_the_download_installs_nothing() {
     let mut cluster = Cluster::new(1, 100);
     cluster.run_epochs(2);
