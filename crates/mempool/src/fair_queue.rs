@@ -80,7 +80,10 @@ impl<T> FairQueue<T> {
         let lane_bytes = self.lanes.get(&id).map_or(0, |lane| lane.bytes);
         let Capacity { mut reserved_bytes, mut shared_bytes } = capacity;
         if !id.0.is_staked {
-            // Only the network limits the number of these peers, so each lane is sure of one value.
+            if lane_bytes == 0 && group.lane_ids.len() >= self.tuning.max_unstaked_lane_count {
+                return false;
+            }
+            // These lanes are many, so each is sure of only one value.
             (reserved_bytes, shared_bytes) = (1, shared_bytes / self.tuning.unstaked_share_divisor);
         }
         let has_room = lane_bytes < reserved_bytes

@@ -61,10 +61,6 @@ impl InclusionTimer {
         self.first_resent_at.get_or_insert(now);
     }
 
-    pub(crate) fn was_resent(&self) -> bool {
-        self.first_resent_at.is_some()
-    }
-
     /// Returns whether a resend is due, and the lateness. The item is owed from `eligible_at` on.
     pub fn assess_delay(
         &self,

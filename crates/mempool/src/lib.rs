@@ -199,7 +199,7 @@ impl Mempool {
                 Err(Resolution::SenderOverloaded)
             }
             (Err(resolution), _) => Err(resolution),
-            (Ok(()), item) => (self.stream.check_room(&item, self.max_pending_count, now))
+            (Ok(()), item) => (self.stream.check_room(&item, self.max_pending_count, conditions))
                 .map(|()| self.stream.add_item(item, true, now)),
         };
         self.admissions.push(Admission { sequence, id, result });

@@ -26,11 +26,22 @@ pub(crate) struct ProposedBlocks {
     blocks: Vec<ProposedBlock>,
     /// How often each id occurs. Nothing iterates over the map, so its random order has no effect.
     id_counts: HashMap<ItemId, u32>,
+    /// The items that arrived after their blocks. Each joins the `held_items` of its last block.
+    late_items: HashMap<ItemId, Box<Item>>,
 }
 
 impl ProposedBlocks {
     pub fn contains(&self, id: &ItemId) -> bool {
         self.id_counts.contains_key(id)
+    }
+
+    pub fn has_late_item(&self, id: &ItemId) -> bool {
+        self.late_items.contains_key(id)
+    }
+
+    /// Keeps `item`, which a block contains, in case that block is orphaned.
+    pub fn add_late_item(&mut self, item: Item) {
+        self.late_items.entry(item.get_id()).or_insert_with(|| Box::new(item));
     }
 
     pub fn has_block(&self, header: &Header) -> bool {
@@ -54,11 +65,16 @@ impl ProposedBlocks {
         &mut self,
         predicate: impl Fn(&ProposedBlock) -> bool,
     ) -> Vec<ProposedBlock> {
-        let removed: Vec<_> = self.blocks.extract_if(.., |block| predicate(block)).collect();
-        for id in removed.iter().flat_map(|block| &block.ids) {
-            match self.id_counts.entry(*id) {
-                Entry::Occupied(entry) if *entry.get() == 1 => _ = entry.remove(),
-                entry => _ = entry.and_modify(|count| *count -= 1),
+        let mut removed: Vec<_> = self.blocks.extract_if(.., |block| predicate(block)).collect();
+        for ProposedBlock { ids, held_items, .. } in &mut removed {
+            for id in ids {
+                match self.id_counts.entry(*id) {
+                    Entry::Occupied(entry) if *entry.get() == 1 => {
+                        entry.remove();
+                        held_items.extend(self.late_items.remove(id).map(|item| *item));
+                    }
+                    entry => _ = entry.and_modify(|count| *count -= 1),
+                }
             }
         }
         removed

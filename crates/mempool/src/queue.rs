@@ -3,6 +3,8 @@
 //! Each item is stored once, and its id waits in the lane of every route on which it arrived. No
 //! item here is in an uncommitted block that this node follows.
 
+use std::time::Duration;
+
 use foldhash::HashMap;
 use handoff_types::limits::{MAX_BARRIERS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOCK};
 use handoff_types::{Barrier, Payload, TransactionId, get_encoded_size};
@@ -11,10 +13,16 @@ use crate::fair_queue::{Capacity, FairQueue};
 use crate::item::ItemId;
 use crate::{Class, CommittedState, FlowTuning, Item, LaneId};
 
+struct QueuedItem {
+    item: Item,
+    /// When its newest copy was queued.
+    queued_at: Duration,
+}
+
 pub(crate) struct ProposalQueue {
     tuning: FlowTuning,
     /// Nothing iterates over the map, so its random order has no effect.
-    items: HashMap<ItemId, Box<Item>>,
+    items: HashMap<ItemId, Box<QueuedItem>>,
     /// Stake changes take turns among themselves, since their number in a block is limited.
     stake_changes: FairQueue<ItemId>,
     others: FairQueue<ItemId>,
@@ -34,10 +42,10 @@ impl ProposalQueue {
         self.items.contains_key(id)
     }
 
-    pub fn add_item(&mut self, lane_id: LaneId, item: Item, capacity: Capacity) {
+    pub fn add_item(&mut self, lane_id: LaneId, item: Item, capacity: Capacity, now: Duration) {
         let id = item.get_id();
-        if self.add_id(lane_id, id, item.compute_weight(&self.tuning), capacity) {
-            self.items.entry(id).or_insert_with(|| Box::new(item));
+        if self.add_id(lane_id, id, item.compute_weight(&self.tuning), capacity, now) {
+            self.items.entry(id).or_insert_with(|| Box::new(QueuedItem { item, queued_at: now }));
         }
     }
 
@@ -48,7 +56,11 @@ impl ProposalQueue {
         id: ItemId,
         weight: usize,
         capacity: Capacity,
+        now: Duration,
     ) -> bool {
+        if let Some(queued) = self.items.get_mut(&id) {
+            queued.queued_at = now;
+        }
         match lane_id.1 {
             Class::StakeChange => self.stake_changes.push_value(lane_id, id, weight, capacity),
             _ => self.others.push_value(lane_id, id, weight, capacity),
@@ -57,19 +69,24 @@ impl ProposalQueue {
 
     /// The id stays in its lanes until it reaches their front.
     pub fn remove_item(&mut self, id: &ItemId) -> Option<Item> {
-        if self.items.is_empty() { None } else { self.items.remove(id).map(|item| *item) }
+        if self.items.is_empty() { None } else { self.items.remove(id).map(|queued| queued.item) }
     }
 
-    /// Removes from the front of each lane what has been proposed or has become invalid.
-    pub fn trim_lanes(&mut self, state: &dyn CommittedState) {
+    /// Removes from the front of each lane what has been proposed or has become invalid. A barrier has
+    /// no expiry, so it is removed if it was queued before `min_queued_at`. Its origin resends it.
+    pub fn trim_lanes(&mut self, state: &dyn CommittedState, min_queued_at: Duration) {
+        let is_obsolete = |queued: &QueuedItem| match &queued.item {
+            Item::Barrier(_) => queued.queued_at < min_queued_at,
+            transaction => transaction.check_validity(state).is_err(),
+        };
         if self.items.capacity() > 16 * self.items.len().max(self.tuning.max_job_length) {
             self.items.shrink_to(self.items.capacity() / 4);
         }
         for queue in [&mut self.stake_changes, &mut self.others] {
             queue.visit_lanes(|_, lane| {
-                while let Some(id) = lane.pop_if(|id| {
-                    self.items.get(id).is_none_or(|item| item.check_validity(state).is_err())
-                }) {
+                while let Some(id) =
+                    lane.pop_if(|id| self.items.get(id).is_none_or(|queued| is_obsolete(queued)))
+                {
                     self.items.remove(&id);
                 }
             });
@@ -90,17 +107,21 @@ impl ProposalQueue {
                 let (mut used_bytes, mut has_room) = (0, true);
                 while used_bytes < turn_bytes
                     && let Some(id) = lane.pop_if(|id| {
-                        let Some(item) = self.items.get(id) else { return true };
+                        let Some(item) = self.items.get(id).map(|queued| &queued.item) else {
+                            return true;
+                        };
                         has_room = count_encoded_bytes(item) <= free_bytes && ids.len() < max_count;
-                        let is_barrier = matches!(**item, Item::Barrier(_));
+                        let is_barrier = matches!(item, Item::Barrier(_));
                         has_room
                             && !(is_barrier && payload.barriers.len() == MAX_BARRIERS_PER_BLOCK)
                     })
                 {
-                    let Some(item) = self.items.remove(&id) else { continue };
+                    let Some(item) = self.items.remove(&id).map(|queued| queued.item) else {
+                        continue;
+                    };
                     used_bytes += item.compute_weight(&self.tuning);
                     free_bytes -= count_encoded_bytes(&item);
-                    match *item {
+                    match item {
                         Item::Barrier(barrier) => payload.barriers.push(barrier),
                         Item::Transaction(transaction) => {
                             ids.push(transaction.get_id());

@@ -69,10 +69,15 @@ impl Mempool {
         self.intake.take_job(&self.chain_id, |lane_id, item| {
             let id = item.get_id();
             if lane_id.0.purpose == Purpose::Propose && self.queue.contains(&id) {
-                self.queue.add_id(lane_id, id, item.compute_weight(&self.tuning), capacity);
+                let weight = item.compute_weight(&self.tuning);
+                self.queue.add_id(lane_id, id, weight, capacity, conditions.now);
                 return false;
             }
-            !self.proposed.contains(&id) && item.check_validity(conditions.state).is_ok()
+            let is_redundant = match lane_id.0.purpose {
+                Purpose::Propose => self.proposed.has_late_item(&id),
+                Purpose::Relay | Purpose::Adopt => self.proposed.contains(&id),
+            };
+            !is_redundant && item.check_validity(conditions.state).is_ok()
         })
     }
 
@@ -125,8 +130,10 @@ impl Mempool {
     ) {
         let capacity = self.get_capacity(conditions);
         for (class, item) in items {
-            if !self.proposed.contains(&item.get_id()) {
-                self.queue.add_item((route, class), item, capacity);
+            if self.proposed.contains(&item.get_id()) {
+                self.proposed.add_late_item(item);
+            } else {
+                self.queue.add_item((route, class), item, capacity, conditions.now);
             }
         }
     }

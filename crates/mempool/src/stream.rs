@@ -61,9 +61,32 @@ struct ClassQueue {
     unsent: [VecDeque<(ItemId, Duration)>; 2],
     is_light_turn: bool,
     window: CreditWindow,
+    /// Until then, the class counts as congested, because an item has waited too long for credit.
+    congested_until: Duration,
 }
 
 impl ClassQueue {
+    fn has_credit(&mut self, tuning: &FlowTuning, conditions: Conditions) -> bool {
+        let since = conditions.now.saturating_sub(conditions.commit_timeout);
+        self.window.has_credit(conditions.get_base_credit(tuning), since)
+    }
+
+    /// Whether a new item would wait too long for credit. The oldest item's delay shows that only
+    /// after more have been admitted than can commit before their clients time out and submit them to
+    /// other nodes. So a congested class also limits its length.
+    fn is_backlogged(&mut self, tuning: &FlowTuning, conditions: Conditions) -> bool {
+        let (now, mut oldest) = (conditions.now, self.unsent.iter().filter_map(VecDeque::front));
+        let unsent_count: usize = self.unsent.iter().map(VecDeque::len).sum();
+        let is_backlogged = oldest.any(|(_, queued_at)| now >= *queued_at + tuning.max_queue_delay)
+            || (now < self.congested_until
+                && unsent_count >= tuning.max_congested_queue_length
+                && !self.has_credit(tuning, conditions));
+        if is_backlogged {
+            self.congested_until = now + tuning.congestion_duration;
+        }
+        is_backlogged
+    }
+
     fn pop_unsent(&mut self) -> Option<ItemId> {
         self.is_light_turn ^= true;
         let mut indices = [self.is_light_turn, !self.is_light_turn].map(usize::from).into_iter();
@@ -126,15 +149,14 @@ impl Stream {
 
     /// Checks that a client's transaction fits a queue of `max_count` transactions.
     pub fn check_room(
-        &self,
+        &mut self,
         item: &Item,
         max_count: usize,
-        now: Duration,
+        conditions: Conditions,
     ) -> Result<(), Resolution> {
         let class = item.get_class(false);
-        let mut oldest = self.queues[class as usize].unsent.iter().filter_map(VecDeque::front);
-        let is_long = self.submitted_count >= max_count - max_count / RESERVE_DIVISOR
-            || oldest.any(|(_, queued_at)| now >= *queued_at + self.tuning.max_queue_delay);
+        let is_long = self.queues[class as usize].is_backlogged(&self.tuning, conditions)
+            || self.submitted_count >= max_count - max_count / RESERVE_DIVISOR;
         let is_within_share = match class {
             Class::StakeChange => {
                 let limit = if is_long { 1 } else { MAX_STAKE_CHANGES_PER_BLOCK };
@@ -228,20 +250,14 @@ impl Stream {
         }
     }
 
-    /// Evicts the expired and invalid items that could become overdue: those that have
-    /// been resent, and the oldest of the others. Unsent items are checked when they are sent.
+    /// Evicts items until the oldest one in flight of each class is valid, since only that one can be
+    /// overdue. Checking the others at each block would cost most when the node is overloaded.
+    /// Unsent items are checked when they are sent.
     pub fn evict_invalid(&mut self, state: &dyn CommittedState, now: Duration) {
         for index in 0..self.queues.len() {
-            let mut start = 0;
-            while let Some((sequence, item)) =
-                self.queues[index].window.in_flight.range(start..).next()
-            {
-                let (id, was_resent) = (item.id, item.timer.was_resent());
-                start = sequence + 1;
-                if !self.evict_if_invalid(id, state, now) && !was_resent {
-                    break;
-                }
-            }
+            while let Some((_, oldest)) = self.queues[index].window.in_flight.first_key_value()
+                && self.evict_if_invalid(oldest.id, state, now)
+            {}
         }
     }
 
@@ -283,10 +299,8 @@ impl Stream {
 
     /// Returns the index of a class that has credit and an unsent item.
     pub fn find_sendable_class(&mut self, conditions: Conditions) -> Option<usize> {
-        let base_bytes = conditions.get_base_credit(&self.tuning);
-        let since = conditions.now.saturating_sub(conditions.commit_timeout);
         self.queues.iter_mut().position(|queue| {
-            queue.window.has_credit(base_bytes, since)
+            queue.has_credit(&self.tuning, conditions)
                 && queue.unsent.iter().any(|ids| !ids.is_empty())
         })
     }
@@ -336,8 +350,9 @@ impl Stream {
         &mut self,
         mut bound: InclusionBound,
         arrivals: BlockArrivals,
-        Conditions { validator_count, now, .. }: Conditions,
+        Conditions { state, validator_count, now, .. }: Conditions,
     ) -> InclusionReport {
+        self.evict_invalid(state, now);
         let block_gap = arrivals.mean_gap.min(bound.timeout).max(bound.block_interval);
         let byte_time = block_gap * validator_count as u32 / self.tuning.total_quota_bytes as u32;
         // If every node has as much in flight as this one, a new leader must first receive and

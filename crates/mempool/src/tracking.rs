@@ -114,7 +114,8 @@ impl Mempool {
         let settled = std::mem::take(&mut self.settled_blocks);
         self.return_items(settled, conditions);
         self.stream.evict_invalid(state, now);
-        self.queue.trim_lanes(state);
+        let min_queued_at = self.arrivals.committed_at.saturating_sub(self.tuning.max_proposal_age);
+        self.queue.trim_lanes(state, min_queued_at);
         self.remove_completed_appeals(now);
         while let Some((_, sequence, transaction)) =
             self.unknown_senders.pop_front_if(|(index, ..)| self.barriers.is_complete(*index))

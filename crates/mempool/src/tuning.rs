@@ -22,6 +22,9 @@ pub struct FlowTuning {
     pub max_lane_bytes: usize,
     /// Unstaked peers together get one in this many turns, and that fraction of `max_queue_bytes`.
     pub unstaked_share_divisor: usize,
+    /// The number of unstaked peers' lanes in a queue. A lane outlives its connection, and a new
+    /// identity is free, so the network's limits do not bound it.
+    pub max_unstaked_lane_count: usize,
     /// The number of an unstaked peer's items that are verified before any has proved valid. It
     /// bounds the work that a new identity can waste.
     pub initial_unstaked_allowance: usize,
@@ -38,6 +41,10 @@ pub struct FlowTuning {
     /// A node's queue counts as full once its oldest unsent transfer has waited this long. A leader
     /// change takes less, so it causes no refusal.
     pub max_queue_delay: Duration,
+    /// For this long after that, it also counts as full once this many transfers wait for credit.
+    /// The time covers a client's longest backoff and attempt, and the count covers a largest batch.
+    pub congestion_duration: Duration,
+    pub max_congested_queue_length: usize,
     /// The delay between two stream messages for each item in flight, and its limit. A lightly
     /// loaded node thus sends at once, and a busy one sends batches.
     pub batch_delay_per_item: Duration,
@@ -50,7 +57,7 @@ pub struct FlowTuning {
     /// A node's own backlog extends the inclusion bound by at most this.
     pub max_backlog_allowance: Duration,
     /// A block that arrived this long before a committed one is orphaned. A forged block may have a
-    /// round that no commit passes for a whole term.
+    /// round that no commit passes for a whole term. A queued barrier of this age is dropped.
     pub max_proposal_age: Duration,
     /// The number of items of each class in an appeal, which every validator then forwards.
     pub appeal_length: usize,
@@ -82,12 +89,15 @@ impl FlowTuning {
         max_queue_bytes: 32 << 20,
         max_lane_bytes: 4 << 20,
         unstaked_share_divisor: 4,
+        max_unstaked_lane_count: 4096,
         initial_unstaked_allowance: 64,
         max_job_length: 512,
         max_job_count: 12,
         max_inline_bytes: 512 << 10,
         max_replicated_bytes: usize::MAX,
         max_queue_delay: Duration::from_secs(1),
+        congestion_duration: Duration::from_secs(15),
+        max_congested_queue_length: 1024,
         batch_delay_per_item: Duration::from_micros(100),
         max_batch_delay: Duration::from_millis(15),
         gateway_interval: Duration::from_millis(10),

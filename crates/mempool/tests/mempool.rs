@@ -1,5 +1,6 @@
 //! Admission, credits, quotas, fair turns and orphaned blocks.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,8 +12,8 @@ use handoff_mempool::{
     Lateness, Mempool, Purpose, Resolution, Route, Segment,
 };
 use handoff_types::{
-    Action, Amount, Barrier, Block, ChainId, Header, Nonce, Payload, Position, PublicKey,
-    Randomness, Round, Transaction, TransactionBody, TransactionId, VerifiedTransaction,
+    Action, Amount, Barrier, Block, ChainId, HashedTransaction, Header, Nonce, Payload, Position,
+    PublicKey, Randomness, Round, Transaction, TransactionBody, TransactionId, VerifiedTransaction,
 };
 
 const TUNING: FlowTuning = FlowTuning::DEFAULT;
@@ -361,4 +362,107 @@ fn items_are_resent_once_a_commit_passes_their_orphaned_block() {
         commit_block(&mut mempool, &build_block(round, Segment::default()), FUNDED);
         assert_eq!(take_segment(&mut mempool, BOUND.timeout), expected);
     }
+}
+
+/// Verifies everything in the intake, and returns the number of transactions.
+fn verify_intake(mempool: &mut Mempool) -> usize {
+    let mut count = 0;
+    for Batch { lane_id, barriers, transactions } in mempool.take_verification_job(FUNDED) {
+        let verify_transaction = |hashed: &HashedTransaction| {
+            hashed.as_ref().clone().verify(&ChainId::from_name("test")).expect("it is valid")
+        };
+        let transactions: Vec<_> = transactions.iter().map(verify_transaction).collect();
+        count += transactions.len();
+        mempool.receive_verified(Batch { lane_id, barriers, transactions }, FUNDED);
+    }
+    count
+}
+
+#[test]
+fn an_item_that_arrives_after_its_block_is_proposed_only_if_that_block_is_orphaned() {
+    for is_orphaned in [false, true] {
+        let mut mempool = create_mempool(0);
+        let segment = Segment::from(vec![sign_transfers(1, 0..1).remove(0).into_transaction()]);
+        let block = build_block(1, segment.clone());
+        mempool.record_proposal(&block, None, Duration::ZERO);
+        let verified_counts = [1, 2].map(|peer| {
+            mempool.receive_segment(build_route(peer, true), segment.clone(), FUNDED);
+            verify_intake(&mut mempool)
+        });
+        assert!(!mempool.has_payload());
+        match is_orphaned {
+            true => mempool.follow_branch(&[], FUNDED),
+            false => commit_block(&mut mempool, &block, FUNDED),
+        }
+        assert_eq!(propose_nonces(&mut mempool).len(), usize::from(is_orphaned));
+        assert_eq!(verified_counts[1], 0);
+    }
+}
+
+#[test]
+fn a_commit_drops_the_queued_barriers_that_no_origin_has_sent_recently() {
+    let (mut mempool, now) = (create_mempool(0), 2 * TUNING.max_proposal_age);
+    let barriers = [1, 2].map(|byte| Barrier([byte; 16]));
+    let items = barriers.map(|barrier| (Class::Urgent, Item::Barrier(barrier)));
+    mempool.enqueue_items(build_route(1, true), items.clone(), FUNDED);
+    mempool.enqueue_items(build_route(2, true), [items[1].clone()], Conditions { now, ..FUNDED });
+    commit_block(&mut mempool, &build_block(1, Segment::default()), Conditions { now, ..FUNDED });
+    let mut payload = Payload::default();
+    mempool.fill_payload(&mut payload, TUNING.min_block_bytes);
+    assert_eq!(payload.barriers, barriers[1..]);
+}
+
+#[test]
+fn new_unstaked_identities_get_a_limited_number_of_lanes() {
+    let (mut mempool, mut randomness) = (create_mempool(0), Randomness::from_seed(1));
+    for _ in 0..20_000 {
+        let route = Route { peer: PublicKey(randomness.sample_bytes()), ..build_route(0, false) };
+        let item = Item::Barrier(Barrier(randomness.sample_bytes()));
+        mempool.enqueue_items(route, [(Class::Urgent, item)], FUNDED);
+    }
+    enqueue_transfers(&mut mempool, build_route(1, true), sign_transfers(1, 0..1));
+    let (mut barrier_count, mut transfer_count) = (0, 0);
+    while mempool.has_payload() {
+        let mut payload = Payload::default();
+        transfer_count += mempool.fill_payload(&mut payload, TUNING.min_block_bytes).len();
+        barrier_count += payload.barriers.len();
+    }
+    assert_eq!((barrier_count, transfer_count), (4096, 1));
+}
+
+/// A state that accepts every transaction.
+#[derive(Default)]
+struct CountingState {
+    check_count: Cell<usize>,
+}
+
+impl CommittedState for CountingState {
+    fn get_chain_time_ms(&self) -> u64 {
+        0
+    }
+
+    fn find_position(&self, _: &TransactionId) -> Option<Position> {
+        None
+    }
+
+    fn check_transaction(&self, _: &Transaction) -> Result<(), Refusal> {
+        self.check_count.update(|count| count + 1);
+        Ok(())
+    }
+}
+
+#[test]
+fn the_work_of_an_empty_block_does_not_grow_with_a_resent_backlog() {
+    let (mut mempool, state) = (create_mempool(20_000), CountingState::default());
+    mempool.submit_transactions(sign_transfers(1, 0..BASE_CREDIT_COUNT), FUNDED);
+    take_segment(&mut mempool, Duration::ZERO);
+    let mut resent_count = 0;
+    for round in 1..100 {
+        let conditions = Conditions { state: &state, now: round * BOUND.block_interval, ..FUNDED };
+        commit_block(&mut mempool, &build_block(round.into(), Segment::default()), conditions);
+        resent_count += mempool.check_inclusion(BOUND, conditions).resent_items.len();
+        let check_count = state.check_count.take();
+        assert!(check_count <= 2, "{check_count} checks in round {round}");
+    }
+    assert!(resent_count >= BASE_CREDIT_COUNT);
 }

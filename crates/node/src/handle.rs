@@ -110,15 +110,11 @@ pub struct Node {
 pub type NodeHandle = Arc<Node>;
 
 impl Node {
-    /// Hands `transactions` to the payload actor. Parsing and verifying them took `intake_time`.
-    pub fn submit_transactions(
-        &self,
-        transactions: Vec<VerifiedTransaction>,
-        intake_time: Duration,
-    ) -> Arc<Submission> {
+    /// Hands `transactions` to the payload actor.
+    pub fn submit_transactions(&self, transactions: Vec<VerifiedTransaction>) -> Arc<Submission> {
         let ids = transactions.iter().map(VerifiedTransaction::get_id).collect();
         let post_transactions = || self.clients.payload.push(PayloadInput::Submit(transactions));
-        self.clients.submissions.add_submission(ids, intake_time, post_transactions, &self.metrics)
+        self.clients.submissions.add_submission(ids, post_transactions, &self.metrics)
     }
 
     /// Whether this node has admitted the transaction and still holds it.

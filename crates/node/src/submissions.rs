@@ -20,13 +20,10 @@ use crate::metrics::Metrics;
 const MAX_WAITERS_PER_TRANSACTION: usize = 64;
 /// How many transactions may wait for their admission, including those of abandoned requests.
 const MAX_UNDECIDED_COUNT: usize = 32_768;
-/// A transaction is refused only after it was parsed and verified. Retries would multiply that work,
-/// so each refusal pauses the intake of batches for this multiple of the time that it wasted.
-const PAUSE_FACTOR: u32 = 6;
-/// The time to parse and verify one transaction on an idle core.
-const MIN_INTAKE_TIME: Duration = Duration::from_micros(10);
-/// The pauses of several requests accumulate only up to this.
-const MAX_ACCUMULATED_PAUSE: Duration = Duration::from_millis(50);
+/// A transaction is refused only after it was parsed and verified. Retries would multiply that work
+/// and slow the commits that make room, so a refusal pauses the intake of batches until this fraction
+/// of the pending transactions has left.
+const DRAINED_SHARE_DIVISOR: usize = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// What is known of one transaction of a request.
@@ -41,7 +38,6 @@ pub enum SubmissionState {
 pub struct Submission {
     pub submitted_at: Instant,
     pub ids: Vec<TransactionId>,
-    pause_per_refusal: Duration,
     /// Parallel to `ids`.
     states: Mutex<Vec<SubmissionState>>,
     has_changed: Notify,
@@ -92,29 +88,33 @@ struct UndecidedTransactions {
     requests: BTreeMap<u64, (Arc<Submission>, usize)>,
 }
 
+#[derive(Clone, Copy)]
+struct Pause {
+    cause: Resolution,
+    expires_at: Instant,
+    /// The pause ends early once at most this many transactions are pending.
+    target_pending_count: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct Submissions {
     undecided: Mutex<UndecidedTransactions>,
     waiters: Mutex<HashMap<TransactionId, Waiters>>,
-    /// The end of the pause of batches, and the last refusal that extended it.
-    pause: Mutex<Option<(Instant, Resolution)>>,
+    pause: Mutex<Option<Pause>>,
 }
 
 impl Submissions {
     /// Returns the refusal that a batch gets unread, because other transactions got it just now.
     pub fn find_pause_cause(&self, now: Instant) -> Option<Resolution> {
-        self.pause.lock().filter(|(until, _)| now < *until).map(|(_, cause)| cause)
+        self.pause.lock().filter(|pause| now < pause.expires_at).map(|pause| pause.cause)
     }
 
-    fn record_refusal(&self, submission: &Submission, cause: Resolution, now: Instant) {
+    fn record_refusal(&self, cause: Resolution, pending_count: usize, now: Instant) {
         // Any other refusal is specific to its sender or its transaction.
         if matches!(cause, Resolution::Overloaded | Resolution::Stale) {
-            let mut pause = self.pause.lock();
-            let until = pause.map_or(now, |(until, _)| until.max(now));
-            let limit = (submission.pause_per_refusal * submission.ids.len() as u32)
-                .clamp(MAX_ACCUMULATED_PAUSE, MAX_PAUSE);
-            let extended_until = (until + submission.pause_per_refusal).min(now + limit);
-            *pause = Some((until.max(extended_until), cause));
+            let target_pending_count = pending_count - pending_count / DRAINED_SHARE_DIVISOR;
+            *self.pause.lock() =
+                Some(Pause { cause, expires_at: now + MAX_PAUSE, target_pending_count });
         }
     }
 
@@ -131,16 +131,13 @@ impl Submissions {
     pub fn add_submission(
         &self,
         ids: Vec<TransactionId>,
-        intake_time: Duration,
         post_transactions: impl FnOnce(),
         metrics: &Metrics,
     ) -> Arc<Submission> {
         let (submitted_at, count) = (Instant::now(), ids.len());
-        let time_per_transaction = (intake_time / count.max(1) as u32).max(MIN_INTAKE_TIME);
         let submission = Arc::new(Submission {
             submitted_at,
             ids,
-            pause_per_refusal: PAUSE_FACTOR * time_per_transaction,
             states: Mutex::new(vec![SubmissionState::Undecided; count]),
             has_changed: Notify::new(),
         });
@@ -148,9 +145,9 @@ impl Submissions {
         if requests.len() + count > MAX_UNDECIDED_COUNT {
             for state in submission.states.lock().iter_mut() {
                 *state = SubmissionState::Resolved(Resolution::Overloaded);
-                self.record_refusal(&submission, Resolution::Overloaded, submitted_at);
                 metrics.record_resolution(&Resolution::Overloaded, Duration::ZERO);
             }
+            self.record_refusal(Resolution::Overloaded, self.waiters.lock().len(), submitted_at);
             return submission;
         }
         for index in 0..count {
@@ -173,7 +170,7 @@ impl Submissions {
             {
                 Ok(()) => SubmissionState::Admitted,
                 Err(resolution) => {
-                    self.record_refusal(&submission, resolution, now);
+                    self.record_refusal(resolution, table.len(), now);
                     metrics.record_resolution(&resolution, Duration::ZERO);
                     SubmissionState::Resolved(resolution)
                 }
@@ -198,6 +195,7 @@ impl Submissions {
                 entry.remove();
             }
         }
+        self.pause.lock().take_if(|pause| table.len() <= pause.target_pending_count);
         drop(table);
         set_states(&changes);
     }
@@ -233,8 +231,8 @@ mod tests {
     }
 
     impl Fixture {
-        fn submit_copies(&self, count: usize, intake_time: Duration) -> Arc<Submission> {
-            self.submissions.add_submission(vec![ID; count], intake_time, || {}, &self.metrics)
+        fn submit_copies(&self, count: usize) -> Arc<Submission> {
+            self.submissions.add_submission(vec![ID; count], || {}, &self.metrics)
         }
 
         fn decide_range(&self, sequences: std::ops::Range<u64>, result: Result<(), Resolution>) {
@@ -246,7 +244,7 @@ mod tests {
     #[test]
     fn a_transaction_is_pending_from_its_admission_and_while_the_node_is_stale() {
         let fixture = Fixture::default();
-        let submission = fixture.submit_copies(1, Duration::ZERO);
+        let submission = fixture.submit_copies(1);
         let get_state = || (submission.get_states()[0], fixture.submissions.is_pending(&ID));
         assert_eq!(get_state(), (Undecided, false));
         fixture.decide_range(0..1, Ok(()));
@@ -260,7 +258,7 @@ mod tests {
     #[test]
     fn a_resubmission_does_not_share_an_earlier_refusal() {
         let fixture = Fixture::default();
-        let submissions = [(); 2].map(|()| fixture.submit_copies(1, Duration::ZERO));
+        let submissions = [(); 2].map(|()| fixture.submit_copies(1));
         fixture.decide_range(1..2, Ok(()));
         fixture.decide_range(0..1, Err(Resolution::ExpiryTooFar));
         let states = submissions.map(|submission| submission.get_states()[0]);
@@ -271,8 +269,8 @@ mod tests {
     #[test]
     fn abandoned_submissions_count_until_they_are_decided() {
         let fixture = Fixture::default();
-        fixture.submit_copies(MAX_UNDECIDED_COUNT, Duration::ZERO);
-        let submit_copy = || fixture.submit_copies(1, Duration::ZERO).get_states()[0];
+        fixture.submit_copies(MAX_UNDECIDED_COUNT);
+        let submit_copy = || fixture.submit_copies(1).get_states()[0];
         assert_eq!(submit_copy(), Resolved(Resolution::Overloaded));
         fixture.decide_range(0..1, Ok(()));
         assert_eq!(submit_copy(), Undecided);
@@ -282,24 +280,33 @@ mod tests {
     fn only_refusals_pause_the_intake_and_for_a_bounded_time() {
         let (fixture, start) = (Fixture::default(), Instant::now());
         let find_cause = |now| fixture.submissions.find_pause_cause(now);
-        let _submissions = [(); 100].map(|()| fixture.submit_copies(100, Duration::ZERO));
+        let _submissions = [(); 100].map(|()| fixture.submit_copies(100));
         fixture.decide_range(0..2500, Err(Resolution::Expired));
         // All but `MAX_WAITERS_PER_TRANSACTION` of these copies are refused.
         fixture.decide_range(2500..5000, Ok(()));
         assert_eq!(find_cause(start), None);
         fixture.decide_range(5000..10_000, Err(Resolution::Overloaded));
-        assert_eq!(find_cause(start + MAX_ACCUMULATED_PAUSE / 2), Some(Resolution::Overloaded));
-        assert_eq!(find_cause(Instant::now() + MAX_ACCUMULATED_PAUSE), None);
+        assert_eq!(find_cause(start + MAX_PAUSE / 2), Some(Resolution::Overloaded));
+        assert_eq!(find_cause(Instant::now() + MAX_PAUSE), None);
     }
 
     #[test]
-    fn a_pause_grows_with_the_time_that_the_refused_batch_wasted() {
+    fn a_pause_lasts_until_the_queue_has_room() {
         for cause in [Resolution::Overloaded, Resolution::Stale] {
-            let (fixture, start) = (Fixture::default(), Instant::now());
-            fixture.submit_copies(100, MAX_PAUSE);
-            fixture.decide_range(0..100, Err(cause));
-            assert_eq!(fixture.submissions.find_pause_cause(start + MAX_PAUSE / 2), Some(cause));
-            assert_eq!(fixture.submissions.find_pause_cause(Instant::now() + MAX_PAUSE), None);
+            let (Fixture { submissions, metrics }, start) = (Fixture::default(), Instant::now());
+            let ids = Vec::from_iter((0..=80).map(|byte| TransactionId([byte; 32])));
+            submissions.add_submission(ids.clone(), || {}, &metrics);
+            let admissions = (0..).zip(&ids).map(|(sequence, &id)| Admission {
+                sequence,
+                id,
+                result: if sequence < 80 { Ok(()) } else { Err(cause) },
+            });
+            submissions.record_admissions(&Vec::from_iter(admissions), &metrics);
+            for id in &ids[..80 / DRAINED_SHARE_DIVISOR] {
+                assert_eq!(submissions.find_pause_cause(start + MAX_PAUSE / 2), Some(cause));
+                submissions.resolve_ids(&[(*id, Resolution::Expired)], &metrics);
+            }
+            assert_eq!(submissions.find_pause_cause(start), None);
         }
     }
 }

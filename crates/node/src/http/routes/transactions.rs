@@ -194,7 +194,7 @@ pub async fn submit_transaction(
 ) -> Result<(StatusCode, Json<TransactionStatus>)> {
     let transaction = parse_json(&read_body(body, MAX_TRANSACTION_BYTES).await?)?;
     let verified = api.signatures.verify_transaction(transaction).await?;
-    let submission = api.node.submit_transactions(vec![verified], Duration::ZERO);
+    let submission = api.node.submit_transactions(vec![verified]);
     let mut results = api.finish_submission(&submission, query.wait != Some(false)).await;
     let status = results.pop().expect("there is one transaction")?;
     let is_committed = status.get_commit().is_some();
@@ -245,7 +245,6 @@ struct StartedBatch {
 fn start_batch(api: &Api, body: &[u8]) -> Result<StartedBatch> {
     // A pause may have begun while the batch waited for this thread.
     api.check_batch_intake()?;
-    let started_at = Instant::now();
     let Batch { transactions } = parse_json(body)?;
     let count = transactions.len();
     if count > MAX_BATCH_SIZE {
@@ -257,8 +256,7 @@ fn start_batch(api: &Api, body: &[u8]) -> Result<StartedBatch> {
     let verdicts =
         verify_each_transaction(&api.node.chain_id, transactions, &mut Randomness::from_os());
     let errors = verdicts.iter().map(|verdict| verdict.as_ref().err().cloned()).collect();
-    let verified = verdicts.into_iter().flatten().collect();
-    let submission = api.node.submit_transactions(verified, started_at.elapsed());
+    let submission = api.node.submit_transactions(verdicts.into_iter().flatten().collect());
     Ok(StartedBatch { submission, errors, _permit: permit })
 }
 
