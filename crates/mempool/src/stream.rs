@@ -344,8 +344,7 @@ impl Stream {
         self.queues.iter().flat_map(|queue| self.iter_in_flight(queue)).collect()
     }
 
-    /// Applies the inclusion bound to the oldest item of each class. If that is due for a resend,
-    /// so is the rest of its class.
+    /// Applies the inclusion bound to the oldest item of each class.
     pub fn check_inclusion(
         &mut self,
         mut bound: InclusionBound,
@@ -369,8 +368,9 @@ impl Stream {
             let Some((_, timer, eligible_at)) = window.find_oldest() else { continue };
             let (is_resend_due, lateness) = timer.assess_delay(eligible_at, bound, arrivals);
             if is_resend_due {
-                window.in_flight.values_mut().for_each(|item| item.timer.record_resend(now));
-                report.resent_items.extend(self.iter_in_flight(&self.queues[index]));
+                let ids = window.start_resend(self.tuning.max_job_length, now);
+                let entries = ids.iter().map(|id| &self.entries[id]);
+                report.resent_items.extend(entries.map(|entry| (entry.class, entry.item.clone())));
             }
             if is_resend_due || lateness > Lateness::Timely {
                 let length = match index == Class::Transfer as usize {

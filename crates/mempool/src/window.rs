@@ -20,6 +20,7 @@ pub(crate) struct CreditWindow {
     /// The time in which the quota covers one more byte.
     pub quota_byte_time: Duration,
     next_sequence: u64,
+    highest_acknowledged_sequence: u64,
     pub in_flight_bytes: usize,
     /// The time and the weight of the recent acknowledgements, and the sum of those weights.
     acknowledgements: VecDeque<(Duration, usize)>,
@@ -54,12 +55,36 @@ impl CreditWindow {
             self.quota_clock = eligible_at.min(now);
         }
         let weight = self.in_flight.remove(&sequence).expect("the item is in flight").weight;
+        self.highest_acknowledged_sequence = self.highest_acknowledged_sequence.max(sequence);
         self.in_flight_bytes -= weight;
         self.acknowledged_bytes += weight;
         match self.acknowledgements.back_mut() {
             Some((at, total_weight)) if *at == now => *total_weight += weight,
             _ => self.acknowledgements.push_back((now, weight)),
         }
+    }
+
+    /// Records a resend, and returns its items: the oldest `min_count`, those that the quota covers,
+    /// those that a later item has overtaken, and the newest.
+    ///
+    /// The others may be waiting in a slow link, where their copies would cause the next resend. If
+    /// they were lost instead, the copy of the newest item overtakes them.
+    pub fn start_resend(&mut self, min_count: usize, now: Duration) -> Vec<ItemId> {
+        let (item_count, mut eligible_at, mut ids) =
+            (self.in_flight.len(), self.quota_clock, Vec::new());
+        for (index, (sequence, item)) in self.in_flight.iter_mut().enumerate() {
+            eligible_at =
+                eligible_at.max(item.first_sent_at) + self.quota_byte_time * item.weight as u32;
+            if index < min_count
+                || eligible_at <= now
+                || *sequence < self.highest_acknowledged_sequence
+                || index + 1 == item_count
+            {
+                item.timer.record_resend(now);
+                ids.push(item.id);
+            }
+        }
+        ids
     }
 
     /// Returns the oldest item's sequence number and timer, and the time at which the quota covers it.

@@ -466,3 +466,33 @@ fn the_work_of_an_empty_block_does_not_grow_with_a_resent_backlog() {
     }
     assert!(resent_count >= BASE_CREDIT_COUNT);
 }
+
+/// Commits empty blocks from `first_round` on, and returns the first resend with its round.
+fn wait_for_resend(mempool: &mut Mempool, first_round: u32) -> (u32, Vec<Transaction>) {
+    let find_resend = |round: u32| {
+        let conditions = Conditions { now: round * BOUND.block_interval, ..FUNDED };
+        commit_block(mempool, &build_block(round.into(), Segment::default()), conditions);
+        let mut segment = Segment::default();
+        segment.extend(mempool.check_inclusion(BOUND, conditions).resent_items);
+        (segment.count_items() > 0).then_some((round, segment.transactions))
+    };
+    (first_round..first_round + 20).find_map(find_resend).expect("a resend is due")
+}
+
+#[test]
+fn a_large_window_is_resent_whole_only_once_a_block_shows_that_it_was_lost() {
+    for is_lost in [false, true] {
+        let (mut mempool, mut sent) = (create_mempool(20_000), Segment::default());
+        mempool.submit_transactions(sign_transfers(1, 0..3000), FUNDED);
+        sent.extend(mempool.take_sendable(Conditions { validator_count: 1, ..FUNDED }).0);
+        let (round, resent) = wait_for_resend(&mut mempool, 1);
+        let count = resent.len();
+        assert_eq!(count, TUNING.max_job_length + 1);
+        // The leader has either the copies, or the first originals from a slow link.
+        let received = if is_lost { resent } else { sent.transactions[..count].to_vec() };
+        let block = build_block(1000, received.into());
+        mempool.record_proposal(&block, None, round * BOUND.block_interval);
+        let expected_count = if is_lost { 3000 - count } else { count };
+        assert_eq!(wait_for_resend(&mut mempool, round + 1).1.len(), expected_count);
+    }
+}
