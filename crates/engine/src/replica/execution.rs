@@ -225,20 +225,21 @@ impl Replica {
             if let Some(snapshot) = &executed.checkpoint {
                 host.post(KeysInput::Snapshot(Box::new(snapshot.clone())));
             }
-            host.post(ArchiveInput::Executed(executed.clone()));
         }
         self.adopt_chain_state(host);
-        outcomes
-            .iter()
-            .for_each(|outcome| host.notify(Notification::Executed(outcome.executed.clone())));
+        // The archive wakes requests, whose headers come from the status that has just gone out.
+        for BlockOutcome { executed, .. } in outcomes {
+            host.post(ArchiveInput::Executed(executed.clone()));
+            host.notify(Notification::Executed(executed.clone()));
+        }
     }
 
     fn adopt_snapshot(&mut self, host: &mut dyn Host) {
         let (head, epoch) = (self.chain.get_head(), self.chain.get_view().get_epoch());
         tracing::info!(height = %head.height, %epoch, "installing a snapshot");
-        host.post(ArchiveInput::Installed(Box::new(self.chain.take_snapshot())));
         host.post(KeysInput::EpochState(self.chain.get_view().clone()));
         self.adopt_chain_state(host);
+        host.post(ArchiveInput::Installed(Box::new(self.chain.take_snapshot())));
         // A skipped block may have had the nonce.
         self.recovery.nonce = None;
     }
