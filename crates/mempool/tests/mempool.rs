@@ -496,3 +496,15 @@ fn a_large_window_is_resent_whole_only_once_a_block_shows_that_it_was_lost() {
         assert_eq!(wait_for_resend(&mut mempool, round + 1).1.len(), expected_count);
     }
 }
+
+#[test]
+fn a_congested_node_admits_only_a_short_queue_beyond_its_credit() {
+    let (mut mempool, now) = (create_mempool(20_000), TUNING.max_queue_delay);
+    mempool.submit_transactions(sign_transfers(1, 0..3 * BASE_CREDIT_COUNT), FUNDED);
+    let block = build_block(1, take_segment(&mut mempool, Duration::ZERO));
+    assert_eq!(count_refusals(&mut mempool, sign_transfers(1, 9000..9001), now), 1);
+    mempool.record_proposal(&block, None, now);
+    assert_eq!(take_segment(&mut mempool, now).count_items(), 2 * BASE_CREDIT_COUNT);
+    let refusal_count = count_refusals(&mut mempool, sign_transfers(1, 10_000..13_000), now);
+    assert_eq!(refusal_count, 3000 - TUNING.max_congested_queue_length);
+}

@@ -501,6 +501,16 @@ impl Simulation {
                 if let Input::Replica(ReplicaInput::Executed(result)) = &*input {
                     self.checker.record_execution_time(result.chain.get_head().timestamp_ms);
                 }
+                if let Input::Archive(ArchiveInput::Executed(executed)) = &*input
+                    && let Some(status) = self.get_status(node)
+                {
+                    let (reported, archived) = (status.head.height, executed.head.height);
+                    require!(
+                        reported >= archived,
+                        FreshReads,
+                        "node {node} archives height {archived} while its status has {reported}"
+                    );
+                }
                 if let Input::Replica(ReplicaInput::Command(step)) = &*input {
                     self.send_forged_steps(step);
                 }
