@@ -222,7 +222,7 @@ declare_actors! {
 impl ActorId {
     /// Whether the actor should run at low priority, because no commit waits for it.
     pub fn is_background(self) -> bool {
-        matches!(self, Self::Archive | Self::Snapshots | Self::Keys | Self::Sync)
+        matches!(self, Self::Snapshots | Self::Keys | Self::Sync)
     }
 }
 
@@ -236,6 +236,19 @@ impl Input {
             Channel::Consensus => ReplicaInput::Message { peer, bytes }.into(),
             Channel::Keys => KeysInput::Message { peer, bytes }.into(),
             Channel::Sync => SyncInput::Message { peer, bytes }.into(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ActorId;
+
+    /// [`crate::Host::is_storage_backlogged`] suspends execution for each of these actors.
+    #[test]
+    fn no_actor_that_execution_waits_for_has_a_low_priority() {
+        for actor_id in [ActorId::Journal, ActorId::Archive, ActorId::Payload] {
+            assert!(!actor_id.is_background(), "{actor_id:?}");
         }
     }
 }
