@@ -226,9 +226,14 @@ fn run_command(command: Command, output: &Output) -> Result<()> {
 
 fn main() -> ExitCode {
     let Arguments { command, output } = Arguments::parse();
+    let is_service = matches!(command, Command::Node { .. } | Command::Signer(_));
     let Err(error) = run_command(command, &output) else { return ExitCode::SUCCESS };
     let exit = exit::classify_error(&error);
-    output.print_error(exit, &error);
+    let print_error = move || output.print_error(exit, &error);
+    match is_service {
+        true => handoff_node::write_final_output(print_error),
+        false => print_error(),
+    }
     ExitCode::from(exit as u8)
 }
 

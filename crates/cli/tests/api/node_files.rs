@@ -1,7 +1,10 @@
 //! Commands and edits that change the files of a node, and `config check`.
 
 use std::fs;
+use std::io::Write;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::net::UnixStream;
 
 use anyhow::{Context, Result};
 use handoff_devnet::{CONFIG_FILE, Signal};
@@ -133,5 +136,17 @@ async fn config_check_ignores_the_entries_of_the_file_system() -> Result<()> {
         std::os::unix::fs::symlink(name, local.data_directory.join(name))?;
         run_command(&local.directory, "config check", expected_code).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_failed_node_exits_although_its_standard_error_is_blocked() -> Result<()> {
+    let (directory, (mut writer, _reader)) = (tempfile::tempdir()?, UnixStream::pair()?);
+    writer.set_nonblocking(true)?;
+    while writer.write(&[0; 4096]).is_ok() {}
+    writer.set_nonblocking(false)?;
+    let mut command = build_command(directory.path(), "node --config absent.toml");
+    let status = command.stderr(OwnedFd::from(writer)).kill_on_drop(true).status();
+    assert_eq!(tokio::time::timeout(TIMEOUT, status).await??.code(), Some(3));
     Ok(())
 }
