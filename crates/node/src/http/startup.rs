@@ -39,7 +39,15 @@ pub(crate) async fn serve_without_keys(
         let Ok(permit) = connections.acquire_permits(1) else { continue };
         let cause = signer.get_status().fault.unwrap_or_else(|| "it has sent no keys yet".into());
         let error = Error::new(ErrorCode::Stale, format!("waiting for the signer: {cause}"));
-        let headers = [(headers::CHAIN_ID, chain_id.clone())];
+        let headers = [
+            (headers::CHAIN_ID, chain_id.clone()),
+            // Every response has these headers, but this node has loaded no state yet.
+            (headers::LOCAL_EPOCH, 0.into()),
+            (headers::LOG_SIZE, 0.into()),
+            (headers::TIMESTAMP_MS, 0.into()),
+            (headers::OLDEST_POSITION, 0.into()),
+            ("cache-control", HeaderValue::from_static("no-store")),
+        ];
         let router = Router::new().fallback((headers.clone(), error)).route(
             "/health/live",
             get(move || async move { (headers, Json(Health { status: "live".into() })) }),
