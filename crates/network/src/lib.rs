@@ -209,6 +209,11 @@ impl Network {
         }
     }
 
+    /// Returns all identities of the direct peer that has `identity`, in the order of its keyring.
+    pub fn find_peer(&self, identity: &PublicKey) -> Option<Peer> {
+        Some(self.mesh.find_connection(identity)?.get_peer())
+    }
+
     /// Returns the version that a direct peer has stated in its handshake.
     pub fn find_software_version(&self, identity: &PublicKey) -> Option<String> {
         let [major, minor, patch] = self.mesh.find_connection(identity)?.software_version;

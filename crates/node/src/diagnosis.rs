@@ -5,7 +5,6 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use handoff_api::{AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingValidator};
@@ -17,7 +16,7 @@ use handoff_types::{
     AccountId, Amount, Phase, PublicKey, Threshold, Time, Validator, ValidatorSet,
 };
 
-use crate::disk_usage::{DiskMonitor, is_disk_filling};
+use crate::disk_usage::is_disk_filling;
 use crate::handle::Node;
 
 /// The shortest time without a commit that counts as a stop. It also applies after a start.
@@ -328,8 +327,8 @@ impl Observation<'_> {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct DiagnosisMonitor {
-    disk: DiskMonitor,
     /// The monotonic time at which each absent identity was first observed to be absent.
     missing_since: HashMap<PublicKey, Duration>,
     /// The monotonic time from which this node has been a current validator.
@@ -340,17 +339,6 @@ pub(crate) struct DiagnosisMonitor {
 }
 
 impl DiagnosisMonitor {
-    pub(crate) fn new(data_directory: PathBuf) -> Self {
-        Self {
-            disk: DiskMonitor::new(data_directory),
-            missing_since: HashMap::new(),
-            voter_since: None,
-            logged_kinds: Vec::new(),
-            logged_at: Duration::ZERO,
-            next_update_at: Duration::ZERO,
-        }
-    }
-
     /// Whether this node is a validator that does not vote, or could not if the chain needed it.
     fn detect_missing_votes(
         &mut self,
@@ -361,7 +349,7 @@ impl DiagnosisMonitor {
         let is_voter = replica.is_current && replica.own_index.is_some();
         self.voter_since = is_voter.then(|| self.voter_since.unwrap_or(now));
         let signer = node.signer.as_ref().map(RemoteSigner::get_status);
-        if signer.as_ref().is_some_and(|signer| !signer.is_connected) {
+        if signer.as_ref().is_some_and(|signer| !signer.is_connected || signer.is_refusing) {
             return replica.own_index.is_some();
         }
         let started_at = node.clock.started_at;
@@ -400,7 +388,15 @@ impl DiagnosisMonitor {
             .collect();
         let (votes, mut unconfirmed_validators) =
             (node.latest.vote_times.borrow().clone(), Vec::new());
-        let expects_votes = replica.is_current && now.monotonic >= MIN_STOP_DURATION;
+        // A process reports one activity for all of its keys, but votes with the first in the set.
+        let find_voting_identity = |identity: &PublicKey| match node.network.find_peer(identity) {
+            Some(peer) => {
+                peer.get_identities().iter().copied().find(|key| set.find_identity(key).is_some())
+            }
+            None => own_identity.filter(|_| own_identities.contains(identity)),
+        };
+        let expects_votes =
+            own_activity != Activity::CatchingUp && now.monotonic >= MIN_STOP_DURATION;
         for member in set.get_members().iter().filter(|_| expects_votes) {
             let identity = member.keys.identity_key;
             match presences[&identity] {
@@ -410,6 +406,10 @@ impl DiagnosisMonitor {
                     presences.insert(identity, Presence::Connected(Some(Activity::NotVoting)));
                 }
                 presence if find_absence_reason(presence).is_some() => {}
+                _ if find_voting_identity(&identity).is_some_and(|voter| voter != identity) => {
+                    presences.insert(identity, Presence::Connected(Some(Activity::NotVoting)));
+                }
+                _ if !replica.is_current => {}
                 _ => unconfirmed_validators.push(member.account),
             }
         }
@@ -432,7 +432,7 @@ impl DiagnosisMonitor {
             unconfirmed_validators,
             total_stake: Amount(set.get_total_stake()),
             late_handoff: observation.find_late_handoff(),
-            disk: self.disk.measure_usage(now.monotonic),
+            disk: node.latest.findings.borrow().disk_usage,
         };
         // A node that has just started is still connecting, and one that lags has an old set.
         let is_informed = own_activity != Activity::CatchingUp

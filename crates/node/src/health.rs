@@ -1,4 +1,4 @@
-//! The faults of a node that its replica cannot see, and the thread that looks for them.
+//! The faults of a node that its replica cannot see, and the threads that look for them.
 //!
 //! The replica knows only whether it commits. Readiness also requires usable keys and a disk that
 //! makes progress, and the replica's own report counts only while it is recent.
@@ -6,9 +6,11 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use handoff_api::AbsenceReason;
+use handoff_api::{AbsenceReason, DiskUsage};
 use handoff_engine::{MemberIdentity, ReplicaStatus};
 use handoff_network::DuplicateProcess;
 use handoff_storage::{StorageError, ValidatorRecord};
@@ -16,6 +18,7 @@ use handoff_types::{AccountId, ClockFault, PublicKey, Transport, ValidatorIndex}
 
 use crate::NodeHandle;
 use crate::diagnosis::DiagnosisMonitor;
+use crate::disk_usage::DiskMonitor;
 use crate::handle::Node;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -62,6 +65,7 @@ pub struct Findings {
     pub validator: Option<ValidatorRecord>,
     pub stalled_component: Option<&'static str>,
     pub has_failed: bool,
+    pub disk_usage: Option<DiskUsage>,
 }
 
 fn is_recorded_validator(member: &MemberIdentity, record: &ValidatorRecord) -> bool {
@@ -134,7 +138,7 @@ impl Node {
 
     /// Returns why this node is not ready, whatever `replica.is_current` says.
     pub(crate) fn find_health_fault(&self, replica: &ReplicaStatus) -> Option<HealthFault> {
-        let Findings { key_file_error, validator, stalled_component, has_failed } =
+        let Findings { key_file_error, validator, stalled_component, has_failed, .. } =
             self.latest.findings.borrow().clone();
         let has_invalid_shares = self.latest.dkg_status.borrow().has_valid_shares == Some(false);
         let duplicate = self.network.find_duplicate_process().filter(|other| other.has_priority);
@@ -176,25 +180,26 @@ impl StallDetector {
     }
 }
 
+/// It never accesses the disk, so that it can report a file system that hangs.
 pub(crate) struct HealthMonitor {
     node: NodeHandle,
     diagnosis: DiagnosisMonitor,
-    stall_detectors: [StallDetector; 3],
+    directory_check_count: Arc<AtomicU64>,
+    stall_detectors: [StallDetector; 4],
     logged_fault: Option<HealthFault>,
     logged_clock_fault: Option<ClockFault>,
 }
 
 impl HealthMonitor {
-    pub(crate) fn new(node: NodeHandle, data_directory: PathBuf) -> Result<Self, StorageError> {
-        let record = node.storage.read_validator_record()?;
-        node.latest.findings.send_modify(|findings| findings.validator = record);
-        Ok(Self {
+    pub(crate) fn new(node: NodeHandle, directory_monitor: &DirectoryMonitor) -> Self {
+        Self {
             node,
-            diagnosis: DiagnosisMonitor::new(data_directory),
+            diagnosis: DiagnosisMonitor::default(),
+            directory_check_count: directory_monitor.check_count.clone(),
             stall_detectors: Default::default(),
             logged_fault: None,
             logged_clock_fault: None,
-        })
+        }
     }
 
     /// Never returns.
@@ -208,7 +213,6 @@ impl HealthMonitor {
                 self.detect_stalls(&replica);
                 self.log_faults(&replica);
                 self.diagnosis.update_diagnosis(&self.node, &replica);
-                self.track_account(&replica);
             }
             std::thread::sleep(CHECK_INTERVAL);
         }
@@ -225,6 +229,7 @@ impl HealthMonitor {
             ("the journal", storage.journal.get_active_write_id()),
             ("the log history", (archived_size < replica.log_size).then_some(archived_size)),
             ("the replica", is_commit_overdue.then_some(replica.head.height.0)),
+            ("the file system", Some(self.directory_check_count.load(Ordering::Relaxed))),
         ];
         let mut stalled = None;
         for ((name, progress), detector) in components.into_iter().zip(&mut self.stall_detectors) {
@@ -252,6 +257,46 @@ impl HealthMonitor {
                 None => tracing::info!("the clock fault has ended"),
             }
         }
+    }
+}
+
+/// Runs the checks that block on the data directory.
+pub(crate) struct DirectoryMonitor {
+    node: NodeHandle,
+    disk: DiskMonitor,
+    check_count: Arc<AtomicU64>,
+}
+
+impl DirectoryMonitor {
+    pub(crate) fn new(node: NodeHandle, data_directory: PathBuf) -> Result<Self, StorageError> {
+        let record = node.storage.read_validator_record()?;
+        node.latest.findings.send_modify(|findings| findings.validator = record);
+        let mut monitor =
+            Self { node, disk: DiskMonitor::new(data_directory), check_count: Arc::default() };
+        monitor.update_disk_usage();
+        Ok(monitor)
+    }
+
+    /// Never returns.
+    pub(crate) fn run_checks(mut self) -> Result<(), Infallible> {
+        loop {
+            self.update_disk_usage();
+            let replica = self.node.latest.replica_status.borrow().clone();
+            if let Some(replica) = replica {
+                self.track_account(&replica);
+            }
+            self.check_count.fetch_add(1, Ordering::Relaxed);
+            std::thread::sleep(CHECK_INTERVAL);
+        }
+    }
+
+    fn update_disk_usage(&mut self) {
+        let usage = self.disk.measure_usage(self.node.get_time().monotonic);
+        // No long poll waits for this field, so none is woken.
+        self.node.latest.findings.send_if_modified(|findings| {
+            findings.disk_usage = usage;
+            false
+        });
     }
 
     /// Stores the validator, so that a node that restarts without its keys knows what it lacks.

@@ -1,6 +1,6 @@
 //! Starting, supervising and stopping a node.
 //!
-//! Threads: one for each actor, one each for the network, HTTP, health, the vote counter, the
+//! Threads: one for each actor, two for health, one each for the network, HTTP, the vote counter, the
 //! account index, the replay window, the participation record and a remote signer, and the caller's,
 //! which waits for a signal or a fatal error and reloads the keys.
 
@@ -32,7 +32,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::clock::{Clock, GetClockOffset};
 use crate::files::{Config, FileError, VoteCounterFile, read_application_genesis, read_balances};
 use crate::handle::{Clients, Latest, Node};
-use crate::health::HealthMonitor;
+use crate::health::{DirectoryMonitor, HealthMonitor};
 use crate::host::{Mailboxes, NodeHost};
 use crate::indexer::run_indexer;
 use crate::key_retention::retain_named_keys;
@@ -211,7 +211,9 @@ pub fn run_application_node<A: Application>(
         writer_node.participation.run_writer(&writer_node.chain_id);
         Ok::<_, Infallible>(())
     })?;
-    let monitor = HealthMonitor::new(node.clone(), config.data_directory.clone())?;
+    let directory_monitor = DirectoryMonitor::new(node.clone(), config.data_directory.clone())?;
+    let monitor = HealthMonitor::new(node.clone(), &directory_monitor);
+    spawn_thread("disk-health".into(), &failures, move || directory_monitor.run_checks())?;
     spawn_thread("health".into(), &failures, move || monitor.run_checks())?;
     let (api_node, cors_origins) = (node.clone(), config.cors_origins.clone());
     spawn_thread("http".into(), &failures, move || {

@@ -2,10 +2,10 @@
 
 use anyhow::{Context, Result};
 use handoff_client::NodeClient;
-use handoff_client::api::AbsenceReason;
+use handoff_client::api::{AbsenceReason, Status};
 use handoff_devnet::{CONFIG_FILE, PortAllocator, Signal};
-use handoff_node::files::{Config, WriteMode};
-use handoff_types::Amount;
+use handoff_node::files::{Config, KeyFile, Seed, WriteMode};
+use handoff_types::{AccountId, Amount};
 
 use crate::cluster::{Cluster, LONG_EPOCH_MS, TIMEOUT};
 use crate::command::build_command;
@@ -73,4 +73,72 @@ async fn a_second_process_with_the_signer_of_a_validator_is_disabled() -> Result
     let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
     cluster.local.add_signer(&cluster.nodes[0])?;
     assert_second_process_is_disabled(cluster).await
+}
+
+fn is_not_voting(status: &Status, account: AccountId) -> bool {
+    let mut missing = status.missing_validators.iter();
+    missing.any(|validator| {
+        (validator.account, validator.reason) == (account, AbsenceReason::NotVoting)
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_second_validator_of_one_node_is_missing() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let [path, second_path] = [0, 3].map(|index| cluster.nodes[index].directory.join("node.key"));
+    let seeds = [KeyFile::read(&path)?.seeds, KeyFile::read(&second_path)?.seeds].concat();
+    KeyFile { seeds }.write(&path, WriteMode::Replace)?;
+    for local in &cluster.nodes[..3] {
+        local.start_process().await?;
+    }
+    for index in 0..3 {
+        wait_for_status(cluster.get_node(index), |status| {
+            is_not_voting(status, cluster.nodes[3].node.account)
+                && status.missing_stake == Amount(1000)
+        })
+        .await?;
+    }
+    let reason = cluster.get_node(0).get_status().await?.not_ready_reason;
+    assert!(reason.is_some_and(|reason| reason.contains("votes for only one validator")));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relayed_validator_without_votes_is_missing_on_a_stopped_chain() -> Result<()> {
+    let (cluster, mut ports) = (Cluster::create(LONG_EPOCH_MS, |_| {})?, PortAllocator::default());
+    // Nodes 0 and 1 do not listen on their registered addresses, so node 2 relays between them.
+    for local in &cluster.nodes[..2] {
+        let path = local.directory.join(CONFIG_FILE);
+        let config = Config { listen_address: ports.allocate_address()?, ..Config::read(&path)? };
+        config.write(&path, WriteMode::Replace)?;
+    }
+    std::fs::remove_dir_all(&cluster.nodes[1].data_directory)?;
+    for local in &cluster.nodes[..3] {
+        local.start_process().await?;
+    }
+    wait_for_status(cluster.get_node(0), |status| {
+        status.chain_stopped_for_ms.is_some()
+            && is_not_voting(status, cluster.nodes[1].node.account)
+    })
+    .await
+    .map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_whose_signer_refuses_is_missing_on_a_stopped_chain() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let signer = cluster.local.add_signer(&cluster.nodes[0])?;
+    cluster.local.start_nodes(TIMEOUT).await?;
+    cluster.send_signal(&[3], Signal::KILL)?;
+    signer.take_process().context("the signer is stopped")?.terminate(TIMEOUT).await?;
+    let other_keys = KeyFile { seeds: vec![Seed::generate()] };
+    other_keys.write(&signer.directory.join("node.key"), WriteMode::Replace)?;
+    signer.start_process().await?;
+    let account = cluster.nodes[0].node.account;
+    wait_for_status(cluster.get_node(0), |status| {
+        let reason = status.not_ready_reason.as_deref().unwrap_or_default();
+        reason.contains("it refuses to vote") && is_not_voting(status, account)
+    })
+    .await?;
+    wait_for_status(cluster.get_node(1), |status| is_not_voting(status, account)).await.map(drop)
 }
