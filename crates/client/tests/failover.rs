@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use handoff_api::{ApiError, Commit, ErrorCode};
 use handoff_client::{AttemptResult, Client, ClientError, NodeClient, Protocol, SubmitError};
-use handoff_types::Position;
+use handoff_types::{AccountId, Action, Position, Proposal};
 use support::{Behavior, MockNode, build_transaction};
 
 const COMMIT: Behavior = Behavior::Commit { latency: Duration::ZERO };
@@ -367,4 +367,47 @@ fn a_client_never_shows_its_credentials() {
     assert_eq!(node.get_url(), "http://[::1]:7480/api");
     let debug_text = format!("{node:?}");
     assert!(!debug_text.contains("secret") && !debug_text.contains("Basic"), "{debug_text}");
+}
+
+/// Returns the result of a batch that meets `count` nodes with `failure` before one that commits.
+async fn submit_batch_after_failures(
+    failure: Behavior,
+    count: usize,
+    timeout: Duration,
+) -> Result<Commit, SubmitError> {
+    let nodes = join_all((0..=count).map(|_| MockNode::start(failure))).await;
+    let client = Client::new(nodes.iter().map(|node| &node.url)).expect("the URLs are valid");
+    // The round-robin order returns to this node last.
+    let last = client.select_node().expect("the client has nodes");
+    let last = nodes.iter().find(|node| node.url == last.get_url()).expect("it is a mock node");
+    last.behavior.send_replace(COMMIT);
+    client.with_timeout(timeout).submit_batch(&[build_transaction(0)]).await.remove(0)
+}
+
+#[tokio::test]
+async fn a_batch_leaves_each_failing_node_without_a_backoff() {
+    // With a backoff after each failure, the last 30 alone would take at least 30 s.
+    let failure = Behavior::Refuse(ErrorCode::Stale);
+    submit_batch_after_failures(failure, 40, Duration::from_secs(30))
+        .await
+        .expect("a node commits");
+}
+
+#[tokio::test]
+async fn the_timeout_of_a_batch_does_not_double_from_node_to_node() {
+    // Four timeouts take 12 s, and would take 45 s if they doubled.
+    submit_batch_after_failures(Behavior::Pause, 4, Duration::from_secs(40))
+        .await
+        .expect("a node commits");
+}
+
+#[tokio::test]
+async fn a_batch_above_the_body_limit_is_split() {
+    let (nodes, client) = start_nodes([COMMIT]).await;
+    let mut transaction = build_transaction(0);
+    let proposal = Proposal::Remove { accounts: vec![AccountId::default(); 32] };
+    transaction.body.action = Action::Vote { proposal: proposal.into() };
+    let results = client.submit_batch(&vec![transaction; 600]).await;
+    assert!(results.len() == 600 && results.iter().all(Result::is_ok));
+    assert_eq!(nodes[0].get_submission_count(), 2);
 }

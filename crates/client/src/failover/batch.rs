@@ -4,10 +4,11 @@
 //! While a node acknowledges other requests, its slow or failed ones neither make it suspect nor are
 //! abandoned. Otherwise a backlog makes most nodes suspect, and the rest get all the load.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_api::{BatchItem, Commit, ErrorCode, MAX_BATCH_SIZE};
+use handoff_api::{Batch, BatchItem, Commit, ErrorCode, MAX_BATCH_SIZE, MAX_BODY_BYTES};
 use handoff_types::Transaction;
 use tokio::time::Instant;
 
@@ -16,10 +17,10 @@ use super::pool::contains_node;
 use super::refusals::Refusals;
 use super::{Backoff, Client, SubmitError, wait_for_replacement};
 use crate::ClientError;
-use crate::node::DEFAULT_TIMEOUT;
+use crate::node::{DEFAULT_TIMEOUT, encode_json};
 
-/// The first attempt ends after this long without any acknowledgement from its node. The timeout
-/// doubles each time, in case the chain is that slow.
+/// The first attempt at a node ends after this long without any acknowledgement from it. That
+/// node's timeout then doubles, in case the chain is that slow.
 const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// This many transactions of a batch count as one active submission, so that the active ones fit the
 /// nodes' default queues. The retries of an unlimited backlog would take the nodes' CPU time.
@@ -43,6 +44,20 @@ enum NextAttempt {
     Immediate,
     AfterBackoff,
     Replacement(Arc<Node>),
+}
+
+/// Splits `transactions` into batches within `MAX_BATCH_SIZE` and `MAX_BODY_BYTES`.
+fn split_batches(mut transactions: &[Transaction]) -> impl Iterator<Item = &[Transaction]> {
+    std::iter::from_fn(move || {
+        let mut byte_count = encode_json(&Batch { transactions: Vec::new() }).len();
+        let fitting = transactions.iter().take(MAX_BATCH_SIZE).take_while(|transaction| {
+            byte_count += encode_json(transaction).len() + ",".len();
+            byte_count <= MAX_BODY_BYTES
+        });
+        // An oversized transaction is sent alone, so that only it is refused.
+        let batch_size = fitting.count().max(1);
+        transactions.split_off(..batch_size)
+    })
 }
 
 async fn send_attempt(
@@ -77,7 +92,7 @@ impl Client {
     ) -> Vec<Result<Commit, SubmitError>> {
         let mut all_results = Vec::with_capacity(transactions.len());
         let deadline = Instant::now() + self.timeout;
-        for batch in transactions.chunks(MAX_BATCH_SIZE) {
+        for batch in split_batches(transactions) {
             let permit_count = batch.len().div_ceil(TRANSACTIONS_PER_PERMIT) as u32;
             let expiries_ms = batch.iter().map(|transaction| transaction.body.expires_at_ms);
             let permit =
@@ -102,7 +117,7 @@ impl Client {
 
     /// Resends the transactions that have no result until all have one.
     async fn retry_batch(&self, slots: &mut [Slot<'_>]) {
-        let (mut backoff, mut timeout) = (Backoff::default(), INITIAL_ATTEMPT_TIMEOUT);
+        let (mut backoff, mut timeouts) = (Backoff::default(), HashMap::new());
         let mut next_attempt = NextAttempt::Immediate;
         while let Some(first_open) = slots.iter().find(|slot| slot.result.is_none()) {
             if matches!(next_attempt, NextAttempt::AfterBackoff) {
@@ -114,7 +129,11 @@ impl Client {
                 _ => self.state.lock().pool.select_any(first_open.refusals.get_refusing_nodes()),
             };
             next_attempt = match node {
-                Some(node) => self.send_open_slots(&node, slots, &mut timeout).await,
+                Some(node) => {
+                    let entry = timeouts.entry(node.client.get_url().to_owned());
+                    let timeout = entry.or_insert(INITIAL_ATTEMPT_TIMEOUT);
+                    self.send_open_slots(&node, slots, timeout).await
+                }
                 None => NextAttempt::AfterBackoff,
             };
         }
@@ -163,13 +182,18 @@ impl Client {
                     should_back_off |= slot.result.is_none();
                 }
                 Err(error) => {
-                    should_back_off |= error.is_retryable();
-                    if error.is_retryable() && error.get_code() != Some(ErrorCode::Overloaded) {
+                    let is_retryable = error.is_retryable();
+                    let is_overloaded = error.get_code() == Some(ErrorCode::Overloaded);
+                    if is_retryable && !is_overloaded {
                         node.suspect_if_unresponsive(started_at);
                     }
-                    let result = slot.refusals.record_error(node, error).and_then(|()| {
-                        slot.refusals.check_remaining_nodes(&self.state.lock().pool)
-                    });
+                    let pool = &self.state.lock().pool;
+                    let result = slot
+                        .refusals
+                        .record_error(node, error)
+                        .and_then(|()| slot.refusals.check_remaining_nodes(pool));
+                    should_back_off |=
+                        is_retryable && slot.refusals.should_back_off(pool, node, is_overloaded);
                     slot.result = result.err().map(Err);
                 }
             }

@@ -31,7 +31,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use handoff_api::{ApiError, Commit, ErrorCode};
 use handoff_types::{Randomness, Transaction};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{AcquireError, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use self::health::Node;
@@ -102,8 +102,9 @@ struct State {
     pool: Pool,
     hedging: HedgePolicy,
     randomness: Randomness,
-    /// All permits of [`Client::active_submissions`]. It never shrinks.
+    /// All permits of [`Client::active_submissions`]. Those above `permit_limit` are removed when acquired.
     permit_count: usize,
+    permit_limit: usize,
 }
 
 /// Returns the node that takes over `transaction_count` transactions once `node` has failed.
@@ -154,7 +155,13 @@ impl Client {
     ) -> Result<Self, ClientError> {
         let mut randomness = Randomness::from_os();
         let pool = Pool::new(&mut randomness);
-        let state = State { pool, hedging: HedgePolicy::default(), randomness, permit_count: 0 };
+        let state = State {
+            pool,
+            hedging: HedgePolicy::default(),
+            randomness,
+            permit_count: 0,
+            permit_limit: 0,
+        };
         let client = Self {
             state: Arc::new(Mutex::new(state)),
             active_submissions: Arc::new(Semaphore::new(0)),
@@ -180,7 +187,8 @@ impl Client {
             urls.into_iter().map(|url| NodeClient::with_protocol(url.as_ref(), self.protocol));
         let clients: Vec<_> = clients.collect::<Result<_, _>>()?;
         let state = &mut *self.state.lock();
-        let added_count = (clients.len() * MAX_CALLS_IN_FLIGHT).saturating_sub(state.permit_count);
+        state.permit_limit = clients.len() * MAX_CALLS_IN_FLIGHT;
+        let added_count = state.permit_limit.saturating_sub(state.permit_count);
         state.permit_count += added_count;
         self.active_submissions.add_permits(added_count);
         state.pool.replace_nodes(clients);
@@ -236,6 +244,20 @@ impl Client {
         result.unwrap_or(Err(SubmitError::Timeout { timeout: self.timeout, last_error }))
     }
 
+    /// Discards the permits of removed nodes on the way, since they may be in use at the removal.
+    async fn acquire_within_limit(&self, count: u32) -> Result<SemaphorePermit<'_>, AcquireError> {
+        loop {
+            let mut permit = self.active_submissions.acquire_many(count).await?;
+            let State { permit_count, permit_limit, .. } = &mut *self.state.lock();
+            let excess_count = (*permit_count - *permit_limit).min(count as usize);
+            if excess_count == 0 {
+                return Ok(permit);
+            }
+            permit.split(excess_count).expect("excess_count is at most count").forget();
+            *permit_count -= excess_count;
+        }
+    }
+
     /// Waits until a submission that counts as `permit_count` may become active.
     async fn acquire_permits(
         &self,
@@ -246,7 +268,7 @@ impl Client {
         // Without this timeout, sustained overload would send each transaction after its expiry.
         let lifetime = Duration::from_millis(expires_at_ms.saturating_sub(get_unix_time_ms()));
         let queue_timeout = lifetime.min(deadline - Instant::now()) / 2;
-        let acquisition = self.active_submissions.acquire_many(permit_count);
+        let acquisition = self.acquire_within_limit(permit_count);
         let Ok(Ok(permit)) = tokio::time::timeout(queue_timeout, acquisition).await else {
             let message =
                 format!("the transaction was not sent: no node was free for {queue_timeout:.0?}");
@@ -383,8 +405,7 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
             self.refusals.check_remaining_nodes(pool)?;
         }
         self.wake_at = Instant::now();
-        if is_overloaded || !pool.has_alternative(&request.node, self.refusals.get_refusing_nodes())
-        {
+        if self.refusals.should_back_off(pool, &request.node, is_overloaded) {
             self.wake_at += self.backoff.sample_delay(randomness);
         }
         self.failed_node = Some(request.node);
@@ -398,5 +419,22 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
             finished_at: Instant::now().into_std(),
             result,
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Client, MAX_CALLS_IN_FLIGHT};
+
+    #[tokio::test]
+    async fn the_limit_of_active_submissions_shrinks_with_the_node_list() {
+        // No request is sent to these URLs.
+        let urls = ["http://first.invalid", "http://second.invalid"];
+        let client = Client::new(urls).expect("the URLs are valid");
+        let all_permits = client.acquire_within_limit(2 * MAX_CALLS_IN_FLIGHT as u32).await;
+        client.set_nodes(&urls[..1]).expect("the URL is valid");
+        drop(all_permits);
+        drop(client.acquire_within_limit(100).await);
+        assert_eq!(client.active_submissions.available_permits(), MAX_CALLS_IN_FLIGHT);
     }
 }

@@ -62,6 +62,12 @@ impl Refusals {
         Ok(())
     }
 
+    /// Returns whether the retry after a recorded error of `node` waits. It is immediate only if an
+    /// available node has not failed yet.
+    pub fn should_back_off(&self, pool: &Pool, node: &Arc<Node>, is_overloaded: bool) -> bool {
+        is_overloaded || !pool.has_alternative(node, &self.failed_nodes)
+    }
+
     /// Fails if no node of `pool` is left to ask.
     ///
     /// An unavailable node may be the only one with the whole log, so it is retried. It would
