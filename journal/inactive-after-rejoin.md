@@ -17,4 +17,5 @@ the count at the join would make the stake of an inactive current member proven.
 ## Test
 
 `validator_that_returns_after_an_epoch_is_not_inactive` in `crates/ledger/tests/ledger/revision_4.rs` shows the bug under
-revision 3 of the rules, and the fix under revision 4.
+revision 3 of the rules, and the fix under revision 4. A validator that returned before the upgrade stays inactive until a placement, because
+the state does not distinguish it from an absent one. `upgrade_clears_the_inactivity_of_a_validator_that_returned_under_revision_3` is that expected failure.

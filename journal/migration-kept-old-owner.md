@@ -12,8 +12,12 @@ Release 0.4.0 did not record changes of owners, and the migration recognized the
 ## Fix
 
 A member whose account has left the pending set without unbonding its stake has changed its owner, and each new owner has a lock. The
-migration pairs them if there is only one possibility, or else by a unique address. Otherwise no key votes for that member until the change
+migration pairs them if there is only one possibility. Otherwise no key votes for that member until the change
 takes effect. Equal stakes are too common to identify anyone.
+
+The first fix also paired them by a unique address. A model tester showed that a joiner can copy the address and get the validator's vote. The
+same happened if the new owner had left and joined again, which removed its lock. Neither gives a vote now. The cost is that two such
+replacements in one epoch leave both validators without a vote until the handoff.
 
 The state of 0.4.0 does not decide every case. If the old account has also joined again, or has unbonded as much as the member's stake,
 it keeps the vote until that handoff. A chain that `6d5550b` has migrated keeps that result.
@@ -21,4 +25,5 @@ it keeps the vote until that handoff. A chain that `6d5550b` has migrated keeps 
 ## Test
 
 `owner_key_that_release_0_4_0_replaced_with_the_node_keys_loses_its_vote` in `crates/ledger/tests/ledger/revision_4.rs` shows the bug under
-revision 3 of the rules, and the fix under revision 4.
+revision 3 of the rules, and the fix under revision 4. The tests named `migration_*` cover the joiners, and record the undecided cases as
+expected failures.

@@ -291,7 +291,7 @@ class ResponseChecker:
         self.require("P5", is_current, f"stale account at log size {account['log_size']}: {watermark}")
         unbondings = [(int(item["amount"]), item["effective_epoch"]) for item in account["unbondings"]]
         actual = int(account["balance"]), int(account["bonded_stake"]), unbondings
-        states = self.replay.account_states[account["log_size"], exchange.argument]
+        states = self.replay.list_account_states(exchange.argument, account)
         expected = actual if actual in states else next(iter(states), None)
         self.require_equal("SUPPLY", "(balance, bonded_stake, unbondings)", expected, actual)
 

@@ -5,7 +5,7 @@ released, so the log must be shorter than the unbonding period. The log does not
 show inactivity, so `too_much_unproven_stake` is taken as reported, as is the reason of a rejected vote.
 """
 
-from bisect import bisect_right, insort
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -68,8 +68,8 @@ class Replay:
         self.positions: dict[str, int] = {}
         self.outcomes: list[Outcome] = []
         self.leaf_hashes: list[bytes] = []
-        # A freeze can change an account without an entry, so one log size may have several states.
-        self.account_states: defaultdict[tuple[int, str], list[AccountState]] = defaultdict(list)
+        # A freeze can change an account without an entry, so each state follows the number of freezes before it.
+        self.account_states: defaultdict[tuple[int, str], list[tuple[int, AccountState]]] = defaultdict(list)
         self.handoff_entry_count = 0
         self.stake_change_count = 0
         self.tree = MerkleTree([])
@@ -140,7 +140,21 @@ class Replay:
     def save_account_states(self, log_size: int) -> None:
         for account in self.account_queries.get(log_size, ()):
             state = self.balances[account], self.get_stake(account), list(self.unbondings[account])
-            self.account_states[log_size, account].append(state)
+            self.account_states[log_size, account].append((len(self.freeze_positions), state))
+
+    def list_account_states(self, account: str, response: Json) -> list[AccountState]:
+        """Returns the state at the head of `response`, or two if a freeze has the timestamp of its `freeze_now`."""
+        epoch, timestamp_ms = response["epoch"], response["timestamp_ms"]
+        states = self.account_states[response["log_size"], account]
+        if len(states) < 2 or epoch >= len(self.run.epochs):
+            return [state for _, state in states[-1:]]
+        (_, state_before), (freeze_count, state_after) = states
+        freeze_ms = self.run.epochs[epoch]["freeze_timestamp_ms"]
+        if epoch + 1 != freeze_count:
+            return [state_after if epoch >= freeze_count else state_before]
+        if timestamp_ms == freeze_ms == self.governance.freeze_request_times_ms.get(epoch):
+            return [state_before, state_after]
+        return [state_after if timestamp_ms >= freeze_ms else state_before]
 
     def execute_entry(self, entry: Json, position: int, effective_epoch: int) -> None:
         findings, body = self.findings, entry["transaction"]["body"]
@@ -205,7 +219,10 @@ class Replay:
             fee = 0
         is_paid = fee == 0 or self.execute_transfer(entry["transaction"]["body"]["sender"], FEE_ACCOUNT, fee) == SUCCESS
         # Only an entry of release 0.4.0 has a fee of null, and only such an entry may be unpaid.
-        if (reported_fee := entry.get("fee", "0")) is not None and (not is_paid or int(reported_fee) != fee):
+        if (reported_fee := entry.get("fee", "0")) is None:
+            has_upgrade = any(fault.kind.startswith("upgrade_") for fault in self.run.faults)
+            self.findings.require("SUPPLY", has_upgrade, "fee is null, but no earlier release has run")
+        elif not is_paid or int(reported_fee) != fee:
             self.findings.require_equal("SUPPLY", "fee and its payment", (fee, True), (int(reported_fee), is_paid))
         return is_paid
 
@@ -303,7 +320,9 @@ class Replay:
             self.superseded_sets[epoch].append((self.sets[epoch], position))
             self.sets[epoch] = [member for member in self.sets[epoch] if member["account"] not in dropped]
             owners = [self.governance.get_owner(epoch, account) for account in dropped]
-            self.remove_members(owners, epoch, position)
+            self.remove_members(owners, epoch + 1, position)
+            for account in {*dropped, *owners}:
+                self.unbondings[account] = [(amount, min(start, epoch)) for amount, start in self.unbondings[account]]
 
     def select_displaced(self, entry: Json) -> str | None:
         """Returns the member that `entry` displaces, if it is a join into a full set."""
@@ -400,7 +419,7 @@ class Replay:
         if increase >= 0:
             self.balances[sender] -= increase
         else:
-            insort(self.unbondings[sender], (-increase, effective_epoch), key=lambda unbonding: unbonding[1])
+            self.unbondings[sender].append((-increase, effective_epoch))
         self.stake_change_count += 1
         self.superseded_at[self.pending_hash] = position
         self.pending_hash = compute_set_hash(self.get_pending_set())

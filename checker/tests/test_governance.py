@@ -9,8 +9,9 @@ from typing import cast
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from promise_checker import encoding
+from promise_checker.check_responses import ResponseChecker
 from promise_checker.encoding import Json
-from promise_checker.record import Findings, Run
+from promise_checker.record import Exchange, Findings, Run
 from promise_checker.replay import Replay
 
 VECTORS_DIRECTORY = Path(__file__).parents[2] / "vectors"
@@ -36,7 +37,7 @@ def replay_log(steps: list[tuple[int, Json, Json]], timestamp_ms: int, transcrip
     epoch = {"epoch": 0, "phase": "key_committed", "start_timestamp_ms": 0, "freeze_timestamp_ms": FREEZE_MS}
     epoch["freeze_position"] = transcript_log_size
     handoff = {"message": struct.pack("<220xQ72x", transcript_log_size).hex()}
-    run = SimpleNamespace(genesis=genesis, balances={}, epochs=[epoch], handoffs=[handoff])
+    run = SimpleNamespace(genesis=genesis, balances={}, epochs=[epoch], handoffs=[handoff], faults=[])
     replay, entries = Replay(cast(Run, run), Findings(), {}), []
     for position, (sender, action, outcome) in enumerate(steps):
         transaction = encoding.sign_action(replay.chain_id, KEYS[sender], action, position, 9000)
@@ -60,7 +61,8 @@ def test_encodings_match_the_vectors() -> None:
 def test_drop_is_valid_only_in_a_late_handoff_before_its_transcript() -> None:
     votes = [(0, DROP, RECORDED), (1, DROP, RECORDED), (2, DROP, PASSED)]
     withdrawal: list[tuple[int, Json, Json]] = [(3, WITHDRAWAL, {"effective_epoch": 1})]
-    for steps in (withdrawal, votes):
+    leave: tuple[int, Json, Json] = (3, {"type": "leave"}, {"effective_epoch": 2})
+    for steps in (withdrawal, votes, [leave, *withdrawal]):
         replay = replay_log(steps, LATE_MS, len(steps))
         assert replay.findings.messages == []
         assert [member["account"] for member in replay.sets[1]] == sorted(ACCOUNTS[:3])
@@ -107,3 +109,23 @@ def test_displaced_member_stays_until_a_freeze_has_included_its_change() -> None
     stakes = [{validator["account"]: validator["stake"] for validator in members} for members in replay.sets[2:]]
     assert [(stake.get(member), stake[joiner]) for stake in stakes] == [("90", "95"), (None, "95")]
     assert (replay.findings.messages, replay.unbondings[member]) == ([], [(10, 2), (90, 3)])
+
+
+def test_account_of_a_departing_member_changes_exactly_at_the_freeze() -> None:
+    bonded: Json = {"bonded_stake": "100", "unbondings": []}
+    unbonded: Json = {"bonded_stake": "0", "unbondings": [{"amount": "100", "effective_epoch": 2}]}
+    run, member = replay_log([], 0, 0).run, ACCOUNTS[3]
+    for timestamp_ms, expected in ((FREEZE_MS - 1, bonded), (FREEZE_MS, unbonded), (LATE_MS, unbonded)):
+        for state in (bonded, unbonded):
+            replay = Replay(run, Findings(), {0: {member}})
+            replay.departing_accounts.add(member)
+            replay.execute_log([])
+            body = state | {"balance": "0", "log_size": 0, "epoch": 0, "timestamp_ms": timestamp_ms}
+            exchange = Exchange("node", "account", member, None, 0.0, body=body)
+            ResponseChecker(run, replay, replay.findings).check_account(exchange)
+            assert (replay.findings.messages == []) == (state == expected)
+
+
+def test_fee_of_null_is_a_violation_in_a_run_without_an_upgrade() -> None:
+    replay = replay_log([(0, DROP, RECORDED | {"fee": None})], LATE_MS, 1)
+    assert "fee is null" in "".join(replay.findings.messages)

@@ -68,4 +68,8 @@ pub struct GovernanceInfo {
     pub unproven_stake: Amount,
     /// The current validators that the log shows as unreachable.
     pub inactive_validators: Vec<AccountId>,
+    /// The displaced members that leave the pending set after the next freeze. It is omitted if
+    /// there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub departing_validators: Vec<AccountId>,
 }

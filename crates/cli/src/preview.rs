@@ -19,7 +19,9 @@ pub async fn check_vote(proposal: &Proposal, nodes: Option<&Nodes>) -> Result<()
             let next = nodes.query(async |node| node.get_next_validators().await).await?;
             let scheduled = governance.scheduled_parameters.last();
             let parameters = scheduled.map_or(&governance.parameters, |last| &last.parameters);
-            changes.check_changes(parameters, next.pending.validators.len())
+            let members = (next.pending.validators.iter())
+                .filter(|member| !governance.departing_validators.contains(&member.account));
+            changes.check_changes(parameters, members.count())
         }
     };
     result.map_err(|error| Exit::Rejected.create_error(format!("{error}; nothing was signed")))

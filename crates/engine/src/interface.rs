@@ -43,6 +43,8 @@ pub struct ReplicaStatus {
     /// The parameters of the current epoch.
     pub parameters: handoff_types::Parameters,
     pub head: ChainHead,
+    /// The state at `head`. It includes every entry that the archive has received.
+    pub head_state: Arc<Snapshot>,
     pub log_size: u64,
     pub round: Round,
     pub leader: Option<ValidatorIndex>,

@@ -75,7 +75,7 @@ impl Ledger {
             let mut context = *context;
             context.rules_version = RulesVersion::Revision4;
             for account in changes.departing_accounts {
-                self.remove_member(&context, account, effective_epoch);
+                self.remove_member(&context, account);
             }
         }
     }

@@ -138,13 +138,13 @@ impl Ledger {
             };
             Hashed::make_mut(&mut self.staking.value).extension.session_restart = Some(restart);
         }
-        let effective_epoch = match context.rules_version >= RulesVersion::Revision4 {
-            true => frozen_set.epoch,
-            false => context.epoch_state.get_effective_epoch(),
-        };
-        for account in &accounts {
-            let owner = self.staking.get_owners().get_owner(frozen_set, *account);
-            self.remove_member(context, owner, effective_epoch);
+        let get_owner = |account: &_| self.staking.get_owners().get_owner(frozen_set, *account);
+        let owners: Vec<_> = accounts.iter().map(get_owner).collect();
+        owners.iter().for_each(|owner| self.remove_member(context, *owner));
+        if context.rules_version >= RulesVersion::Revision4 {
+            // A release that precedes a change of owner belongs to the account in the frozen set.
+            let accounts = accounts.iter().copied().chain(owners).collect();
+            self.staking.advance_releases(&accounts, frozen_set.epoch);
         }
         self.dropped_accounts.extend(accounts);
     }

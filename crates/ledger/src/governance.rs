@@ -151,13 +151,14 @@ impl Ledger {
     }
 
     /// Returns the owners of the pending validators that `accounts` name. An account names one
-    /// validator: the first that it has in the current, the frozen or the pending set.
+    /// validator: the first that it has in the current, the frozen or the pending set. Earlier
+    /// rules select all of them, and also the validator of a dropped member's last owner.
     fn select_removed(&self, context: &ExecutionContext, accounts: &[AccountId]) -> Vec<AccountId> {
-        let max_count =
-            if context.rules_version >= RulesVersion::Revision4 { 1 } else { usize::MAX };
+        let is_revision_4 = context.rules_version >= RulesVersion::Revision4;
+        let max_count = if is_revision_4 { 1 } else { usize::MAX };
         let selected = accounts.iter().flat_map(|account| {
             (EpochSet::iter_sets(context.epoch_state).skip(1))
-                .filter(|set| set.validators.find_account(account).is_some())
+                .filter(|set| !is_revision_4 || set.validators.find_account(account).is_some())
                 .map(|set| self.staking.get_owners().get_owner(set, *account))
                 .chain([*account])
                 .filter(|owner| self.staking.value.pending_set.contains_key(owner))
@@ -200,10 +201,9 @@ impl Ledger {
                 let pending = governance.get_pending_parameters(context);
                 let parameters = changes.apply_to(pending);
                 require(parameters != *pending, Rejection::NoEffect)?;
+                let member_count = self.staking.iter_remaining_members().count();
                 let is_valid = match context.rules_version >= RulesVersion::Revision3 {
-                    true => [pending_set.len(), self.staking.iter_remaining_members().count()]
-                        .into_iter()
-                        .all(|count| changes.check_changes(pending, count).is_ok()),
+                    true => changes.check_changes(pending, member_count).is_ok(),
                     false => parameters.validate().is_ok(),
                 };
                 require(is_valid, Rejection::InvalidParameters)?;
@@ -232,9 +232,7 @@ impl Ledger {
                 epoch.next()
             }
             Effect::Remove(owners) => {
-                owners
-                    .into_iter()
-                    .for_each(|owner| self.remove_member(context, owner, effective_epoch));
+                owners.into_iter().for_each(|owner| self.remove_member(context, owner));
                 effective_epoch
             }
             Effect::Admit(account, stake) => {

@@ -132,8 +132,8 @@ fn migrate_owners(value: &mut StakingValue, state: &EpochState) {
 /// Finds the members of `set` that changed both their owner and their identity key. Such a member's
 /// account has left the pending set without unbonding its stake, and its new owner has a lock.
 ///
-/// The address, or else the absence of any alternative, identifies the new owner. If neither does,
-/// `FEE_ACCOUNT` becomes the owner, so that no key votes for that member.
+/// Any joiner can copy an address or a stake, so only the absence of any alternative identifies the
+/// new owner. Otherwise `FEE_ACCOUNT` becomes the owner, so that no key votes for that member.
 fn migrate_rotated_owners(staking: &mut Staking, state: &EpochState, set: EpochSet) {
     let (value, owners) = (&staking.value, staking.get_owners());
     let mut unbonded_stakes = BTreeMap::<_, u128>::new();
@@ -145,28 +145,23 @@ fn migrate_rotated_owners(staking: &mut Staking, state: &EpochState, set: EpochS
     let transferred: Vec<_> = (owners.iter_members(set))
         .filter(|(owner, _)| !value.pending_set.contains_key(owner))
         .filter(|(owner, member)| unbonded_stakes.get(owner) < Some(&member.stake.0.into()))
-        .map(|(_, member)| member)
+        .map(|(_, member)| member.account)
         .collect();
     let candidates: Vec<_> = (value.owner_lock_ends_ms.keys())
         .filter(|owner| owners.find_member(set, owner).is_none())
         .filter_map(|owner| value.pending_set.get(owner))
         .collect();
-    // If a new owner may have left, the only candidate can be an unrelated joiner.
-    let has_unknown_leaver = unbonded_stakes.keys().any(|account| {
-        set.validators.find_account(account).is_none() && !value.pending_set.contains_key(account)
-    });
-    let find_only_account = |members: &[&Validator], address: &str| {
-        let mut matches = members.iter().filter(|member| member.address == address);
-        matches.next().filter(|_| matches.next().is_none()).map(|member| member.account)
+    // A new owner that has left has lost its lock, even if it has joined again.
+    let has_other_leaver = |candidate: &Validator| {
+        (unbonded_stakes.keys()).any(|account| {
+            *account != candidate.account && set.validators.find_account(account).is_none()
+        })
     };
-    let find_owner = |member: &Validator| match (&transferred[..], &candidates[..]) {
-        ([_], [candidate]) if !has_unknown_leaver => Some(candidate.account),
-        _ => find_only_account(&transferred, &member.address)
-            .and(find_only_account(&candidates, &member.address)),
+    let owner = match (&transferred[..], &candidates[..]) {
+        ([_], [candidate]) if !has_other_leaver(candidate) => Some(candidate.account),
+        _ => None,
     };
-    let changes: Vec<_> =
-        transferred.iter().map(|member| (member.account, find_owner(member))).collect();
-    for (account, owner) in changes {
+    for account in transferred {
         let StakingValue { extension, governance, .. } = Hashed::make_mut(&mut staking.value);
         extension.owners.changed_owners.insert((set.epoch, account), owner.unwrap_or(FEE_ACCOUNT));
         if let Some(owner) = owner.filter(|_| set.epoch == state.get_epoch()) {

@@ -146,14 +146,21 @@ impl Staking {
     }
 
     /// Checks that the pending set keeps `min_count` members without those of `removed_owners`.
+    /// A repeated owner counts each time, which the replay of revision 3 requires.
     pub fn check_member_count(
         &self,
         removed_owners: &[AccountId],
         min_count: u16,
     ) -> Result<(), Rejection> {
-        let members = self.iter_remaining_members();
-        let count = members.filter(|member| !removed_owners.contains(&member.account)).count();
-        require(count >= min_count.into(), Rejection::TooFewValidators)
+        let is_remaining = |owner: &&AccountId| {
+            self.value.pending_set.contains_key(owner) && !self.is_departing(owner)
+        };
+        let required_count =
+            usize::from(min_count) + removed_owners.iter().filter(is_remaining).count();
+        require(
+            self.iter_remaining_members().count() >= required_count,
+            Rejection::TooFewValidators,
+        )
     }
 
     /// Checks that its owner may take `member` out of the pending set, by a leave or a withdrawal.
@@ -169,8 +176,9 @@ impl Staking {
     }
 
     /// Returns the member that a join with `stake` displaces from a full set: the smallest one that
-    /// the latest freeze included. A pending change protects a member only while the pending set
-    /// has `MAX_VALIDATORS` members, and so cannot hold it beside the joiner.
+    /// the latest freeze included. It skips a member with a pending change only while the pending set
+    /// has `MAX_VALIDATORS` members. The caller checks the limit on unproven stake, which the join
+    /// can exceed if an inactive member with a pending change stays beside it.
     pub fn select_displaced_member(
         &self,
         context: &ExecutionContext,

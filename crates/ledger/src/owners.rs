@@ -81,6 +81,14 @@ impl Owners {
         Some(&set.validators[set.validators.find_account(account)?])
     }
 
+    /// The record of a dropped member would hide its owner's next validator from `find_member`.
+    fn prune_dropped_members(&mut self, state: &EpochState) {
+        self.changed_owners.retain(|(epoch, account), _| {
+            EpochSet::iter_sets(state)
+                .any(|set| set.epoch == *epoch && set.validators.find_account(account).is_some())
+        });
+    }
+
     fn record_change(&mut self, state: &EpochState, old_owner: &AccountId, new_owner: AccountId) {
         self.changed_owners.retain(|(epoch, _), _| *epoch >= EpochSet::get_previous(state).epoch);
         for set in EpochSet::iter_sets(state) {
@@ -134,6 +142,9 @@ impl Ledger {
     ) -> Result<Outcome, Rejection> {
         self.check_owner_change(context, old_owner, &new_owner)?;
         let value = Hashed::make_mut(&mut self.staking.value);
+        if context.rules_version >= RulesVersion::Revision4 {
+            value.extension.owners.prune_dropped_members(context.epoch_state);
+        }
         value.extension.owners.record_change(context.epoch_state, old_owner, new_owner);
         move_value(&mut value.extension.displacements, old_owner, new_owner);
         move_value(&mut value.governance.unreachable_counts, old_owner, new_owner);

@@ -41,6 +41,8 @@ pub struct GovernanceSummary {
     /// The new and inactive stake of the pending set.
     pub unproven_stake: Amount,
     pub inactive_validators: Vec<AccountId>,
+    /// The displaced members that leave the pending set after the next freeze.
+    pub departing_validators: Vec<AccountId>,
     /// The chain time from which members can be dropped, while the phase is `Frozen`.
     pub late_at_ms: Option<u64>,
     /// The chain time from which a member can withdraw, which each restart of the DKG postpones.
@@ -146,6 +148,9 @@ impl LedgerQueries for Snapshot {
             min_stake: staking.compute_min_stake(&context),
             unproven_stake: Amount(unproven.sum()),
             inactive_validators: inactive.map(|member| member.account).collect(),
+            departing_validators: (self.iter_pending_set().map(|member| member.account))
+                .filter(|account| staking.is_departing(account))
+                .collect(),
             late_at_ms: get_late_time_ms(&context),
             withdrawal_at_ms: get_ledger(self).get_withdrawal_time_ms(&context),
             ownership_offers: staking.get_owners().offers.clone().into_iter().collect(),

@@ -122,6 +122,20 @@ impl Staking {
             || self.is_in_epoch_set(state, account)
     }
 
+    /// Moves the later releases of `accounts` to `epoch`, and keeps `releases` ordered by epoch.
+    pub fn advance_releases(&mut self, accounts: &BTreeSet<AccountId>, epoch: Epoch) {
+        let start_index = self.released_count
+            + self.iter_unreleased().take_while(|it| it.effective_epoch <= epoch).count();
+        let mut releases: Vec<_> = self.releases.iter_from(start_index).cloned().collect();
+        for release in releases.iter_mut().filter(|it| accounts.contains(&it.account)) {
+            release.effective_epoch = epoch;
+        }
+        releases.sort_by_key(|release| release.effective_epoch);
+        for (index, release) in (start_index..).zip(releases) {
+            *self.releases.get_item_mut(index) = release;
+        }
+    }
+
     pub fn iter_unreleased(&self) -> impl Iterator<Item = &Release> {
         self.releases.iter_from(self.released_count)
     }
@@ -192,7 +206,7 @@ impl Ledger {
         let effective_epoch = context.epoch_state.get_effective_epoch();
         match member {
             Some(member) => self.insert_member(context, member),
-            None => self.remove_member(context, *sender, effective_epoch),
+            None => self.remove_member(context, *sender),
         }
         Ok(Outcome::StakeChanged { effective_epoch })
     }
@@ -251,7 +265,7 @@ impl Ledger {
         if is_deferred {
             pending_changes.record_departure(context, displaced_account);
         } else {
-            self.remove_member(context, displaced_account, effective_epoch);
+            self.remove_member(context, displaced_account);
         }
         Ok(Outcome::Displaced { effective_epoch, account: displaced_account })
     }
@@ -295,48 +309,28 @@ impl Ledger {
             let increase = Amount((new_stake - old_stake).into());
             self.accounts.debit_account(&account, increase).expect("the balance was checked");
         } else if new_stake < old_stake {
-            let effective_epoch = context.epoch_state.get_effective_epoch();
-            self.unbond_stake(Release {
-                account,
-                stake: Stake(old_stake - new_stake),
-                effective_epoch,
-            });
+            self.unbond_stake(context, account, Stake(old_stake - new_stake));
         }
     }
 
-    /// Does nothing if `account` is not in the pending set. Its stake unbonds from `effective_epoch`.
-    pub(crate) fn remove_member(
-        &mut self,
-        context: &ExecutionContext,
-        account: AccountId,
-        effective_epoch: Epoch,
-    ) {
+    /// Does nothing if `account` is not in the pending set.
+    pub(crate) fn remove_member(&mut self, context: &ExecutionContext, account: AccountId) {
         let value = Hashed::make_mut(&mut self.staking.value);
         value.extension.owners.offers.remove(&account);
         value.extension.displacements.remove(&account);
         value.pending_changes.remove_account(&account);
         if let Some(old) = value.pending_set.remove(&account) {
-            self.unbond_stake(Release { account, stake: old.stake, effective_epoch });
+            self.unbond_stake(context, account, old.stake);
         }
         self.prune_owner_locks(context);
     }
 
-    /// Inserts `release` before the releases of later epochs, which only a drop can precede.
-    fn unbond_stake(&mut self, release: Release) {
-        if !self.accounts.has_account(&release.account) {
-            Arc::make_mut(&mut self.staking.unbonding_owners).insert(release.account);
+    fn unbond_stake(&mut self, context: &ExecutionContext, account: AccountId, stake: Stake) {
+        let effective_epoch = context.epoch_state.get_effective_epoch();
+        self.staking.releases.push_item(Release { account, stake, effective_epoch });
+        if !self.accounts.has_account(&account) {
+            Arc::make_mut(&mut self.staking.unbonding_owners).insert(account);
         }
-        let releases = &mut self.staking.releases;
-        let mut index = releases.get_length();
-        releases.push_item(release.clone());
-        while let Some(previous) =
-            index.checked_sub(1).and_then(|index| releases.get_item(index)).cloned()
-            && previous.effective_epoch > release.effective_epoch
-        {
-            *releases.get_item_mut(index) = previous;
-            index -= 1;
-        }
-        *releases.get_item_mut(index) = release;
     }
 
     pub(crate) fn release_unbonded_stake(&mut self, context: &ExecutionContext) {

@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use handoff_devnet::{OWNER_KEY_FILE, Signal};
-use handoff_types::{Action, Amount, Epoch, ParameterChanges, Parameters, Proposal};
+use handoff_types::{
+    Action, Amount, Epoch, ParameterChanges, Parameters, Proposal, Randomness, Stake,
+};
 use serde_json::Value;
 
 use crate::cluster::{Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, retry_request, wait_until};
@@ -203,4 +205,58 @@ async fn owners_can_revert_the_slowest_valid_timing() -> Result<()> {
         node.get_status().await.is_ok_and(|status| status.epoch_duration_ms == 3001)
     })
     .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_without_a_quorum_serves_a_free_entry_after_its_latest_checkpoint() -> Result<()> {
+    let parameters = Parameters {
+        transaction_fee: Amount(1),
+        checkpoint_interval_ms: 5000,
+        ..Default::default()
+    };
+    let cluster = Cluster::start_with_parameters(parameters).await?;
+    cluster.commit_transfers(0..1).await?;
+    // The receipt needs a new checkpoint, so the vote commits early in the next interval.
+    wait_until(async || {
+        cluster.send_request("GET /v1/receipts/0", &[]).await.is_ok_and(|it| it.status == 200)
+    })
+    .await?;
+    let action = Action::Vote { proposal: Proposal::FreezeNow { epoch: Epoch(0) }.into() };
+    let vote = sign_action(&KEYS.derive_owner_key(0), 0, &action);
+    retry_request(async || cluster.get_node(0).submit_transaction(&vote).await).await?;
+    cluster.send_signal(&[1, 2, 3], Signal::KILL)?;
+    let response = cluster.send_request("GET /v1/log/1", &[]).await?;
+    assert_eq!(response.status, 200, "{}", response.parse_json()?);
+    assert_eq!(response.parse_json()?.get("fee"), None, "a fee of 0 is omitted");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn check_of_a_vote_does_not_count_a_departing_member() -> Result<()> {
+    let parameters = Parameters { max_validators: 4, ..Default::default() };
+    let cluster = Cluster::start_with_parameters(parameters).await?;
+    let (joiner, chain_id) = (KEYS.derive_treasury_key(), &cluster.local.network.chain_id);
+    let keys = KEYS.derive_online_keys(4).prove_keys(
+        chain_id,
+        &joiner.get_public_key(),
+        &mut Randomness::from_seed(1),
+    );
+    let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+    let address = listener.local_addr()?.to_string();
+    for (key, action) in [
+        (KEYS.derive_owner_key(3), Action::SetStake { stake: Stake(900) }),
+        (joiner, Action::Join { stake: Stake(1000), keys: keys.into(), address }),
+    ] {
+        cluster.client.submit_transaction(&sign_action(&key, 0, &action)).await?;
+    }
+    let (path, url) = (&cluster.nodes[0].directory, cluster.get_node(0).get_url());
+    let vote = format!(
+        "governance vote set-parameters --parameters changes.toml --owner-key {OWNER_KEY_FILE} \
+         --node {url}"
+    );
+    std::fs::write(path.join("changes.toml"), "min_validators = 5\nmax_validators = 5")?;
+    assert_failure(path, &vote, 5, "min_validators is 5, but the pending set has 4").await?;
+    std::fs::write(path.join("changes.toml"), "min_validators = 4\nmax_validators = 4")?;
+    assert_eq!(run_command(path, &vote, 0).await?["vote"], "recorded");
+    Ok(())
 }

@@ -1,11 +1,17 @@
-//! A displacement voids no accepted change, and no change prevents a displacement.
+//! A displacement voids no accepted change, and no change of an active member prevents it.
 
 use handoff_ledger::LedgerQueries;
 use handoff_ledger::testing::{TestChain, build_parameters, derive_account};
-use handoff_types::{Action, Epoch, Outcome, Parameters, Rejection};
+use handoff_types::{
+    Action, Epoch, Outcome, ParameterChanges, Parameters, Proposal, Rejection, Stake,
+    UNKNOWN_ROUND_TRIP_MS,
+};
 
-use crate::governance::{commit_vote, expect_change, list_seeds, propose_removal, start_chain};
-use crate::limits::set_stake;
+use crate::governance::{
+    commit_vote, expect_change, expect_pass, list_seeds, pass_proposal, propose_removal,
+    start_chain,
+};
+use crate::limits::{commit_placement, set_stake};
 use crate::owners::change_owner;
 use crate::staking::build_join;
 
@@ -77,5 +83,46 @@ fn limits_hold_for_the_set_that_remains_after_a_departure() {
         (5, Action::Leave {}, expect_change(3)),
     ] {
         assert_eq!(chain.commit_action(sender, action), expected, "sender {sender}");
+    }
+}
+
+#[test]
+fn departing_member_does_not_count_toward_a_proposed_max_validators() {
+    let mut chain = start_full_chain();
+    chain.commit_action(5, set_stake(45));
+    assert_eq!(chain.commit_action(6, build_join(6, 6, 60)), expect_displacement(3, 5));
+    assert_eq!(chain.commit_action(0, Action::Leave {}), expect_change(3));
+    let changes = ParameterChanges { max_validators: Some(4), ..Default::default() };
+    let proposal = Proposal::SetParameters { changes };
+    let outcomes = [0, 1, 2, 3].map(|voter| commit_vote(&mut chain, voter, &proposal));
+    assert_eq!(outcomes[3], expect_pass(3));
+    chain.advance_phase();
+    assert_eq!(chain.ledger.iter_pending_set().len(), 4);
+}
+
+/// Member 0 of a full set is inactive, has the least stake, and has an accepted change.
+fn start_chain_with_inactive_member() -> TestChain {
+    let mut chain = start_chain(Parameters { max_validators: 4, ..build_parameters() });
+    (0..2).for_each(|_| commit_placement(&mut chain, [UNKNOWN_ROUND_TRIP_MS, 1, 1, 1]));
+    assert_eq!(chain.commit_action(0, set_stake(90)), expect_change(1));
+    chain
+}
+
+#[test]
+#[should_panic(expected = "Rejected(TooMuchUnprovenStake)")]
+fn change_of_an_inactive_member_does_not_block_its_displacement() {
+    let mut chain = start_chain_with_inactive_member();
+    assert_eq!(chain.commit_action(5, build_join(5, 5, 91)), expect_displacement(1, 0));
+}
+
+#[test]
+fn removal_or_admission_permits_a_join_that_an_inactive_member_blocks() {
+    let admission = Proposal::Admit { account: derive_account(5), stake: Stake(91) };
+    for (proposal, expected) in
+        [(propose_removal(0), expect_change(1)), (admission, expect_displacement(1, 0))]
+    {
+        let mut chain = start_chain_with_inactive_member();
+        pass_proposal(&mut chain, proposal);
+        assert_eq!(chain.commit_action(5, build_join(5, 5, 91)), expected);
     }
 }

@@ -16,6 +16,7 @@ use crate::governance::{
 use crate::limits::{commit_placement, set_stake};
 use crate::owners::{build_acceptance, build_offer, change_owner};
 use crate::staking::build_join;
+use crate::upgrade::start_legacy_chain;
 
 const WITHDRAWAL: Action = Action::Withdraw { epoch: Epoch(1) };
 
@@ -71,7 +72,7 @@ fn owner_key_that_release_0_4_0_replaced_with_the_node_keys_loses_its_vote() {
     // The votes are those of old owner 0, of its successor 6, and of owner 3, which has left.
     for (changed_count, has_new_addresses, expected) in [
         (1, true, [false, true, true]),
-        (2, false, [false, true, true]),
+        (2, false, [false, false, true]),
         (2, true, [false, false, true]),
     ] {
         compare_revisions(build_parameters(), [[true, false, true], expected], |chain| {
@@ -248,4 +249,164 @@ fn dropped_stake_unbonds_from_its_effective_epoch_before_an_earlier_decrease() {
         chain.commit_block(Vec::new(), None);
         chain.ledger.iter_unbonding_stake().map(|(_, amount)| amount.0).collect()
     });
+}
+
+/// Freezes `joiners`. The first transfers its validator to owner 8, which withdraws it.
+fn withdraw_transferred_joiner(chain: &mut TestChain, joiners: &[u64]) {
+    for seed in joiners {
+        assert_eq!(chain.commit_action(*seed, build_join(*seed, *seed, 50)), expect_change(1));
+    }
+    chain.advance_phase();
+    chain.time_ms += 5000;
+    change_owner(chain, joiners[0], 8);
+    assert_eq!(chain.commit_action(8, WITHDRAWAL), expect_change(1));
+}
+
+fn list_joiners_by_account() -> [u64; 3] {
+    let mut joiners = [5, 6, 7];
+    joiners.sort_by_key(|seed| derive_account(*seed));
+    joiners
+}
+
+#[test]
+fn account_of_a_dropped_member_names_no_validator_in_a_removal() {
+    let expected = [expect_pass(2), Rejected(Rejection::NoEffect)];
+    compare_revisions(build_parameters(), expected, |chain| {
+        withdraw_transferred_joiner(chain, &[5]);
+        chain.finish_epoch();
+        assert_eq!(chain.commit_action(8, build_join(8, 5, 50)), expect_change(2));
+        [1, 2, 3].map(|voter| commit_vote(chain, voter, &propose_removal(5)))[2]
+    });
+}
+
+#[test]
+fn owner_of_a_dropped_member_controls_the_next_validator_that_it_accepts() {
+    let expected = [Rejected(Rejection::NotValidator), VoteRecorded];
+    compare_revisions(build_parameters(), expected, |chain| {
+        let joiners = list_joiners_by_account();
+        withdraw_transferred_joiner(chain, &joiners[..2]);
+        assert_eq!(change_owner(chain, joiners[1], 8), expect_change(2));
+        chain.finish_epoch();
+        commit_vote(chain, 8, &propose_removal(0))
+    });
+}
+
+#[test]
+fn drop_of_revision_3_counts_an_owner_of_two_frozen_members_twice() {
+    let parameters = Parameters { min_validators: 1, max_validators: 7, ..build_parameters() };
+    let chain = &mut start_chain(Parameters { has_stake_limits: false, ..parameters });
+    chain.rules_version = RulesVersion::Revision3;
+    let joiners = list_joiners_by_account();
+    withdraw_transferred_joiner(chain, &joiners);
+    change_owner(chain, joiners[1], 8);
+    for sender in [8, 1, 2, 3] {
+        assert_eq!(chain.commit_action(sender, Action::Leave {}), expect_change(2));
+    }
+    assert_eq!(change_owner(chain, joiners[2], 8), expect_change(2));
+    let accounts = joiners[1..].iter().copied().map(derive_account).collect();
+    let outcome = commit_vote(chain, 0, &Proposal::Drop { epoch: Epoch(1), accounts });
+    assert_eq!(outcome, Rejected(Rejection::TooFewValidators));
+}
+
+#[test]
+fn stake_that_a_dropped_member_unbonded_after_the_freeze_unbonds_from_the_epoch_of_the_drop() {
+    for (action, owner) in [(Action::Leave {}, 5), (set_stake(40), 5), (set_stake(40), 8)] {
+        compare_revisions(build_parameters(), [[2, 2], [2, 1]], |chain| {
+            chain.commit_action(5, build_join(5, 5, 50));
+            chain.advance_phase();
+            chain.time_ms += 5000;
+            assert_eq!(chain.commit_action(0, set_stake(90)), expect_change(2));
+            assert_eq!(chain.commit_action(5, action.clone()), expect_change(2));
+            if owner != 5 {
+                change_owner(chain, 5, owner);
+            }
+            assert_eq!(chain.commit_action(owner, WITHDRAWAL), expect_change(1));
+            let accounts = [0, 5].map(|seed| chain.ledger.get_account(&derive_account(seed)));
+            accounts.map(|account| account.unbondings[0].effective_epoch.0)
+        });
+    }
+}
+
+/// On release 0.4.0, owner 6 replaces owner 0 and its node keys, and then `actions` commit.
+/// Returns whether `voter` can vote after the upgrade.
+fn can_vote_after_migration(actions: &[(u64, Action)], voter: u64) -> bool {
+    let mut chain = start_legacy_chain(build_parameters());
+    let rotation = Action::RotateKeys { keys: TestChain::prove_keys(6, 6) };
+    for (sender, action) in [(0, build_offer(6)), (6, rotation)].iter().chain(actions) {
+        assert_eq!(chain.commit_action(*sender, action.clone()), expect_change(1));
+    }
+    chain.rules_version = RulesVersion::Revision4;
+    commit_vote(&mut chain, voter, &Proposal::FreezeNow { epoch: Epoch(0) }) == VoteRecorded
+}
+
+#[test]
+fn migration_gives_no_vote_to_a_joiner_that_copied_an_address() {
+    let actions = [
+        (6, Action::SetAddress { address: "moved.invalid:1".into() }),
+        (5, build_join(5, 5, 10)),
+        (5, Action::SetAddress { address: "validator-0.invalid:1".into() }),
+        (5, build_offer(8)),
+    ];
+    assert!(!can_vote_after_migration(&actions, 8));
+}
+
+#[test]
+fn migration_gives_no_vote_to_a_joiner_after_the_new_owner_has_rejoined() {
+    let actions = [
+        (6, Action::Leave {}),
+        (6, build_join(6, 6, 100)),
+        (5, build_join(5, 5, 10)),
+        (5, build_offer(8)),
+    ];
+    assert!(!can_vote_after_migration(&actions, 8));
+}
+
+#[test]
+#[should_panic(expected = "the new owner has no vote")]
+fn migration_identifies_a_new_owner_among_two_candidates() {
+    let actions = [(5, build_join(5, 5, 10)), (5, build_offer(8))];
+    assert!(can_vote_after_migration(&actions, 6), "the new owner has no vote");
+}
+
+#[test]
+#[should_panic(expected = "the replaced owner key votes")]
+fn migration_ends_the_vote_of_a_replaced_owner_that_has_joined_again() {
+    let actions = [(0, build_join(0, 9, 10))];
+    assert!(!can_vote_after_migration(&actions, 0), "the replaced owner key votes");
+}
+
+#[test]
+#[should_panic(expected = "the replaced owner key votes")]
+fn migration_ends_the_vote_of_a_replaced_owner_that_has_unbonded_as_much_as_its_stake() {
+    let actions = vec![[(0, build_join(0, 9, 25)), (0, Action::Leave {})]; 4].concat();
+    assert!(!can_vote_after_migration(&actions, 0), "the replaced owner key votes");
+}
+
+#[test]
+#[should_panic(expected = "the replaced owner key votes")]
+fn upgrade_ends_the_vote_of_a_replaced_owner_that_revision_3_has_migrated() {
+    let mut chain = start_legacy_chain(build_parameters());
+    chain.commit_action(0, build_offer(6));
+    chain.commit_action(6, Action::RotateKeys { keys: TestChain::prove_keys(6, 6) });
+    chain.rules_version = RulesVersion::Revision3;
+    chain.commit_action(1, set_stake(99));
+    chain.rules_version = RulesVersion::Revision4;
+    let outcome = commit_vote(&mut chain, 0, &propose_removal(1));
+    assert_ne!(outcome, VoteRecorded, "the replaced owner key votes");
+}
+
+#[test]
+#[should_panic(expected = "the returned validator is inactive")]
+fn upgrade_clears_the_inactivity_of_a_validator_that_returned_under_revision_3() {
+    let chain = &mut start_chain(build_parameters());
+    chain.rules_version = RulesVersion::Revision3;
+    (0..2).for_each(|_| commit_placement(chain, [UNKNOWN_ROUND_TRIP_MS, 1, 1, 1]));
+    pass_proposal(chain, propose_removal(0));
+    chain.advance_phase();
+    assert_eq!(chain.commit_action(0, build_join(0, 0, 100)), expect_change(2));
+    (0..2).for_each(|_| chain.finish_epoch());
+    chain.rules_version = RulesVersion::Revision4;
+    chain.finish_epoch();
+    let inactive_validators = chain.ledger.summarize_governance().inactive_validators;
+    assert_eq!(inactive_validators, [], "the returned validator is inactive");
 }

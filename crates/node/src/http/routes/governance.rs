@@ -43,6 +43,7 @@ fn describe_governance(state: &Snapshot) -> GovernanceInfo {
         pending_stake: Amount(state.iter_pending_set().map(|it| u128::from(it.stake.0)).sum()),
         unproven_stake: summary.unproven_stake,
         inactive_validators: summary.inactive_validators,
+        departing_validators: summary.departing_validators,
     }
 }
 

@@ -36,10 +36,10 @@ impl Api {
         })
     }
 
-    /// Returns a state that shows the fees of `entries`. The state of the latest checkpoint does,
-    /// except just after a handoff or an entry that may have been free.
+    /// Returns a state that shows the fees of `entries`. The executed state does, unless a
+    /// restart has left it behind the stored history.
     pub(super) async fn read_fee_state(&self, entries: &[LogEntry]) -> Result<Snapshot> {
-        let state = self.node.get_snapshot();
+        let state = Snapshot::clone(&self.node.get_replica_status().head_state);
         let is_sufficient = entries.iter().all(|entry| {
             entry.position.0 < state.get_log_size() || state.get_paid_fee(entry).is_some()
         });
