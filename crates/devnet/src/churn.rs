@@ -208,7 +208,7 @@ impl<P: NodePool> Churn<P> {
             Outcome::Displaced { effective_epoch, account } => {
                 for displaced in self.network.list_nodes().iter().filter(|it| it.account == account)
                 {
-                    displaced.membership.lock().record_stake(effective_epoch, position, Stake(0));
+                    displaced.membership.lock().record_displacement(effective_epoch, position);
                 }
                 effective_epoch
             }

@@ -23,6 +23,8 @@ use crate::{
 pub struct Membership {
     /// The stake from each effective epoch and position on. 0 means that it is not a member.
     stakes: BTreeMap<(Epoch, Position), Stake>,
+    /// The effective epoch and the position of each join that displaced the node.
+    displacements: Vec<(Epoch, Position)>,
     /// From the selection of a joiner until its join is answered.
     pub is_joining: bool,
     /// From the selection of a leaver until it has retired.
@@ -36,10 +38,22 @@ impl Membership {
         self.stakes.insert((effective_epoch, position), stake);
     }
 
+    pub fn record_displacement(&mut self, effective_epoch: Epoch, position: Position) {
+        self.displacements.push((effective_epoch, position));
+    }
+
     /// Returns 0 if the node is not a member in `epoch`.
     pub fn get_stake(&self, epoch: Epoch) -> Stake {
         let latest = self.stakes.range(..=(epoch, Position(u64::MAX))).next_back();
-        latest.map(|(_, stake)| *stake).unwrap_or_default()
+        // An earlier change for the same epoch postpones a departure, and may be acknowledged later.
+        let departures = self.displacements.iter().map(|&(join_epoch, position)| {
+            let mut changes = self.stakes.range((join_epoch, Position(0))..(join_epoch, position));
+            ((changes.next().map_or(join_epoch, |_| join_epoch.next()), position), Stake(0))
+        });
+        (departures.filter(|((departure_epoch, _), _)| *departure_epoch <= epoch))
+            .chain(latest.map(|(key, stake)| (*key, *stake)))
+            .max()
+            .map_or(Stake(0), |(_, stake)| stake)
     }
 
     /// The stake after every acknowledged change.
@@ -244,5 +258,24 @@ impl Network {
         let result =
             self.client.submit_with_observer(transaction, |attempt| self.count_attempt(attempt));
         self.record_submission(id, kind, scheduled_us, result.await.ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Epoch, Membership, Position, Stake};
+
+    #[test]
+    fn change_before_a_displacement_postpones_the_departure() {
+        let list_stakes =
+            |membership: &Membership| [0, 1, 2].map(|epoch| membership.get_stake(Epoch(epoch)).0);
+        let mut membership = Membership::default();
+        membership.record_stake(Epoch(0), Position(0), Stake(100));
+        membership.record_displacement(Epoch(1), Position(5));
+        assert_eq!(list_stakes(&membership), [100, 0, 0]);
+        membership.record_stake(Epoch(1), Position(4), Stake(90));
+        assert_eq!(list_stakes(&membership), [100, 90, 0]);
+        membership.record_stake(Epoch(2), Position(6), Stake(200));
+        assert_eq!(list_stakes(&membership), [100, 90, 200]);
     }
 }

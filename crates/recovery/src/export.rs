@@ -74,6 +74,16 @@ pub(crate) fn get_last_parameters(state: &Snapshot) -> Parameters {
     last_change.map_or_else(|| state.get_parameters().clone(), |(_, parameters)| parameters)
 }
 
+/// Returns the pending set and the unbonding stake. The stake of a departing member counts as
+/// unbonding, so that the set meets `max_validators`.
+pub(crate) fn partition_stake(state: &Snapshot) -> (Vec<&Validator>, Vec<(AccountId, Amount)>) {
+    let departing_accounts = state.summarize_governance().departing_validators;
+    let (departing, remaining): (Vec<_>, _) =
+        state.iter_pending_set().partition(|member| departing_accounts.contains(&member.account));
+    let departing = departing.iter().map(|member| (member.account, Amount(member.stake.0.into())));
+    (remaining, state.iter_unbonding_stake().chain(departing).collect())
+}
+
 /// Writes `validators.json`, `parameters.toml` and `balances.csv`. It overwrites no file.
 ///
 /// Unless `accepts_loss` is set, it fails if `reports` do not prove the state lossless or, without
@@ -135,14 +145,17 @@ pub fn export_state(
         account_count: chain.get_account_count(),
         supply: chain.compute_supply(),
     };
-    let unbonding = chain.iter_unbonding_stake();
+    let (pending_set, unbonding) = partition_stake(&chain);
     let file = ValidatorsFile {
         format_version: EXPORT_FORMAT_VERSION,
         summary: &summary,
         current_set: state.get_validators().get_members(),
         frozen_set: state.get_next_validators().map(|set| set.get_members()),
-        pending_set: chain.iter_pending_set().collect(),
-        unbonding: unbonding.map(|(account, amount)| UnbondingStake { account, amount }).collect(),
+        pending_set,
+        unbonding: unbonding
+            .into_iter()
+            .map(|(account, amount)| UnbondingStake { account, amount })
+            .collect(),
     };
     write_json(&output_directory.join("validators.json"), &file, WriteMode::CreateNew)?;
     let parameters_path = output_directory.join("parameters.toml");

@@ -1,14 +1,16 @@
 //! Plans from constructed reports, for states that a kill of real nodes produces only by chance.
 
 use handoff_crypto::aggregate_signatures;
-use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_keys};
+use handoff_ledger::testing::{
+    TestChain, build_parameters, build_transfer, derive_account, derive_keys,
+};
 use handoff_signer::Signer;
 use handoff_types::{
-    Action, Block, Certificate, CommitProof, Epoch, Hash, MultiSignature, ParameterChanges,
-    Proposal, QuorumCertificate, SafetyRecord, Term, ValidatorSet, VoteKind,
+    Action, Amount, Block, Certificate, CommitProof, Epoch, Hash, MultiSignature, ParameterChanges,
+    Parameters, Proposal, QuorumCertificate, SafetyRecord, Stake, Term, ValidatorSet, VoteKind,
 };
 
-use crate::export::{describe_outdated_reports, get_last_parameters};
+use crate::export::{describe_outdated_reports, get_last_parameters, partition_stake};
 use crate::report::{DiskState, REPORT_FORMAT_VERSION};
 use crate::{Plan, RecoveryError, Report};
 
@@ -313,4 +315,18 @@ fn an_export_has_the_parameters_that_passed_after_the_freeze() {
     }
     assert_eq!(chain.ledger.get_next_parameters().epoch_duration_ms, 10_000);
     assert_eq!(get_last_parameters(&chain.ledger).epoch_duration_ms, 20_000);
+}
+
+#[test]
+fn an_export_lists_the_stake_of_a_departing_member_as_unbonding() {
+    let parameters = Parameters { max_validators: 4, ..build_parameters() };
+    let mut chain = TestChain::with_current_rules(5, parameters);
+    chain.commit_action(3, Action::SetStake { stake: Stake(90) });
+    let (keys, address) = (TestChain::prove_keys(4, 4), "joiner.invalid:1".into());
+    chain.commit_action(4, Action::Join { stake: Stake(100), keys, address });
+    let (pending_set, unbonding) = partition_stake(&chain.ledger);
+    assert_eq!(
+        (pending_set.len(), unbonding),
+        (4, vec![(derive_account(3), Amount(10)), (derive_account(3), Amount(90))])
+    );
 }
