@@ -7,6 +7,7 @@ use handoff_client::NodeClient;
 use handoff_devnet::{CONFIG_FILE, LocalNode, Process};
 use handoff_node::files::{Config, WriteMode, write_genesis};
 use handoff_types::Epoch;
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
@@ -103,18 +104,24 @@ async fn node_with_another_genesis_is_refused_and_both_logs_and_statuses_name_bo
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn idle_connections_on_both_ports_leave_descriptors_for_storage() -> Result<()> {
-    const FILE_LIMIT: usize = 256;
-    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
-    let local = &cluster.nodes[0];
-    stop_node(local).await?;
-    let config = edit_config(local, |config| config.limits.snapshot_interval = 10)?;
+const FILE_LIMIT: usize = 256;
+
+async fn start_with_file_limit(local: &LocalNode) -> Result<Process> {
     let launcher =
         ["sh".into(), "-c".into(), format!("ulimit -n {FILE_LIMIT} && exec \"$0\" \"$@\"")];
     let command = [&launcher[..], &local.command].concat();
     let process = Process::spawn(&command, &local.get_log_path()).await?;
     wait_until(async || local.node.client.check_readiness().await.is_ok()).await?;
+    Ok(process)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_connections_on_both_ports_leave_descriptors_for_storage() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let local = &cluster.nodes[0];
+    stop_node(local).await?;
+    let config = edit_config(local, |config| config.limits.snapshot_interval = 10)?;
+    let process = start_with_file_limit(local).await?;
     let mut idle_streams = Vec::new();
     for address in [config.listen_address, config.api_address] {
         for _ in 0..FILE_LIMIT {
@@ -175,4 +182,97 @@ async fn unread_streams_of_any_route_close_their_connections_and_others_are_serv
     commit_transfer(node, 0).await?;
     assert!(read_metric(node, "handoff_http_overloaded_responses_total").await > Some(0.0));
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connection_limit_exempts_health_checks_and_its_refusal_has_the_headers() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let local = &cluster.nodes[0];
+    stop_node(local).await?;
+    let process = start_with_file_limit(local).await?;
+    let address = local.node.client.get_url().trim_start_matches("http://");
+    let (mut idle_streams, mut refusal_head) = (Vec::new(), String::new());
+    for request in ["GET /health/live", "GET /health/ready", "GET /metrics"] {
+        // A refusal follows the 200, so the node was at its limit throughout.
+        wait_until(async || {
+            let response = cluster.send_request(request, b"").await;
+            match cluster.send_request("GET /v1/status", b"").await {
+                Ok(refusal) if refusal.status == 429 => {
+                    refusal_head = refusal.head;
+                    return response.is_ok_and(|response| response.status == 200)
+                        || !refusal_head.contains("handoff-");
+                }
+                Ok(_) => idle_streams.extend(TcpStream::connect(address).await),
+                Err(_) => {}
+            }
+            false
+        })
+        .await?;
+        assert_eq!(refusal_head.matches("\r\nhandoff-").count(), 5, "{refusal_head}");
+    }
+    process.terminate(TIMEOUT).await.map(drop)
+}
+
+/// Sends preflight requests, with one GET in 1,000, and reads nothing until the connection fails.
+async fn send_unread_preflights(address: SocketAddr) -> Result<()> {
+    let socket = tokio::net::TcpSocket::new_v4()?;
+    socket.set_recv_buffer_size(1024)?;
+    let mut stream = socket.connect(address).await?;
+    // The preface and an empty SETTINGS frame.
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await?;
+    // Each is a HEADERS frame for `http://x/missing` that ends its stream.
+    let mut frames = (0_u32..).map(|index| {
+        let method: &[u8] = if index % 1000 == 0 { b"\x82" } else { b"\x02\x07OPTIONS" };
+        let block = [method, b"\x86\x04\x08/missing\x01\x01x"].concat();
+        [&[0, 0, block.len() as u8, 1, 5][..], &(2 * index + 1).to_be_bytes(), &block].concat()
+    });
+    loop {
+        stream.write_all(&Vec::from_iter(frames.by_ref().take(1000).flatten())).await?;
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_preflight_responses_count_against_the_memory_budget() -> Result<()> {
+    let cluster = Cluster::start_with_config(LONG_EPOCH_MS, |config| {
+        config.cors_origins = vec!["https://wallet.example".into()];
+    })
+    .await?;
+    let head = cluster.send_request("OPTIONS /", b"").await?.head;
+    let address = cluster.get_node(0).get_url().trim_start_matches("http://").parse()?;
+    let mut connections: JoinSet<_> = (0..48).map(|_| send_unread_preflights(address)).collect();
+    // The GET requests alone hold too little memory to be refused.
+    wait_until(async || {
+        if connections.try_join_next().is_some() {
+            connections.spawn(send_unread_preflights(address));
+        }
+        read_metric(cluster.get_node(0), "handoff_http_overloaded_responses_total").await
+            > Some(0.0)
+    })
+    .await?;
+    assert_eq!(head.matches("\r\nhandoff-").count(), 5, "{head}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bodies_that_may_fill_receive_windows_are_refused_past_the_budget() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (url, mut senders) = (cluster.get_node(0).get_url(), Vec::new());
+    for _ in 0..200 {
+        let stream = TcpStream::connect(url.trim_start_matches("http://")).await?;
+        let (sender, connection) = h2::client::handshake(stream).await?;
+        tokio::spawn(connection);
+        senders.push(sender);
+    }
+    let mut streams = Vec::new();
+    for sender in &mut senders {
+        let request = http::Request::post(format!("{url}/v1/transactions/batch?min_position=99"));
+        streams.push(sender.send_request(request.body(())?, false)?);
+    }
+    let mut statuses = std::collections::BTreeSet::new();
+    for (response, _body) in streams {
+        statuses.insert(response.await?.status().as_u16());
+    }
+    assert_eq!(statuses, [429, 503].into());
+    cluster.commit_transfers(0..200).await.map(drop)
 }

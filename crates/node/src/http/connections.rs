@@ -9,10 +9,13 @@ use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::http::{Request, StatusCode, Version};
+use axum::middleware::{self, Next};
 use axum::response::IntoResponse;
 use handoff_api::MAX_WAIT_MS;
-use hyper::service::Service;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
@@ -21,14 +24,15 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 use tower::ServiceBuilder;
 
-use super::memory::Account;
+use super::memory::{Account, ReceiveBuffer};
 use super::unread_body::UnreadBody;
 use super::{Api, Limit};
 use crate::process::get_socket_limit;
 
 /// A low limit on open files lowers this and [`MAX_REFUSED_CONNECTIONS`].
 const MAX_CONNECTIONS: usize = 4096;
-/// Connections above the limit that get a 429 response. Further ones are closed at once.
+/// Connections above the limit, which get a 429 response except to health checks and metrics.
+/// Further ones are closed at once.
 const MAX_REFUSED_CONNECTIONS: usize = 256;
 const REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
@@ -37,6 +41,8 @@ const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
 const MAX_UNSTARTED_STREAMS: usize = 1024;
 /// Bounds the request head, and the read buffer of an HTTP/1.1 connection.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// The unread request bodies that an HTTP/2 connection may buffer.
+const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
 /// A connection is closed after a whole period in which no request began. No request is this slow,
 /// so this one rule covers idle clients, incomplete heads and clients that do not read.
 const IDLE_PERIOD: Duration = Duration::from_millis(MAX_WAIT_MS + 15_000);
@@ -53,7 +59,15 @@ pub(super) async fn accept_connections(listener: TcpListener, router: Router, ap
     let connections = Limit::new("connections", max_connections);
     let refused_connections = Limit::new("refused connections", max_refused);
     let overload = connections.describe_overload();
-    let refusal = Router::new().fallback(async move || ([("connection", "close")], overload));
+    let restrict_request = move |request: Request<Body>, next: Next| {
+        let (path, overload) = (request.uri().path(), overload.clone());
+        let is_exempt = path.starts_with("/health/") || path == "/metrics";
+        async move {
+            let result = if is_exempt { Ok(next.run(request).await) } else { Err(overload) };
+            ([("connection", "close")], result)
+        }
+    };
+    let refusal = router.clone().layer(middleware::from_fn(restrict_request));
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -93,24 +107,41 @@ async fn serve_connection(
     let is_active = Arc::new(AtomicBool::new(false));
     let (service, activity) = (TowerToHyperService::new(router), is_active.clone());
     let connection = OpenConnection(api.memory.open_account());
+    let admitted_account = connection.0.clone();
+    let admit_request = move |request: Request<Body>| {
+        let account = admitted_account.clone();
+        // A refusal frees the body at once. The second check sees the responses of earlier streams.
+        let handler = account.check_admission().map(|()| service.call(request));
+        async move {
+            Ok::<_, Infallible>(match account.check_admission().and(handler) {
+                Ok(handler) => handler.await.into_response(),
+                Err(overload) => overload.into_response(),
+            })
+        }
+    };
+    // CORS is outside the admission, so that a page can read a 429 too. It answers preflight
+    // requests itself, so it is inside the accounting.
+    let cors = ServiceBuilder::new().option_layer(api.cors.clone());
+    let service = cors.service_fn(admit_request);
+    let receive_buffer = ReceiveBuffer::new(&connection.0, RECEIVE_WINDOW_BYTES as usize);
     let (connection_account, request_api) = (connection.0.clone(), api.clone());
-    let handle_request = move |request: Request<_>| {
+    let handle_request = move |request: Request<Incoming>| {
         activity.store(true, Ordering::Relaxed);
         let (account, api) = (connection_account.clone(), request_api.clone());
-        let token = (request.version() == Version::HTTP_2).then(|| api.unstarted_streams.clone());
+        let is_http2 = request.version() == Version::HTTP_2;
+        let token = is_http2.then(|| api.unstarted_streams.clone());
         let request_charge = account.charge_request(&request);
-        let (request, unread_body) = UnreadBody::watch_request(request);
-        let handler = service.call(request);
+        let (mut request, unread_body) = UnreadBody::watch_request(request);
+        if is_http2 {
+            request = request.map(|body| receive_buffer.charge_body(body));
+        }
+        // The service is always ready.
+        let handler = tower::Service::call(&mut service.clone(), request);
         async move {
             drop(token);
             let _request_charge = request_charge;
-            let response = match account.check_admission() {
-                Ok(()) => handler.await.into_response(),
-                Err(overload) => {
-                    drop(handler);
-                    overload.into_response()
-                }
-            };
+            let mut response = handler.await.into_response();
+            api.insert_headers(response.headers_mut());
             if response.status() == StatusCode::TOO_MANY_REQUESTS {
                 api.node.metrics.overloaded_responses.inc();
             }
@@ -119,9 +150,7 @@ async fn serve_connection(
             Ok::<_, Infallible>(response)
         }
     };
-    // CORS is outermost, so that a page can read a 429 too.
-    let cors = ServiceBuilder::new().option_layer(api.cors.clone());
-    let service = TowerToHyperService::new(cors.service_fn(handle_request));
+    let service = service_fn(handle_request);
     let wait_until_idle = async {
         sleep(IDLE_PERIOD).await;
         while is_active.swap(false, Ordering::Relaxed) {
@@ -131,6 +160,7 @@ async fn serve_connection(
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().max_buf_size(MAX_BUFFER_BYTES).header_read_timeout(None);
     builder.http2().max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
+    builder.http2().initial_connection_window_size(RECEIVE_WINDOW_BYTES);
     // A client cancels the requests that it has hedged. By default, 20 cancellations that arrive
     // before their requests are accepted close the connection and fail all of its other requests.
     builder.http2().max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize);

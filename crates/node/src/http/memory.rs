@@ -135,7 +135,7 @@ impl Account {
         Charge { account: self.clone(), bytes }
     }
 
-    /// Covers the head and a body of one transaction. Batches have a limit of their own.
+    /// Covers the head and a body of one transaction. [`ReceiveBuffer`] covers larger bodies.
     pub fn charge_request(&self, request: &Request<impl HttpBody>) -> Charge {
         let headers = request.headers().iter();
         let header_bytes: usize = headers
@@ -175,9 +175,73 @@ impl Account {
     }
 }
 
+/// The bodies that an HTTP/2 connection may buffer before a handler reads them. Its streams share
+/// one receive window, so their total charge is at most `window_bytes`.
+#[derive(Clone)]
+pub(super) struct ReceiveBuffer {
+    account: Account,
+    window_bytes: usize,
+    /// The total length of the open bodies, and the charge for it.
+    usage: Arc<Mutex<(usize, Option<Charge>)>>,
+}
+
+/// A body's part of a [`ReceiveBuffer`], until this is dropped.
+struct BodyCharge {
+    buffer: ReceiveBuffer,
+    bytes: usize,
+}
+
+impl Drop for BodyCharge {
+    fn drop(&mut self) {
+        self.buffer.update_total(|total_bytes| total_bytes - self.bytes);
+    }
+}
+
+impl ReceiveBuffer {
+    pub fn new(account: &Account, window_bytes: usize) -> Self {
+        Self { account: account.clone(), window_bytes, usage: Arc::default() }
+    }
+
+    fn update_total(&self, compute_total: impl FnOnce(usize) -> usize) {
+        let (total_bytes, charge) = &mut *self.usage.lock();
+        *total_bytes = compute_total(*total_bytes);
+        drop(charge.take());
+        *charge = Some(self.account.charge_bytes(self.window_bytes.min(*total_bytes)));
+    }
+
+    /// Returns `body` with a charge that ends when it is dropped. A body without a declared length
+    /// may fill the window.
+    pub fn charge_body(&self, body: Body) -> Body {
+        let declared_bytes = body.size_hint().upper().unwrap_or(u64::MAX);
+        let bytes = declared_bytes.min(self.window_bytes as u64) as usize;
+        if bytes <= MAX_TRANSACTION_BYTES {
+            return body;
+        }
+        self.update_total(|total_bytes| total_bytes + bytes);
+        let charge = BodyCharge { buffer: self.clone(), bytes };
+        // Unlike `map_frame`, `map_err` preserves the size hint.
+        Body::new(body.map_err(move |error| {
+            let _charge = &charge;
+            error
+        }))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn bodies_of_one_connection_are_charged_at_most_its_window() {
+        let budget = MemoryBudget::default();
+        let buffer = ReceiveBuffer::new(&budget.open_account(), 100_000);
+        let mut bodies = Vec::from([(); 3].map(|()| buffer.charge_body(vec![0; 40_000].into())));
+        assert_eq!(bodies[0].size_hint().exact(), Some(40_000));
+        for expected_bytes in [100_000, 80_000, 40_000, 0] {
+            assert_eq!(budget.0.lock().used_bytes, expected_bytes);
+            bodies.pop();
+        }
+    }
 
     #[test]
     fn largest_holder_is_refused_and_then_closed() {

@@ -163,13 +163,11 @@ pub(super) async fn handle_request(State(api): ApiState, request: Request, next:
         }
         Ok(next.run(request).await)
     };
-    let mut response = respond.await.into_response();
-    api.insert_headers(response.headers_mut());
-    response
+    respond.await.into_response()
 }
 
 impl Api {
-    fn insert_headers(&self, map: &mut HeaderMap) {
+    pub(super) fn insert_headers(&self, map: &mut HeaderMap) {
         let status = self.node.get_replica_status();
         let values = [
             (headers::CHAIN_ID, self.chain_id_header.clone()),
