@@ -165,7 +165,7 @@ impl Network {
     }
 
     /// Replaces the peers to stay connected to. They never count as observers. If this node is one of
-    /// them, it relays messages with the others.
+    /// them, it relays messages with the others. An identity may have several addresses.
     pub fn set_peers(&self, peers: Vec<(PublicKey, String)>) {
         self.commands.send(Command::SetPeers(peers)).ok();
     }

@@ -62,7 +62,7 @@ struct Slot {
 pub(crate) struct Table {
     /// Oldest first.
     slots: Vec<Slot>,
-    listed_addresses: HashMap<PublicKey, String>,
+    listed_addresses: HashMap<PublicKey, Vec<String>>,
     /// The identity and the instance id of the process that the last dial of each seed reached.
     seed_identities: HashMap<String, (PublicKey, u128)>,
     /// Of listed identities and seeds. A quota outlives its connections.
@@ -236,7 +236,10 @@ impl Mesh {
     /// may still name a retired identity there.
     pub(crate) fn is_address_in_use(&self, address: &str) -> bool {
         let (table, keyring) = (self.table.lock(), self.keyring.load());
-        let mut listed = table.listed_addresses.iter().filter(|(_, listed)| *listed == address);
+        let mut listed = table
+            .listed_addresses
+            .iter()
+            .filter(|(_, listed)| listed.iter().any(|it| it == address));
         listed.any(|(key, _)| keyring.has_identity(key) || self.find_connection(key).is_some())
     }
 
@@ -336,13 +339,15 @@ impl Mesh {
         let mut failure_detector = FailureDetector::default();
         loop {
             sleep(self.settings.heartbeat_interval / TICKS_PER_INTERVAL).await;
-            let connections: Vec<_> =
+            let mut connections: Vec<_> =
                 self.table.lock().slots.iter().map(|slot| slot.connection.clone()).collect();
             failure_detector.run_tick(&connections);
             let activity = *self.activity.lock();
             if let Some(activity) = activity {
                 connections.iter().for_each(|connection| connection.send_activity(activity));
             }
+            connections
+                .extend(self.table.lock().slots.iter().filter_map(|slot| slot.duplicate.upgrade()));
             limit_buffers(&connections, self.unsent_budget.get_used_bytes());
         }
     }
@@ -383,11 +388,15 @@ impl Mesh {
         peers: Vec<(PublicKey, String)>,
         dialers: &mut HashMap<(Target, bool), JoinHandle<()>>,
     ) {
-        self.update_table(|table| table.listed_addresses = peers.iter().cloned().collect());
-        self.budgets.set_validator_count(peers.len() + self.settings.seeds.len());
+        let mut listed_addresses = HashMap::<_, Vec<_>>::new();
+        for (identity, address) in &peers {
+            listed_addresses.entry(*identity).or_default().push(address.clone());
+        }
+        let validator_count = listed_addresses.len();
+        self.update_table(|table| table.listed_addresses = listed_addresses);
+        self.budgets.set_validator_count(validator_count + self.settings.seeds.len());
         self.relay.post_input(RelayInput::Members(peers.iter().map(|peer| peer.0).collect()));
         if let missing_descriptors @ 1.. = self.get_limits().missing_descriptors {
-            let validator_count = peers.len();
             tracing::error!(validator_count, missing_descriptors, "raise the limit on open files");
         }
         let keyring = self.keyring.load();
@@ -407,5 +416,44 @@ impl Mesh {
             });
         }
         obsolete_dialers.values().for_each(JoinHandle::abort);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use handoff_types::ChainId;
+
+    use super::*;
+    use crate::Network;
+    use crate::dialer::dial_addresses;
+
+    #[tokio::test]
+    async fn partial_messages_of_a_duplicate_connection_count_against_the_buffer_limit() {
+        let heartbeat_interval = Duration::from_secs(30);
+        let [server, client] = [1, 2].map(|seed| {
+            let keyring = Keyring::from_seeds(&[[seed; 32]]);
+            let defaults =
+                Settings::new(ChainId::from_name("test"), keyring, ([127, 0, 0, 1], 0).into());
+            let settings = Settings { max_observers: 1, heartbeat_interval, ..defaults };
+            Network::start(settings, drop).unwrap()
+        });
+        let address = server.get_local_address().to_string();
+        let _first_session = dial_addresses(&client.mesh, &address, None).await.unwrap();
+        let _second_session = dial_addresses(&client.mesh, &address, None).await.unwrap();
+        let find_duplicate = || server.mesh.table.lock().slots.first()?.duplicate.upgrade();
+        let fill_duplicate = async {
+            let mut duplicate = None;
+            while !duplicate.as_ref().is_some_and(|it: &Arc<Connection>| it.closed.is_cancelled()) {
+                duplicate = duplicate.or_else(find_duplicate);
+                duplicate.iter().for_each(|it| it.partial_message_bytes.store(129 << 20, Relaxed));
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        // The grace period of a duplicate is a whole interval.
+        let result = tokio::time::timeout(heartbeat_interval / 2, fill_duplicate).await;
+        result.expect("the duplicate is still open");
+        assert_eq!(server.get_peer_count(), 1);
     }
 }

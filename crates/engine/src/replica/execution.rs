@@ -4,7 +4,7 @@
 //! The executor has one job at a time. Meanwhile consensus goes on, and what it decides waits in
 //! its block tree, so a slow executor fills the window instead of a queue.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use handoff_chain::Chain;
@@ -262,12 +262,12 @@ impl Replica {
         self.report_status(host);
     }
 
-    /// Publishes the previous, current and next sets. A later set's address replaces an earlier one.
     pub(super) fn publish_peers(&self, host: &mut dyn Host) {
-        let members = self.get_state().iter_sets().flat_map(|set| set.get_members());
-        let peers: BTreeMap<_, _> =
-            members.map(|member| (member.keys.identity_key, member.address.clone())).collect();
-        host.notify(Notification::Peers(peers.into_iter().collect()));
+        let sets = self.get_state().iter_sets().map(|set| {
+            let members = set.get_members().iter();
+            members.map(|member| (member.keys.identity_key, member.address.clone())).collect()
+        });
+        host.notify(Notification::Peers(merge_addresses(sets)));
     }
 
     pub(super) fn has_trust_expired(&self, now: Time) -> bool {
@@ -279,5 +279,30 @@ impl Replica {
             trusted_hash,
             now.wall_ms,
         )
+    }
+}
+
+/// Lists the addresses to dial, given those of the previous, the current and any next set. A current
+/// address replaces a previous one. A next one is added, since its validator may move at any time.
+fn merge_addresses<T: Ord>(mut sets: impl Iterator<Item = Vec<(T, String)>>) -> Vec<(T, String)> {
+    let effective: BTreeMap<_, _> = sets.by_ref().take(2).flatten().collect();
+    BTreeSet::from_iter(effective.into_iter().chain(sets.flatten())).into_iter().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::merge_addresses;
+
+    #[test]
+    fn the_current_address_is_dialed_until_the_next_one_takes_effect() {
+        let build_entry = |address: &&str| ("identity", address.to_string());
+        for (addresses, expected) in [
+            (&["a:1", "a:1", "b:1"][..], &["a:1", "b:1"][..]),
+            (&["a:1", "b:1"], &["b:1"]),
+            (&["a:1", "b:1", "b:1"], &["b:1"]),
+        ] {
+            let sets = addresses.iter().map(|address| vec![build_entry(address)]);
+            assert_eq!(merge_addresses(sets), Vec::from_iter(expected.iter().map(build_entry)));
+        }
     }
 }
