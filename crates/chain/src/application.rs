@@ -46,6 +46,16 @@ pub trait Application: Any + Send + Sync {
         body: &TransactionBody,
     ) -> Result<(), Refusal>;
 
+    /// Lets a node admit only those transactions of a sender whose fees it can pay together. `None`
+    /// sets no limit. The result has no effect on execution.
+    fn get_spending(
+        &self,
+        _context: &ExecutionContext,
+        _body: &TransactionBody,
+    ) -> Option<Spending> {
+        None
+    }
+
     /// Runs once for each block, after a freeze and before the transactions.
     fn begin_block(&mut self, _context: &ExecutionContext) {}
 
@@ -119,6 +129,15 @@ pub trait Application: Any + Send + Sync {
     fn restore_snapshot(chunks: ApplicationChunks, earlier: Option<&Self>) -> Option<Self>
     where
         Self: Sized;
+}
+
+/// What a transaction that pays a fee may take from its sender's balance.
+#[derive(Clone, Copy, Debug)]
+pub struct Spending {
+    /// It includes the fee.
+    pub max_debit: Amount,
+    /// If earlier transactions debit more than this, the sender cannot pay the fee.
+    pub balance_after_fee: Amount,
 }
 
 /// Why a transaction gets no log entry in the present state.

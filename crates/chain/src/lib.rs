@@ -21,7 +21,7 @@ mod snapshot;
 mod vector;
 
 pub use application::{
-    Application, ApplicationChunks, ApplicationLayout, ExecutionContext, Refusal,
+    Application, ApplicationChunks, ApplicationLayout, ExecutionContext, Refusal, Spending,
 };
 pub use builder::{SnapshotBuilder, SnapshotError};
 pub use chain::{Chain, ExecutedBlock};

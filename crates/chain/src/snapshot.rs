@@ -12,7 +12,9 @@ use handoff_types::{
 
 use crate::application::Restorer;
 use crate::replay::Buckets;
-use crate::{Application, ApplicationLayout, ExecutionContext, Hashed, MerkleVector, Refusal};
+use crate::{
+    Application, ApplicationLayout, ExecutionContext, Hashed, MerkleVector, Refusal, Spending,
+};
 
 const SUMMARIES_PER_PAGE: usize = 2;
 pub(crate) type EndedEpochs = MerkleVector<EpochSummary, SUMMARIES_PER_PAGE>;
@@ -102,6 +104,11 @@ impl Snapshot {
     /// Decides cheaply whether `transaction` would get a log entry in this state.
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), Refusal> {
         self.application.check_transaction(&self.get_context(), &transaction.body)
+    }
+
+    /// See [`Application::get_spending`].
+    pub fn get_spending(&self, transaction: &Transaction) -> Option<Spending> {
+        self.application.get_spending(&self.get_context(), &transaction.body)
     }
 
     /// Returns `None` if `epoch` has not started.

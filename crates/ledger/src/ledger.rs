@@ -5,7 +5,7 @@
 
 use handoff_chain::{
     Application, ApplicationChunks, ApplicationLayout, Chunk, ChunkId, ExecutionContext, Hashed,
-    Refusal,
+    Refusal, Spending,
 };
 use handoff_types::{
     AccountId, Action, Amount, DecodeError, Epoch, EpochState, Genesis, GenesisError, Hash,
@@ -71,6 +71,20 @@ impl Application for Ledger {
         body: &TransactionBody,
     ) -> Result<(), Refusal> {
         self.check_payment(context, body)
+    }
+
+    /// Covers only transfers. Other actions may be free, and their number in a block is limited.
+    fn get_spending(&self, context: &ExecutionContext, body: &TransactionBody) -> Option<Spending> {
+        let (Action::Transfer { amount, .. }, fee @ 1..) =
+            (&body.action, context.parameters.transaction_fee.0)
+        else {
+            return None;
+        };
+        let balance = self.accounts.get_balance(&body.sender);
+        Some(Spending {
+            max_debit: Amount(amount.0.saturating_add(fee)),
+            balance_after_fee: Amount(balance.0.saturating_sub(fee)),
+        })
     }
 
     fn begin_block(&mut self, context: &ExecutionContext) {

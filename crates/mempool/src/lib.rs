@@ -20,7 +20,7 @@ mod window;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use handoff_chain::Refusal;
+use handoff_chain::{Refusal, Spending};
 use handoff_types::{
     ChainId, Epoch, Outcome, Position, PublicKey, Transaction, TransactionId, VerifiedTransaction,
 };
@@ -85,6 +85,11 @@ pub trait CommittedState {
 
     /// Asks the application whether the transaction would get a log entry in this state.
     fn check_transaction(&self, transaction: &Transaction) -> Result<(), Refusal>;
+
+    /// See [`handoff_chain::Application::get_spending`].
+    fn get_spending(&self, _transaction: &Transaction) -> Option<Spending> {
+        None
+    }
 }
 
 /// This node's present situation.
@@ -95,6 +100,8 @@ pub struct Conditions<'a> {
     pub is_current: bool,
     /// The latest expiry that a block may accept soon.
     pub max_expiry_ms: u64,
+    /// The part of `max_expiry_ms` that allows for a clock that is ahead of this node's.
+    pub max_clock_drift_ms: u64,
     pub validator_count: usize,
     /// An acknowledgement adds to the credit for this long.
     pub commit_timeout: Duration,
@@ -185,7 +192,7 @@ impl Mempool {
         follows_barrier: bool,
         conditions: Conditions,
     ) {
-        let Conditions { state, is_current, max_expiry_ms, now, .. } = conditions;
+        let Conditions { state, is_current, max_expiry_ms, .. } = conditions;
         let (id, item) = (transaction.get_id(), Item::Transaction(transaction));
         let result = match (item.check_validity(state), item) {
             (Err(duplicate @ Resolution::Duplicate { .. }), _) => Err(duplicate),
@@ -199,8 +206,7 @@ impl Mempool {
                 Err(Resolution::SenderOverloaded)
             }
             (Err(resolution), _) => Err(resolution),
-            (Ok(()), item) => (self.stream.check_room(&item, self.max_pending_count, conditions))
-                .map(|()| self.stream.add_item(item, true, now)),
+            (Ok(()), item) => self.stream.submit_item(item, self.max_pending_count, conditions),
         };
         self.admissions.push(Admission { sequence, id, result });
     }

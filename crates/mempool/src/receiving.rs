@@ -46,10 +46,15 @@ impl Mempool {
                 std::mem::replace(count, count.saturating_sub(1)) > 0
             });
             segment.barriers.truncate(self.tuning.appeal_length);
-            // Execution skips a transaction that expires later, so this node would resend it forever.
-            segment.transactions.retain(|it| it.body.expires_at_ms <= conditions.max_expiry_ms);
             // These are the peer's adopted transfers, for which their origin appeals.
             segment.urgent.clear();
+        }
+        // Execution skips a transaction that expires too late, so it would occupy a block without a
+        // fee. Only validators get the margin for clocks, since an omission makes them complain.
+        let excluded_ms = if route.is_staked { 0 } else { conditions.max_clock_drift_ms };
+        let max_expiry_ms = conditions.max_expiry_ms.saturating_sub(excluded_ms);
+        for transactions in [&mut segment.urgent, &mut segment.transactions] {
+            transactions.retain(|transaction| transaction.body.expires_at_ms <= max_expiry_ms);
         }
         self.intake.add_segment(route, segment, self.get_capacity(conditions));
     }

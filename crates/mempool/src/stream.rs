@@ -39,6 +39,8 @@ struct Entry {
     /// Whether a client of this node submitted it.
     is_submitted: bool,
     orphan_count: u8,
+    /// Its part of its sender's entry in [`Stream::reserved_amounts`].
+    reserved_amount: u128,
 }
 
 impl Entry {
@@ -112,6 +114,8 @@ pub(crate) struct Stream {
     /// The number of submitted transactions, for each sender and in all.
     sender_counts: HashMap<SenderKey, usize>,
     pub submitted_count: usize,
+    /// The most that the submitted transactions may debit from each sender. No value is 0.
+    reserved_amounts: HashMap<AccountId, u128>,
     /// The answers that clients are owed.
     pub resolutions: Vec<(TransactionId, Resolution)>,
 }
@@ -125,6 +129,7 @@ impl Stream {
             proposed_ids: Vec::new(),
             sender_counts: HashMap::default(),
             submitted_count: 0,
+            reserved_amounts: HashMap::default(),
             resolutions: Vec::new(),
         }
     }
@@ -147,8 +152,37 @@ impl Stream {
             <= self.submitted_count
     }
 
+    /// Adds a client's transaction, if there is room and its sender can pay the fee after its pending
+    /// transactions. Otherwise the transaction would occupy a block, and execution would skip it.
+    pub fn submit_item(
+        &mut self,
+        item: Item,
+        max_count: usize,
+        conditions: Conditions,
+    ) -> Result<(), Resolution> {
+        self.check_room(&item, max_count, conditions)?;
+        let (id, mut reserved_amount) = (item.get_id(), 0);
+        if let Some(transaction) = item.get_transaction()
+            && let Some(spending) = conditions.state.get_spending(transaction)
+            && !self.contains(&id)
+        {
+            let sender = transaction.body.sender;
+            let previous_total = self.reserved_amounts.get(&sender).copied().unwrap_or(0);
+            if previous_total > spending.balance_after_fee.0 {
+                return Err(Resolution::SenderOverloaded);
+            }
+            reserved_amount = spending.max_debit.0.min(u128::MAX - previous_total);
+            if reserved_amount > 0 {
+                self.reserved_amounts.insert(sender, previous_total + reserved_amount);
+            }
+        }
+        self.add_item(item, true, conditions.now);
+        self.entries.get_mut(&id).expect("the item was added").reserved_amount += reserved_amount;
+        Ok(())
+    }
+
     /// Checks that a client's transaction fits a queue of `max_count` transactions.
-    pub fn check_room(
+    fn check_room(
         &mut self,
         item: &Item,
         max_count: usize,
@@ -189,6 +223,7 @@ impl Stream {
                 stage: Stage::Unsent,
                 is_submitted: false,
                 orphan_count: 0,
+                reserved_amount: 0,
             })
         });
         if let Some(key) =
@@ -208,6 +243,11 @@ impl Stream {
         }
         if let Some(key) = get_sender_key(&entry.item).filter(|_| entry.is_submitted) {
             self.submitted_count -= 1;
+            if let Some(total) = self.reserved_amounts.remove(&key.0)
+                && total > entry.reserved_amount
+            {
+                self.reserved_amounts.insert(key.0, total - entry.reserved_amount);
+            }
             if let Some(count @ 2..) = self.sender_counts.remove(&key) {
                 self.sender_counts.insert(key, count - 1);
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_chain::Refusal;
+use handoff_chain::{Refusal, Spending};
 use handoff_crypto::{SigningKey, hash_parts};
 use handoff_mempool::{
     Admission, Batch, Class, CommittedState, Conditions, FlowTuning, InclusionBound, Item,
@@ -32,6 +32,7 @@ const FUNDED: Conditions = Conditions {
     state: &State { is_funded: true },
     is_current: true,
     max_expiry_ms: 100_000,
+    max_clock_drift_ms: 2000,
     validator_count: VALIDATOR_COUNT,
     commit_timeout: Duration::from_millis(500),
     now: Duration::ZERO,
@@ -507,4 +508,68 @@ fn a_congested_node_admits_only_a_short_queue_beyond_its_credit() {
     assert_eq!(take_segment(&mut mempool, now).count_items(), 2 * BASE_CREDIT_COUNT);
     let refusal_count = count_refusals(&mut mempool, sign_transfers(1, 10_000..13_000), now);
     assert_eq!(refusal_count, 3000 - TUNING.max_congested_queue_length);
+}
+
+#[test]
+fn a_peer_cannot_queue_transfers_that_expire_too_late() {
+    let transfers = sign_transfers(1, 0..2).into_iter().map(VerifiedTransaction::into_transaction);
+    let mut transactions: Vec<_> = transfers.collect();
+    let segment = Segment { urgent: transactions.split_off(1), ..transactions.into() };
+    for purpose in [Purpose::Propose, Purpose::Relay] {
+        for (is_staked, max_expiry_ms, expected_count) in
+            [(true, 60_000, 2), (true, 59_999, 0), (false, 62_000, 2), (false, 61_999, 0)]
+        {
+            let (mut mempool, route) =
+                (create_mempool(0), Route { purpose, ..build_route(1, is_staked) });
+            mempool.receive_segment(route, segment.clone(), Conditions { max_expiry_ms, ..FUNDED });
+            assert_eq!(verify_intake(&mut mempool), expected_count, "{purpose:?}");
+        }
+    }
+}
+
+/// A state in which each sender can pay for one transfer.
+struct SingleFeeState;
+
+const SINGLE_FEE: Conditions = Conditions { state: &SingleFeeState, ..FUNDED };
+
+impl CommittedState for SingleFeeState {
+    fn get_chain_time_ms(&self) -> u64 {
+        0
+    }
+
+    fn find_position(&self, _: &TransactionId) -> Option<Position> {
+        None
+    }
+
+    fn check_transaction(&self, _: &Transaction) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn get_spending(&self, _: &Transaction) -> Option<Spending> {
+        Some(Spending { max_debit: Amount(2), balance_after_fee: Amount(1) })
+    }
+}
+
+#[test]
+fn a_transfer_reserves_its_funds_once_and_until_it_is_resolved() {
+    let mut mempool = create_mempool(100);
+    for _ in 0..2 {
+        for _ in 0..2 {
+            mempool.submit_transactions(sign_transfers(1, 0..2), SINGLE_FEE);
+            assert_eq!(take_admissions(&mut mempool), [Ok(()), Err(Resolution::SenderOverloaded)]);
+        }
+        mempool.record_snapshot(Default::default(), UNFUNDED);
+        assert_eq!(mempool.count_pending(), 0);
+    }
+}
+
+/// This is an open bug: `journal/unfunded-transfers-in-blocks.md` describes it.
+#[test]
+#[should_panic(expected = "the block has transfers whose fees the sender cannot pay")]
+fn a_leader_proposes_only_those_transfers_of_a_peer_that_the_sender_can_pay_for() {
+    let (mut mempool, transfers) = (create_mempool(0), sign_transfers(1, 0..100));
+    let items = transfers.into_iter().map(|it| (Class::Transfer, Item::Transaction(it)));
+    mempool.enqueue_items(build_route(1, false), items, SINGLE_FEE);
+    let count = propose_nonces(&mut mempool).len();
+    assert_eq!(count, 1, "the block has transfers whose fees the sender cannot pay");
 }

@@ -104,3 +104,20 @@ async fn preview_shows_the_fee_of_an_action_that_the_owner_may_no_longer_send() 
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_admits_only_the_transfers_whose_fees_the_sender_can_pay_together() -> Result<()> {
+    let cluster = start_cluster().await?;
+    let (node, funded_key) = (cluster.get_node(0), KEYS.derive_load_key(0));
+    for (seed, amount, refusal_count) in [(7, 1, 11), (8, 4 * FEE.0, 18)] {
+        let key = SigningKey::from_seed(&[seed; 32]);
+        let funding = sign_action(&funded_key, 0, &build_transfer(&key, Amount(10 * FEE.0)));
+        retry_request(async || node.submit_transaction(&funding).await).await?;
+        let action = build_transfer(&funded_key, Amount(amount));
+        let transfers: Vec<_> = (0..20).map(|nonce| sign_action(&key, nonce, &action)).collect();
+        let body = serde_json::to_vec(&serde_json::json!({ "transactions": transfers }))?;
+        let text = cluster.send_request("POST /v1/transactions/batch", &body).await?.body;
+        assert_eq!(text.matches("\"overloaded\"").count(), refusal_count, "{text}");
+    }
+    Ok(())
+}

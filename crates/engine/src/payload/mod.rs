@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use handoff_chain::{ChainReader, Refusal};
+use handoff_chain::{ChainReader, Refusal, Spending};
 use handoff_consensus::MAX_CLOCK_DRIFT_MS;
 use handoff_dissemination::compress_payload;
 use handoff_mempool::{CommittedState, Conditions, FlowTuning, Mempool};
@@ -65,6 +65,10 @@ impl CommittedState for ChainState<'_> {
     fn check_transaction(&self, transaction: &Transaction) -> Result<(), Refusal> {
         self.0.check_transaction(transaction)
     }
+
+    fn get_spending(&self, transaction: &Transaction) -> Option<Spending> {
+        self.0.get_spending(transaction)
+    }
 }
 
 impl PayloadActor {
@@ -102,6 +106,7 @@ impl PayloadActor {
             state: &ChainState(&self.chain),
             is_current: self.view.is_current,
             max_expiry_ms: latest_time_ms + self.chain.get_parameters().max_expiry_ms,
+            max_clock_drift_ms: MAX_CLOCK_DRIFT_MS,
             validator_count: self.chain.get_view().get_validators().get_members().len(),
             commit_timeout: self.view.commit_timeout,
             now: now.monotonic,

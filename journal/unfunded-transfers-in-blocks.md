@@ -1,0 +1,17 @@
+# One fee put thousands of transfers into blocks
+
+A model tester funded an account for one transfer and submitted 1,000 to each of four nodes. Blocks held about 2,000 for each fee.
+Each was checked alone against the committed balance, and execution skipped all but the first.
+
+A node now reserves the amount and the fee of each pending transfer, and answers `overloaded` once the rest of the balance cannot pay
+another fee. The tester's run passes. `a_node_admits_only_the_transfers_whose_fees_the_sender_can_pay_together` shows it. A sender that
+relies on a credit that has not committed must retry. Chains without a fee are unaffected.
+
+## What is still open
+
+A peer's stream bypasses admission, and a sender can empty its account through one node while another holds its transfers.
+`a_leader_proposes_only_those_transfers_of_a_peer_that_the_sender_can_pay_for` is expected to fail.
+
+The same reservation at the proposer was considered and not built. An omitted transfer is still valid in the committed state, so its
+origin would complain, and a sender that refills its account in each block could replace honest leaders. The inclusion bound must
+change together with that rule.
