@@ -20,7 +20,11 @@ async fn forward_connection(acceptor: TlsAcceptor, stream: TcpStream, node: Stri
     let (mut stream, mut head) = (BufReader::new(acceptor.accept(stream).await?), String::new());
     while stream.read_line(&mut head).await? > "\r\n".len() {}
     if !head.contains(EXPECTED_HEADER) {
-        stream.write_all(b"HTTP/1.1 401 Unauthorized\r\ncontent-length: 0\r\n\r\n").await?;
+        stream
+            .write_all(
+                b"HTTP/1.1 401 Unauthorized\r\nconnection: close\r\ncontent-length: 0\r\n\r\n",
+            )
+            .await?;
         return Ok(stream.shutdown().await?);
     }
     let mut upstream = TcpStream::connect(node).await?;
