@@ -18,6 +18,14 @@ const SIGNATURE_COST_BYTES: u64 = 8 << 10;
 /// Past this, packets on further paths are dropped until a budget is repaid.
 const MAX_BUDGET_COUNT: usize = 1 << 16;
 
+/// Returns the interval at which each of `member_count` members may send probes with
+/// `signature_count` signatures in all. Even if all cross one link, they and their acknowledgements
+/// then take at most a quarter of its budget in each direction, given keyrings of equal size.
+pub(crate) fn compute_probe_interval(member_count: usize, signature_count: usize) -> Duration {
+    let cost_bytes = (member_count * signature_count) as u64 * SIGNATURE_COST_BYTES;
+    Duration::from_millis(cost_bytes * 1000 / (BYTES_PER_SECOND / 4))
+}
+
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum BudgetOwner {
     /// The origin and the relays before this node.
@@ -26,10 +34,11 @@ pub(crate) enum BudgetOwner {
 }
 
 /// Token buckets, each stored as the time at which it is full again. Each channel has its own, so a
-/// snapshot transfer does not displace votes.
+/// snapshot transfer does not displace votes. Probes and acknowledgements have the key `None`, so an
+/// excess of messages does not make routes time out.
 #[derive(Default)]
 pub(crate) struct Budgets {
-    repaid_at: BTreeMap<(BudgetOwner, Channel), Duration>,
+    repaid_at: BTreeMap<(BudgetOwner, Option<Channel>), Duration>,
     next_pruning_at: Duration,
 }
 
@@ -37,7 +46,7 @@ impl Budgets {
     /// Returns whether the packet is admitted.
     pub fn charge_packet(
         &mut self,
-        key: (BudgetOwner, Channel),
+        key: (BudgetOwner, Option<Channel>),
         packet_bytes: usize,
         signature_count: usize,
         now: Duration,

@@ -7,8 +7,10 @@ use handoff_types::{PublicKey, Randomness};
 
 use crate::packet::{Acknowledgement, Probe};
 
+/// The shortest interval between probes, which also applies while one is unacknowledged.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// A route fails once no probe was acknowledged for this long, plus [`TIMEOUT_PER_RELAY`].
+/// A route fails once no probe was acknowledged for this long, plus [`TIMEOUT_PER_RELAY`] and the
+/// time by which the next probe was delayed.
 const BASE_TIMEOUT: Duration = Duration::from_millis(1500);
 const TIMEOUT_PER_RELAY: Duration = Duration::from_millis(500);
 /// After a failure, the router keeps looking for other relays for this long.
@@ -32,15 +34,28 @@ impl Route {
         route
     }
 
+    fn has_shared_budget(&self) -> bool {
+        self.relays.len() > 1
+    }
+
     fn extend_expiry(&mut self, now: Duration) {
         self.expires_at = now + BASE_TIMEOUT + TIMEOUT_PER_RELAY * self.relays.len() as u32;
     }
 
     /// Returns the probe, its round trip, and whether an earlier probe went unacknowledged.
-    fn take_probe(&mut self, nonce: u128, now: Duration) -> Option<(Probe, Duration, bool)> {
+    fn take_probe(
+        &mut self,
+        nonce: u128,
+        shared_interval: Duration,
+        now: Duration,
+    ) -> Option<(Probe, Duration, bool)> {
         let index = self.probes.iter().position(|(probe, _)| probe.nonce == nonce)?;
         let (probe, sent_at) = self.probes.drain(..=index).next_back()?;
         self.extend_expiry(now);
+        if self.has_shared_budget() && shared_interval > PROBE_INTERVAL {
+            self.next_probe_at = sent_at + shared_interval;
+            self.expires_at += shared_interval - PROBE_INTERVAL;
+        }
         Some((probe, now.saturating_sub(sent_at), index > 0))
     }
 }
@@ -81,6 +96,12 @@ impl Destination {
 
     pub fn get_round_trip(&self) -> Option<Duration> {
         self.active.as_ref().map(|active| active.round_trip)
+    }
+
+    /// Counts the routes whose packets are charged to the budgets of links.
+    pub fn count_shared_routes(&self) -> usize {
+        let routes = self.active.iter().map(|active| &active.route).chain(&self.candidate);
+        routes.filter(|route| route.has_shared_budget()).count()
     }
 
     /// Whether the router should learn more links for the sake of this destination.
@@ -155,14 +176,16 @@ impl Destination {
         probes
     }
 
-    /// Returns the probe that `reply` acknowledges, if it is outstanding.
+    /// Returns the probe that `reply` acknowledges, if it is outstanding. A route with several relays
+    /// gets its next probe after `shared_interval`.
     pub fn handle_acknowledgement(
         &mut self,
         reply: &Acknowledgement,
+        shared_interval: Duration,
         now: Duration,
     ) -> Option<Probe> {
         let candidate_probe =
-            self.candidate.as_mut().and_then(|it| it.take_probe(reply.nonce, now));
+            self.candidate.as_mut().and_then(|it| it.take_probe(reply.nonce, shared_interval, now));
         if let Some((probe, round_trip, _)) = candidate_probe {
             self.adopt_session(reply);
             self.active = self.candidate.take().map(|route| ActiveRoute {
@@ -175,7 +198,8 @@ impl Destination {
             return Some(probe);
         }
         let active = self.active.as_mut()?;
-        let (probe, round_trip, has_lost_probe) = active.route.take_probe(reply.nonce, now)?;
+        let (probe, round_trip, has_lost_probe) =
+            active.route.take_probe(reply.nonce, shared_interval, now)?;
         active.round_trip = active.round_trip.min(round_trip);
         active.first_unchecked_sequence = active.first_unchecked_sequence.max(probe.sequences.end);
         if (has_lost_probe || reply.has_missing_messages) && !active.is_lossy {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use handoff_signer::Keyring;
 use handoff_types::{Channel, Hash, Peer, PublicKey, Randomness};
 
-use crate::budget::{BudgetOwner, Budgets};
+use crate::budget::{BudgetOwner, Budgets, compute_probe_interval};
 use crate::discovery::{Discovery, sample_members, select_path};
 use crate::packet::{
     Acknowledgement, Body, MAX_TARGETS, Packet, PacketError, Probe, UnverifiedPacket,
@@ -235,8 +235,14 @@ impl Router {
             return Ok(());
         }
         let channel = packet.get_channel();
+        let message_channel = matches!(packet.body, Body::Message { .. }).then_some(channel);
         let mut charge_packet = |owner| {
-            self.budgets.charge_packet((owner, channel), bytes.len(), packet.origin.len(), now)
+            self.budgets.charge_packet(
+                (owner, message_channel),
+                bytes.len(),
+                packet.origin.len(),
+                now,
+            )
         };
         if (packet.relays.len() > 1 && !charge_packet(BudgetOwner::Link(link)))
             || !charge_packet(BudgetOwner::Path(path[..index].to_vec()))
@@ -291,8 +297,13 @@ impl Router {
 
     fn handle_acknowledgement(&mut self, peer: &PublicKey, reply: &Acknowledgement, now: Duration) {
         let was_reachable = self.get_round_trip(peer).is_some();
-        let probe = (self.discovery.take_query(peer, reply.nonce))
-            .or_else(|| self.destinations.get_mut(peer)?.handle_acknowledgement(reply, now));
+        let route_count: usize =
+            self.destinations.values().map(Destination::count_shared_routes).sum();
+        let interval =
+            compute_probe_interval(self.members.len(), route_count * self.keyring.0.len());
+        let probe = (self.discovery.take_query(peer, reply.nonce)).or_else(|| {
+            self.destinations.get_mut(peer)?.handle_acknowledgement(reply, interval, now)
+        });
         for target in probe.iter().flat_map(|probe| &probe.targets) {
             self.set_claim(peer, target, reply.linked_targets.contains(target));
         }

@@ -266,3 +266,41 @@ fn message_proves_every_identity_of_its_origin() {
     let expected = Output::Message { peer, channel: Channel::Keys, bytes: MESSAGE.into() };
     assert_eq!(graph.events, [(2, expected)]);
 }
+
+/// Two halves of ten nodes with one link between them. Eight keys multiply the cost of each packet.
+fn start_halves() -> Graph {
+    let mut graph = Graph::new(0, 20, |low, high| low / 10 == high / 10 || (low, high) == (0, 10));
+    for (index, router) in graph.routers.iter_mut().enumerate() {
+        let seeds: Vec<_> = (0..8).map(|key_index| [index as u8 + 20 * key_index; 32]).collect();
+        router.set_keyring(Keyring::from_seeds(&seeds));
+    }
+    graph.run_for(Duration::from_secs(10));
+    graph
+}
+
+#[test]
+fn probes_of_many_routes_leave_room_for_messages_on_their_only_link() {
+    let mut graph = start_halves();
+    graph.send_messages(5, 15, 40);
+    let messages = graph.events.iter().filter(|(_, it)| matches!(it, Output::Message { .. }));
+    assert_eq!(messages.count(), 40);
+    assert!(!graph.events.iter().any(|(_, event)| matches!(event, Output::Unreachable(_))));
+    assert_eq!(graph.routers.iter().flat_map(Router::iter_routes).count(), 2 * (10 * 10 - 1));
+}
+
+/// This is an open bug: `journal/relay-probe-budget.md` describes it.
+#[test]
+#[should_panic(expected = "the link's budget dropped honest messages")]
+fn one_link_carries_a_vote_of_each_validator_for_each_block() {
+    let mut graph = start_halves();
+    graph.events.clear();
+    for _ in 0..150 {
+        for router in &mut graph.routers[1..10] {
+            router.send_message(&graph.identities[15], Channel::Consensus, MESSAGE);
+        }
+        graph.run_step();
+    }
+    graph.run_for(STEP * (MAX_RELAYS as u32 + 2));
+    assert!(graph.events.iter().all(|(_, event)| matches!(event, Output::Message { .. })));
+    assert_eq!(graph.events.len(), 9 * 150, "the link's budget dropped honest messages");
+}
