@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_types::{PublicKey, encode};
+use handoff_types::{PublicKey, ValidatorSet, encode};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 use tokio_rustls::TlsStream;
 
+use crate::Network;
 use crate::dialer::{Target, dial_addresses};
 use crate::handshake::{read_message, write_message};
 use crate::mesh::Mesh;
@@ -28,7 +29,6 @@ const MAX_MISSED_PROBES: u32 = 3;
 /// The fields are compared in order, and the process with the higher value keeps running.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Priority {
-    /// Whether the process has never lost a key.
     pub is_enabled: bool,
     /// Whether the process has finished a recovery, and so may have signed.
     pub has_recovered: bool,
@@ -60,6 +60,19 @@ impl DuplicateState {
             instance_id,
         };
         Self { priority, last_duplicate: None, lost_identities: BTreeSet::new() }
+    }
+}
+
+impl Network {
+    /// Like [`Network::find_duplicate_process`], but it also returns one that has taken a key of
+    /// `validators` from this node, which runs on with another key.
+    pub fn find_duplicate_validator(&self, validators: &ValidatorSet) -> Option<DuplicateProcess> {
+        self.find_duplicate_process().or_else(|| {
+            let state = self.mesh.duplicates.lock();
+            let is_lost = |identity: &PublicKey| state.lost_identities.contains(identity);
+            let identity_key = validators.iter_identities().find(is_lost)?;
+            Some(DuplicateProcess { identity_key, has_priority: true, ..state.last_duplicate?.0 })
+        })
     }
 }
 
@@ -100,13 +113,12 @@ impl Mesh {
         identity_keys: &[PublicKey],
     ) -> io::Result<()> {
         let ip_address = stream.get_ref().0.peer_addr()?.ip();
-        let own_priority = self.duplicates.lock().priority;
+        let is_enabled = self.is_enabled();
+        let own_priority = Priority { is_enabled, ..self.duplicates.lock().priority };
         write_message(stream, encode(&own_priority)).await?;
         let other_priority: Priority = read_message(stream).await?;
         if own_priority <= other_priority {
-            let mut state = self.duplicates.lock();
-            state.priority.is_enabled = false;
-            state.lost_identities.extend(identity_keys);
+            self.duplicates.lock().lost_identities.extend(identity_keys);
             self.key_loss.notify_one();
         }
         let has_priority = !self.is_enabled() || own_priority <= other_priority;

@@ -469,6 +469,13 @@ fn a_duplicate_process_loses_only_the_key_that_it_shares() {
     replacement.network.set_keyring(replacement.network.exclude_lost_keys(&keyring));
     wait_until(|| peer.network.is_connected(&derive_identity(3)));
     peer.assert_delivery(&original);
+
+    // The earlier loss gives no priority to a copy with the new key.
+    replacement.network.set_activity(Activity::Committing);
+    let copy = start_node(3, |_| {});
+    copy.network.set_peers(vec![(copy.identity, replacement.get_entry().1)]);
+    wait_until(|| copy.network.find_duplicate_process().is_some());
+    assert!(copy.network.find_duplicate_process().unwrap().has_priority);
 }
 
 #[test]

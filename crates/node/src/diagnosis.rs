@@ -187,7 +187,7 @@ fn list_warnings(diagnosis: &Diagnosis) -> Vec<(WarningKind, String)> {
 fn list_signing_warnings(node: &Node, own_activity: Activity) -> Vec<(WarningKind, String)> {
     let mut warnings = Vec::new();
     if let Some(DuplicateProcess { identity_key, ip_address, has_priority }) =
-        node.network.find_duplicate_process()
+        node.network.find_duplicate_validator(node.get_replica_status().view.get_validators())
     {
         let disabled = if has_priority { "this one" } else { "that one" };
         let message = format!(

@@ -141,7 +141,8 @@ impl Node {
         let Findings { key_file_error, validator, stalled_component, has_failed, .. } =
             self.latest.findings.borrow().clone();
         let has_invalid_shares = self.latest.dkg_status.borrow().has_valid_shares == Some(false);
-        let duplicate = self.network.find_duplicate_process().filter(|other| other.has_priority);
+        let duplicate = self.network.find_duplicate_validator(replica.view.get_validators());
+        let duplicate = duplicate.filter(|other| other.has_priority);
         (duplicate.map(HealthFault::DuplicateProcess))
             .or(has_failed.then_some(HealthFault::Failed))
             .or(key_file_error.map(HealthFault::KeyFile))

@@ -35,21 +35,52 @@ async fn every_node_names_a_validator_whose_signer_is_down() -> Result<()> {
         .map(drop)
 }
 
-async fn assert_second_process_is_disabled(cluster: Cluster) -> Result<()> {
-    const CAUSE: &str = "runs the same identity key";
-    cluster.local.start_nodes(TIMEOUT).await?;
-    let (directory, mut ports) = (tempfile::tempdir()?, PortAllocator::default());
+const CAUSE: &str = "runs the same identity key";
+
+/// Starts a node with the keys of `config`, and with its own ports and data in `directory`.
+fn start_second_process(
+    config: Config,
+    directory: &std::path::Path,
+    ports: &mut PortAllocator,
+) -> Result<(tokio::process::Child, NodeClient)> {
     let config = Config {
         listen_address: ports.allocate_address()?,
         api_address: ports.allocate_address()?,
         data_directory: "data".into(),
         vote_counter_file: Some("counter".into()),
-        ..Config::read(&cluster.nodes[0].directory.join(CONFIG_FILE))?
+        ..config
     };
-    config.write(&directory.path().join(CONFIG_FILE), WriteMode::CreateNew)?;
-    let mut process = build_command(directory.path(), "node").kill_on_drop(true).spawn()?;
-    let (first, second) =
-        (cluster.get_node(0), NodeClient::new(&format!("http://{}", config.api_address))?);
+    config.write(&directory.join(CONFIG_FILE), WriteMode::CreateNew)?;
+    let process = build_command(directory, "node").kill_on_drop(true).spawn()?;
+    Ok((process, NodeClient::new(&format!("http://{}", config.api_address))?))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_process_with_an_additional_key_follows_the_chain_but_is_not_ready() -> Result<()>
+{
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    cluster.local.start_nodes(TIMEOUT).await?;
+    let (directory, mut ports) = (tempfile::tempdir()?, PortAllocator::default());
+    let mut config = Config::read(&cluster.nodes[0].directory.join(CONFIG_FILE))?;
+    let mut key_file = KeyFile::read(&config.key_file)?;
+    key_file.seeds.push(handoff_node::files::Seed::generate());
+    config.key_file = directory.path().join("node.key");
+    key_file.write(&config.key_file, WriteMode::CreateNew)?;
+    let (_process, second) = start_second_process(config, directory.path(), &mut ports)?;
+    cluster.commit_transfers(0..10).await?;
+    wait_for_status(&second, |status| status.log_size == 10 && has_warning(status, CAUSE)).await?;
+    let status = second.get_status().await?;
+    assert!(status.not_ready_reason.is_some_and(|reason| reason.contains(CAUSE)));
+    assert_eq!(status.validator, None);
+    Ok(())
+}
+
+async fn assert_second_process_is_disabled(cluster: Cluster) -> Result<()> {
+    cluster.local.start_nodes(TIMEOUT).await?;
+    let (directory, mut ports) = (tempfile::tempdir()?, PortAllocator::default());
+    let config = Config::read(&cluster.nodes[0].directory.join(CONFIG_FILE))?;
+    let (mut process, second) = start_second_process(config, directory.path(), &mut ports)?;
+    let first = cluster.get_node(0);
     wait_for_status(first, |status| status.is_ready && has_warning(status, CAUSE)).await?;
     wait_for_status(&second, |status| has_warning(status, CAUSE)).await?;
 

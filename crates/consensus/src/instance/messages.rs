@@ -10,6 +10,7 @@ use handoff_types::{Certificate, Round, Signers, TimeoutCertificate, ValidatorIn
 
 use super::Consensus;
 use crate::health::is_within;
+use crate::ordering::MAX_SYNC_DELAY;
 use crate::votes::Contribution;
 use crate::{Certificates, ConsensusError, ConsensusMessage, Effect, PartialAggregate, Vote};
 
@@ -71,7 +72,7 @@ impl Consensus {
                 self.outbox.send_message([sender], pong);
             }
             (ConsensusMessage::Pong { id, sync_delay_ms, can_lead, .. }, Some(sender)) => {
-                let sync_delay = Duration::from_millis(sync_delay_ms.into());
+                let sync_delay = Duration::from_millis(sync_delay_ms.into()).min(MAX_SYNC_DELAY);
                 self.condition.record_pong((id, sender), sync_delay, now);
                 if can_lead {
                     self.health[sender].answered_at = Some(now);

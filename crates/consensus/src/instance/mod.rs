@@ -140,6 +140,8 @@ impl Consensus {
         let slots = slots.filter_map(|(index, slot)| Some((find_index(index)?, slot)));
         self.planner.reset_roles(slots, self.leadership.standbys.clone(), now);
         self.monitor.last_timely_commit_at = Some(now);
+        self.monitor.inherit_backoff(&previous.monitor);
+        self.own_votes = previous.own_votes.carry_over();
         // A leader gains no time by rotating its keys, or by passing the switch to a standby.
         let is_staying = |index| validators.find_account(&previous_validators[index].account);
         if previous.leadership.leader.and_then(is_staying).is_some() {

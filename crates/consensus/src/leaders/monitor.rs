@@ -43,7 +43,12 @@ pub(crate) struct LeaderMonitor {
     pub is_overdue: bool,
     /// The factor by which consecutive timeouts have extended the timeouts.
     pub backoff_factor: u32,
-    /// The same for the inclusion bound. Commits do not lower it, since an overloaded leader commits
+    /// The part of the backoff that the recent commits have needed, which later terms and epochs keep.
+    /// Only timeouts can raise it, so a slow leader cannot.
+    retained_factor: u32,
+    /// A decaying maximum of how long the commits have taken.
+    commit_delay: Duration,
+    /// The backoff of the inclusion bound. Commits do not lower it, since an overloaded leader commits
     /// empty blocks quickly, and its successor would start with a larger backlog.
     pub inclusion_factor: u32,
     /// When a block last committed without a timeout after its proposal. It is `None` after a start,
@@ -75,6 +80,8 @@ impl LeaderMonitor {
             term_started_at: now,
             is_overdue: false,
             backoff_factor: 1,
+            retained_factor: 1,
+            commit_delay: Duration::ZERO,
             inclusion_factor: 1,
             last_timely_commit_at: None,
             last_commit_at: now,
@@ -88,6 +95,13 @@ impl LeaderMonitor {
             first_proposal: None,
             chain_time_ms,
         }
+    }
+
+    /// `previous` is the monitor of the previous epoch.
+    pub fn inherit_backoff(&mut self, previous: &Self) {
+        (self.retained_factor, self.commit_delay) =
+            (previous.retained_factor, previous.commit_delay);
+        self.backoff_factor = self.retained_factor;
     }
 
     /// Timeouts double at the third consecutive one, and then at every second, since a faulty leader
@@ -104,10 +118,12 @@ impl LeaderMonitor {
         let max_factor = last_timely_commit_at
             .map_or(u32::MAX, |at| compute_factor(condition, now.saturating_sub(at) / 2));
         let doubling_count = (timeout_count.saturating_sub(1) / 2).min(MAX_DOUBLINGS);
-        let backoff_factor = max_factor.min(1 << doubling_count);
+        let backoff_factor = max_factor.min(1 << doubling_count).max(self.retained_factor);
         let inherited = std::mem::take(&mut self.inherited);
         *self = Self {
             backoff_factor,
+            retained_factor: self.retained_factor,
+            commit_delay: self.commit_delay,
             inclusion_factor: 1 << doubling_count.min(MAX_DOUBLINGS / 2),
             last_timely_commit_at,
             inherited,
@@ -206,13 +222,21 @@ impl LeaderMonitor {
             self.last_commit_at = now;
         }
         self.inherited.retain(|(inherited_round, _)| *inherited_round > round);
-        if is_current_term {
-            let factor = compute_factor(condition, 2 * now.saturating_sub(self.term_started_at));
-            self.backoff_factor = self.backoff_factor.min(factor);
-        }
         let oldest = self.undecided.front().copied().filter(|(oldest, _)| *oldest <= round);
         self.undecided.retain(|(undecided_round, _)| *undecided_round > round);
-        oldest.map(|(_, arrived_at)| now.saturating_sub(arrived_at))
+        let delay = oldest.map(|(_, arrived_at)| now.saturating_sub(arrived_at));
+        if let Some(delay) = delay {
+            self.commit_delay = delay.max(self.commit_delay * 7 / 8);
+            // The allowance is left out, since the answer on which it rests may expire.
+            let timeout = condition.get_commit_timeout() - 2 * condition.get_load_allowance();
+            let factor = (2 * self.commit_delay).div_duration_f64(timeout);
+            self.retained_factor = (factor.ceil() as u32).clamp(1, self.backoff_factor);
+        }
+        if is_current_term {
+            let factor = compute_factor(condition, 2 * now.saturating_sub(self.term_started_at));
+            self.backoff_factor = self.backoff_factor.min(factor).max(self.retained_factor);
+        }
+        delay
     }
 
     /// Returns when the next proposal is due. A new leader may learn of its turn up to a round trip

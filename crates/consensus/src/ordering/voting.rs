@@ -16,7 +16,7 @@ pub const MAX_CLOCK_DRIFT_MS: u64 = 2000;
 
 /// A stopped chain has no vote that would replace a sync delay, so this limits how long an outdated
 /// one extends the timeouts. The backoff covers slower disks.
-const MAX_SYNC_DELAY: Duration = Duration::from_secs(5);
+pub(crate) const MAX_SYNC_DELAY: Duration = Duration::from_secs(5);
 const WAIT_SAMPLE_COUNT: usize = 8;
 
 /// A validator that has several blocks to vote for signs the newest, and every third one. So
@@ -46,6 +46,11 @@ pub(crate) struct OwnVotes {
 }
 
 impl OwnVotes {
+    /// Returns the measurements for the next epoch, without this epoch's votes.
+    pub fn carry_over(&self) -> Self {
+        Self { reserved: Vec::new(), ..*self }
+    }
+
     /// Discards the votes up to `term`.
     pub fn abandon_term(&mut self, term: Term) {
         self.reserved.retain(|vote| vote.target.round.get_term() > term);

@@ -348,7 +348,7 @@ fn many_small_validators_with_under_a_third_of_the_stake_do_not_move_the_timeout
         let stakes = [vec![3200 / small_count; small_count as usize], vec![400; 17]].concat();
         let small_count = small_count as ValidatorIndex;
         assert_eq!(measure_max_allowance(&stakes, small_count), Duration::ZERO, "{small_count}");
-        assert_eq!(measure_max_allowance(&stakes, small_count + 10), Duration::from_secs(20));
+        assert_eq!(measure_max_allowance(&stakes, small_count + 10), Duration::from_secs(10));
     }
 }
 

@@ -242,3 +242,24 @@ fn the_timeouts_adapt_to_one_slow_disk_that_the_quorum_needs() -> Outcome {
     }
     Ok(())
 }
+
+#[test]
+fn the_backoff_covers_a_slow_disk_that_no_ping_reveals() -> Outcome {
+    let hung_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: INDEFINITELY };
+    for (stakes, failure, epoch_duration_ms) in [
+        (vec![1; 4], hung_disk, HOUR_MS as u64),
+        (vec![333, 3, 333, 331], Fault::Kill, HOUR_MS as u64),
+        (vec![1; 4], Fault::Kill, 15_000),
+    ] {
+        let mut config = Config::with_default_parameters(1, stakes);
+        config.chain.epoch_duration_ms = epoch_duration_ms;
+        let mut simulation = start_configured_network(config)?;
+        let max_delay = Duration::from_millis(1200);
+        let slow_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay };
+        simulation.inject_fault(&[1], slow_disk, INDEFINITELY)?;
+        simulation.inject_fault(&[3], failure, INDEFINITELY)?;
+        simulation.run_for(40 * SECOND)?;
+        simulation.check_latency(&[0, 2], 60 * SECOND, 6 * max_delay)?;
+    }
+    Ok(())
+}
