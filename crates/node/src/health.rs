@@ -37,8 +37,8 @@ pub enum HealthFault {
     )]
     MissingKey { account: AccountId, identity_key: PublicKey },
     #[error(
-        "another process, at {}, runs the same identity key {}, so this one signs nothing and has \
-         disconnected from its peers: stop it, or stop the other and restart it",
+        "another process, at {}, runs the same identity key {}, so this one signs nothing with \
+         that key: stop it, or stop the other and restart it",
         .0.ip_address, .0.identity_key
     )]
     DuplicateProcess(DuplicateProcess),
