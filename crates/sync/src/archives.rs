@@ -1,7 +1,7 @@
 //! What a node that keeps its whole log confirms to the nodes that prune.
 //!
 //! Only synced entries are confirmed. Those that the peer would delete are first read and verified.
-//! Queries cause at most one sync in each [`SYNC_INTERVAL`].
+//! Queries cause no sync for [`SYNC_INTERVAL`] after the end of the previous one.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use handoff_storage::{History, StorageError};
 
+use crate::message::{ArchiveQuery, ArchiveReport};
 use crate::requests::Context;
 
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,16 +25,10 @@ const VERIFICATION_LIFETIME: Duration = Duration::from_secs(3);
 pub struct DurableRanges {
     history: History,
     ranges: Vec<Range<u64>>,
-    next_sync_at: Duration,
+    /// `None` from a sync until [`DurableRanges::schedule_sync`] learns when it ended.
+    next_sync_at: Option<Duration>,
     /// When the verification of each batch expires, by the batch's index.
     verification_expiries: BTreeMap<u64, Duration>,
-}
-
-pub struct Confirmation {
-    /// The durable positions without known damage from the first queried one. It may be empty.
-    pub positions: Range<u64>,
-    pub verified_end: u64,
-    pub read_entry_count: u64,
 }
 
 /// Returns the prefix of `positions` that one of `ranges` contains.
@@ -45,36 +40,59 @@ fn find_covered_prefix(positions: Range<u64>, ranges: &[Range<u64>]) -> Range<u6
 impl DurableRanges {
     pub fn new(history: History) -> Self {
         let (ranges, verification_expiries) = Default::default();
-        Self { history, ranges, next_sync_at: Duration::ZERO, verification_expiries }
+        Self { history, ranges, next_sync_at: Some(Duration::ZERO), verification_expiries }
     }
 
-    /// `queried` may come from a peer.
+    /// Starts the interval after a sync. `now` must have been read after that sync.
+    pub fn schedule_sync(&mut self, now: Duration) -> Duration {
+        *self.next_sync_at.get_or_insert(now + SYNC_INTERVAL)
+    }
+
+    /// Returns the report for a peer's `query`, and the number of entries that it read.
     pub fn confirm_positions(
         &mut self,
-        queried: Range<u64>,
+        query: ArchiveQuery,
         context: &Context,
-    ) -> Result<Confirmation, StorageError> {
+    ) -> Result<(ArchiveReport, u64), StorageError> {
         let now = context.now.monotonic;
-        if now >= self.next_sync_at {
+        if now >= self.schedule_sync(now) {
             // Entries that are appended during the sync may not be durable, so the list comes first.
             let ranges = self.history.list_present();
             self.history.sync()?;
-            (self.ranges, self.next_sync_at) = (ranges, now + SYNC_INTERVAL);
-            self.verification_expiries.retain(|_, expires_at| now < *expires_at);
+            (self.ranges, self.next_sync_at) = (ranges, None);
         }
-        let (start, durable) =
-            (queried.start, find_covered_prefix(queried.start..u64::MAX, &self.ranges));
-        let max_count = MAX_VERIFIED_ENTRIES_PER_SECOND * context.get_query_interval().as_secs();
-        let end = queried.end.clamp(start, durable.end.min(start.saturating_add(max_count)));
+        self.verification_expiries.retain(|_, expires_at| now < *expires_at);
+        let durable = find_covered_prefix(query.positions.start..u64::MAX, &self.ranges);
+        let mut remaining_count =
+            MAX_VERIFIED_ENTRIES_PER_SECOND * context.get_query_interval().as_secs();
         let mut read_entry_count = 0;
-        for index in (start / BATCH_LENGTH..end.div_ceil(BATCH_LENGTH)).filter(|_| start < end) {
-            if let Entry::Vacant(entry) = self.verification_expiries.entry(index) {
-                self.history.verify_entries(index * BATCH_LENGTH..(index + 1) * BATCH_LENGTH)?;
-                entry.insert(now + VERIFICATION_LIFETIME);
-                read_entry_count += BATCH_LENGTH;
+        let mut verify_prefix = |Range { start, end }: Range<u64>| -> Result<u64, StorageError> {
+            let end = end.min(durable.end).clamp(start, start.saturating_add(remaining_count));
+            remaining_count -= end - start;
+            for index in (start / BATCH_LENGTH..end.div_ceil(BATCH_LENGTH)).filter(|_| start < end)
+            {
+                if let Entry::Vacant(entry) = self.verification_expiries.entry(index) {
+                    self.history
+                        .verify_entries(index * BATCH_LENGTH..(index + 1) * BATCH_LENGTH)?;
+                    entry.insert(now + VERIFICATION_LIFETIME);
+                    read_entry_count += BATCH_LENGTH;
+                }
             }
-        }
+            Ok(end)
+        };
+        let verified_end = verify_prefix(query.positions)?;
+        let audited_end = verify_prefix(query.audited_positions)?;
+        let log_size = query.log_size.min(self.history.get_size());
+        let log_root = self.history.compute_root(log_size)?;
         let positions = find_covered_prefix(durable, &self.history.list_present());
-        Ok(Confirmation { verified_end: end.min(positions.end), positions, read_entry_count })
+        let report = ArchiveReport {
+            queried_at_ms: query.sent_at_ms,
+            log_size,
+            log_root,
+            verified_end: verified_end.min(positions.end),
+            audited_end: audited_end.min(positions.end),
+            positions,
+        };
+        Ok((report, read_entry_count))
     }
 }

@@ -28,18 +28,34 @@ pub enum Message {
         sent_at_ms: u64,
     },
     HistoryReport(HistoryReport),
-    /// The sender would prune `positions`.
-    ArchiveQuery {
-        sent_at_ms: u64,
-        positions: Range<u64>,
-    },
-    /// The sender never prunes, and `positions` are durable on its disk. It has just verified the
-    /// checksums of those below `verified_end`.
-    ArchiveReport {
-        queried_at_ms: u64,
-        positions: Range<u64>,
-        verified_end: u64,
-    },
+    ArchiveQuery(ArchiveQuery),
+    ArchiveReport(ArchiveReport),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ArchiveQuery {
+    pub sent_at_ms: u64,
+    /// The size of the sender's log.
+    pub log_size: u64,
+    /// The sender would prune these positions.
+    pub positions: Range<u64>,
+    /// Further positions to verify, which a removal of the sender's disk would delete.
+    pub audited_positions: Range<u64>,
+}
+
+/// The answer of a node that never prunes.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ArchiveReport {
+    pub queried_at_ms: u64,
+    /// The smaller of the two nodes' log sizes, and the sender's root at that size.
+    pub log_size: u64,
+    pub log_root: Option<Hash>,
+    /// The durable positions without known damage from the first queried one. It may be empty.
+    pub positions: Range<u64>,
+    /// The sender has just verified the checksums of the query's `positions` below `verified_end`,
+    /// and those of its `audited_positions` below `audited_end`.
+    pub verified_end: u64,
+    pub audited_end: u64,
 }
 
 /// The sets and transcripts of the epochs before `epoch`, and the entries below `log_size`.

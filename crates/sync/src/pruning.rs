@@ -3,16 +3,24 @@
 //! Confirmations are claims, and identities are free. So they count only from addresses that the
 //! operator has configured, or from more than 1/3 of the stake, which includes an honest validator.
 //! Unless the operator lists the archives, two nodes must confirm, so that one may lose its disk.
+//! A confirmation counts only if its log root is that of this node's log.
 
-use std::collections::BTreeSet;
+mod audit;
+mod horizons;
+
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use handoff_storage::{History, StorageError};
 use handoff_types::{Channel, Peer, Position, PublicKey, Threshold, ValidatorSet};
 
+use self::audit::Audit;
+use self::horizons::Horizons;
 use crate::Message;
+use crate::message::{ArchiveQuery, ArchiveReport};
 use crate::requests::Context;
+use crate::synchronizer::LocalState;
 
 /// Pruning counts as suspended after this many rounds of queries that confirm nothing.
 const MAX_UNCONFIRMED_ROUNDS: u32 = 5;
@@ -37,9 +45,22 @@ pub enum Archives {
 /// A node that holds the entries from the queried position.
 struct Holder {
     peer: Peer,
+    queried_position: u64,
     present_end: u64,
     /// Below this position, the holder has also verified each entry that this node held at its query.
     prunable_end: u64,
+    audited_positions: Range<u64>,
+    queried_at: Duration,
+}
+
+/// A round of queries whose answers have not expired.
+struct SentQuery {
+    query: ArchiveQuery,
+    sent_at: Duration,
+    /// What this node held at that time.
+    held_ranges: Vec<Range<u64>>,
+    /// The recipients that have answered neither this query nor a later one.
+    pending_recipients: BTreeSet<PublicKey>,
 }
 
 pub struct Pruner {
@@ -47,16 +68,16 @@ pub struct Pruner {
     history: History,
     /// The entries below this position are due for deletion.
     target_position: u64,
-    /// The first position of the last round of queries, and what this node held at that time.
-    queried_position: u64,
-    held_ranges: Vec<Range<u64>>,
     /// The end of the entries that enough archives held in the last completed round.
     archived_end: u64,
-    queried_at: Duration,
-    /// The recipients of that round that have not confirmed any entry.
-    unconfirmed_recipients: BTreeSet<PublicKey>,
-    /// The other recipients. A node appears once, however many identities and addresses it has.
+    audit: Audit,
+    pub horizons: Horizons,
+    /// Oldest first. There is one for each query interval of a report's lifetime.
+    sent_queries: VecDeque<SentQuery>,
+    /// The newest confirmations. A node appears once, however many identities and addresses it has.
     holders: Vec<Holder>,
+    /// Whether a confirmation has arrived after its round, so that it may expire before the next.
+    has_late_report: bool,
     unconfirmed_round_count: u32,
     next_round_at: Duration,
     /// Why pruning is suspended.
@@ -69,11 +90,11 @@ impl Pruner {
             policy,
             history,
             target_position: 0,
-            queried_position: 0,
-            held_ranges: Vec::new(),
             archived_end: 0,
-            queried_at: Duration::ZERO,
-            unconfirmed_recipients: BTreeSet::new(),
+            audit: Audit::default(),
+            horizons: Horizons::default(),
+            sent_queries: VecDeque::new(),
+            has_late_report: false,
             holders: Vec::new(),
             unconfirmed_round_count: 0,
             next_round_at: Duration::ZERO,
@@ -89,21 +110,51 @@ impl Pruner {
     pub fn record_report(
         &mut self,
         peer: &Peer,
-        queried_at_ms: u64,
-        positions: Range<u64>,
-        verified_end: u64,
-    ) {
-        let (identities, recipients) = (peer.get_identities(), &mut self.unconfirmed_recipients);
-        if queried_at_ms == self.queried_at.as_millis() as u64
-            && positions.contains(&self.queried_position)
-            && identities.iter().any(|identity| recipients.contains(identity))
-        {
-            recipients.retain(|identity| !identities.contains(identity));
-            let unverified = self.held_ranges.iter().find(|held| held.end > verified_end);
-            let first_unverified = unverified.map_or(u64::MAX, |held| held.start.max(verified_end));
-            let (present_end, prunable_end) = (positions.end, positions.end.min(first_unverified));
-            self.holders.push(Holder { peer: peer.clone(), present_end, prunable_end });
+        report: &ArchiveReport,
+    ) -> Result<(), StorageError> {
+        let is_sender = |identity: &PublicKey| peer.get_identities().contains(identity);
+        let Some(index) = self.sent_queries.iter().position(|sent| {
+            sent.query.sent_at_ms == report.queried_at_ms
+                && sent.pending_recipients.iter().any(is_sender)
+        }) else {
+            return Ok(());
+        };
+        for sent in self.sent_queries.range_mut(..=index) {
+            sent.pending_recipients.retain(|identity| !is_sender(identity));
         }
+        self.holders.retain(|holder| !holder.peer.get_identities().iter().any(is_sender));
+        let SentQuery { query, sent_at, held_ranges, .. } = &self.sent_queries[index];
+        let (queried_position, verified_end) = (query.positions.start, report.verified_end);
+        let present_end = report.positions.end.min(report.log_size);
+        if !(report.positions.start..present_end).contains(&queried_position)
+            || report.log_root.is_none()
+            || report.log_root != self.history.compute_root(report.log_size)?
+        {
+            return Ok(());
+        }
+        let unverified = held_ranges.iter().find(|held| held.end > verified_end);
+        let first_unverified = unverified.map_or(u64::MAX, |held| held.start.max(verified_end));
+        self.holders.push(Holder {
+            peer: peer.clone(),
+            queried_position,
+            present_end,
+            prunable_end: present_end.min(first_unverified),
+            audited_positions: query.audited_positions.start..report.audited_end.min(present_end),
+            queried_at: *sent_at,
+        });
+        self.has_late_report |= index + 1 < self.sent_queries.len();
+        Ok(())
+    }
+
+    /// Asks for the validators' horizons while the log begins with a gap that is older than the
+    /// retained entries. Returns whether backfill must wait for their answers.
+    pub fn query_horizons(&mut self, local: &LocalState, context: &mut Context) -> bool {
+        let gap_end = self.history.get_size().min(self.find_first_held());
+        // `target_position` lags while the snapshot that caused the gap is not yet durable.
+        let retained_start =
+            gap_end.saturating_sub(self.policy.retained_log_entries).max(self.target_position);
+        let old_gap = self.history.get_first_retained().0..gap_end.min(retained_start);
+        self.horizons.query_validators(old_gap, local, context)
     }
 
     /// Returns the position below which the policy requires no entry of this node's disk.
@@ -114,7 +165,7 @@ impl Pruner {
         }
     }
 
-    /// Deletes what the last round of queries confirmed, and asks about the rest. It also asks while
+    /// Deletes what the archives have confirmed, and asks about the rest. It also asks while
     /// this node has entries below `validator_horizon`, which validators have pruned.
     pub fn run_round(
         &mut self,
@@ -123,50 +174,68 @@ impl Pruner {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         let now = context.now.monotonic;
+        // This deletes no entry. It only ends the backfill of those that the validators have pruned.
+        let skipped_end = self.horizons.get_pruned_end().min(self.target_position);
+        if skipped_end > self.history.get_first_retained().0 {
+            self.history.prune_below(Position(skipped_end.min(self.find_first_held())))?;
+        }
         if self.history.get_first_retained().0 >= self.target_position.max(validator_horizon.0) {
-            self.archived_end = 0;
+            (self.archived_end, self.unconfirmed_round_count, self.error) = (0, 0, None);
             return Ok(());
         }
-        if now < self.next_round_at {
+        let is_round_due = now >= self.next_round_at;
+        if !std::mem::take(&mut self.has_late_report) && !is_round_due {
             return Ok(());
         }
-        self.next_round_at = now + context.get_query_interval();
+        let start = self.find_first_obtainable(permanent_gaps);
+        let lifetime = context.get_report_lifetime();
+        self.sent_queries.retain(|sent| now < sent.sent_at + lifetime);
         self.holders.retain(|holder| {
-            now < self.queried_at + context.get_report_lifetime()
+            now < holder.queried_at + lifetime
+                && holder.queried_position <= start
                 && context.transport.is_connected(&holder.peer.get_identity())
         });
-        let start = self.find_first_obtainable(permanent_gaps);
-        if start < self.queried_position {
-            self.holders.clear();
-        }
-        let confirmed_end = self.compute_confirmed_end(|holder| holder.prunable_end, context);
-        self.archived_end =
-            self.compute_confirmed_end(|holder| holder.present_end, context).max(start);
+        let confirmed_end = self.compute_confirmed_end(&|holder| holder.prunable_end, context);
+        self.audit = self.audit.advance_cursors(start, |cursor| {
+            let get_end = |Holder { audited_positions, .. }: &Holder| {
+                if audited_positions.contains(&cursor) { audited_positions.end } else { 0 }
+            };
+            self.compute_confirmed_end(&get_end, context)
+        });
+        let present_end = self.compute_confirmed_end(&|holder| holder.present_end, context);
+        self.archived_end = present_end.min(self.audit.get_verified_end()).max(start);
         let position = confirmed_end.max(start).min(self.target_position);
         self.history.prune_below(Position(position))?;
 
         let is_complete = position == self.target_position;
         let is_unconfirmed = !is_complete && confirmed_end <= start;
-        self.unconfirmed_round_count =
-            if is_unconfirmed { self.unconfirmed_round_count.saturating_add(1) } else { 0 };
+        let round_count = self.unconfirmed_round_count.saturating_add(is_round_due.into());
+        self.unconfirmed_round_count = if is_unconfirmed { round_count } else { 0 };
         self.error = (self.unconfirmed_round_count > MAX_UNCONFIRMED_ROUNDS)
             .then(|| self.describe_suspension(position, context));
-        (self.holders, self.unconfirmed_recipients) = Default::default();
-        if !is_complete || position < validator_horizon.0 {
-            self.send_queries(self.find_first_obtainable(permanent_gaps), context);
+        if is_round_due {
+            self.next_round_at = now + context.get_query_interval();
+            let needs_audit = position < validator_horizon.0;
+            if !is_complete || needs_audit {
+                self.send_queries(self.find_first_obtainable(permanent_gaps), needs_audit, context);
+            }
         }
         Ok(())
+    }
+
+    fn find_first_held(&self) -> u64 {
+        self.history.list_present().first().map_or(u64::MAX, |held| held.start)
     }
 
     /// Returns the first unpruned position that is in no permanent gap.
     /// Any other gap needs a confirmation too, because pruning it ends its backfill.
     fn find_first_obtainable(&self, permanent_gaps: &[Range<u64>]) -> u64 {
-        let first_held = self.history.list_present().first().map_or(u64::MAX, |held| held.start);
         let skip_gap = |start, gap: &Range<u64>| if gap.contains(&start) { gap.end } else { start };
-        permanent_gaps.iter().fold(self.history.get_first_retained().0, skip_gap).min(first_held)
+        let start = permanent_gaps.iter().fold(self.history.get_first_retained().0, skip_gap);
+        start.min(self.find_first_held())
     }
 
-    fn send_queries(&mut self, position: u64, context: &mut Context) {
+    fn send_queries(&mut self, position: u64, needs_audit: bool, context: &mut Context) {
         let (addresses, mut recipients) = match &self.policy.archives {
             Archives::Listed(addresses) => (addresses, Vec::new()),
             Archives::SeedsOrValidators(seeds) => {
@@ -174,14 +243,25 @@ impl Pruner {
             }
         };
         recipients.extend(addresses.iter().filter_map(|seed| context.transport.find_seed(seed)));
-        (self.queried_position, self.held_ranges) = (position, self.history.list_present());
-        self.queried_at = context.now.monotonic;
-        self.unconfirmed_recipients = recipients.iter().copied().collect();
-        let query = Message::ArchiveQuery {
-            sent_at_ms: self.queried_at.as_millis() as u64,
-            positions: self.queried_position..self.target_position,
+        let (sent_at, log_size) = (context.now.monotonic, self.history.get_size());
+        let query = ArchiveQuery {
+            sent_at_ms: sent_at.as_millis() as u64,
+            log_size,
+            positions: position..self.target_position,
+            audited_positions: if needs_audit {
+                self.audit.select_positions(position..log_size)
+            } else {
+                0..0
+            },
         };
-        context.transport.send(&recipients, Channel::Sync, query.to_bytes());
+        let bytes = Message::ArchiveQuery(query.clone()).to_bytes();
+        context.transport.send(&recipients, Channel::Sync, bytes);
+        self.sent_queries.push_back(SentQuery {
+            query,
+            sent_at,
+            held_ranges: self.history.list_present(),
+            pending_recipients: recipients.into_iter().collect(),
+        });
     }
 
     fn find_listed_holder(&self, address: &str, context: &Context) -> Option<&Holder> {
@@ -190,7 +270,7 @@ impl Pruner {
     }
 
     /// Returns the highest position that `get_end` reaches for enough holders.
-    fn compute_confirmed_end(&self, get_end: fn(&Holder) -> u64, context: &Context) -> u64 {
+    fn compute_confirmed_end(&self, get_end: &dyn Fn(&Holder) -> u64, context: &Context) -> u64 {
         match &self.policy.archives {
             Archives::Listed(addresses) => (addresses.iter())
                 .map(|address| self.find_listed_holder(address, context).map_or(0, get_end))

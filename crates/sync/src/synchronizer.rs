@@ -9,7 +9,7 @@ use handoff_signer::Keyring;
 use handoff_storage::{Storage, StorageError};
 use handoff_types::*;
 
-use crate::archives::{Confirmation, DurableRanges};
+use crate::archives::DurableRanges;
 use crate::backfill::Backfill;
 use crate::budget::BudgetKey;
 use crate::catch_up::CatchUp;
@@ -75,7 +75,7 @@ impl LocalState {
 
 enum LogRole {
     Archive(DurableRanges),
-    Pruning(Pruner),
+    Pruning(Box<Pruner>),
 }
 
 /// Serves this node's data and fetches what it lacks.
@@ -132,7 +132,7 @@ impl Synchronizer {
     pub fn enable_pruning(&mut self, policy: PruningPolicy) {
         let pruner = Pruner::new(policy, self.server.storage.history.clone());
         self.retirement.disposable_end = Some(Position(pruner.get_disposable_end()));
-        self.log_role = LogRole::Pruning(pruner);
+        self.log_role = LogRole::Pruning(Box::new(pruner));
     }
 
     /// Reports that a snapshot of `log_size` entries is durable. Only those entries are pruned.
@@ -230,7 +230,7 @@ impl Synchronizer {
             Ok(Message::Request { id, request }) => {
                 self.server.answer_request(peer, (id, request), local, context)?;
             }
-            Ok(Message::HistoryQuery { .. } | Message::ArchiveQuery { .. })
+            Ok(Message::HistoryQuery { .. } | Message::ArchiveQuery(_))
                 if !self.server.admit_request(peer, local, now.monotonic) => {}
             Ok(Message::HistoryQuery { sent_at_ms }) => {
                 let mut report = self.backfill.build_report(local, sent_at_ms)?;
@@ -242,23 +242,21 @@ impl Synchronizer {
             }
             Ok(Message::HistoryReport(report)) => {
                 self.retirement.record_report(peer, report, context);
-            }
-            Ok(Message::ArchiveQuery { sent_at_ms, positions }) => {
-                if let LogRole::Archive(durable) = &mut self.log_role {
-                    let Confirmation { positions, verified_end, read_entry_count } =
-                        durable.confirm_positions(positions, context)?;
-                    self.server.charge_entries(peer, read_entry_count, local, now.monotonic);
-                    let report = Message::ArchiveReport {
-                        queried_at_ms: sent_at_ms,
-                        positions,
-                        verified_end,
-                    };
-                    transport.send(&[peer.get_identity()], Channel::Sync, report.to_bytes());
+                if let LogRole::Pruning(pruner) = &mut self.log_role {
+                    pruner.horizons.record_report(peer, &report, context);
                 }
             }
-            Ok(Message::ArchiveReport { queried_at_ms, positions, verified_end }) => {
+            Ok(Message::ArchiveQuery(query)) => {
+                if let LogRole::Archive(durable) = &mut self.log_role {
+                    let (report, read_entry_count) = durable.confirm_positions(query, context)?;
+                    self.server.charge_entries(peer, read_entry_count, local, now.monotonic);
+                    let bytes = Message::ArchiveReport(report).to_bytes();
+                    transport.send(&[peer.get_identity()], Channel::Sync, bytes);
+                }
+            }
+            Ok(Message::ArchiveReport(report)) => {
                 if let LogRole::Pruning(pruner) = &mut self.log_role {
-                    pruner.record_report(peer, queried_at_ms, positions, verified_end);
+                    pruner.record_report(peer, &report)?;
                 }
             }
             Ok(Message::Response { .. }) => {}
@@ -283,7 +281,11 @@ impl Synchronizer {
             self.catch_up.events.push(SyncEvent::Blocks(Box::new(page)));
         }
         let catch_up_deadline = self.catch_up.advance_state(local, requests, context);
-        let is_paused = self.catch_up.is_fetching_snapshot();
+        let mut is_paused = self.catch_up.is_fetching_snapshot();
+        match &mut self.log_role {
+            LogRole::Archive(durable) => _ = durable.schedule_sync(now.monotonic),
+            LogRole::Pruning(pruner) => is_paused |= pruner.query_horizons(local, context),
+        }
         let backfill_deadline = self.backfill.run_pass(is_paused, local, requests, context)?;
         self.retirement.query_validators(local, self.server.storage.history.get_size(), context);
         if let LogRole::Pruning(pruner) = &mut self.log_role {

@@ -40,6 +40,17 @@ impl History {
         })
     }
 
+    /// Returns the root of the first `size` entries, or `None` if a part of its frontier is absent.
+    pub fn compute_root(&self, size: u64) -> Result<Option<Hash>, StorageError> {
+        if size > self.get_size() {
+            return Ok(None);
+        }
+        match self.run_query(|reader| reader.read_frontier(size)) {
+            Err(ReadError::Storage(error)) => Err(error),
+            result => Ok(result.ok().map(|frontier| frontier.compute_root())),
+        }
+    }
+
     /// Fails with a conflict if the history holds another subtree for a peak of the trusted
     /// `frontier`. That covers every earlier entry, back to the nearest gap.
     pub fn compare_frontier(&self, frontier: &Frontier) -> Result<(), StorageError> {

@@ -125,3 +125,80 @@ fn a_pruning_leaver_waits_until_its_archive_has_what_the_validators_pruned() {
     cluster.run_until(15_000, is_removable);
     assert!(cluster.nodes[CLIENT].storage.history.get_entry(Position(0)).is_ok());
 }
+
+#[test]
+fn a_slow_confirmation_counts_until_it_expires() {
+    for (round_trip_ms, expected) in [(1100, 110), (2800, 110), (3200, 0)] {
+        let mut cluster = Cluster::new(1, round_trip_ms);
+        cluster.run_epochs(3);
+        cluster.enable_pruning(0, Archives::Listed(vec!["1".into()]));
+        cluster.run_for(10_000);
+        assert_eq!(get_first_retained(&cluster), expected, "round trip of {round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn a_new_node_skips_what_the_validators_pruned_while_an_archive_is_down() {
+    for (horizons, expected_start) in [([70, 60, 50], 50), ([70, 60, 0], 0), ([120; 3], 110)] {
+        let mut cluster = Cluster::new(1, 20);
+        cluster.run_epochs(3);
+        for (node, horizon) in cluster.nodes.iter().zip(horizons) {
+            node.storage.history.prune_below(Position(horizon)).unwrap();
+        }
+        cluster.enable_pruning(CLIENT, Archives::Listed(vec!["3".into(), "stopped".into()]));
+        cluster.run_until(1000, Cluster::is_client_current);
+        cluster.run_for(1500);
+        cluster.nodes[CLIENT].synchronizer.record_durable_snapshot(120);
+        cluster.run_for(15_000);
+        let present = cluster.nodes[CLIENT].storage.history.list_present();
+        assert_eq!(present.first(), Some(&(expected_start..120)), "horizons {horizons:?}");
+    }
+}
+
+#[test]
+fn an_archive_with_another_history_confirms_nothing() {
+    for discarded_count in [50, 500] {
+        let mut discarded = Cluster::new(1, 20);
+        discarded.commit_transfers(discarded_count);
+        discarded.publish_blocks();
+        let mut cluster = Cluster::new(1, 20);
+        cluster.run_epochs(3);
+        cluster.nodes[CLIENT].transport.peers.clear();
+        cluster.nodes[3] = discarded.nodes.remove(3);
+        cluster.nodes[3].transport.peers.clear();
+        cluster.enable_pruning(0, Archives::Listed(vec!["3".into()]));
+        cluster.run_for(10_000);
+        assert_eq!(get_first_retained(&cluster), 0, "{discarded_count} discarded entries");
+        assert!(cluster.nodes[0].synchronizer.get_status().pruning_error.is_some());
+    }
+}
+
+#[test]
+fn a_pruning_leaver_keeps_the_only_intact_copy_until_its_archive_is_repaired() {
+    let is_removable =
+        |cluster: &Cluster| cluster.nodes[0].synchronizer.get_status().is_safe_to_remove;
+    for is_damaged_after_verification in [false, true] {
+        let mut cluster = Cluster::new(1, 20);
+        cluster.chain.commit_action(0, Action::Leave {});
+        cluster.run_epochs(3);
+        cluster.run_for(5000);
+        cluster.fault =
+            Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
+        (1..CLIENT).for_each(|index| cluster.enable_pruning(index, Archives::Listed(Vec::new())));
+        cluster.run_for(2000);
+        let archives = Archives::Listed(vec![CLIENT.to_string()]);
+        let policy = PruningPolicy { retained_log_entries: 1000, archives };
+        cluster.nodes[0].synchronizer.enable_pruning(policy);
+        if is_damaged_after_verification {
+            cluster.run_until(5000, is_removable);
+        }
+        let path = format!("history/{:020}.entries", 0);
+        cluster.nodes[CLIENT].disk.edit_file(&path, |bytes| bytes[500] ^= 1);
+        cluster.run_for(6000);
+        assert!(!is_removable(&cluster), "after verification: {is_damaged_after_verification}");
+        cluster.fault = build_mutation_fault(0, 1);
+        cluster.run_until(30_000, is_removable);
+        let entries = cluster.nodes[CLIENT].storage.history.read_entries(Position(0), usize::MAX);
+        assert_eq!(entries.unwrap().len(), 121);
+    }
+}
