@@ -119,8 +119,11 @@ impl Report {
         covered_keys.filter(|key| self.is_intact && self.identity_keys.contains(key))
     }
 
+    /// A record of an earlier release that names no keys covers those of this report.
     pub(crate) fn has_state(&self, state: &DiskState) -> bool {
-        encode(&self.state) == encode(state)
+        let mut state = state.clone();
+        state.record.bind_keys(self.identity_keys.clone());
+        encode(&self.state) == encode(&state)
     }
 
     /// Like [`Report::has_state`], but ignores what a plan writes before its safety record.
@@ -157,4 +160,46 @@ pub(crate) fn list_uncovered_ranges<'a>(
     uncovered.push(start..positions.end);
     uncovered.retain(|range| !range.is_empty());
     uncovered
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_ledger::testing::{TestChain, build_parameters};
+
+    use super::*;
+
+    #[test]
+    fn a_report_matches_the_unbound_record_of_an_earlier_release() {
+        let chain = TestChain::new(4, build_parameters());
+        let validators = chain.ledger.get_view().get_validators();
+        let mut state = DiskState {
+            epoch: Epoch(0),
+            head: chain.ledger.get_head(),
+            log_size: 0,
+            validators: validators.clone(),
+            next_validators: None,
+            handoffs: Vec::new(),
+            record: SafetyRecord { covered_keys: None, ..SafetyRecord::default() },
+            first_trusted_epoch: Epoch(0),
+            vote_counter: Default::default(),
+            last_commit: None,
+            blocks: Vec::new(),
+        };
+        let mut report = Report {
+            format_version: REPORT_FORMAT_VERSION,
+            genesis_hash: chain.genesis.compute_hash(),
+            nonce: Hash::default(),
+            identity_keys: validators.iter_identities().take(1).collect(),
+            is_intact: true,
+            log_ranges: Vec::new(),
+            has_committed_key: false,
+            written_at_ms: None,
+            last_vote_at_ms: None,
+            state: state.clone(),
+        };
+        report.state.record.bind_keys(report.identity_keys.clone());
+        assert!(report.has_state(&state));
+        state.record.epochs[0].last_voted_round = Round(1);
+        assert!(!report.has_state(&state));
+    }
 }
