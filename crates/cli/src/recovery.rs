@@ -33,7 +33,11 @@ fn read_reports(files: &[PathBuf]) -> Result<Vec<NamedReport>> {
 }
 
 fn describe_next_step(has_remote_signer: bool, first_trusted_epoch: Option<Epoch>) -> String {
-    let mut text = String::new();
+    // Only its own node can detect every outdated report, and a quorum could start without that node.
+    let mut text =
+        "Wait until `handoff recover apply` has succeeded on every node whose report is \
+                    intact. If no report matches on one of them, all operators write new reports. "
+            .to_owned();
     if has_remote_signer {
         text += "Stop the signer, move its record_file (signer.record) away, run `handoff signer \
                  init` and start the signer. ";
@@ -152,5 +156,18 @@ impl Export {
             self.accept_loss,
             &self.output_directory,
         )?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::describe_next_step;
+
+    #[test]
+    fn the_next_step_first_waits_for_every_intact_node() {
+        for has_remote_signer in [false, true] {
+            let text = describe_next_step(has_remote_signer, None);
+            assert!(text.starts_with("Wait until `handoff recover apply` has succeeded"), "{text}");
+        }
     }
 }
