@@ -27,7 +27,11 @@ impl Fixture {
     }
 
     fn with_term(term: Term) -> Self {
-        let mut chain = TestChain::new(4, build_parameters());
+        Self::with_parameters(term, build_parameters())
+    }
+
+    fn with_parameters(term: Term, parameters: Parameters) -> Self {
+        let mut chain = TestChain::new(4, parameters);
         chain.term = term;
         let list_keys = |seed| vec![derive_keys(seed).get_public_keys().identity_key];
         let build_report = |seed| Report {
@@ -329,4 +333,26 @@ fn an_export_lists_the_stake_of_a_departing_member_as_unbonding() {
         (pending_set.len(), unbonding),
         (4, vec![(derive_account(3), Amount(10)), (derive_account(3), Amount(90))])
     );
+}
+
+/// With `leader_term_rounds` of 1, a chain passes this many terms within minutes of a backup.
+#[test]
+#[should_panic(expected = "the plan refuses a true vote counter")]
+fn a_plan_accepts_a_vote_counter_that_short_terms_have_advanced() {
+    let parameters =
+        Parameters { leader_term_rounds: 1, block_interval_ms: 1, ..build_parameters() };
+    if parameters.validate().is_err() {
+        return;
+    }
+    let mut fixture = Fixture::with_parameters(Term(3), parameters);
+    for report in &mut fixture.reports {
+        report.is_intact = false;
+        report.state.vote_counter = (Epoch(0), Term(100_500).get_first_round());
+    }
+    let result = fixture.compute_plan();
+    assert!(
+        !matches!(result, Err(RecoveryError::TermTooHigh { .. })),
+        "the plan refuses a true vote counter"
+    );
+    result.expect("the reports are valid");
 }

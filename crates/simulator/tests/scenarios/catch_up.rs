@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use handoff_engine::ActorId;
-use handoff_sync::{Message, Response};
+use handoff_sync::{Message, Response, SyncStage};
 
 use crate::*;
 
@@ -211,4 +211,44 @@ fn payloads_stop_while_terms_time_out_without_a_certificate() -> Outcome {
     simulation.run_until(20 * TIMEOUT, |_| rounds.borrow().len() >= 14)?;
     assert!(rounds.borrow().values().skip(11).all(|has_payload| !has_payload), "{rounds:?}");
     simulation.finish().map(drop)
+}
+
+/// On a slow link, the repeated blocks leave no bandwidth for the snapshot.
+#[test]
+#[should_panic(expected = "block fetches compete with the snapshot")]
+fn a_node_that_downloads_a_snapshot_does_not_fetch_blocks_faster_than_they_commit() {
+    let config = Config::with_default_parameters(1, vec![1; 4]);
+    let config = Config {
+        snapshot_interval: 1,
+        segment_bytes: 2048,
+        request_interval: SECOND / 50,
+        ..config
+    };
+    let mut simulation = start_configured_network(config).unwrap();
+    simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY).unwrap();
+    wait_for_blocks(&mut simulation, 400).unwrap();
+    let fetched_count = filter_with_state(&mut simulation, |count: &mut u64, packet| {
+        if let Content::Consensus(handoff_engine::Message::Blocks(blocks)) = packet.content
+            && packet.recipient == 3
+        {
+            *count += blocks.len() as u64;
+        }
+        drop_if(matches!(
+            packet.content,
+            Content::Sync(Message::Response { response: Response::Bytes(_), .. })
+        ))
+    });
+    simulation.start_node(3).unwrap();
+    let is_downloading = |simulation: &Simulation| {
+        simulation.get_sync_status(3).unwrap().stage == SyncStage::FetchingSnapshot
+    };
+    simulation.run_until(TIMEOUT, is_downloading).unwrap();
+    fetched_count.take();
+    let committed_count = 100;
+    wait_for_blocks(&mut simulation, committed_count).unwrap();
+    let fetched_count = fetched_count.take();
+    assert!(
+        fetched_count <= 2 * committed_count,
+        "block fetches compete with the snapshot: {fetched_count} blocks for {committed_count} commits"
+    );
 }

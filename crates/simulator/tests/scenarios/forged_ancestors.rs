@@ -65,8 +65,12 @@ pub struct ScriptedLeader {
 
 impl ScriptedLeader {
     pub fn start_term() -> Result<Self, Violation> {
+        Self::start_configured_term(|config| config.chain.epoch_duration_ms = EPOCH_DURATION_MS)
+    }
+
+    pub fn start_configured_term(configure: impl FnOnce(&mut Config)) -> Result<Self, Violation> {
         let mut config = create_lan_config(vec![4, 24, 24, 24, 24]);
-        config.chain.epoch_duration_ms = EPOCH_DURATION_MS;
+        configure(&mut config);
         let mut simulation = start_configured_network(config)?;
         let inbox = filter_with_state(&mut simulation, |inbox: &mut LeaderInbox, packet| {
             let Content::Consensus(message) = packet.content else { return Verdict::Deliver };

@@ -133,3 +133,37 @@ fn censorship_of_too_little_stake_to_end_the_term_leaves_the_p99_under_1500_ms()
     });
     network.check_latency(&byzantine_nodes, 7 * SECOND)
 }
+
+/// The victims get neither the term's proposals and certificates nor any message of a censor.
+#[test]
+#[should_panic(expected = "withheld proposals delay transfers by more than 2 s")]
+fn a_leader_that_withholds_proposals_from_censored_validators_leaves_the_p99_under_2_s() {
+    let network = Network::start_term(1).unwrap();
+    let victims = select_minority(&[], &network.list_nodes_with_roles());
+    let censors = select_minority(&network.find_nodes([network.header.proposer]), &victims);
+    let (mut simulation, term) = (network.simulation, network.header.round.get_term());
+    simulation.cancel_probes(&censors);
+    simulation.set_filter(move |packet| {
+        let Content::Consensus(message) = packet.content else { return Verdict::Deliver };
+        let is_from_victim = victims.contains(&packet.sender);
+        let is_of_term = match message {
+            Message::GatewayStream(_) => return drop_if(is_from_victim),
+            Message::Stream(_) | Message::Appeal(_) => {
+                return drop_if(is_from_victim && censors.contains(&packet.recipient));
+            }
+            Message::Proposal { proposal, .. } => proposal.header.round.get_term() == term,
+            Message::Consensus(ConsensusMessage::Certificate(certificate)) => {
+                certificate.get_round().get_term() == term
+            }
+            _ => false,
+        };
+        let is_withheld = is_of_term || censors.contains(&packet.sender);
+        drop_if(is_withheld && victims.contains(&packet.recipient))
+    });
+    simulation.run_for(4 * SECOND).unwrap();
+    let p99 = simulation.finish_probes(TIMEOUT).unwrap().transfers.p99;
+    assert!(
+        p99 <= 2 * SECOND,
+        "withheld proposals delay transfers by more than 2 s: p99 is {p99:?}"
+    );
+}

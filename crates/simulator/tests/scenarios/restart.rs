@@ -179,3 +179,27 @@ fn a_rolling_restart_of_thirty_percent_at_a_time_causes_no_timeout() -> Outcome 
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "a restarted quorum has not resumed after 15 s")]
+fn an_intact_quorum_resumes_within_seconds_of_its_restart() {
+    let mut simulation = start_default_network(1, vec![1; 4]).unwrap();
+    simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY).unwrap();
+    simulation.inject_fault(&[0, 1, 2], Fault::Kill, SECOND).unwrap();
+    let is_recovering = |simulation: &Simulation| !is_current_in(simulation, 0, 0);
+    let has_timed_out = simulation.run_while(16 * SECOND, is_recovering).unwrap();
+    wait_for_blocks(&mut simulation, 10).unwrap();
+    assert!(!has_timed_out, "a restarted quorum has not resumed after 15 s");
+}
+
+#[test]
+#[should_panic(expected = "the restarted validator has not resumed after 15 s")]
+fn an_intact_validator_that_the_quorum_needs_resumes_within_seconds_of_its_restart() {
+    let mut simulation = start_default_network(1, vec![1; 7]).unwrap();
+    simulation.inject_fault(&[5, 6], Fault::Kill, INDEFINITELY).unwrap();
+    simulation.inject_fault(&[0], Fault::Kill, SECOND).unwrap();
+    let is_recovering = |simulation: &Simulation| !is_current_in(simulation, 0, 0);
+    let has_timed_out = simulation.run_while(16 * SECOND, is_recovering).unwrap();
+    wait_for_blocks(&mut simulation, 10).unwrap();
+    assert!(!has_timed_out, "the restarted validator has not resumed after 15 s");
+}

@@ -1,9 +1,9 @@
 //! A leader with 4% of stake simulates progress, and delays no transfer by more than one timeout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use handoff_engine::Message;
+use handoff_engine::{Message, RecoveryState};
 use handoff_types::{
     Block, Certificate, Channel, Header, Payload, ReconfigurationCommand, Round, Switch, encode,
 };
@@ -201,4 +201,69 @@ fn a_leader_cannot_take_the_next_term_as_the_standby_of_an_uninformed_successor(
         }
     }
     commit_transfers(&mut leader.simulation, successor, 1)
+}
+
+/// A full block follows each block of transfers. The leader holds each commit certificate for half
+/// of the term's age, up to 2 s.
+#[test]
+#[should_panic(expected = "padding delays transfers by more than 2 s")]
+fn a_leader_that_pads_blocks_in_five_regions_leaves_the_p99_under_2_s() {
+    let mut leader = ScriptedLeader::start_configured_term(|config| {
+        (config.regions, config.chain.stakes) = (Some(Regions::load_benchmark()), vec![1; 5]);
+    })
+    .unwrap();
+    let padding = Arc::new(create_full_payload(&leader.simulation));
+    let started_at = leader.simulation.get_time();
+    let initial_timeout_count = count_timeouts(&leader.simulation);
+    let (mut commits, mut nonces) = (VecDeque::new(), BTreeSet::new());
+    let (mut age, mut next_block_age) = (Duration::ZERO, Duration::ZERO);
+    leader.start_probes();
+    while age < 5 * SECOND && count_timeouts(&leader.simulation) == initial_timeout_count {
+        if age >= next_block_age {
+            next_block_age += SECOND / 2;
+            let mut payload = std::mem::take(&mut leader.inbox.borrow_mut().forwarded);
+            payload.transactions.retain(|transfer| nonces.insert(transfer.body.nonce));
+            leader.propose_block(Arc::new(payload));
+            leader.propose_block(padding.clone());
+        }
+        for certificate in leader.collect_certificates() {
+            match certificate.kind {
+                VoteKind::Prepare => leader.broadcast_certificate(&certificate),
+                VoteKind::Commit => {
+                    commits.push_back((age + (age / 2).min(2 * SECOND), certificate))
+                }
+            }
+        }
+        while let Some((_, commit)) = commits.pop_front_if(|(release_age, _)| *release_age <= age) {
+            leader.broadcast_certificate(&commit);
+        }
+        leader.simulation.run_for(STEP).unwrap();
+        age = leader.simulation.get_time() - started_at;
+    }
+    let p99 = leader.simulation.finish_probes(TIMEOUT).unwrap().transfers.p99;
+    assert!(p99 <= 2 * SECOND, "padding delays transfers by more than 2 s: p99 is {p99:?}");
+}
+
+/// The quorum needs the leader or the restarted validator. Each withheld commit that the leader
+/// releases ends the stall after which that validator would resume from its record.
+#[test]
+#[should_panic(expected = "released commits have postponed the recovery")]
+fn a_leader_that_the_quorum_needs_cannot_postpone_the_recovery_of_a_restarted_validator() {
+    let set_stakes = |config: &mut Config| config.chain.stakes = vec![1; 5];
+    let mut leader = ScriptedLeader::start_configured_term(set_stakes).unwrap();
+    let commits = leader.withhold_commits(45).unwrap();
+    leader.simulation.inject_fault(&[HONEST_NODE], Fault::Kill, STEP).unwrap();
+    let restarted_at = leader.simulation.get_time();
+    leader.simulation.run_for(QUORUM_RESUME_DELAY - SECOND).unwrap();
+    for commit in &commits[..10] {
+        leader.broadcast_certificate(commit);
+        leader.simulation.run_for(SECOND * 3 / 2).unwrap();
+    }
+    let has_recovered = |simulation: &Simulation| {
+        simulation.get_status(HONEST_NODE).unwrap().recovery == RecoveryState::Recovered
+    };
+    let is_timely = has_recovered(&leader.simulation);
+    let elapsed = leader.simulation.get_time() - restarted_at;
+    leader.simulation.run_until(3 * SECOND, has_recovered).unwrap();
+    assert!(is_timely, "released commits have postponed the recovery for {elapsed:?}");
 }

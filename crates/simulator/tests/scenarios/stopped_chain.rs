@@ -1,11 +1,12 @@
 //! What nodes serve and accept while no new checkpoint can be signed, or none can be trusted.
 
-use handoff_types::{Epoch, Hash, Parameters};
+use handoff_engine::Message;
+use handoff_types::{Channel, Epoch, Hash, Height, Parameters, encode};
 
 use crate::{
     Config, Content, Fault, INDEFINITELY, Outcome, QUORUM_RESUME_DELAY, SECOND, Simulation, Stage,
-    Violation, drop_if, start_configured_network, wait_for_blocks, wait_for_handoffs,
-    wait_for_phase,
+    Violation, drop_if, filter_with_state, start_configured_network, wait_for_blocks,
+    wait_for_handoffs, wait_for_phase,
 };
 
 fn start_chain() -> Result<Simulation, Violation> {
@@ -127,4 +128,30 @@ fn a_node_with_expired_trust_accepts_no_checkpoint() -> Outcome {
     assert!(simulation.get_checkpoint(0).unwrap().height > expected.height);
     assert_eq!(simulation.get_checkpoint(3), Some(&expected));
     Ok(())
+}
+
+/// A node whose `peer_height` is far ahead reports that it is catching up, and no stop.
+#[test]
+#[should_panic(expected = "peer_height is one validator's false height")]
+fn the_false_height_of_one_validator_does_not_hide_a_stop() {
+    const FALSE_HEIGHT: Height = Height(1 << 40);
+    let mut simulation = start_chain().unwrap();
+    simulation.inject_fault(&[2], Fault::Kill, INDEFINITELY).unwrap();
+    let forgery = filter_with_state(&mut simulation, |forgery: &mut Option<Vec<u8>>, packet| {
+        if let Content::Consensus(mut message) = packet.content.clone()
+            && let Message::Progress { height, .. } = &mut message
+        {
+            *height = FALSE_HEIGHT;
+            *forgery = Some(encode(&message));
+        }
+        drop_if(packet.sender == 3)
+    });
+    simulation.run_for(5 * SECOND).unwrap();
+    let bytes = forgery.take().unwrap();
+    for _ in 0..60 {
+        simulation.inject_message(3, 0, Channel::Consensus, bytes.clone());
+        simulation.run_for(SECOND / 4).unwrap();
+    }
+    let peer_height = simulation.get_status(0).unwrap().peer_height;
+    assert_ne!(peer_height, FALSE_HEIGHT, "peer_height is one validator's false height");
 }

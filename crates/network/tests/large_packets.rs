@@ -1,0 +1,79 @@
+//! A path that passes handshakes and drops large packets, as a tunnel with a wrong MTU does.
+#![cfg(test)]
+
+use std::io::{self, Read};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use handoff_network::{Event, Network, Settings};
+use handoff_signer::{Keyring, OnlineKeys};
+use handoff_types::{ChainId, Channel, Hash, Transport};
+
+const MESSAGE_BYTES: usize = 16 << 10;
+const SEND_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Each connection stalls within its first large message, as TCP does behind a dropped packet.
+fn start_proxy(target: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(target) else { return };
+            for streams in [[&client, &server], [&server, &client]] {
+                let [mut source, mut destination] =
+                    streams.map(|stream| stream.try_clone().unwrap());
+                std::thread::spawn(move || {
+                    io::copy(&mut (&source).take(MESSAGE_BYTES as u64), &mut destination)?;
+                    io::copy(&mut source, &mut io::sink()).ok();
+                    destination.shutdown(Shutdown::Both)
+                });
+            }
+        }
+    });
+    address
+}
+
+#[test]
+#[should_panic(expected = "the relay is not used")]
+fn large_messages_take_a_relay_around_a_path_that_drops_them() {
+    let identities = [0, 1, 2].map(|seed| OnlineKeys::from_seed(&[seed; 32]).public.identity_key);
+    let (sender, deliveries) = mpsc::channel();
+    let mut networks = [0, 1, 2].map(|seed| {
+        let (keyring, sender) = (Keyring::from_seeds(&[[seed; 32]]), sender.clone());
+        let settings =
+            Settings::new(ChainId::from_name("test"), keyring, ([127, 0, 0, 1], 0).into());
+        let settings = Settings { genesis_hash: Some(Hash([1; 32])), max_observers: 8, ..settings };
+        let record_delivery = move |event| {
+            if matches!(event, Event::Message { .. }) {
+                sender.send(()).ok();
+            }
+        };
+        Network::start(settings, record_delivery).unwrap()
+    });
+    let addresses = networks.each_ref().map(Network::get_local_address);
+    for (index, network) in networks.iter().enumerate() {
+        let peers = (0..3).map(|peer| {
+            let is_faulty = matches!((index, peer), (0, 1) | (1, 0));
+            let address = if is_faulty { start_proxy(addresses[peer]) } else { addresses[peer] };
+            (identities[peer], address.to_string())
+        });
+        network.set_peers(peers.collect());
+    }
+    let is_connected = (0..600).any(|_| {
+        std::thread::sleep(SEND_INTERVAL);
+        networks.iter().all(|network| network.get_peer_count() == 2)
+    });
+    assert!(is_connected);
+
+    // The heartbeat timeout closes the stalled connection within the first 100 messages.
+    for _ in 0..250 {
+        networks[0].send(&[identities[1]], Channel::Consensus, vec![7; MESSAGE_BYTES]);
+        std::thread::sleep(SEND_INTERVAL);
+    }
+    let delivery_count = deliveries.try_iter().count();
+    assert!(
+        delivery_count >= 100,
+        "the relay is not used: {delivery_count} of 250 messages arrived"
+    );
+}

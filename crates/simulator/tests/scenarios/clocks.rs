@@ -1,0 +1,59 @@
+//! Wrong wall clocks, which pass through the clock filter of a real node.
+
+use std::time::Duration;
+
+use crate::{
+    Config, Fault, INDEFINITELY, SECOND, Simulation, get_phase, start_configured_network,
+    wait_for_blocks, wait_for_handoffs,
+};
+
+const HOUR_MS: i64 = 60 * 60 * 1000;
+/// This is five epochs.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+
+fn create_config(validator_count: usize) -> Config {
+    let mut config = Config::with_default_parameters(1, vec![1; validator_count]);
+    (config.has_clock_filter, config.chain.epoch_duration_ms) = (true, 2000);
+    config
+}
+
+#[test]
+#[should_panic(expected = "one slow clock stops the handoffs")]
+fn handoffs_continue_if_the_quorum_needs_a_validator_with_a_slow_clock() {
+    let mut simulation = start_configured_network(create_config(4)).unwrap();
+    simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY).unwrap();
+    wait_for_handoffs(&mut simulation, 1).unwrap();
+    simulation.inject_fault(&[2], Fault::ClockSkew { skew_ms: -HOUR_MS }, INDEFINITELY).unwrap();
+    simulation.run_for(15 * SECOND).unwrap();
+    let epoch = get_phase(&simulation).0;
+    let is_same_epoch = |simulation: &Simulation| get_phase(simulation).0 == epoch;
+    let has_timed_out = simulation.run_while(PROGRESS_TIMEOUT, is_same_epoch).unwrap();
+    assert!(!has_timed_out, "one slow clock stops the handoffs in epoch {epoch}");
+}
+
+#[test]
+#[should_panic(expected = "one slow clock stops the transfers")]
+fn transfers_commit_if_the_quorum_needs_a_validator_with_a_slow_clock() {
+    let mut simulation = Simulation::new(create_config(3)).unwrap();
+    let skew_ms = 2 * simulation.get_genesis().spec.parameters.max_expiry_ms as i64;
+    simulation.inject_fault(&[2], Fault::ClockSkew { skew_ms: -skew_ms }, INDEFINITELY).unwrap();
+    wait_for_blocks(&mut simulation, 10).unwrap();
+    let id = simulation.submit_transfers(0, 1)[0];
+    let is_pending = |simulation: &Simulation| !simulation.get_model().positions.contains_key(&id);
+    let has_timed_out = simulation.run_while(PROGRESS_TIMEOUT, is_pending).unwrap();
+    assert!(!has_timed_out, "one slow clock stops the transfers");
+}
+
+#[test]
+#[should_panic(expected = "a corrected clock jump stops the handoffs")]
+fn handoffs_continue_after_a_jump_of_all_clocks_is_corrected() {
+    let mut simulation = start_configured_network(create_config(4)).unwrap();
+    let jump = Fault::ClockSkew { skew_ms: HOUR_MS };
+    simulation.inject_fault(&[0, 1, 2, 3], jump, 14 * SECOND).unwrap();
+    simulation.run_for(28 * SECOND).unwrap();
+    wait_for_blocks(&mut simulation, 10).unwrap();
+    let epoch = get_phase(&simulation).0;
+    let is_same_epoch = |simulation: &Simulation| get_phase(simulation).0 == epoch;
+    let has_timed_out = simulation.run_while(PROGRESS_TIMEOUT, is_same_epoch).unwrap();
+    assert!(!has_timed_out, "a corrected clock jump stops the handoffs in epoch {epoch}");
+}

@@ -1,0 +1,37 @@
+//! Which validators the stake limits count as inactive.
+
+use handoff_ledger::LedgerQueries;
+
+use crate::{
+    Config, Fault, INDEFINITELY, NodeIndex, SECOND, Simulation, drop_if, start_configured_network,
+};
+
+const FAULTY_NODE: NodeIndex = 3;
+
+/// Returns whether [`FAULTY_NODE`] is inactive within a minute of `inject_fault`.
+fn detect_inactivity(inject_fault: impl FnOnce(&mut Simulation)) -> bool {
+    let config = Config::with_default_parameters(1, vec![1; 4]);
+    let mut simulation = start_configured_network(config).unwrap();
+    inject_fault(&mut simulation);
+    (0..60).any(|_| {
+        simulation.run_for(SECOND).unwrap();
+        let governance = simulation.get_status(0).unwrap().head_state.summarize_governance();
+        governance.inactive_validators == [simulation.get_account(FAULTY_NODE)]
+    })
+}
+
+#[test]
+fn a_stopped_validator_becomes_inactive() {
+    assert!(detect_inactivity(|simulation| {
+        simulation.inject_fault(&[FAULTY_NODE], Fault::Kill, INDEFINITELY).unwrap()
+    }));
+}
+
+#[test]
+#[should_panic(expected = "a validator that signs nothing counts as active")]
+fn a_connected_validator_that_signs_nothing_becomes_inactive() {
+    let is_inactive = detect_inactivity(|simulation| {
+        simulation.set_filter(|packet| drop_if(packet.sender == FAULTY_NODE))
+    });
+    assert!(is_inactive, "a validator that signs nothing counts as active");
+}
