@@ -396,3 +396,46 @@ async fn a_provider_that_lacks_the_account_is_compared_by_its_checkpoint() {
     let result = client.fetch_balance(&derive_account(0), None).await;
     assert!(matches!(result, Err(LightClientError::Conflict(_))), "{result:?}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the lost handoff yields no evidence")]
+async fn a_lost_handoff_outside_the_saved_history_yields_evidence() {
+    let (chain, genesis_state, lost) = build_chain();
+    let mut client = start_client(&genesis_state, &[&lost]).await;
+    client.update_state().await.expect("the proofs are valid");
+    let (mut recovered_chain, mut recovered) = (TestChain::new(4, build_parameters()), lost);
+    recovered_chain.time_ms = chain.history[0].0.header.timestamp_ms + 1;
+    // Other dealers give the recovered chain another group key.
+    recovered_chain.commit_action(3, Action::Leave {});
+    append_epochs(&mut recovered_chain, &mut recovered, 2);
+    let restarted = start_client(client.get_state(), &[&recovered]).await;
+    expect_conflict(&mut restarted.with_history(client.get_history().clone())).await;
+
+    let result = start_client(client.get_state(), &[&recovered]).await.update_state().await;
+    assert!(
+        matches!(result, Err(LightClientError::Conflict(_))),
+        "the lost handoff yields no evidence: {result:?}"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "a withheld consistency proof hides the fork")]
+async fn an_update_fails_if_the_provider_of_a_trusted_fork_withholds_the_consistency_proof() {
+    let (chain, state, base) = build_chain();
+    let [first, other_first, second] = [1, 2, 3].map(|byte| merkle::hash_leaf(&[byte]));
+    let logs = [(1, first), (2, merkle::hash_node(&other_first, &second))];
+    let [honest, fork] = logs.map(|(log_size, log_root)| {
+        fork_checkpoint(&chain, &base, |checkpoint| {
+            checkpoint.height = Height(log_size);
+            (checkpoint.log_size, checkpoint.log_root) = (log_size, log_root);
+        })
+    });
+    let mut client = start_client(&state, &[&fork]).await;
+    client.update_state().await.expect("no provider contradicts the fork");
+    let fork_with_proof = Proofs { consistency_proof: vec![other_first, second], ..fork.clone() };
+    expect_conflict(&mut start_client(client.get_state(), &[&honest, &fork_with_proof]).await)
+        .await;
+
+    let result = start_client(client.get_state(), &[&honest, &fork]).await.update_state().await;
+    assert!(result.is_err(), "a withheld consistency proof hides the fork");
+}

@@ -261,3 +261,28 @@ fn proposal_with_repeated_accounts_and_a_redundant_parameter_encoding_are_invali
     bytes[24] = 0;
     assert!(decode::<Parameters>(&bytes).is_err());
 }
+
+/// The joiner never starts its node, so the handoff to a set of only the joiner cannot complete.
+#[test]
+#[should_panic(expected = "the frozen set still has only the absent joiner")]
+fn the_owners_can_end_a_handoff_to_a_set_of_only_absent_members() {
+    let mut chain = start_chain(Parameters { min_validators: 1, ..build_parameters() });
+    assert_eq!(chain.commit_action(5, build_join(5, 5, 100)), expect_change(1));
+    let mut accounts: Vec<_> = (0..4).map(derive_account).collect();
+    accounts.sort();
+    let removal = Proposal::Remove { accounts };
+    for voter in 0..3 {
+        commit_vote(&mut chain, voter, &removal);
+    }
+    chain.advance_phase();
+    chain.time_ms += 5000;
+    for seed in 0..4 {
+        chain.commit_action(seed, build_join(seed, seed, 100));
+    }
+    for voter in 0..3 {
+        assert_ne!(commit_vote(&mut chain, voter, &propose_drop(&[5])), NOT_LATE);
+    }
+    chain.commit_action(5, WITHDRAWAL);
+    let frozen_seeds = chain.ledger.get_view().get_next_validators().map(|set| list_seeds(set));
+    assert_ne!(frozen_seeds, Some(vec![5]), "the frozen set still has only the absent joiner");
+}

@@ -145,3 +145,20 @@ fn genesis_rejects_invalid_balances() {
     assert!(matches!(load_balances(&[(7, u128::MAX - 399)]), Err(LedgerError::SupplyOverflow)));
     assert_eq!(load_balances(&[(7, u128::MAX - 400)]).unwrap(), Amount(u128::MAX));
 }
+
+/// One unit passes through 1,000 new accounts, and returns to its owner.
+#[test]
+#[should_panic(expected = "empty accounts remain at no cost")]
+fn an_account_cannot_grow_the_state_at_no_cost_with_the_default_parameters() {
+    let mut chain = TestChain::with_current_rules(10, Parameters::default());
+    let initial_count = chain.ledger.get_account_count();
+    for recipient in 100..1100 {
+        for (sender, recipient) in [(5, recipient), (recipient, 5)] {
+            let transfer = chain.build_transaction(sender, build_transfer(recipient, 1));
+            chain.commit_block(vec![transfer], None);
+        }
+    }
+    let added_count = chain.ledger.get_account_count() - initial_count;
+    let has_paid = chain.ledger.get_balance(&derive_account(5)) < GENESIS_BALANCE;
+    assert!(has_paid || added_count < 1000, "{added_count} empty accounts remain at no cost");
+}

@@ -227,3 +227,31 @@ fn a_blob_that_is_damaged_after_its_scan_is_fetched_again() {
     assert!(!has_blob(&cluster));
     cluster.run_until(3000, has_blob);
 }
+
+#[test]
+#[should_panic(expected = "intact entries of the archive count as lost")]
+fn entries_between_a_handoff_and_a_gap_of_the_only_archive_are_copied() {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.run_epochs(1);
+    cluster.commit_transfers(25);
+    cluster.run_epochs(2);
+    cluster.fault =
+        Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
+    cluster.run_until(1000, Cluster::is_client_current);
+    for node in &cluster.nodes[..3] {
+        node.storage.history.prune_below(Position(145)).unwrap();
+    }
+    // The archive has 25 entries after the first handoff, and neither the last 80 nor their index.
+    let mut archive = cluster.create_node(3, None);
+    let history = &archive.storage.history;
+    for (_, executed) in cluster.chain.history.iter().take_while(|_| history.get_size() < 65) {
+        history.append(&executed.entries, &executed.ids, &executed.leaf_hashes).unwrap();
+    }
+    history.skip_to(cluster.chain.ledger.get_frontier()).unwrap();
+    archive.synchronizer.update_snapshot(cluster.chain.ledger.take_snapshot());
+    (cluster.nodes[3], cluster.fault) = (archive, build_mutation_fault(0, 1));
+    cluster.run_until(30_000, |cluster| cluster.get_client_status().count_lost_entries() > 0);
+    let lost_count = cluster.get_client_status().count_lost_entries();
+    assert!(lost_count <= 105, "entries before the handoff are among the {lost_count} lost ones");
+    assert_eq!(lost_count, 80, "intact entries of the archive count as lost");
+}

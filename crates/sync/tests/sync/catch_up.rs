@@ -159,3 +159,39 @@ fn snapshot_of_the_same_log_is_installed_at_once_or_after_a_timeout_without_a_va
         cluster.run_until(timeout_ms, |cluster| cluster.installed_count == 1);
     }
 }
+
+#[test]
+#[should_panic(expected = "the snapshot of another log is installed")]
+fn snapshot_of_another_log_is_not_installed_while_its_peers_withhold_the_log_page() {
+    let mut cluster = build_cluster_with_stored_entry(1);
+    cluster.is_conflict_expected = true;
+    cluster.fault =
+        Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
+    cluster.run_for(10_000);
+    assert_eq!(cluster.installed_count, 0, "the snapshot of another log is installed");
+}
+
+/// Returns whether a client whose own fork has `handoff_count` handoffs finds the conflict.
+fn detect_fork(handoff_count: usize) -> bool {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.is_conflict_expected = true;
+    cluster.run_epochs(3);
+    let mut fork = TestChain::new(ACCOUNT_COUNT, build_parameters());
+    fork.commit_action(5, build_transfer(6, 2));
+    (0..handoff_count).for_each(|_| fork.finish_epoch());
+    for (block, _) in &fork.history {
+        cluster.nodes[CLIENT].apply_block(block);
+    }
+    (0..2000).any(|_| {
+        cluster.run_for(5);
+        cluster.has_contradicting_evidence
+            || cluster.nodes[CLIENT].storage.check_conflict().is_err()
+    })
+}
+
+#[test]
+#[should_panic(expected = "the fork is undetected after its own handoff")]
+fn forks_that_have_each_passed_a_handoff_detect_their_conflict() {
+    assert!(detect_fork(0));
+    assert!(detect_fork(1), "the fork is undetected after its own handoff");
+}

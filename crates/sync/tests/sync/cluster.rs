@@ -56,7 +56,7 @@ pub struct Node {
 
 impl Node {
     /// Does what the replica, the journal and the archive do with a committed block.
-    fn apply_block(&mut self, block: &Block) -> ExecutedBlock {
+    pub fn apply_block(&mut self, block: &Block) -> ExecutedBlock {
         let executed = self.ledger.execute_block(block);
         let ChainHead { height, block_hash, .. } = executed.head;
         let Storage { journal, history, .. } = &self.storage;
@@ -89,6 +89,8 @@ pub struct Cluster {
     pub installed_count: usize,
     /// Whether the client may find a conflict, which its storage then records.
     pub is_conflict_expected: bool,
+    /// Whether the client has verified an expected contradiction of its state.
+    pub has_contradicting_evidence: bool,
     /// How many chunks and blobs each server has delivered.
     pub served_counts: BTreeMap<usize, usize>,
     /// Delivery time, sender, recipient and message.
@@ -112,6 +114,7 @@ impl Cluster {
             clock_offset_ms: 0,
             installed_count: 0,
             is_conflict_expected: false,
+            has_contradicting_evidence: false,
             served_counts: BTreeMap::new(),
             in_transit: VecDeque::new(),
             round_trip: Duration::from_millis(round_trip_ms),
@@ -213,7 +216,10 @@ impl Cluster {
                 client.store_blobs();
                 self.installed_count += 1;
             }
-            SyncEvent::Evidence(evidence) => assert!(!evidence.contradicts_state(&client.ledger)),
+            SyncEvent::Evidence(evidence) => {
+                self.has_contradicting_evidence |= evidence.contradicts_state(&client.ledger);
+                assert!(self.is_conflict_expected || !self.has_contradicting_evidence);
+            }
         }
     }
 
