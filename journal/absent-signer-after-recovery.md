@@ -8,4 +8,5 @@ advice for the refusal did not touch the record.
 **Fix.** Both places in the runbook now replace the record. The signer is unchanged: it cannot tell a recovery from a fork, so following
 other handoffs on its node's word would remove the protection that it exists for.
 
-**Test.** The tester's script passes with the new step, and still fails without it. The project has no test of its own for this.
+**Test.** The tester's script passes with the new step, and still fails without it.
+[The remaining case](signer-with-lost-handoff.md) has a test.

@@ -7,4 +7,5 @@ A model tester found this. After the runbook's steps, every node of the new chai
 **Fix.** The runbook has that step. No command creates a first record for existing keys, because it would also let a validator that has
 lost its disk vote twice.
 
-**Test.** The tester's script reads the runbook and follows it. The project has no test of its own for this.
+**Test.** The tester's script reads the runbook and follows it.
+[The remaining case](ceremony-accepts-old-keys.md) has a test.

@@ -5,10 +5,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use handoff_client::api::{ErrorCode, TransactionStatus};
 use handoff_devnet::Signal;
+use handoff_network::Activity;
 use handoff_node::files::Config;
 use handoff_types::*;
 
 use crate::cluster::*;
+use crate::health::{commit_action, wait_for_status};
+use crate::mock_peer::start_mock_peer;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_isolated_node_serves_immutable_facts_and_nothing_about_the_present() -> Result<()> {
@@ -148,4 +151,40 @@ async fn a_node_with_an_empty_disk_never_denies_a_committed_transfer() -> Result
     assert_eq!((status.get_commit(), receipt.entry.commit), (Some(commit), commit));
     assert_eq!(epoch.group_key, cluster.get_node(1).get_epoch(epoch.epoch).await?.group_key);
     Ok(())
+}
+
+/// Node 0 misses a handoff, and then reaches only validator 1, which reports a stopped chain.
+async fn request_epoch_after_false_report() -> Result<Response> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    cluster.nodes[0].take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    for owner_index in 1..4 {
+        let proposal = Proposal::FreezeNow { epoch: Epoch(0) }.into();
+        commit_action(&cluster, owner_index, Action::Vote { proposal }).await?;
+    }
+    wait_for_status(cluster.get_node(1), |status| status.local_epoch == Epoch(1)).await?;
+    cluster.local.stop_nodes().await?;
+    cluster.nodes[0].start_process().await?;
+    let byzantine_peer = start_mock_peer(&cluster, 1)?;
+    byzantine_peer.set_activity(Activity::Waiting);
+    let account = cluster.nodes[1].node.account;
+    wait_for_status(cluster.get_node(0), |status| {
+        status.chain_stopped_for_ms.is_some()
+            && status.missing_validators.iter().all(|validator| validator.account != account)
+    })
+    .await?;
+    let mut response = cluster.send_request("GET /v1/status/epoch", b"").await?;
+    // On a loaded machine, a late heartbeat can invalidate the report for a moment.
+    for _ in 0..5 {
+        if response.status != 200 {
+            response = cluster.send_request("GET /v1/status/epoch", b"").await?;
+        }
+    }
+    Ok(response)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the node serves the set of an ended epoch")]
+async fn a_false_activity_report_does_not_make_a_partitioned_node_serve_an_ended_set() {
+    let response = request_epoch_after_false_report().await.expect("the set-up succeeds");
+    assert_ne!(response.status, 200, "the node serves the set of an ended epoch");
 }

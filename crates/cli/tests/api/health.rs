@@ -153,3 +153,32 @@ async fn a_node_misses_its_keys_although_the_owner_changed_while_it_was_stopped(
     local.start_process().await?;
     assert_unhealthy(&cluster, &format!("{owner}, which is still in the set")).await
 }
+
+/// Returns whether node 0 retires without its new keys, although the set still names its address.
+async fn detect_retirement_after_owner_and_key_change() -> Result<bool> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let (local, account) = (&cluster.nodes[0], cluster.nodes[0].node.account);
+    wait_until(async || local.data_directory.join("journal/validator").exists()).await?;
+    local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    let (chain_id, key) = (&cluster.local.network.chain_id, KEYS.derive_load_key(0));
+    let (owner, randomness) = (key.get_public_key(), &mut Randomness::from_seed(1));
+    commit_action(&cluster, 0, Action::SetOwner { owner }).await?;
+    let keys = Box::new(KEYS.derive_online_keys(9).prove_keys(chain_id, &owner, randomness));
+    let mut epoch = Epoch(0);
+    for action in [Action::AcceptOwnership { account }, Action::RotateKeys { keys }] {
+        let transaction = handoff_client::sign_action(chain_id, &key, action, randomness);
+        epoch = Epoch(cluster.client.submit_transaction(&transaction).await?.epoch.0 + 2);
+    }
+    wait_for_status(cluster.get_node(1), |status| status.local_epoch >= epoch).await?;
+    local.start_process().await?;
+    wait_for_status(cluster.get_node(0), |status| status.local_epoch >= epoch).await?;
+    Ok(wait_for_status(cluster.get_node(0), |status| status.has_retired).await.is_ok())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the node of a current validator has retired")]
+async fn a_node_misses_its_keys_although_the_owner_and_the_keys_changed_while_it_was_stopped() {
+    let has_retired =
+        detect_retirement_after_owner_and_key_change().await.expect("the set-up succeeds");
+    assert!(!has_retired, "the node of a current validator has retired");
+}

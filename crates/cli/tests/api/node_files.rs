@@ -7,13 +7,18 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::os::unix::net::UnixStream;
 
 use anyhow::{Context, Result};
+use handoff_client::sign_action;
 use handoff_devnet::{CONFIG_FILE, Signal};
 use handoff_node::files::{Config, KeyFile, Seed, WriteMode};
+use handoff_signer::OnlineKeys;
+use handoff_types::{Action, Epoch, Outcome, Parameters, Randomness};
 
 use crate::cluster::{
-    Cluster, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, retry_request, sign_transfer, wait_until,
+    Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, retry_request, sign_transfer, wait_until,
 };
 use crate::command::{assert_failure, build_command, run_command};
+use crate::health::wait_for_status;
+use crate::mock_peer::start_mock_peer;
 
 #[tokio::test]
 async fn root_leaves_the_files_of_a_node_to_its_user() -> Result<()> {
@@ -149,4 +154,50 @@ async fn a_failed_node_exits_although_its_standard_error_is_blocked() -> Result<
     let status = command.stderr(OwnedFd::from(writer)).kill_on_drop(true).status();
     assert_eq!(tokio::time::timeout(TIMEOUT, status).await??.code(), Some(3));
     Ok(())
+}
+
+/// Returns whether node 0 drops a key that leaves its key file just after a rotation has named it.
+async fn detect_dropped_pending_key() -> Result<bool> {
+    let parameters = Parameters { checkpoint_interval_ms: 60_000, ..Parameters::default() };
+    let cluster = Cluster::start_with_parameters(parameters).await?;
+    cluster.wait_for_epoch(Epoch(0)).await?;
+    let (local, observer) = (&cluster.nodes[0], start_mock_peer(&cluster, 9)?);
+    let path = Config::read(&local.directory.join(CONFIG_FILE))?.key_file;
+    let replace_second_key = async |byte: u8| {
+        let mut key_file = KeyFile::read(&path)?;
+        key_file.seeds.truncate(1);
+        key_file.seeds.push(Seed::from_bytes([byte; 32]));
+        key_file.write(&path, WriteMode::Replace)?;
+        let keys = OnlineKeys::from_seed(&[byte; 32]);
+        wait_until(async || observer.find_peer(&keys.public.identity_key).is_some()).await?;
+        anyhow::Ok(keys)
+    };
+    // A checkpoint between a rotation and the reload protects that key, so there are three attempts.
+    for attempt in 1..=3 {
+        let pending_keys = replace_second_key(2 * attempt).await?;
+        let (chain_id, randomness) = (&cluster.local.network.chain_id, &mut Randomness::from_os());
+        let keys = Box::new(pending_keys.prove_keys(chain_id, &local.node.account, randomness));
+        let rotation = sign_action(
+            chain_id,
+            &KEYS.derive_owner_key(0),
+            Action::RotateKeys { keys },
+            randomness,
+        );
+        let outcome = cluster.client.submit_transaction(&rotation).await?.get_outcome();
+        assert_eq!(outcome, Outcome::StakeChanged { effective_epoch: Epoch(1) });
+        wait_for_status(cluster.get_node(0), |status| status.log_size == u64::from(attempt))
+            .await?;
+        replace_second_key(2 * attempt + 1).await?;
+        if observer.find_peer(&pending_keys.public.identity_key).is_none() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the node has dropped a key of the pending set")]
+async fn a_running_validator_refuses_to_drop_a_key_that_became_pending_after_the_last_checkpoint() {
+    let is_dropped = detect_dropped_pending_key().await.expect("the set-up succeeds");
+    assert!(!is_dropped, "the node has dropped a key of the pending set");
 }

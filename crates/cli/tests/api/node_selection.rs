@@ -1,5 +1,6 @@
 //! Commands whose `--node` is paused, is behind, has pruned its log or belongs to another chain.
 
+use std::process::Output;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -105,17 +106,23 @@ async fn a_receipt_comes_from_a_node_that_is_not_ready_only_as_a_fallback() -> R
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_trusted_hash_does_not_come_from_a_stale_first_node() -> Result<()> {
-    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
-    let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
+/// Waits for epoch 1, and returns the URL of a mock node that has remained in epoch 0.
+async fn start_stale_provider(cluster: &Cluster) -> Result<String> {
+    let node = cluster.get_node(0);
     cluster.wait_for_epoch(Epoch(1)).await?;
     let mut status = node.get_status().await?;
     (status.local_epoch, status.timestamp_ms) = (Epoch(0), 0);
     status.not_ready_reason = Some("the node has no peers".into());
     let genesis = String::from_utf8(node.get_bytes("/v1/genesis").await?.into())?;
     let routes = vec![("/v1/status", serde_json::to_string(&status)?), ("/v1/genesis", genesis)];
-    let stale_url = start_static_routes(routes).await?;
+    start_static_routes(routes).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_trusted_hash_does_not_come_from_a_stale_first_node() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
+    let stale_url = start_stale_provider(&cluster).await?;
     let urls = format!("{stale_url},{}", node.get_url());
     let result = run_command(directory, &format!("trusted-hash --node {urls}"), 0).await?;
     assert_ne!(result["local_epoch"], 0);
@@ -219,4 +226,36 @@ async fn a_rotation_that_follows_an_acceptance_needs_a_reachable_node() -> Resul
     cluster.commit_transfers(0..1).await?;
     let submit = format!("submit accept.json rotate.json --node {}", cluster.get_node(0).get_url());
     assert_failure(directory, &submit, 4, "nothing was submitted").await
+}
+
+/// Runs `entries` beside the intended chain's `genesis.json`, while that chain's node fails.
+async fn read_entries_from_another_chain() -> Result<Output> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let other = Cluster::start(LONG_EPOCH_MS + 1).await?;
+    other.commit_transfers(0..1).await?;
+    let failing_url = start_static_routes(Vec::new()).await?;
+    let urls = [0, 1, 2, 3].map(|index| other.get_node(index).get_url()).join(",");
+    let account = KEYS.derive_load_key(0).get_public_key();
+    let arguments = format!("entries {account} --node {failing_url},{urls}");
+    Ok(build_command(cluster.directory.path(), &arguments).output().await?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the command prints the entries of another chain")]
+async fn a_read_fails_if_only_nodes_of_another_chain_answer() {
+    let output = read_entries_from_another_chain().await.expect("the set-up succeeds");
+    assert!(!output.status.success(), "the command prints the entries of another chain");
+}
+
+async fn request_trusted_hash_from_stale_node() -> Result<Output> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let arguments = format!("trusted-hash --node {}", start_stale_provider(&cluster).await?);
+    Ok(build_command(cluster.directory.path(), &arguments).output().await?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the command prints the hash of an ended epoch")]
+async fn no_trusted_hash_is_printed_if_only_stale_nodes_answer() {
+    let output = request_trusted_hash_from_stale_node().await.expect("the set-up succeeds");
+    assert!(!output.status.success(), "the command prints the hash of an ended epoch");
 }

@@ -17,7 +17,7 @@ use crate::cluster::{
     Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, retry_request, sign_transfers,
     wait_until,
 };
-use crate::command::{assert_failure, run_command};
+use crate::command::{assert_failure, build_command, run_command};
 use crate::health::wait_for_status;
 
 const REPORTS: &str = "../../0.json ../../1.json ../../2.json ../../3.json";
@@ -648,4 +648,35 @@ async fn a_report_gives_a_new_data_directory_the_owner_of_its_parent() -> Result
     run_command(directory, "recover report --output report.json", 0).await?;
     assert_eq!(data_directory.join("journal").metadata()?.uid(), parent.metadata()?.uid());
     Ok(())
+}
+
+/// Three nodes commit a transfer after all reports were written. The fourth then exports without it.
+async fn export_after_run_of_other_nodes() -> Result<Value> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    cluster.commit_transfers(0..1).await?;
+    plan_recovery(&cluster, &[0, 1, 2, 3]).await?;
+    // Only a node that has stopped at the highest height can export.
+    let (mut nodes, mut exporter_index) = (cluster.nodes.clone(), None);
+    let arguments = format!("export --output-directory first {REPORTS}");
+    for (index, local) in nodes.iter().enumerate() {
+        if build_command(&local.directory, &arguments).output().await?.status.success() {
+            exporter_index = Some(index);
+        }
+    }
+    let exporter = nodes.remove(exporter_index.context("no node can export")?);
+    start_nodes(&nodes).await?;
+    wait_for_status(&nodes[0].node.client, |status| status.is_ready).await?;
+    cluster.commit_transfers(1..2).await?;
+    cluster.local.stop_nodes().await?;
+    run_command(&exporter.directory, &format!("{EXPORT_COMMAND} {REPORTS} --accept-loss"), 0).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an export without an acknowledged transfer is lossless")]
+async fn an_export_is_not_lossless_after_a_run_without_the_exporting_node() {
+    let summary = export_after_run_of_other_nodes().await.expect("the set-up succeeds");
+    assert_ne!(
+        summary["is_lossless"], true,
+        "an export without an acknowledged transfer is lossless"
+    );
 }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use handoff_client::api::Recovery;
 use handoff_client::{Client, NodeClient, sign_action};
 use handoff_node::files::{read_balances, read_json, write_balances};
 use handoff_types::{AccountId, Action, Amount, ChainId, Outcome, Randomness, Validator};
@@ -10,6 +11,7 @@ use serde::Deserialize;
 
 use crate::cluster::{Cluster, KEYS, SHORT_EPOCH_MS, TIMEOUT, retry_request, sign_transfer};
 use crate::command::{assert_failure, build_command, run_command};
+use crate::health::wait_for_status;
 
 const FEE_ACCOUNT: AccountId = handoff_types::PublicKey([0; 32]);
 
@@ -125,4 +127,47 @@ async fn a_new_chain_starts_from_an_export_with_the_same_supply() -> Result<()> 
     let commit = Client::new(urls)?.submit_transaction(&transfer).await?;
     assert_eq!(commit.get_outcome(), Outcome::Transferred);
     Ok(())
+}
+
+/// Repeats the ceremony with an old key file and an empty data directory. Returns the recovery state
+/// of the only validator, or `None` if a command of the ceremony asks for new keys.
+async fn relaunch_with_old_keys() -> Result<Option<Recovery>> {
+    let cluster = Cluster::create(SHORT_EPOCH_MS, |config| {
+        (config.genesis_file, config.seeds) = ("new.json".into(), Vec::new());
+    })?;
+    let local = &cluster.nodes[0];
+    std::fs::remove_dir_all(&local.data_directory)?;
+    let (account, address) = (local.node.account, &local.node.peer_address);
+    let balances = "--balances ../../balances.csv";
+    for arguments in [
+        &format!(
+            "genesis register --chain-name new --account {account} --stake 1000 --address {address} --output 0.json"
+        ),
+        &format!("genesis spec --chain-name new {balances} --output spec.json 0.json"),
+        &format!("genesis deal --spec spec.json {balances} --output 0.dealing"),
+        "genesis finalize --spec spec.json --output new.json 0.dealing",
+    ] {
+        let output = build_command(&local.directory, arguments).output().await?;
+        if !output.status.success() {
+            let message = String::from_utf8(output.stderr)?;
+            ensure!(message.contains("keys generate"), "{arguments}: {message}");
+            return Ok(None);
+        }
+    }
+    local.start_process().await?;
+    let status = wait_for_status(cluster.get_node(0), |status| {
+        status.is_ready || status.chain_stopped_for_ms.is_some()
+    });
+    Ok(Some(status.await?.recovery))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the new chain awaits a nonce that it cannot commit")]
+async fn a_ceremony_with_old_node_keys_is_refused_or_its_chain_starts() {
+    let recovery = relaunch_with_old_keys().await.expect("the set-up succeeds");
+    assert_ne!(
+        recovery,
+        Some(Recovery::AwaitingNonce),
+        "the new chain awaits a nonce that it cannot commit"
+    );
 }

@@ -11,7 +11,7 @@ use handoff_remote_signer::{Credentials, RemoteSigner};
 use handoff_signer::{ConsensusKeyHolder, PrepareRequest, VoteOutcome, VoteRequest};
 use handoff_types::{Certificate, Epoch, Header, Term};
 
-use crate::cluster::{Cluster, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, wait_until};
+use crate::cluster::{CHAIN_NAME, Cluster, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, wait_until};
 use crate::command::{assert_failure, build_command, run_command};
 use crate::health::wait_for_status;
 use crate::passphrases::{rotate_to_newest_keys, write_secret};
@@ -229,4 +229,42 @@ async fn a_node_that_waits_for_its_signer_is_live_stops_and_remembers_a_restore(
     local.start_process().await?;
     assert_eq!(wait_for_status(node, |_| true).await?.recovery, Recovery::AwaitingNonce);
     Ok(())
+}
+
+/// Rotates the keys of the stopped node 0 on its signer, and starts it once the quorum needs it.
+async fn restart_after_rotation_on_signer() -> Result<Recovery> {
+    let cluster = Cluster::create(SHORT_EPOCH_MS, |_| {})?;
+    let (local, signer) = (&cluster.nodes[0], cluster.local.add_signer(&cluster.nodes[0])?);
+    cluster.local.start_nodes(TIMEOUT).await?;
+    local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    kill_signer(signer).await?;
+    run_command(&signer.directory, "keys add", 0).await?;
+    signer.start_process().await?;
+    let proof_path = local.directory.join("rotation.json").display().to_string();
+    let prove = format!("keys prove --account {} --output {proof_path}", local.node.account);
+    build_command(&signer.directory, &prove).args(["--chain-name", CHAIN_NAME]).output().await?;
+    let urls = [1, 2, 3].map(|index| cluster.get_node(index).get_url()).join(",");
+    let rotate = format!(
+        "validator rotate-keys --keys {proof_path} --owner-key owner.key --node {urls} --skip-reachability-check"
+    );
+    let result = run_command(&local.directory, &rotate, 0).await?;
+    let epoch = Epoch(result["effective_epoch"].as_u64().context("effective_epoch is missing")?);
+    for index in 1..4 {
+        wait_for_status(cluster.get_node(index), |status| status.checkpoint_epoch >= Some(epoch))
+            .await?;
+    }
+    kill_node(&cluster, 3).await?;
+    local.start_process().await?;
+    Ok(wait_for_status(cluster.get_node(0), |status| status.local_epoch >= epoch).await?.recovery)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an intact validator awaits a nonce that cannot commit without it")]
+async fn a_rotation_on_a_signer_and_one_lost_validator_do_not_stop_the_chain() {
+    let recovery = restart_after_rotation_on_signer().await.expect("the set-up succeeds");
+    assert_ne!(
+        recovery,
+        Recovery::AwaitingNonce,
+        "an intact validator awaits a nonce that cannot commit without it"
+    );
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use handoff_remote_signer::SigningService;
 use handoff_remote_signer::protocol::{ConsensusRequest, EpochStart, Response};
-use handoff_signer::{PrepareRequest, Seed, VoteRequest};
+use handoff_signer::{OnlineKeys, PrepareRequest, Seed, VoteRequest};
 use handoff_types::{
     Certificate, Epoch, Hash, Round, Term, ValidatorSet, VoteKind, encode_timeout_message,
 };
@@ -192,4 +192,67 @@ fn a_key_that_is_removed_before_its_first_epoch_signs_in_that_epoch() {
     let header = fixture.build_header(None, build_round(1, 0), 1);
     let response = request_vote(&service, fixture.build_prepare(&[&header], None));
     assert!(matches!(response, Response::Signature(_)));
+}
+
+/// Hands off from genesis to `validators`, and requests a timeout.
+fn request_timeout_after_handoff(
+    fixture: &Fixture,
+    service: &SigningService,
+    validators: Arc<ValidatorSet>,
+) -> Response {
+    let key = fixture.create_key(1, fixture.validators.clone(), 1);
+    let mut statement = fixture.build_statement(&key, fixture.genesis.compute_hash());
+    statement.validator_set_hash = validators.get_hash();
+    let start_block_hash = statement.compute_hash();
+    let handoffs = vec![fixture.sign_handoff(&fixture.genesis_key, statement)];
+    let epochs = vec![EpochStart { epoch: Epoch(1), validators, start_block_hash }];
+    send_request(service, ConsensusRequest::Follow { handoffs, epochs });
+    let highest = Certificate::for_epoch_start(Epoch(1), start_block_hash);
+    let request = VoteRequest::Timeout { term: Term(1), highest, previous: None };
+    send_request(service, ConsensusRequest::Vote { epoch: Epoch(1), request: request.into() })
+}
+
+#[test]
+#[should_panic(expected = "the signer has dropped the pending key")]
+fn an_older_key_that_is_removed_during_a_rotation_back_to_it_signs_in_the_next_epoch() {
+    let [has_signed_with_key, has_signed_after_removal] = [0, 1].map(|removed_count| {
+        let fixture = Fixture::new();
+        let seeds = [9, 0].map(|byte| Seed::from_bytes([byte; 32]));
+        let service = SigningService::new(fixture.chain_id, fixture.open_record().unwrap(), &seeds);
+        let epochs = vec![fixture.build_start(0, fixture.genesis.compute_hash())];
+        send_request(&service, ConsensusRequest::Follow { handoffs: Vec::new(), epochs });
+        service.set_seeds(&seeds[removed_count..]);
+        let mut members = fixture.validators.get_members().to_vec();
+        members[0].keys = OnlineKeys::from_seed(&[9; 32]).public;
+        let validators = Arc::new(ValidatorSet::new(members).unwrap());
+        let response = request_timeout_after_handoff(&fixture, &service, validators);
+        matches!(response, Response::Signature(_))
+    });
+    assert!(has_signed_with_key);
+    assert!(has_signed_after_removal, "the signer has dropped the pending key");
+}
+
+/// The signer cannot tell a recovery from a fork, so it may refuse, but must then name the remedy.
+#[test]
+#[should_panic(expected = "the refusal after a lost handoff does not name the record")]
+fn a_signer_with_a_lost_handoff_follows_the_recovered_chain_or_names_its_record() {
+    let fixture = Fixture::new();
+    let service = fixture.start_service();
+    let response = request_timeout_after_handoff(&fixture, &service, fixture.validators.clone());
+    assert!(matches!(response, Response::Signature(_)));
+    let keys = [1, 2].map(|epoch| fixture.create_key(epoch, fixture.validators.clone(), epoch + 1));
+    let first = fixture.build_statement(&keys[0], fixture.genesis.compute_hash());
+    let second = fixture.build_statement(&keys[1], first.compute_hash());
+    let handoffs = vec![
+        fixture.sign_handoff(&fixture.genesis_key, first),
+        fixture.sign_handoff(&keys[0], second),
+    ];
+    let epochs = vec![fixture.build_start(2, Hash([2; 32]))];
+    let response = send_request(&service, ConsensusRequest::Follow { handoffs, epochs });
+    if let Response::Refused(cause) = response {
+        assert!(
+            cause.contains("record"),
+            "the refusal after a lost handoff does not name the record: {cause}"
+        );
+    }
 }

@@ -1,0 +1,11 @@
+# The ceremony accepts old node keys with which the chain cannot start
+
+**Symptom.** The model that worked on [a related bug](relaunch-with-old-keys.md) found this remaining case. The genesis ceremony accepts old
+node keys with empty data directories, and the new chain then never starts.
+
+**Cause.** Only `keys generate` creates a first safety record, and no command of the ceremony checks for one.
+
+**State.** The bug is open.
+
+**Test.** `a_ceremony_with_old_node_keys_is_refused_or_its_chain_starts` in `crates/cli/tests/api/relaunch.rs` asserts the right behavior,
+and is marked `should_panic`.

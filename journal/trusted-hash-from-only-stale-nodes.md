@@ -1,0 +1,11 @@
+# `trusted-hash` succeeds if only stale nodes answer
+
+**Symptom.** The model that worked on [a related bug](trusted-hash-from-stale-node.md) found this remaining case. If only stale nodes
+answer, `trusted-hash` prints the hash of an epoch that may have ended, with a warning and exit code 0.
+
+**Cause.** The command must work on a stopped chain, which it cannot tell from a partitioned node.
+
+**State.** The bug is open.
+
+**Test.** `no_trusted_hash_is_printed_if_only_stale_nodes_answer` in `crates/cli/tests/api/node_selection.rs` asserts the right behavior,
+and is marked `should_panic`. A fix must also change the last assertion of `the_trusted_hash_does_not_come_from_a_stale_first_node`.
