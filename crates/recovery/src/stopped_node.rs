@@ -195,9 +195,8 @@ impl StoppedNode {
             restore_owner(&self.config)?;
         }
         if !plan.summary.is_lossless && plan.summary.first_trusted_epoch.is_some() {
-            // The history may be ahead of every reported state. This node's own state is ahead of the
-            // plan only if the node has run since an interrupted application.
-            self.storage.discard_log_from(plan.summary.log_size.max(self.chain.get_log_size()))?;
+            // The history may be ahead of every reported state.
+            self.storage.discard_log_for_plan(plan.summary.log_size, self.chain.get_log_size())?;
             restore_owner(&self.config)?;
         }
         // A counter from a lost epoch would make every later start count as restored.

@@ -61,6 +61,21 @@ impl Storage {
         self.history.truncate_log(log_size)?;
         self.volume.remove_file_durably(conflict::PATH)
     }
+
+    /// Removes the entries that a recovery plan with a log of `plan_size` entries discards, on a node
+    /// that has executed `executed_size` entries.
+    pub fn discard_log_for_plan(
+        &self,
+        plan_size: u64,
+        executed_size: u64,
+    ) -> Result<(), StorageError> {
+        self.discard_log_from(match self.check_conflict() {
+            // The conflicting entry may be any that the node has not executed.
+            Err(StorageError::Conflict(_)) => executed_size,
+            // The node is ahead of the plan only if it has run since an interrupted application.
+            result => result.map(|()| plan_size.max(executed_size))?,
+        })
+    }
 }
 
 #[cfg(test)]

@@ -132,3 +132,19 @@ fn a_discarded_suffix_is_replaced_everywhere_despite_a_crash_at_any_operation() 
         }
     }
 }
+
+#[test]
+fn a_recovery_after_a_conflict_removes_the_entries_that_the_node_has_not_executed() {
+    let (fork, disk) = (build_fork(100), create_disk());
+    let history = Log::new(110).build_history(&disk);
+    let without_conflict = open_storage(&disk.deep_copy());
+    without_conflict.discard_log_for_plan(101, 100).unwrap();
+    assert_eq!(without_conflict.history.get_size(), 101);
+
+    assert_conflict(fork.append_to(&history, 100..101));
+    open_storage(&disk).discard_log_for_plan(101, 100).unwrap();
+    let storage = open_storage(&disk);
+    storage.check_conflict().unwrap();
+    fork.append_to(&storage.history, 100..120).unwrap();
+    fork.assert_served(&storage.history, 0..120, 120);
+}
