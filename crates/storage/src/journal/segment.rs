@@ -177,7 +177,7 @@ impl SegmentWriter {
 pub struct SegmentReader {
     file: File,
     header: Header,
-    version: u32,
+    pub version: u32,
     first_offset: u32,
 }
 
@@ -326,11 +326,14 @@ pub fn recover_segments(
     let mut writer = SegmentWriter {
         file,
         buffer,
-        has_unsynced_records: true,
-        synced_length: 0,
-        writeback_offset: 0,
+        has_unsynced_records: false,
+        // The loss of a final marker loses no record.
+        synced_length: if scan.tail_bodies.len() > 1 { scan.length } else { scan.tail_offset },
+        writeback_offset: scan.length,
         full_length,
     };
-    writer.sync()?;
+    // A marker would need free space at every start, so only the bounds record this sync.
+    writer.flush()?;
+    writer.file.sync()?;
     Ok(writer)
 }

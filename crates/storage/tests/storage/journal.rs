@@ -391,3 +391,20 @@ fn an_unreadable_tail_is_not_removed_as_a_torn_write() {
     disk.fail_reads_at(&path, length - 1);
     assert!(matches!(try_open(&disk), Err(StorageError::Unreadable { .. })));
 }
+
+/// A node must be able to open a full disk any number of times, and then prune it.
+#[test]
+fn opening_the_journal_does_not_grow_it() {
+    let disk = build_journal(1 << 20, 5);
+    append_blocks(&open_storage(&disk).journal, &build_chain(6, 100)[5..]);
+    let file = handoff_storage::Disk::open_file(&disk, &list_paths(&disk, ".segment")[0]).unwrap();
+    let expected_length = file.get_length().unwrap();
+    for _ in 0..3 {
+        open_storage(&disk);
+        assert_eq!(file.get_length().unwrap(), expected_length);
+        disk.crash(0);
+    }
+    // A record that a start has recovered is durable, so its loss is not a torn write.
+    file.truncate(expected_length - 1).unwrap();
+    assert!(get_corrupt_path(&disk).is_some());
+}
