@@ -7,12 +7,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
-use super::segment::get_path;
+use super::segment::{SegmentReader, get_path};
 use crate::StorageError;
 use crate::frame::Format;
 use crate::volume::{File, Volume};
 
 const PATH: &str = "journal/bounds";
+/// The first format version whose release maintains this file.
+const FIRST_VERSION: u32 = 5;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bounds {
@@ -33,6 +35,12 @@ impl Bounds {
         let newest = newest_run[newest_run.len() - 1];
         let present = Self { first_segment: newest_run[0], synced_end: (newest, 0) };
         let bounds = volume.read_value(PATH, Format::Bounds)?.unwrap_or(present);
+        // After an interrupted upgrade, the older release may have pruned without updating the file.
+        if bounds.synced_end.0 <= newest
+            && SegmentReader::open(volume, newest)?.version < FIRST_VERSION
+        {
+            return Ok(Some(present));
+        }
         let mut required = bounds.first_segment..=newest.max(bounds.synced_end.0);
         match required.find(|segment| segments.binary_search(segment).is_err()) {
             Some(missing) => Err(StorageError::report_corruption(&get_path(missing), 0)),
