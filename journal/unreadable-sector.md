@@ -5,11 +5,9 @@ after every start.
 
 **Cause.** Only a wrong checksum or a missing file counted as damage, and the scrubber reached the sector after each start.
 
-**Fix.** `EIO` from a read counts as damage in the history, its indexes, blobs and snapshots. A file that a scan cannot read
-is renamed instead of deleted, because the error may be temporary. Backfill writes adjacent groups together, so that it
+**Fix.** `EIO` from a read counts as damage in the history, its indexes, blobs and snapshots.
+The error may be temporary, so it [removes no entry](transient-read-error.md). Backfill writes adjacent groups together, so that it
 replaces whole pages. An unreadable journal still refuses the start.
-
-**Cost.** A file named `*.unreadable` keeps its space until the operator deletes it.
 
 **Tests.** `an_unreadable_sector_is_repaired_like_corruption_and_deletes_no_entries_file`,
 `an_unreadable_blob_or_snapshot_counts_as_damaged` and `an_unreadable_tail_is_not_removed_as_a_torn_write`. No test used a

@@ -52,6 +52,11 @@ impl StorageError {
         matches!(self, Self::Corrupt { .. } | Self::Unreadable { .. })
     }
 
+    /// Whether a read failed. That may be transient, so it does not prove that any byte is lost.
+    pub(crate) fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Unreadable { .. })
+    }
+
     pub(crate) fn is_not_found(&self) -> bool {
         matches!(self, Self::Io { error, .. } if error.kind() == io::ErrorKind::NotFound)
     }

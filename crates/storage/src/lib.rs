@@ -77,6 +77,10 @@ impl Storage {
         let (journal, recovered) = Journal::open(volume.clone())?;
         let history = History::open(volume.clone())?;
         let (snapshots, blobs) = (Snapshots::new(volume.clone()), Blobs::new(volume.clone()));
+        // No start replays the entries before a snapshot, so a scan must not truncate them.
+        if matches!(snapshots.read_newest(), Ok(Some(_))) {
+            history.create_missing_prefix()?;
+        }
         Ok((Self { journal, history, snapshots, blobs, volume }, recovered))
     }
 

@@ -18,7 +18,7 @@ use crate::{Disk, DiskFile, StorageError};
 const TEMPORARY_SUFFIX: &str = ".tmp";
 /// Long writes start writeback at this interval, so that no burst delays the journal's syncs.
 pub const WRITEBACK_BYTES: u64 = 256 << 10;
-const PAGE_BYTES: u64 = 4096;
+pub const PAGE_BYTES: u64 = 4096;
 /// A file that can be recomputed leaves this much space, or its own size if that is less, for the
 /// journal and the history.
 const RESERVED_SPACE_BYTES: u64 = 1 << 30;
@@ -159,7 +159,7 @@ impl Volume {
     }
 
     /// Replaces `to`, which is in the same directory. A crash may undo the rename.
-    pub fn rename_file(&self, from: &str, to: &str) -> Result<(), StorageError> {
+    fn rename_file(&self, from: &str, to: &str) -> Result<(), StorageError> {
         self.mutate(to, || self.disk.rename_file(from, to))
     }
 
@@ -235,6 +235,52 @@ impl File {
             }
             result => result.with_path(&self.path).map(|()| bytes),
         }
+    }
+
+    /// Like [`File::read_bytes`], but the result ends before the first unreadable page.
+    pub fn read_readable_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>, StorageError> {
+        match self.read_bytes(offset, length) {
+            Err(error) if error.is_unreadable() => {}
+            result => return result,
+        }
+        let mut bytes = Vec::new();
+        while bytes.len() < length {
+            let start = offset + bytes.len() as u64;
+            let page_length = (PAGE_BYTES - start % PAGE_BYTES) as usize;
+            match self.read_bytes(start, page_length.min(length - bytes.len())) {
+                Err(error) if error.is_unreadable() => break,
+                result => bytes.extend(result?),
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// Overwrites existing bytes from `offset`, and returns the range that it wrote.
+    ///
+    /// Linux reads a page before a partial write to it, so this omits an unreadable page that holds
+    /// other bytes too. A crash may leave the file padded with zeros to a whole page.
+    pub fn overwrite_damage(&self, offset: u64, bytes: &[u8]) -> Result<Range<u64>, StorageError> {
+        let is_unreadable = |offset| self.read_bytes(offset, 1).is_err_and(|it| it.is_unreadable());
+        let (mut range, file_length) = (offset..offset + bytes.len() as u64, self.get_length()?);
+        if is_unreadable(range.start) {
+            range.start = range.start.next_multiple_of(PAGE_BYTES);
+        }
+        let is_end_unreadable = is_unreadable(range.end - 1);
+        let is_padded = is_end_unreadable && range.end == file_length;
+        if is_padded {
+            range.end = range.end.next_multiple_of(PAGE_BYTES);
+        } else if is_end_unreadable {
+            range.end -= range.end % PAGE_BYTES;
+        }
+        if !range.is_empty() {
+            let mut bytes = bytes[(range.start - offset) as usize..].to_vec();
+            bytes.resize((range.end - range.start) as usize, 0);
+            self.write_bytes(range.start, &bytes)?;
+            if is_padded {
+                self.truncate(file_length)?;
+            }
+        }
+        Ok(range)
     }
 
     /// Reads the whole frame at `offset` without verifying it.

@@ -1,12 +1,12 @@
 //! A deterministic disk in memory that loses unsynced data in a crash and fails on request.
 //!
 //! An *operation* is a write, truncation, sync, creation, rename or removal. Reads fail only
-//! after [`MemoryDisk::fail_reads_at`].
+//! after [`MemoryDisk::fail_reads_at`] or [`MemoryDisk::fail_pages`].
 //!
 //! A failed file sync behaves as on ext4. The sectors that it did not write stay readable, no later
 //! sync writes them unless they are written again, and a crash loses them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use handoff_types::Randomness;
 use parking_lot::Mutex;
 
 use super::{Disk, DiskFile, get_directory};
+use crate::volume::PAGE_BYTES;
 
 const SECTOR_BYTES: usize = 512;
 const DEFAULT_SEGMENT_BYTES: u64 = 1 << 20;
@@ -46,6 +47,8 @@ struct Content {
     bytes: Vec<u8>,
     synced_length: usize,
     unreadable_offset: Option<usize>,
+    /// The offset of each page.
+    unreadable_pages: BTreeSet<usize>,
     /// The synced content of each sector below `synced_length` that has changed since.
     synced_sectors: BTreeMap<usize, Vec<u8>>,
     /// The durable content of each sector that a failed sync left clean, but did not write.
@@ -53,6 +56,13 @@ struct Content {
 }
 
 impl Content {
+    /// Lists the byte ranges of the unreadable pages that overlap `range`.
+    fn list_unreadable_pages(&self, range: &Range<usize>) -> Vec<Range<usize>> {
+        let size = PAGE_BYTES as usize;
+        let starts = self.unreadable_pages.range(range.start / size * size..range.end);
+        starts.map(|start| *start..start + size).collect()
+    }
+
     fn save_sectors(&mut self, range: Range<usize>) {
         let end = range.end.min(self.synced_length);
         for start in (range.start - range.start % SECTOR_BYTES..end).step_by(SECTOR_BYTES) {
@@ -185,6 +195,19 @@ impl MemoryDisk {
         state.files[state.names[path]].unreadable_offset = Some(offset);
     }
 
+    /// Fails reads and partial writes of the 4 KiB pages of `path` with the indices `pages`, as Linux
+    /// does, until a write or a truncation covers the whole page.
+    pub fn fail_pages(&self, path: &str, pages: Range<usize>) {
+        let state = &mut *self.0.lock();
+        let offsets = pages.map(|index| index * PAGE_BYTES as usize);
+        state.files[state.names[path]].unreadable_pages.extend(offsets);
+    }
+
+    /// Undoes [`MemoryDisk::fail_pages`], as when a transient fault ends.
+    pub fn clear_page_failures(&self) {
+        self.0.lock().files.iter_mut().for_each(|content| content.unreadable_pages.clear());
+    }
+
     /// Sets the free space that the disk reports. It does not limit writes.
     pub fn set_available_bytes(&self, available_bytes: u64) {
         self.0.lock().available_bytes = Some(available_bytes);
@@ -306,7 +329,9 @@ impl DiskFile for MemoryFile {
         let state = self.disk.0.lock();
         let range = offset as usize..offset as usize + bytes.len();
         let content = &state.files[self.file_id];
-        if content.unreadable_offset.is_some_and(|offset| range.contains(&offset)) {
+        if content.unreadable_offset.is_some_and(|offset| range.contains(&offset))
+            || !content.list_unreadable_pages(&range).is_empty()
+        {
             return Err(rustix::io::Errno::IO.into());
         }
         let stored = content.bytes.get(range);
@@ -317,6 +342,12 @@ impl DiskFile for MemoryFile {
     fn write_all_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let content = &mut self.disk.begin_operation()?.files[self.file_id];
         let range = offset as usize..offset as usize + bytes.len();
+        for page in content.list_unreadable_pages(&range) {
+            if page.start < range.start || range.end < page.end {
+                return Err(rustix::io::Errno::IO.into());
+            }
+            content.unreadable_pages.remove(&page.start);
+        }
         content.save_sectors(range.clone());
         content.unreadable_offset.take_if(|offset| range.contains(offset));
         content.bytes.resize(content.bytes.len().max(range.end), 0);
@@ -328,6 +359,7 @@ impl DiskFile for MemoryFile {
         let content = &mut self.disk.begin_operation()?.files[self.file_id];
         content.save_sectors(length as usize..content.bytes.len());
         content.bytes.truncate(length as usize);
+        content.unreadable_pages.retain(|offset| *offset < length as usize);
         Ok(())
     }
 

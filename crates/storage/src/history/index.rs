@@ -78,6 +78,11 @@ impl IndexFile {
         Ok(Self { file, header, pages_offset })
     }
 
+    /// Fails if the disk cannot read the whole file.
+    pub fn check_readability(&self) -> Result<(), StorageError> {
+        self.file.read_bytes(0, self.file.get_length()? as usize).map(drop)
+    }
+
     pub fn into_summary(self) -> Summary {
         self.header.summary
     }

@@ -96,9 +96,11 @@ impl History {
             let damage = reader.damage;
             drop(state);
             match damage {
-                Some(Damage::Segment(start)) if !rebuilt_starts.contains(&start) => {
+                Some(damage @ Damage::Segment { start, .. })
+                    if !rebuilt_starts.contains(&start) =>
+                {
                     rebuilt_starts.push(start);
-                    self.lock_writer()?.repair_damage(Damage::Segment(start))?;
+                    self.lock_writer()?.repair_damage(damage)?;
                 }
                 Some(damage @ Damage::Group(_)) => {
                     self.lock_writer()?.repair_damage(damage)?;
@@ -179,6 +181,14 @@ impl History {
     /// entries costs one group. Call it before a snapshot, after which no start replays them.
     pub fn sync_with_index(&self) -> Result<(), StorageError> {
         self.lock_writer()?.sync_with_index()
+    }
+
+    /// Stores the last segment's index if no such index exists, as after an upgrade.
+    pub(crate) fn create_missing_prefix(&self) -> Result<(), StorageError> {
+        match self.0.volume.find_file(prefix::PREFIX_PATH)? {
+            Some(_) => Ok(()),
+            None => self.sync_with_index(),
+        }
     }
 
     /// Stops serving and backfilling the entries below `position`, and removes their segments.
@@ -319,6 +329,8 @@ impl History {
         size: u64,
         root: Hash,
     ) -> Result<(), PageError> {
+        // The page may otherwise replace a file that is readable again and holds more than the peer.
+        self.lock_writer()?.reload_segment_before(page.frontier.get_size())?;
         let leaf_hashes = self.compare_page(page, size, root)?;
         let ids: Vec<_> =
             page.entries.iter().map(|entry| entry.transaction.body.compute_id(chain_id)).collect();

@@ -1,6 +1,6 @@
 //! Queries over the history's segments. Corruption that they meet is left for the caller to repair.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use handoff_types::merkle::{Frontier, hash_leaf, hash_node};
@@ -19,6 +19,8 @@ pub struct State {
     pub floor: u64,
     /// The first position and the end of each group whose entries were found corrupt.
     pub damaged_groups: BTreeMap<u64, u64>,
+    /// The start of each entries file that a read error keeps out of `segments`, wholly or in part.
+    pub unread_starts: BTreeSet<u64>,
     /// If this is set, the entries from this position on are withheld.
     pub verified_size: Option<u64>,
 }
@@ -94,8 +96,8 @@ impl State {
 pub enum Damage {
     /// The entries of these positions.
     Group(Range<u64>),
-    /// The index, or a whole file, of the segment that starts at this position.
-    Segment(u64),
+    /// The index, or a whole file, of the segment that starts at `start`.
+    Segment { start: u64, is_unreadable: bool },
 }
 
 pub struct Reader<'a> {
@@ -133,7 +135,8 @@ impl<'a> Reader<'a> {
     ) -> Result<T, ReadError> {
         Ok(result.inspect_err(|error| {
             if error.is_not_found() || error.is_damage() {
-                self.damage = Some(Damage::Segment(segment.summary.positions.start));
+                let start = segment.summary.positions.start;
+                self.damage = Some(Damage::Segment { start, is_unreadable: error.is_unreadable() });
             }
         })?)
     }

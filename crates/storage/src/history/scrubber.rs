@@ -14,6 +14,8 @@ const SEGMENTS_PER_STEP: usize = 64;
 const GROUPS_PER_STEP: usize = 320;
 /// The number of steps that verify no checksum after each complete cycle.
 const PAUSE_STEP_COUNT: usize = 600;
+/// The number of steps after which whatever failed to read is read again.
+const RETRY_STEP_COUNT: usize = 60;
 
 pub struct Scrubber {
     history: History,
@@ -21,6 +23,9 @@ pub struct Scrubber {
     length_position: u64,
     checksum_position: u64,
     remaining_pause_steps: usize,
+    step_count: usize,
+    /// The position at which the next retry of damaged groups continues.
+    retry_position: u64,
 }
 
 /// The history has recorded every error other than an I/O error as a gap.
@@ -53,7 +58,14 @@ impl History {
 
 impl Scrubber {
     pub fn new(history: History) -> Self {
-        Self { history, length_position: 0, checksum_position: 0, remaining_pause_steps: 0 }
+        Self {
+            history,
+            length_position: 0,
+            checksum_position: 0,
+            remaining_pause_steps: 0,
+            step_count: 0,
+            retry_position: 0,
+        }
     }
 
     /// Call this about once a second.
@@ -63,7 +75,25 @@ impl Scrubber {
             Some(remaining) => self.remaining_pause_steps = remaining,
             None => self.verify_checksums()?,
         }
+        self.step_count += 1;
+        if self.step_count.is_multiple_of(RETRY_STEP_COUNT) {
+            self.retry_reads()?;
+        }
         Ok(())
+    }
+
+    /// Closes the gaps that transient read errors caused.
+    fn retry_reads(&mut self) -> Result<(), StorageError> {
+        let starts = self.history.0.state.read().unread_starts.clone();
+        for start in starts {
+            self.history.lock_writer()?.reload_segment(start)?;
+        }
+        let state = self.history.0.state.read();
+        let groups = state.damaged_groups.range(self.retry_position..).take(GROUPS_PER_STEP);
+        let positions: Vec<_> = groups.map(|(position, _)| *position).collect();
+        drop(state);
+        self.retry_position = positions.get(GROUPS_PER_STEP - 1).map_or(0, |last| last + 1);
+        positions.into_iter().try_for_each(|it| self.history.lock_writer()?.recheck_group(it))
     }
 
     fn check_lengths(&mut self) -> Result<(), StorageError> {

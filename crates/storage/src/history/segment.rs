@@ -106,6 +106,15 @@ pub struct Segment {
     pub open: Option<Box<OpenIndex>>,
 }
 
+/// Why a scan stopped.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ScanEnd {
+    /// It reached the end of the file or of the requested positions.
+    Complete,
+    InvalidEntry,
+    ReadError,
+}
+
 /// Counts the nodes of at least [`GROUP_LEVEL`] in a tree of `size` leaves.
 fn count_stored_nodes(size: u64) -> u64 {
     let group_count = size >> GROUP_LEVEL;
@@ -133,8 +142,8 @@ impl Segment {
         Self { summary, open: Some(Box::new(open)) }
     }
 
-    /// Rebuilds the index from the entries, and truncates the file at the first invalid one or at
-    /// position `end`. It skips the entries that `prefix` covers, if that belongs to this file.
+    /// Rebuilds the index from the entries, up to the first invalid or unreadable one or position
+    /// `end`. It skips the entries that `prefix` covers, if that belongs to this file.
     ///
     /// It writes the valid entries again, because a failed sync may have left them only in the page
     /// cache, where the next sync would skip them.
@@ -143,7 +152,7 @@ impl Segment {
         start: u64,
         end: u64,
         prefix: Option<PrefixIndex>,
-    ) -> Result<Self, StorageError> {
+    ) -> Result<(Self, ScanEnd), StorageError> {
         const READ_BYTES: u64 = 1 << 20;
         let file = volume.open_file(&get_entries_path(start))?;
         let file_length = file.get_length()?;
@@ -164,7 +173,8 @@ impl Segment {
         };
         loop {
             let offset = u64::from(segment.summary.file_length);
-            let bytes = file.read_bytes(offset, (file_length - offset).min(READ_BYTES) as usize)?;
+            let length = (file_length - offset).min(READ_BYTES) as usize;
+            let bytes = file.read_readable_bytes(offset, length)?;
             for body in parse_entries(&bytes, segment.summary.positions.end..end) {
                 let (id_key, entry): (u32, LogEntry) =
                     decode(body).map_err(|_| file.report_corruption(offset))?;
@@ -174,13 +184,14 @@ impl Segment {
             let valid_length = (u64::from(segment.summary.file_length) - offset) as usize;
             if valid_length > 0 {
                 file.write_paced(offset, &bytes[..valid_length])?;
+            } else if length == 0 || segment.summary.positions.end == end {
+                return Ok((segment, ScanEnd::Complete));
+            } else if bytes.len() == length {
+                return Ok((segment, ScanEnd::InvalidEntry));
+            } else if segment.summary.positions.is_empty() {
+                return Err(StorageError::Unreadable { path: get_entries_path(start), offset });
             } else {
-                if offset < file_length {
-                    tracing::warn!(path = file.get_path(), offset, "truncating the history");
-                    file.truncate(offset)?;
-                    file.sync()?;
-                }
-                return Ok(segment);
+                return Ok((segment, ScanEnd::ReadError));
             }
         }
     }

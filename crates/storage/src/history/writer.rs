@@ -12,7 +12,7 @@ use super::index::{INDEX_EXTENSION, IndexFile, encode_index, get_index_path};
 use super::prefix::{PREFIX_PATH, PrefixIndex};
 use super::reader::{Damage, Reader, State};
 use super::segment::{
-    DIRECTORY, ENTRIES_EXTENSION, Record, Segment, Summary, get_entries_path, get_id_key,
+    DIRECTORY, ENTRIES_EXTENSION, Record, ScanEnd, Segment, Summary, get_entries_path, get_id_key,
 };
 use crate::frame::Format;
 use crate::volume::{File, Volume};
@@ -29,6 +29,15 @@ pub struct Writer<'a> {
     pub state: &'a RwLock<State>,
     /// Reused for encoding.
     pub buffer: MutexGuard<'a, Vec<u8>>,
+}
+
+/// Adjacent groups share a write, since a partial write of an unreadable page fails.
+struct GroupWrite {
+    file: File,
+    offset: u64,
+    bytes: Vec<u8>,
+    /// The first position and the byte range in `file` of each group.
+    groups: Vec<(u64, Range<u64>)>,
 }
 
 /// Maps the absence or the corruption of a file that can be recomputed to `None`.
@@ -62,18 +71,11 @@ impl Writer<'_> {
             }
         }
         for start in starts {
-            let end = self.state.read().get_size();
-            if start < end {
-                // A crash undid the removal of a segment whose positions were stored again.
-                self.remove_segment(start)?;
-            } else if let Some(summary) = ignore_damage(self.read_summary(start))? {
-                let segment = Segment { summary, open: None };
-                self.state.write().segments.insert(start, segment);
-            } else {
-                self.scan_segment(start)?;
-            }
+            self.load_next_segment(start)?;
         }
         self.reopen_last_segment()?;
+        let unread_starts = self.state.read().unread_starts.clone();
+        unread_starts.into_iter().try_for_each(|start| self.reload_segment(start))?;
         self.remove_pruned()?;
         self.seal_segments(|_, next_start| next_start < u64::MAX)?;
         for position in damaged_positions {
@@ -81,6 +83,102 @@ impl Writer<'_> {
         }
         self.store_damage(&stored_damage);
         Ok(())
+    }
+
+    /// Loads the segment at `start`, which is above the start of every loaded one.
+    ///
+    /// It overlaps the previous one if positions were stored again, because one of the two files was
+    /// unreadable or a crash undid its removal.
+    fn load_next_segment(&mut self, start: u64) -> Result<(), StorageError> {
+        let previous = self.state.read().find_segment(start).map(|it| it.summary.positions.clone());
+        self.load_segment(start..u64::MAX, self.read_summary(start))?;
+        let Some(previous) = previous else { return Ok(()) };
+        if self.state.read().get_size() > previous.end {
+            self.scan_positions(previous.start..start, false)
+        } else if self.state.read().unread_starts.contains(&start) {
+            self.publish_segment(start, None);
+            Ok(())
+        } else {
+            self.remove_segment(start)
+        }
+    }
+
+    /// Loads the segment at `start`, up to `end`, from the `summary` in its index or else by a scan.
+    fn load_segment(
+        &mut self,
+        Range { start, end }: Range<u64>,
+        summary: Result<Summary, StorageError>,
+    ) -> Result<(), StorageError> {
+        let is_unreadable = summary.as_ref().is_err_and(StorageError::is_unreadable);
+        let Some(summary) = ignore_damage(summary)?.filter(|it| it.positions.end <= end) else {
+            return self.scan_positions(start..end, is_unreadable);
+        };
+        let file_length = self.volume.open_file(&get_entries_path(start))?.get_length()?;
+        self.set_unread(start, file_length > summary.file_length.into());
+        self.publish_segment(start, Some(Segment { summary, open: None }));
+        Ok(())
+    }
+
+    fn set_unread(&mut self, start: u64, is_unread: bool) {
+        let starts = &mut self.state.write().unread_starts;
+        if is_unread {
+            starts.insert(start)
+        } else {
+            starts.remove(&start)
+        };
+    }
+
+    /// Reloads the last file at or before `position`, if it has unread entries.
+    pub fn reload_segment_before(&mut self, position: u64) -> Result<(), StorageError> {
+        let state = self.state.read();
+        let first = state.find_preceding(position).map_or(0, |it| it.summary.positions.start);
+        let start = state.unread_starts.range(first..=position).next_back().copied();
+        drop(state);
+        start.map_or(Ok(()), |start| self.reload_segment(start))
+    }
+
+    /// Reads the unread entries of the file at `start` again, if they begin in a gap.
+    pub fn reload_segment(&mut self, start: u64) -> Result<(), StorageError> {
+        let state = self.state.read();
+        let loaded_end = state.segments.get(&start).map(|segment| segment.summary.positions.end);
+        let (first_unread, end) = (loaded_end.unwrap_or(start), state.find_next_start(start));
+        let is_gap =
+            first_unread < end.min(state.get_size()) && state.find_segment(first_unread).is_none();
+        if !is_gap || !state.unread_starts.contains(&start) {
+            return Ok(());
+        }
+        drop(state);
+        if loaded_end.is_some() {
+            self.try_scan(start..end, first_unread + 1)?;
+        } else {
+            let result = IndexFile::open(self.volume, start).and_then(|it| it.check_readability());
+            self.load_segment(start..end, result.and_then(|()| self.read_summary(start)))?;
+        }
+        if self.state.read().find_segment(first_unread).is_some() {
+            self.seal_segment(start)?;
+            self.repair_damage(Damage::Group(start..end))?;
+        }
+        Ok(())
+    }
+
+    /// Serves the damaged group at `position` again if it is intact, as after a transient read error.
+    pub fn recheck_group(&mut self, position: u64) -> Result<(), StorageError> {
+        let state = self.state.read();
+        let Some(segment) = state.find_segment(position) else { return Ok(()) };
+        let group = ignore_damage(segment.read_group(self.volume, position))?.flatten();
+        drop(state);
+        if group.is_some() {
+            self.clear_damage(&[position]);
+        }
+        Ok(())
+    }
+
+    fn clear_damage(&mut self, positions: &[u64]) {
+        let previous_starts = self.list_damaged_segments();
+        positions
+            .iter()
+            .for_each(|position| _ = self.state.write().damaged_groups.remove(position));
+        self.store_damage(&previous_starts);
     }
 
     fn list_damaged_segments(&self) -> Vec<u64> {
@@ -140,7 +238,8 @@ impl Writer<'_> {
     /// The last segment must be open: only its entries give the frontier for the next append.
     fn reopen_last_segment(&mut self) -> Result<(), StorageError> {
         while let Some(start) = self.find_sealed_last_segment() {
-            self.scan_segment(start)?;
+            let has_unread_successor = self.state.read().unread_starts.last() > Some(&start);
+            self.scan_segment(start, has_unread_successor)?;
         }
         Ok(())
     }
@@ -157,25 +256,65 @@ impl Writer<'_> {
     }
 
     /// Reopens a segment with the entries that are intact.
-    fn scan_segment(&mut self, start: u64) -> Result<(), StorageError> {
+    fn scan_segment(&mut self, start: u64, is_after_read_error: bool) -> Result<(), StorageError> {
         let end = self.state.read().find_next_start(start);
-        self.scan_positions(start..end)
+        self.scan_positions(start..end, is_after_read_error)
     }
 
     /// Reopens the segment at `start` with its intact entries below `end`.
-    fn scan_positions(&mut self, Range { start, end }: Range<u64>) -> Result<(), StorageError> {
-        self.remove_index(start)?;
-        let prefix = ignore_damage(self.volume.read_value(PREFIX_PATH, Format::Prefix))?;
-        let result = Segment::scan(self.volume, start, end, prefix.flatten());
-        if let Err(StorageError::Unreadable { path, .. }) = &result {
-            // The read error may be temporary, and the file may be the last copy of its entries.
-            self.volume.rename_file(path, &format!("{path}.unreadable"))?;
+    ///
+    /// If a read error is the reason for the scan, the index may still be intact, so only a complete
+    /// scan replaces it. Otherwise the segment becomes a gap until [`Writer::reload_segment`].
+    fn scan_positions(
+        &mut self,
+        Range { start, end }: Range<u64>,
+        is_after_read_error: bool,
+    ) -> Result<(), StorageError> {
+        if !self.try_scan(start..end, if is_after_read_error { end } else { start })? {
+            tracing::warn!(start, "cannot read a history segment, so it is a gap until a retry");
+            self.publish_segment(start, None);
+            self.set_unread(start, true);
         }
-        let Some(segment) = ignore_damage(result)? else {
-            return self.remove_segment(start);
+        Ok(())
+    }
+
+    /// Scans the segment at `start` up to `end`, and truncates what follows unless that is unreadable.
+    /// Returns false and changes nothing if no entry is readable or damage precedes position `min_end`.
+    fn try_scan(
+        &mut self,
+        Range { start, end }: Range<u64>,
+        mut min_end: u64,
+    ) -> Result<bool, StorageError> {
+        let prefix = self.volume.read_value(PREFIX_PATH, Format::Prefix);
+        if prefix.as_ref().is_err_and(StorageError::is_unreadable) {
+            min_end = end;
+        }
+        let result = match Segment::scan(self.volume, start, end, ignore_damage(prefix)?.flatten())
+        {
+            Err(error) if error.is_unreadable() || (error.is_damage() && min_end > start) => {
+                return Ok(false);
+            }
+            result => ignore_damage(result)?,
         };
+        let Some((segment, scan_end)) = result else {
+            return self.remove_segment(start).map(|()| true);
+        };
+        if scan_end != ScanEnd::Complete && segment.summary.positions.end < min_end {
+            return Ok(false);
+        }
+        self.remove_index(start)?;
+        let file = &segment.open.as_ref().expect("a scanned segment is open").file;
+        let (path, offset) = (file.get_path(), u64::from(segment.summary.file_length));
+        if scan_end == ScanEnd::ReadError {
+            tracing::warn!(path, offset, "cannot read the rest of a history segment");
+        } else if offset < file.get_length()? {
+            tracing::warn!(path, offset, "truncating the history");
+            file.truncate(offset)?;
+            file.sync()?;
+        }
+        self.set_unread(start, scan_end == ScanEnd::ReadError);
         self.publish_segment(start, Some(segment));
-        self.limit_open_segments(start)
+        self.limit_open_segments(start).map(|()| true)
     }
 
     fn publish_segment(&mut self, start: u64, segment: Option<Segment>) {
@@ -191,12 +330,16 @@ impl Writer<'_> {
 
     fn remove_segment(&mut self, start: u64) -> Result<(), StorageError> {
         self.publish_segment(start, None);
+        self.set_unread(start, false);
         self.volume.remove_file(&get_index_path(start))?;
         self.volume.remove_file(&get_entries_path(start))
     }
 
     fn create_segment(&mut self, frontier: Frontier) -> Result<(), StorageError> {
         let start = frontier.get_size();
+        if self.state.write().unread_starts.remove(&start) {
+            self.remove_index(start)?;
+        }
         let segment = Segment::create(self.volume, frontier)?;
         self.publish_segment(start, Some(segment));
         self.seal_complete_segments()?;
@@ -261,17 +404,19 @@ impl Writer<'_> {
     fn handle_damage(&mut self, damage: Damage) -> Result<(), StorageError> {
         match damage {
             Damage::Group(positions) => self.record_damaged_groups(positions.start),
-            Damage::Segment(start) if self.state.read().segments.contains_key(&start) => {
+            Damage::Segment { start, is_unreadable }
+                if self.state.read().segments.contains_key(&start) =>
+            {
                 let next_start = Some(self.state.read().find_next_start(start));
                 let next_start = next_start.filter(|next_start| *next_start < u64::MAX);
                 if let Some(position) = self.pad_entries_file(start, next_start)? {
                     return self.record_damaged_groups(position);
                 }
                 tracing::warn!(start, "rebuilding the index of a history segment");
-                self.scan_segment(start)?;
+                self.scan_segment(start, is_unreadable)?;
                 self.seal_complete_segments()
             }
-            Damage::Segment(_) => Ok(()),
+            Damage::Segment { .. } => Ok(()),
         }
     }
 
@@ -291,7 +436,9 @@ impl Writer<'_> {
         }
         drop(state);
         let entry_count: u64 = damaged.iter().map(|(start, end)| end - start).sum();
-        tracing::warn!(position, entry_count, "log entries are corrupt and require backfill");
+        if entry_count > 0 {
+            tracing::warn!(position, entry_count, "log entries are corrupt and require backfill");
+        }
         self.state.write().damaged_groups.extend(damaged);
         Ok(())
     }
@@ -369,6 +516,13 @@ impl Writer<'_> {
         let state = self.state.read();
         let Segment { summary, open } = &state.segments[&start];
         let open = open.as_ref().expect("the segment is open");
+        if state.unread_starts.contains(&start) {
+            // An append would be a partial write of the unreadable page, which fails.
+            let frontier = open.frontier.clone();
+            drop(state);
+            self.seal_segment(start)?;
+            return self.create_segment(frontier).map(|()| 0);
+        }
         let (file, offset) = (open.file.clone(), u64::from(summary.file_length));
         let free_bytes = open.full_length.saturating_sub(offset) as usize;
         let next_start = state.find_next_start(start);
@@ -412,41 +566,54 @@ impl Writer<'_> {
         let covered = first..first + records.len() as u64;
         let damaged: Vec<_> =
             self.state.read().damaged_groups.range(covered).map(|(start, _)| *start).collect();
-        let (mut writes, mut restored) = (Vec::<(File, u64, Vec<u8>)>::new(), Vec::new());
+        let mut writes = Vec::<GroupWrite>::new();
         for position in damaged {
             let state = self.state.read();
             let Some(segment) = state.find_segment(position) else { continue };
             let (start, positions) =
                 (segment.summary.positions.start, segment.summary.get_group_positions(position));
-            let location = ignore_damage(segment.locate_group(self.volume, position))?;
+            let location = segment.locate_group(self.volume, position).and_then(|(file, range)| {
+                // The first group shares a page with the header.
+                let header = match position == start {
+                    true => {
+                        Format::Entries.encode_header(&segment.read_first_frontier(self.volume)?)
+                    }
+                    false => Vec::new(),
+                };
+                Ok((file, u64::from(range.start)..u64::from(range.end), header))
+            });
             drop(state);
             let indices = (positions.start - first) as usize..(positions.end - first) as usize;
-            let Some(records) = records.get(indices) else { continue };
-            let Some((file, range)) = location else {
-                self.scan_segment(start)?;
+            // A part of a group stays damaged, but may complete the previous group's last page.
+            let records = &records[indices.start..indices.end.min(records.len())];
+            let is_unreadable = location.as_ref().is_err_and(StorageError::is_unreadable);
+            let Some((file, range, mut bytes)) = ignore_damage(location)? else {
+                self.scan_segment(start, is_unreadable)?;
                 continue;
             };
-            self.buffer.clear();
-            records.iter().for_each(|record| record.append_to(&mut self.buffer));
-            // Adjacent groups share a write, since a partial write of an unreadable page fails.
+            let offset = range.start - bytes.len() as u64;
+            records.iter().for_each(|record| record.append_to(&mut bytes));
             match writes.last_mut() {
-                Some((previous_file, offset, bytes))
-                    if previous_file.get_path() == file.get_path()
-                        && *offset + bytes.len() as u64 == u64::from(range.start) =>
+                Some(write)
+                    if write.file.get_path() == file.get_path()
+                        && write.offset + write.bytes.len() as u64 == offset =>
                 {
-                    bytes.extend_from_slice(&self.buffer);
+                    write.bytes.extend(bytes);
+                    write.groups.push((position, range));
                 }
-                _ => writes.push((file, range.start.into(), self.buffer.clone())),
+                _ => {
+                    writes.push(GroupWrite { file, offset, bytes, groups: vec![(position, range)] })
+                }
             }
-            restored.push(position);
         }
-        for (file, offset, bytes) in &writes {
-            file.write_bytes(*offset, bytes)?;
+        let mut restored = Vec::new();
+        for GroupWrite { file, offset, bytes, groups } in &writes {
+            let Range { start, end } = file.overwrite_damage(*offset, bytes)?;
+            let whole = groups.iter().filter(|(_, range)| start <= range.start && range.end <= end);
+            restored.extend(whole.map(|(position, _)| *position));
         }
-        writes.iter().try_for_each(|(file, ..)| file.sync())?;
-        let previous_starts = self.list_damaged_segments();
-        restored.iter().for_each(|position| _ = self.state.write().damaged_groups.remove(position));
-        self.store_damage(&previous_starts);
+        writes.iter().try_for_each(|write| write.file.sync())?;
+        self.clear_damage(&restored);
         Ok(())
     }
 
@@ -476,15 +643,25 @@ impl Writer<'_> {
         if self.state.read().floor > size {
             self.write_floor(size)?;
         }
+        let unread_starts = self.state.write().unread_starts.split_off(&(size + 1));
+        unread_starts.into_iter().try_for_each(|start| self.remove_segment(start))?;
         while self.state.read().get_size() > size {
             let start = *self.state.read().segments.keys().next_back().expect("the size is not 0");
             if start > size {
                 self.remove_segment(start)?
             } else {
-                self.scan_positions(start..size)?
+                self.scan_positions(start..size, false)?
             }
         }
         self.reopen_last_segment()?;
+        let state = self.state.read();
+        let last_start = state.segments.keys().next_back().unwrap_or(&0);
+        if let Some(start) = state.unread_starts.range(last_start..).next() {
+            // The file may hold discarded entries, which would return once it is readable.
+            let offset = state.segments.get(start).map_or(0, |it| it.summary.file_length.into());
+            return Err(StorageError::Unreadable { path: get_entries_path(*start), offset });
+        }
+        drop(state);
         // The stored prefix may cover removed entries.
         self.volume.remove_file_durably(PREFIX_PATH)?;
         self.sync_with_index()
@@ -523,7 +700,9 @@ impl Writer<'_> {
         let older = state.segments.values().rev().skip(1).map(|segment| &segment.summary.positions);
         let pruned =
             older.filter(|positions| positions.start < state.floor && positions.end <= state.floor);
-        let starts: Vec<_> = pruned.map(|positions| positions.start).collect();
+        let unread = state.unread_starts.iter().copied();
+        let unread = unread.filter(|start| state.find_next_start(*start) <= state.floor);
+        let starts: Vec<_> = pruned.map(|positions| positions.start).chain(unread).collect();
         drop(state);
         starts.into_iter().try_for_each(|start| self.remove_segment(start))
     }

@@ -200,3 +200,30 @@ fn an_unreadable_blob_or_snapshot_counts_as_damaged() {
     assert_eq!(storage.blobs.get(key).unwrap(), None);
     assert!(read_snapshot(&storage).unwrap_err().is_damage());
 }
+
+#[test]
+fn bounds_from_an_interrupted_upgrade_are_ignored_after_the_older_release_has_pruned() {
+    let disk = MemoryDisk::with_segment_bytes(2048);
+    let (journal, mut stale_bounds) = (open_storage(&disk).journal, Vec::new());
+    disk.edit_file("journal/bounds", |bytes| stale_bounds = bytes.clone());
+    for block in build_chain(20, 100) {
+        journal.append(&handoff_storage::JournalRecord::Block(block)).unwrap();
+        journal.sync().unwrap();
+    }
+    journal.prune_below(Height(u64::MAX)).unwrap();
+    disk.edit_file("journal/bounds", |bytes| *bytes = stale_bounds);
+    assert!(try_open(&disk).is_err());
+    list_paths(&disk, ".segment").iter().for_each(|path| set_format_version(&disk, path, 4));
+    (0..2).for_each(|_| assert_eq!(try_open(&disk).unwrap().1.blocks.len(), 20));
+}
+
+#[test]
+fn damage_before_the_first_snapshot_after_an_upgrade_does_not_truncate_the_history() {
+    let disk = load_version_2();
+    open_storage(&disk);
+    disk.edit_file(&list_paths(&disk, ".entries").pop().unwrap(), |bytes| {
+        let offset = bytes.len() / 2;
+        bytes[offset] ^= 1;
+    });
+    assert_eq!(open_storage(&disk).history.get_size(), 30);
+}

@@ -270,7 +270,7 @@ fn corruption_becomes_a_gap_that_backfill_repairs() {
 }
 
 /// Returns a log, a complete peer, a disk with a copy, and the path and end of its second segment.
-fn build_sealed_history() -> (Log, History, MemoryDisk, String, u64) {
+pub fn build_sealed_history() -> (Log, History, MemoryDisk, String, u64) {
     let (log, disk) = (Log::new(2000), MemoryDisk::with_segment_bytes(4 * SEGMENT_BYTES));
     log.build_history(&disk);
     let paths = list_paths(&disk, ".entries");
@@ -416,7 +416,8 @@ fn an_unreadable_sector_is_repaired_like_corruption_and_deletes_no_entries_file(
         history.skip_to(&log.frontiers[2000]).unwrap();
         Scrubber::new(history.clone()).run_step().unwrap();
         assert_eq!(list_gap_ranges(&history).is_empty(), *path == index_path);
-        assert_eq!(list_paths(&disk, ".unreadable").is_empty(), *path != open_path);
+        let get_length = |disk: &MemoryDisk| disk.open_file(path).unwrap().get_length().unwrap();
+        assert_eq!(get_length(&disk), get_length(&original));
         fill_gaps(&history, &peer).unwrap();
         log.assert_served(&history, (0..2000).step_by(31), 2000);
     }

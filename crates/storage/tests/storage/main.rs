@@ -8,3 +8,4 @@ mod directory;
 mod fixtures;
 mod history;
 mod journal;
+mod read_errors;
