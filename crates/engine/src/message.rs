@@ -7,6 +7,7 @@ use handoff_consensus::{Certificates, ConsensusMessage, Proposal};
 use handoff_crypto::Signature;
 use handoff_dissemination::{Manifest, Shard};
 use handoff_mempool::Segment;
+use handoff_sync::ProgressEvidence;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
     Barrier, Block, Channel, CommittedBlocks, Domain, Epoch, Hash, Height, Payload, PublicKey,
@@ -57,7 +58,7 @@ pub enum Message {
         certificates: Box<Certificates>,
         /// Those of the next epoch, while both are live.
         next_certificates: Option<Box<Certificates>>,
-        /// The probe's challenge, if the sender sees no commits either.
+        /// The probe's challenge, if the sender sees no commits either and has reached its resume floor.
         stalled_challenge: Option<Barrier>,
         /// Whether the sender can vote without a committed nonce.
         has_record: bool,
@@ -82,6 +83,9 @@ pub enum Message {
     },
     /// Tells a subscriber where to send its transactions.
     Proposers(Vec<PublicKey>),
+    /// Precedes the [`Message::Progress`] of a stalled node that has verified a later history. It is a
+    /// checkpoint of the sender's epoch, or the next handoff and a statement that its key has signed.
+    FloorProof(Vec<ProgressEvidence>),
 }
 
 /// Returns what a leader signs for [`Message::SignedProposal`]. The header covers an inline payload.

@@ -97,6 +97,9 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         Replica::new(spec, ledger.clone(), record, recovered.blocks, keyring, options, randomness);
     replica.set_first_trusted_epoch(metadata.first_trusted_epoch);
     replica.set_resume_floor(recovered.resume_floor);
+    let head_commit =
+        recovered.last_commit.filter(|(height, _)| *height == ledger.get_head().height);
+    replica.journaled_commit = head_commit.map(|(_, proof)| proof.get_commit().0);
     replica.pending_count = payload.pending_count.clone();
     let actors = Actors {
         replica: Box::new(ConflictGuard { replica, storage: storage.clone() }),

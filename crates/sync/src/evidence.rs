@@ -1,27 +1,58 @@
 //! Threshold signatures that show how far the chain has advanced, and their comparison with a
 //! node's own state.
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::Snapshot;
 use handoff_types::{
-    Checkpoint, Epoch, HandoffStatement, Phase, ResumeFloor, SignedCheckpoint, SignedHandoff,
+    Checkpoint, Epoch, EpochKey, HandoffStatement, Phase, ResumeFloor, SignedCheckpoint,
+    SignedHandoff,
 };
 
-/// A verified statement about committed blocks.
-#[derive(Clone, Debug, BorshSerialize)]
+/// A signed statement about committed blocks.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ProgressEvidence {
     Handoff(SignedHandoff),
     Checkpoint(SignedCheckpoint),
 }
 
 impl ProgressEvidence {
+    /// Returns the epoch whose key signs this evidence.
+    pub fn get_signing_epoch(&self) -> Epoch {
+        match self {
+            Self::Handoff(signed) => Epoch(signed.statement.epoch.0.saturating_sub(1)),
+            Self::Checkpoint(signed) => signed.checkpoint.epoch,
+        }
+    }
+
+    /// Whether `key` has signed the first element of `proof`, and the key in each handoff the next.
+    pub fn is_valid_proof(proof: &[Self], mut key: EpochKey) -> bool {
+        proof.iter().all(|evidence| match evidence {
+            _ if evidence.get_signing_epoch() != key.epoch => false,
+            Self::Handoff(SignedHandoff { statement, signature }) => {
+                let is_valid = key.verify(&statement.encode_message(), signature).is_ok();
+                (key.epoch, key.group_key) = (statement.epoch, statement.group_key);
+                is_valid
+            }
+            Self::Checkpoint(SignedCheckpoint { checkpoint, signature }) => {
+                key.verify(&checkpoint.encode_message(), signature).is_ok()
+            }
+        })
+    }
+
+    /// Whether `state` has yet to enter the handoff's epoch, or to reach the checkpoint's height.
+    pub fn is_ahead_of(&self, state: &Snapshot) -> bool {
+        match self {
+            Self::Handoff(signed) => signed.statement.epoch > state.get_view().get_epoch(),
+            Self::Checkpoint(signed) => signed.checkpoint.height > state.get_head().height,
+        }
+    }
+
     /// Returns `floor`, raised to what this evidence shows.
     pub fn raise_floor(&self, floor: ResumeFloor) -> ResumeFloor {
         match self {
             // The old key endorses a handoff before the switch commits.
-            Self::Handoff(SignedHandoff { statement, .. }) => {
-                let epoch = Epoch(statement.epoch.0.saturating_sub(1));
-                ResumeFloor { epoch: floor.epoch.max(epoch), ..floor }
+            Self::Handoff(_) => {
+                ResumeFloor { epoch: floor.epoch.max(self.get_signing_epoch()), ..floor }
             }
             Self::Checkpoint(SignedCheckpoint { checkpoint, .. }) => {
                 ResumeFloor { height: floor.height.max(checkpoint.height), ..floor }

@@ -76,8 +76,8 @@ impl TrustChain {
         Epoch(self.state.get_latest().epoch.0 + self.unverified.len() as u64)
     }
 
-    /// Returns what was verified since the last call: the first and the last handoff of each page,
-    /// and the checkpoint.
+    /// Returns what was verified since the last call: the first two handoffs and the last handoff of
+    /// each page, and the checkpoint.
     pub fn take_evidence(&mut self) -> Vec<ProgressEvidence> {
         std::mem::take(&mut self.evidence)
     }
@@ -112,7 +112,7 @@ impl TrustChain {
         let mut verified = verified
             .take_while(|(handoff, epoch)| handoff.statement.epoch.0 == *epoch)
             .map(|(handoff, _)| handoff);
-        let ends = verified.next().into_iter().chain(verified.last());
+        let ends = [verified.next(), verified.next(), verified.last()].into_iter().flatten();
         self.evidence.extend(ends.cloned().map(ProgressEvidence::Handoff));
         Ok(())
     }

@@ -111,12 +111,13 @@ impl Replica {
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
             Message::Blocks(blocks) => self.receive_fetched_blocks(blocks, now)?,
             Message::Probe { challenge } => self.answer_probe(sender, challenge, host),
+            Message::FloorProof(proof) => self.receive_floor_proof(sender, &proof, host),
             Message::Progress {
+                height,
                 certificates,
                 next_certificates,
                 stalled_challenge,
                 has_record,
-                ..
             } => {
                 for certificates in std::iter::once(&certificates).chain(&next_certificates) {
                     if let Some(live) = self.epochs.find_epoch(certificates.get_epoch()) {
@@ -125,7 +126,9 @@ impl Replica {
                 }
                 let state = &self.epochs.current.state;
                 let index = state.get_validators().find_peer(&sender.peer);
-                self.recovery.record_peer_epoch(&sender.peer, certificates.get_epoch());
+                let is_ahead = certificates.get_epoch() > state.get_epoch()
+                    || height > self.chain.get_head().height;
+                self.recovery.record_peer_report(&sender.peer, is_ahead, now);
                 self.recovery.record_answer(
                     index.filter(|_| certificates.get_epoch() == state.get_epoch()),
                     stalled_challenge,

@@ -29,7 +29,9 @@ use handoff_consensus::Effect;
 use handoff_dissemination::{Assembler, Fetcher, Localities};
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_storage::{Conflict, JournalRecord};
-use handoff_types::{Block, EpochState, GenesisSpec, PublicKey, Randomness, SafetyRecord};
+use handoff_types::{
+    Block, Certificate, EpochState, GenesisSpec, PublicKey, Randomness, SafetyRecord,
+};
 
 use crate::penalties::Penalties;
 use crate::{
@@ -59,6 +61,7 @@ pub(crate) struct Replica {
     commands: commands::CommandPool,
     execution: execution::ExecutionQueue,
     payloads: payloads::PayloadLink,
+    pending_evidence: evidence::PendingEvidence,
     limits: peer_limits::PeerLimits,
     observers: observers::Observers,
     penalties: Penalties,
@@ -72,6 +75,8 @@ pub(crate) struct Replica {
     predicted_leader: Option<PublicKey>,
     /// The payload actor's gauge of the transactions that clients wait for.
     pub pending_count: Arc<AtomicUsize>,
+    /// The certificate that committed the head at the start. It can show a peer's record to be old.
+    pub journaled_commit: Option<Certificate>,
     /// Records that the next post to the journal carries.
     unposted_records: Vec<JournalRecord>,
     /// Verified proof of a fork. It stops the node at the end of the current step.
@@ -115,7 +120,9 @@ impl Replica {
             block_sizer: Default::default(),
             execution: Default::default(),
             payloads: Default::default(),
+            pending_evidence: Default::default(),
             pending_count: Arc::default(),
+            journaled_commit: None,
             limits: Default::default(),
             observers: Default::default(),
             penalties: Default::default(),
@@ -250,8 +257,12 @@ impl Actor for Replica {
             ReplicaInput::Command(command) => self.add_command(command),
             ReplicaInput::Executed(result) => {
                 let previous_epoch = self.get_state().get_epoch();
-                self.finish_execution(*result, host);
-                self.transfer_trust(previous_epoch, host);
+                self.conflict = self.find_execution_conflict(&result);
+                if self.conflict.is_none() {
+                    self.finish_execution(*result, host);
+                    self.transfer_trust(previous_epoch, host);
+                    self.pending_evidence.remove_reached(&self.chain);
+                }
             }
             ReplicaInput::Blocks(page) => self.execution.add_page(*page, Origin::Synchronizer),
             ReplicaInput::Chain(chain) => self.execution.fetched_chain = Some(chain),

@@ -6,7 +6,9 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use handoff_types::{Barrier, Epoch, Hash, Height, PublicKey, Randomness, ValidatorSet};
+use handoff_types::{
+    Barrier, Certificate, Epoch, Hash, Height, PublicKey, Randomness, ValidatorSet, VoteKind,
+};
 
 use super::Replica;
 use crate::penalties::Sender;
@@ -145,15 +147,30 @@ impl Replica {
     ) {
         let (current, now) = (&self.epochs.current, host.get_time().monotonic);
         let is_stalled = self.recovery.measure_stall(current, &self.progress, now).is_some();
+        if is_stalled
+            && let Some(proof) = self.pending_evidence.build_proof(current.state.get_epoch())
+        {
+            Message::FloorProof(proof).send(&[sender.identity], host);
+        }
+        let can_resume =
+            is_stalled && super::recovery::has_reached_floor(&self.epochs, self.recovery.floor);
+        let mut certificates = Box::new(current.consensus.core.get_certificates().clone());
+        let journaled_commit = self.journaled_commit.clone().filter(|commit| {
+            commit.kind == VoteKind::Commit && commit.get_target().epoch == certificates.get_epoch()
+        });
+        certificates.commit = journaled_commit
+            .into_iter()
+            .chain(certificates.commit)
+            .max_by_key(Certificate::get_round);
         let progress = Message::Progress {
             height: self.chain.get_head().height,
-            certificates: Box::new(current.consensus.core.get_certificates().clone()),
+            certificates,
             next_certificates: self
                 .epochs
                 .next
                 .as_ref()
                 .map(|it| Box::new(it.consensus.core.get_certificates().clone())),
-            stalled_challenge: is_stalled.then_some(challenge),
+            stalled_challenge: can_resume.then_some(challenge),
             has_record: super::recovery::get_recovery_state(current, &self.safety)
                 != crate::RecoveryState::AwaitingNonce,
         };

@@ -13,7 +13,8 @@
 //! - It has adopted the certificates in those answers, none of which has a signature that its
 //!   record lacks.
 //! - Any peer may know a later history, so each has had time to connect and to answer, and one that
-//!   reports a later epoch has had [`QUORUM_RESUME_DELAY`] to prove it.
+//!   reports a later epoch or height has had [`QUORUM_RESUME_DELAY`] to prove it. All peers together
+//!   get at most [`MAX_PEER_WAIT`].
 //! - It has reached its [`ResumeFloor`], however long that takes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,8 +22,10 @@ use std::time::Duration;
 
 use handoff_consensus::Consensus;
 use handoff_signer::SafetyRules;
+use handoff_storage::Conflict;
 use handoff_types::{
-    Barrier, Epoch, Height, Peer, PublicKey, Randomness, ResumeFloor, Threshold, ValidatorIndex,
+    Barrier, Block, Height, Peer, PublicKey, Randomness, ResumeFloor, Threshold, ValidatorIndex,
+    encode,
 };
 
 use super::epochs::{LiveEpoch, LiveEpochs};
@@ -36,8 +39,23 @@ const PROMPT_RESUME_PERCENT: u128 = 90;
 const CHALLENGE_INTERVAL: Duration = Duration::from_millis(400);
 /// A running peer dials again within 3 s. This node cannot dial one that is in no set.
 const RECONNECT_DELAY: Duration = Duration::from_millis(3500);
-/// A connected peer that does not answer delays the resumption by at most this much.
-const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connected peer gets this long to answer, from its first challenge.
+const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
+/// Identities and reports are free, so this limits the total time for which they alone delay a node.
+const MAX_PEER_WAIT: Duration = Duration::from_secs(35);
+
+/// What a connected peer has reported in the current stall.
+#[derive(Clone, Copy)]
+enum PeerReport {
+    Missing {
+        deadline: Duration,
+    },
+    /// It claims a later epoch or a greater height than this node's.
+    Ahead {
+        deadline: Duration,
+    },
+    NotAhead,
+}
 
 pub(super) struct Recovery {
     pub challenge: Barrier,
@@ -46,8 +64,13 @@ pub(super) struct Recovery {
     pub nonce: Option<Barrier>,
     /// Whether each member that sees no commits has a record.
     answers: BTreeMap<ValidatorIndex, bool>,
-    /// The peers that were connected at the last challenge, each with the epoch of its answer.
-    peer_epochs: BTreeMap<PublicKey, Option<Epoch>>,
+    /// The peers that were connected at the last challenge, each with its report.
+    peer_reports: BTreeMap<PublicKey, PeerReport>,
+    /// The time that counts toward [`MAX_PEER_WAIT`], and the last poll if it ended in such a wait.
+    peer_wait_duration: Duration,
+    last_peer_wait_at: Option<Duration>,
+    /// The floor when `nonce` was sampled. Its blocks are older, so they cannot contain the nonce.
+    nonce_floor: ResumeFloor,
     pub floor: ResumeFloor,
     has_reported_floor: bool,
     /// The sum of the stalls that a commit has ended.
@@ -83,12 +106,17 @@ fn get_stall_timeout(live: &LiveEpoch) -> Duration {
 }
 
 /// A certified block suffices, since a power loss can erase every node's record of its commit.
-fn has_reached_floor(epochs: &LiveEpochs, floor: ResumeFloor) -> bool {
+/// A head above every certificate, as after a snapshot, does not: an intact quorum has a lock there.
+pub(super) fn has_reached_floor(epochs: &LiveEpochs, floor: ResumeFloor) -> bool {
     epochs.current.state.get_epoch() >= floor.epoch
         && epochs.iter().all(|live| {
             let core = &live.consensus.core;
-            let block = core.get_block(&core.get_certificates().highest.get_target().block_hash);
-            let height = block.map_or(core.get_head().height, |block| block.header.height);
+            let (head, highest) = (core.get_head(), core.get_certificates().highest.get_target());
+            let height = match core.get_block(&highest.block_hash) {
+                Some(block) => block.header.height,
+                None if highest.round >= head.round => head.height,
+                None => Height(0),
+            };
             height >= floor.height
                 || live.state.get_next_epoch().is_some_and(|(_, boundary)| height >= boundary)
         })
@@ -101,7 +129,10 @@ impl Recovery {
             started_at: Duration::ZERO,
             nonce: None,
             answers: BTreeMap::new(),
-            peer_epochs: BTreeMap::new(),
+            peer_reports: BTreeMap::new(),
+            peer_wait_duration: Duration::ZERO,
+            last_peer_wait_at: None,
+            nonce_floor: ResumeFloor::default(),
             floor: ResumeFloor::default(),
             has_reported_floor: false,
             past_stall_duration: Duration::ZERO,
@@ -120,7 +151,24 @@ impl Recovery {
             self.nonce = None;
             return None;
         }
-        self.nonce.is_none().then(|| *self.nonce.insert(Barrier(randomness.sample_bytes())))
+        self.nonce.is_none().then(|| {
+            self.nonce_floor = self.floor;
+            *self.nonce.insert(Barrier(randomness.sample_bytes()))
+        })
+    }
+
+    /// A committed `block` that has the nonce below `nonce_floor` is on a fork.
+    pub fn find_nonce_conflict(&self, block: &Block) -> Option<Conflict> {
+        let (header, floor) = (&block.header, self.nonce_floor);
+        let is_below_floor = header.epoch < floor.epoch || header.height <= floor.height;
+        (is_below_floor && block.payload.barriers.contains(&self.nonce?)).then(|| Conflict {
+            description: format!(
+                "this node's nonce committed in epoch {} at height {}, below the resume floor \
+                 (epoch {}, height {}) that it had verified before",
+                header.epoch, header.height, floor.epoch, floor.height
+            ),
+            evidence: encode(header),
+        })
     }
 
     /// `barriers` committed in the epoch of `consensus`.
@@ -151,17 +199,21 @@ impl Recovery {
         self.answers.extend(sender.map(|index| (index, has_record)));
     }
 
-    /// The certificates in the answer of `peer` have been adopted, if `epoch` is live.
-    pub fn record_peer_epoch(&mut self, peer: &Peer, epoch: Epoch) {
+    /// The certificates in the answer of `peer` have been adopted, if their epoch is live.
+    pub fn record_peer_report(&mut self, peer: &Peer, is_ahead: bool, now: Duration) {
         for identity in peer.get_identities() {
-            self.peer_epochs.entry(*identity).and_modify(|answer| *answer = Some(epoch));
+            self.peer_reports.entry(*identity).and_modify(|report| match (is_ahead, *report) {
+                (true, PeerReport::Ahead { .. }) => {}
+                (true, _) => *report = PeerReport::Ahead { deadline: now + QUORUM_RESUME_DELAY },
+                (false, _) => *report = PeerReport::NotAhead,
+            });
         }
     }
 
     /// Ends the stall, because this node has seen a commit.
     pub fn clear_answers(&mut self) {
         self.answers.clear();
-        self.peer_epochs.clear();
+        self.peer_reports.clear();
         self.past_stall_duration += std::mem::take(&mut self.stall_duration);
     }
 
@@ -196,14 +248,14 @@ impl Recovery {
         let members = members.filter(|(_, index)| !self.answers.contains_key(index));
         let mut unanswered: BTreeSet<_> = members.map(|(identity, _)| identity).collect();
         let peers = host.list_peers().into_iter();
-        self.peer_epochs = peers.map(|peer| (peer, self.find_peer_epoch(&peer))).collect();
-        let peers = self.peer_epochs.iter().filter(|(_, epoch)| epoch.is_none());
+        let missing = PeerReport::Missing { deadline: now + PEER_ANSWER_TIMEOUT };
+        self.peer_reports =
+            peers.map(|peer| (peer, *self.peer_reports.get(&peer).unwrap_or(&missing))).collect();
+        // Each report of a later history makes the synchronizer ask for it.
+        let peers =
+            self.peer_reports.iter().filter(|(_, report)| !matches!(report, PeerReport::NotAhead));
         unanswered.extend(peers.map(|(peer, _)| peer));
         unanswered.into_iter().collect()
-    }
-
-    fn find_peer_epoch(&self, peer: &PublicKey) -> Option<Epoch> {
-        *self.peer_epochs.get(peer)?
     }
 
     pub fn resume_if_stalled(
@@ -217,11 +269,16 @@ impl Recovery {
             return;
         }
         let now = host.get_time().monotonic;
+        self.peer_wait_duration += now.saturating_sub(self.last_peer_wait_at.take().unwrap_or(now));
         epochs.iter().for_each(|live| live.consensus.detect_rollback(safety));
         let live = &epochs.current;
         let Some(stall) = self.measure_stall(live, progress, now) else { return };
         // A joiner cannot resume before its epoch, but its wait counts.
         self.stall_duration = stall;
+        // Only a nonce that is younger than the floor can reveal a fork below it.
+        if self.nonce_floor != self.floor && !has_reached_floor(epochs, self.floor) {
+            self.nonce = None;
+        }
         if get_recovery_state(live, safety) != RecoveryState::AwaitingNonceOrQuorum {
             return;
         }
@@ -230,23 +287,28 @@ impl Recovery {
         let members = self.answers.iter().filter(|(_, has_record)| **has_record);
         let stake = validators.sum_stake(members.map(|(index, _)| *index));
         // Even in a later stall, the running validators get one stall timeout to answer.
-        let has_waited = |delay: Duration| {
-            self.past_stall_duration + stall >= delay
-                && stall >= delay.min(2 * get_stall_timeout(live))
-        };
+        let has_answer_time_elapsed = stall >= QUORUM_RESUME_DELAY.min(2 * get_stall_timeout(live));
+        let has_waited =
+            has_answer_time_elapsed && self.past_stall_duration + stall >= QUORUM_RESUME_DELAY;
         let have_all_answered = self.answers.len() == validators.get_members().len();
         let has_quorum = stake * 100 >= validators.get_total_stake() * PROMPT_RESUME_PERCENT
-            || ((has_waited(QUORUM_RESUME_DELAY) || have_all_answered)
+            || ((has_waited || have_all_answered)
                 && stake >= validators.get_required_stake(Threshold::TwoThirds));
         let is_launch = live.consensus.core.get_head().height == Height(0);
-        let is_awaited = |peer: &PublicKey| match self.find_peer_epoch(peer) {
-            Some(epoch) => epoch > live.state.get_epoch() && !has_waited(QUORUM_RESUME_DELAY),
-            None => !has_waited(PEER_ANSWER_TIMEOUT),
+        let is_awaited = |peer: &PublicKey| match self.peer_reports.get(peer) {
+            Some(PeerReport::Missing { deadline } | PeerReport::Ahead { deadline }) => {
+                now < *deadline
+            }
+            Some(PeerReport::NotAhead) => false,
+            None => true,
         };
-        if !has_quorum
-            || (!is_launch && now < self.started_at + RECONNECT_DELAY)
-            || host.list_peers().iter().any(is_awaited)
+        if !has_quorum || (!is_launch && now < self.started_at + RECONNECT_DELAY) {
+            return;
+        }
+        if (self.peer_wait_duration < MAX_PEER_WAIT || !has_answer_time_elapsed)
+            && host.list_peers().iter().any(is_awaited)
         {
+            self.last_peer_wait_at = Some(now);
             return;
         }
         if has_reached_floor(epochs, self.floor) {

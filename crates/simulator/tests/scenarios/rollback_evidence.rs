@@ -1,12 +1,14 @@
 //! Every validator restarts from a machine snapshot, and only an observer knows the later history.
 
-use handoff_engine::RecoveryState;
+use handoff_engine::{Message as ReplicaMessage, RecoveryState};
 use handoff_sync::{Message, Response};
+use handoff_types::{Channel, Epoch, Height, encode};
 
 use crate::{
     Config, Content, DISCONNECT, Duration, Fault, INDEFINITELY, NodeIndex, Outcome,
     QUORUM_RESUME_DELAY, SECOND, Simulation, TIMEOUT, Violation, are_all_nodes_current, drop_if,
-    start_configured_network, wait_for_blocks, wait_for_handoffs,
+    filter_with_state, start_configured_network, start_default_network, wait_for_blocks,
+    wait_for_handoffs,
 };
 
 const VALIDATORS: [NodeIndex; 4] = [0, 1, 2, 3];
@@ -42,7 +44,11 @@ fn drop_chunks(simulation: &mut Simulation) {
 }
 
 fn assert_no_validator_resumes(simulation: &mut Simulation) -> Outcome {
-    simulation.run_for(2 * QUORUM_RESUME_DELAY)?;
+    assert_no_validator_resumes_within(simulation, 2 * QUORUM_RESUME_DELAY)
+}
+
+fn assert_no_validator_resumes_within(simulation: &mut Simulation, duration: Duration) -> Outcome {
+    simulation.run_for(duration)?;
     for node in VALIDATORS {
         assert_ne!(simulation.get_status(node).unwrap().recovery, RecoveryState::Recovered);
     }
@@ -84,6 +90,185 @@ fn a_silent_observer_delays_intact_validators_by_a_few_seconds() -> Outcome {
     let duration = simulation.get_time() - stopped_at;
     assert!(duration < 8 * SECOND, "{duration:?}");
     simulation.finish().map(drop)
+}
+
+fn cut_links(simulation: &mut Simulation, peer: NodeIndex, nodes: &[NodeIndex]) -> Outcome {
+    let fault = Fault::Link { peer, is_silent: false, is_one_way: false };
+    simulation.inject_fault(nodes, fault, INDEFINITELY)
+}
+
+#[test]
+fn no_validator_resumes_if_the_observer_reaches_only_one() -> Outcome {
+    let mut simulation = roll_back_validators()?;
+    cut_links(&mut simulation, OBSERVER, &VALIDATORS[1..])?;
+    assert_no_validator_resumes(&mut simulation)
+}
+
+/// The journal has the floor without its proof, and an unproven floor must not stop the others.
+#[test]
+#[should_panic(expected = "is not the block committed at height")]
+fn no_validator_resumes_beside_a_restarted_peer_with_a_higher_floor() {
+    let mut simulation = roll_back_validators().unwrap();
+    for node in &VALIDATORS[1..] {
+        simulation.inject_fault(&[*node], DISCONNECT, 20 * SECOND).unwrap();
+    }
+    simulation.run_for(10 * SECOND).unwrap();
+    simulation.inject_fault(&[OBSERVER], Fault::Kill, INDEFINITELY).unwrap();
+    simulation.inject_fault(&[0], Fault::Kill, DOWNTIME).unwrap();
+    assert_no_validator_resumes(&mut simulation).unwrap();
+}
+
+/// Only node 0 verifies the later history, and its messages are lost until the others have forked.
+/// Returns the error with which a node stops.
+fn run_until_conflict(restarts_node: bool) -> Result<String, Violation> {
+    let mut simulation = roll_back_validators()?;
+    cut_links(&mut simulation, OBSERVER, &VALIDATORS[1..])?;
+    simulation.set_filter(|packet| {
+        let is_chunk = matches!(
+            packet.content,
+            Content::Sync(Message::Response { response: Response::Bytes(_), .. })
+        );
+        drop_if(is_chunk || (packet.sender == 0 && packet.recipient != OBSERVER))
+    });
+    simulation.run_for(10 * SECOND)?;
+    simulation.inject_fault(&[OBSERVER], Fault::Kill, INDEFINITELY)?;
+    if restarts_node {
+        simulation.inject_fault(&[0], Fault::Kill, DOWNTIME)?;
+    }
+    simulation.run_for(QUORUM_RESUME_DELAY).unwrap_err();
+    drop_chunks(&mut simulation);
+    // The checker reports each block of the fork.
+    let deadline = simulation.get_time() + 10 * SECOND;
+    while simulation.get_time() < deadline {
+        let error = simulation.run_for(DOWNTIME).err().map(|violation| violation.to_string());
+        if let Some(error) = error.filter(|error| error.contains("NoFatalError")) {
+            return Ok(error);
+        }
+        assert_ne!(simulation.get_status(0).unwrap().recovery, RecoveryState::Recovered);
+    }
+    panic!("no node has stopped");
+}
+
+#[test]
+fn a_node_stops_at_a_block_that_contradicts_earlier_evidence() {
+    let error = run_until_conflict(false).unwrap();
+    assert!(error.contains("node 0") && error.contains("contradicts the blocks"), "{error}");
+}
+
+#[test]
+fn a_node_stops_if_its_nonce_commits_below_its_journaled_floor() {
+    let error = run_until_conflict(true).unwrap();
+    assert!(error.contains("node 0") && error.contains("below the resume floor"), "{error}");
+}
+
+#[test]
+fn the_last_commit_of_a_restarted_observer_reveals_a_rollback() -> Outcome {
+    let mut simulation = start_default_network(1, vec![1; 4])?;
+    simulation.add_observer()?;
+    simulation.run_until(TIMEOUT, are_all_nodes_current)?;
+    VALIDATORS.into_iter().for_each(|node| simulation.take_backup(node));
+    simulation.run_for(3 * SECOND)?;
+    simulation.inject_fault(&VALIDATORS, Fault::RollbackDisk { is_declared: false }, SECOND)?;
+    simulation.inject_fault(&[OBSERVER], Fault::Kill, SECOND)?;
+    simulation.set_filter(|packet| drop_if(!matches!(packet.content, Content::Consensus(_))));
+    assert_no_validator_resumes(&mut simulation)
+}
+
+#[test]
+fn an_unproven_height_delays_intact_validators_for_a_bounded_time() -> Outcome {
+    const FALSE_HEIGHT: Height = Height(1 << 40);
+    let mut simulation = start_observed_network()?;
+    simulation.inject_fault(&VALIDATORS, Fault::Kill, DOWNTIME)?;
+    let answers = filter_with_state(&mut simulation, |answers: &mut Vec<_>, packet| {
+        let Content::Consensus(message) = packet.content else { return drop_if(false) };
+        let mut message = message.clone();
+        let ReplicaMessage::Progress { height, .. } = &mut message else { return drop_if(false) };
+        let is_replaced =
+            packet.sender == OBSERVER && std::mem::replace(height, FALSE_HEIGHT) != FALSE_HEIGHT;
+        answers.extend(is_replaced.then(|| (packet.recipient, encode(&message))));
+        drop_if(is_replaced)
+    });
+    let stopped_at = simulation.get_time();
+    let has_resumed = |simulation: &Simulation| {
+        simulation.get_status(0).is_some_and(|status| status.recovery == RecoveryState::Recovered)
+    };
+    while !has_resumed(&simulation) {
+        assert!(simulation.get_time() < stopped_at + QUORUM_RESUME_DELAY + 5 * SECOND);
+        simulation.run_for(DOWNTIME)?;
+        for (recipient, bytes) in answers.take() {
+            simulation.inject_message(OBSERVER, recipient, Channel::Consensus, bytes);
+        }
+    }
+    let duration = simulation.get_time() - stopped_at;
+    assert!(duration >= QUORUM_RESUME_DELAY, "{duration:?}");
+    wait_for_blocks(&mut simulation, 10)
+}
+
+#[test]
+fn an_observer_that_connects_late_in_a_stall_has_time_for_its_proof() -> Outcome {
+    let mut simulation = roll_back_validators()?;
+    simulation.inject_fault(&[OBSERVER], DISCONNECT, 40 * SECOND)?;
+    simulation.set_filter(|_| drop_if(true));
+    simulation.run_for(41 * SECOND)?;
+    simulation.set_filter(|packet| drop_if(packet.sender == OBSERVER));
+    assert_no_validator_resumes_within(&mut simulation, 2 * SECOND)?;
+    simulation.set_filter(|packet| drop_if(matches!(packet.content, Content::Sync(_))));
+    assert_no_validator_resumes_within(&mut simulation, 15 * SECOND)?;
+    drop_chunks(&mut simulation);
+    assert_no_validator_resumes(&mut simulation)
+}
+
+/// The validators install the observer's snapshot of `delay` after the first checkpoint of epoch 3,
+/// and receive neither a block nor a certificate of that epoch.
+fn install_snapshot_after_rollback(delay: Duration) -> Result<Simulation, Violation> {
+    let mut simulation = start_observed_network()?;
+    VALIDATORS.into_iter().for_each(|node| simulation.take_backup(node));
+    simulation.run_until(TIMEOUT, |simulation| {
+        simulation.get_checkpoint(OBSERVER).is_some_and(|checkpoint| checkpoint.epoch == Epoch(3))
+    })?;
+    simulation.run_for(delay)?;
+    simulation.inject_fault(&VALIDATORS, Fault::RollbackDisk { is_declared: false }, DOWNTIME)?;
+    drop_chunks(&mut simulation);
+    simulation.run_for(2 * SECOND)?;
+    simulation.set_filter(|packet| {
+        let has_certificate = matches!(
+            packet.content,
+            Content::Consensus(_)
+                | Content::Sync(Message::Response { response: Response::Blocks(_), .. })
+        );
+        drop_if(packet.sender == OBSERVER && has_certificate)
+    });
+    simulation.run_until(TIMEOUT, |simulation| {
+        let get_epoch = |node| Some(simulation.get_status(node)?.view.get_epoch());
+        VALIDATORS.into_iter().all(|node| get_epoch(node) == Some(Epoch(3)))
+    })?;
+    Ok(simulation)
+}
+
+#[test]
+fn no_validator_resumes_at_a_snapshot_above_every_lock() -> Outcome {
+    assert_no_validator_resumes(&mut install_snapshot_after_rollback(2 * SECOND)?)
+}
+
+/// An epoch's first block needs no certificate, so intact validators may have no lock there either.
+#[test]
+#[should_panic(expected = "is not the block committed at height")]
+fn no_validator_resumes_at_a_snapshot_of_an_epoch_boundary() {
+    let mut simulation = install_snapshot_after_rollback(Duration::from_millis(100)).unwrap();
+    assert_no_validator_resumes(&mut simulation).unwrap();
+}
+
+/// Before the first block, the validators skip the delay for reconnections.
+#[test]
+#[should_panic(expected = "is not the block committed at height")]
+fn validators_from_images_before_the_launch_wait_for_a_running_observer() {
+    let mut simulation = start_observed_network().unwrap();
+    simulation.run_for(5 * SECOND).unwrap();
+    simulation
+        .inject_fault(&VALIDATORS, Fault::RollbackDisk { is_declared: false }, DOWNTIME)
+        .unwrap();
+    simulation.inject_fault(&[OBSERVER], DISCONNECT, 3 * SECOND).unwrap();
+    assert_no_validator_resumes(&mut simulation).unwrap();
 }
 
 /// `docs/safety.md` proves that no node can tell this from a power loss.
