@@ -299,8 +299,10 @@ impl Router {
         let was_reachable = self.get_round_trip(peer).is_some();
         let route_count: usize =
             self.destinations.values().map(Destination::count_shared_routes).sum();
-        let interval =
-            compute_probe_interval(self.members.len(), route_count * self.keyring.0.len());
+        // The members on this node's side of the shared links have about the same routes.
+        let reachable_count = 1 + self.linked.len() + self.iter_routes().count();
+        let near_count = reachable_count.saturating_sub(route_count).max(1 + self.linked.len());
+        let interval = compute_probe_interval(near_count, route_count * self.keyring.0.len());
         let probe = (self.discovery.take_query(peer, reply.nonce)).or_else(|| {
             self.destinations.get_mut(peer)?.handle_acknowledgement(reply, interval, now)
         });

@@ -304,3 +304,16 @@ fn one_link_carries_a_vote_of_each_validator_for_each_block() {
     assert!(graph.events.iter().all(|(_, event)| matches!(event, Output::Message { .. })));
     assert_eq!(graph.events.len(), 9 * 150, "the link's budget dropped honest messages");
 }
+
+#[test]
+fn a_single_distant_node_notices_a_failed_relay_promptly() {
+    // Node 0 reaches nodes 3 to 11 through nodes 1 and 2. The other members are absent.
+    let mut graph = Graph::new(0, 100, |low, high| high < 12 && (low >= 2 || high == low + 1));
+    let seeds = [0, 200, 201, 202, 203, 204, 205, 206].map(|byte| [byte; 32]);
+    graph.routers[0].set_keyring(Keyring::from_seeds(&seeds));
+    graph.run_for(Duration::from_secs(10));
+    assert_eq!(graph.routers[0].iter_routes().count(), 10);
+    graph.is_dropped = Box::new(|packet| packet.0 == 2);
+    graph.run_for(Duration::from_secs(3));
+    assert_eq!(graph.routers[0].iter_routes().count(), 0);
+}
