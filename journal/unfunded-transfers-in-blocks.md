@@ -15,3 +15,6 @@ A peer's stream bypasses admission, and a sender can empty its account through o
 The same reservation at the proposer was considered and not built. An omitted transfer is still valid in the committed state, so its
 origin would complain, and a sender that refills its account in each block could replace honest leaders. The inclusion bound must
 change together with that rule.
+
+A second model tester found that the first version reserved an overdraft's whole amount, and so refused the sender's funded transfers. An overdraft now reserves only its fee, which is the
+third case of the API's test. That tester also evaded the reservation with transfers that expire up to 2 s too late, followed by one that empties the account. That is still open.

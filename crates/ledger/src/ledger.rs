@@ -80,11 +80,11 @@ impl Application for Ledger {
         else {
             return None;
         };
-        let balance = self.accounts.get_balance(&body.sender);
-        Some(Spending {
-            max_debit: Amount(amount.0.saturating_add(fee)),
-            balance_after_fee: Amount(balance.0.saturating_sub(fee)),
-        })
+        let balance_after_fee =
+            Amount(self.accounts.get_balance(&body.sender).0.saturating_sub(fee));
+        // A transfer above the balance is rejected, and pays only the fee.
+        let paid_amount = if *amount <= balance_after_fee { amount.0 } else { 0 };
+        Some(Spending { max_debit: Amount(paid_amount + fee), balance_after_fee })
     }
 
     fn begin_block(&mut self, context: &ExecutionContext) {

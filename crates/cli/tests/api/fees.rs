@@ -109,7 +109,7 @@ async fn preview_shows_the_fee_of_an_action_that_the_owner_may_no_longer_send() 
 async fn a_node_admits_only_the_transfers_whose_fees_the_sender_can_pay_together() -> Result<()> {
     let cluster = start_cluster().await?;
     let (node, funded_key) = (cluster.get_node(0), KEYS.derive_load_key(0));
-    for (seed, amount, refusal_count) in [(7, 1, 11), (8, 4 * FEE.0, 18)] {
+    for (seed, amount, refusal_count) in [(7, 1, 11), (8, 4 * FEE.0, 18), (9, 20 * FEE.0, 10)] {
         let key = SigningKey::from_seed(&[seed; 32]);
         let funding = sign_action(&funded_key, 0, &build_transfer(&key, Amount(10 * FEE.0)));
         retry_request(async || node.submit_transaction(&funding).await).await?;
