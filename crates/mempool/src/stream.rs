@@ -79,12 +79,16 @@ impl ClassQueue {
     fn is_backlogged(&mut self, tuning: &FlowTuning, conditions: Conditions) -> bool {
         let (now, mut oldest) = (conditions.now, self.unsent.iter().filter_map(VecDeque::front));
         let unsent_count: usize = self.unsent.iter().map(VecDeque::len).sum();
-        let is_backlogged = oldest.any(|(_, queued_at)| now >= *queued_at + tuning.max_queue_delay)
-            || (now < self.congested_until
-                && unsent_count >= tuning.max_congested_queue_length
-                && !self.has_credit(tuning, conditions));
-        if is_backlogged {
+        if oldest.any(|(_, queued_at)| now >= *queued_at + tuning.max_queue_delay) {
             self.congested_until = now + tuning.congestion_duration;
+            return true;
+        }
+        let is_backlogged = now < self.congested_until
+            && unsent_count >= tuning.max_congested_queue_length
+            && !self.has_credit(tuning, conditions);
+        // Separate bursts also reach the length, so it prolongs the congestion only briefly.
+        if is_backlogged {
+            self.congested_until = self.congested_until.max(now + tuning.congestion_duration / 5);
         }
         is_backlogged
     }

@@ -511,6 +511,29 @@ fn a_congested_node_admits_only_a_short_queue_beyond_its_credit() {
 }
 
 #[test]
+fn bursts_that_commit_at_once_do_not_prolong_a_congestion() {
+    let (mut mempool, mut now) = (create_mempool(50_000), TUNING.max_queue_delay);
+    mempool.submit_transactions(sign_transfers(1, 0..1), FUNDED);
+    assert_eq!(count_refusals(&mut mempool, sign_transfers(1, 1..2), now), 1);
+    let mut rounds = 1..;
+    let has_refusals = [10_000, 20_000, 30_000].map(|start| {
+        let mut segment = take_segment(&mut mempool, now);
+        now += TUNING.congestion_duration * 2 / 5;
+        assert_eq!(count_refusals(&mut mempool, sign_transfers(1, start..start + 4000), now), 0);
+        segment.extend(mempool.take_sendable(Conditions { now, ..FUNDED }).0);
+        let refusal_count =
+            count_refusals(&mut mempool, sign_transfers(1, start + 4000..start + 4100), now);
+        while segment.count_items() > 0 {
+            mempool.record_proposal(&build_block(rounds.next().unwrap(), segment), None, now);
+            now += TUNING.max_batch_delay;
+            segment = take_segment(&mut mempool, now);
+        }
+        refusal_count > 0
+    });
+    assert_eq!(has_refusals, [true, true, false]);
+}
+
+#[test]
 fn a_peer_cannot_queue_transfers_that_expire_too_late() {
     let transfers = sign_transfers(1, 0..2).into_iter().map(VerifiedTransaction::into_transaction);
     let mut transactions: Vec<_> = transfers.collect();

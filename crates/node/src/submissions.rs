@@ -25,6 +25,8 @@ const MAX_UNDECIDED_COUNT: usize = 32_768;
 /// of the pending transactions has left.
 const DRAINED_SHARE_DIVISOR: usize = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// The pause follows the work that the refused request cost. A single submission causes none.
+const PAUSE_PER_TRANSACTION: Duration = Duration::from_millis(10);
 
 /// What is known of one transaction of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,12 +111,19 @@ impl Submissions {
         self.pause.lock().filter(|pause| now < pause.expires_at).map(|pause| pause.cause)
     }
 
-    fn record_refusal(&self, cause: Resolution, pending_count: usize, now: Instant) {
+    fn record_refusal(
+        &self,
+        cause: Resolution,
+        request_length: usize,
+        pending_count: usize,
+        now: Instant,
+    ) {
         // Any other refusal is specific to its sender or its transaction.
-        if matches!(cause, Resolution::Overloaded | Resolution::Stale) {
+        if request_length > 1 && matches!(cause, Resolution::Overloaded | Resolution::Stale) {
             let target_pending_count = pending_count - pending_count / DRAINED_SHARE_DIVISOR;
+            let duration = MAX_PAUSE.min(PAUSE_PER_TRANSACTION * (request_length as u32 - 1));
             *self.pause.lock() =
-                Some(Pause { cause, expires_at: now + MAX_PAUSE, target_pending_count });
+                Some(Pause { cause, expires_at: now + duration, target_pending_count });
         }
     }
 
@@ -147,7 +156,12 @@ impl Submissions {
                 *state = SubmissionState::Resolved(Resolution::Overloaded);
                 metrics.record_resolution(&Resolution::Overloaded, Duration::ZERO);
             }
-            self.record_refusal(Resolution::Overloaded, self.waiters.lock().len(), submitted_at);
+            self.record_refusal(
+                Resolution::Overloaded,
+                count,
+                self.waiters.lock().len(),
+                submitted_at,
+            );
             return submission;
         }
         for index in 0..count {
@@ -170,7 +184,7 @@ impl Submissions {
             {
                 Ok(()) => SubmissionState::Admitted,
                 Err(resolution) => {
-                    self.record_refusal(resolution, table.len(), now);
+                    self.record_refusal(resolution, submission.ids.len(), table.len(), now);
                     metrics.record_resolution(&resolution, Duration::ZERO);
                     SubmissionState::Resolved(resolution)
                 }
@@ -288,6 +302,16 @@ mod tests {
         fixture.decide_range(5000..10_000, Err(Resolution::Overloaded));
         assert_eq!(find_cause(start + MAX_PAUSE / 2), Some(Resolution::Overloaded));
         assert_eq!(find_cause(Instant::now() + MAX_PAUSE), None);
+    }
+
+    #[test]
+    fn a_refused_single_submission_pauses_no_batch() {
+        for cause in [Resolution::Overloaded, Resolution::Stale] {
+            let fixture = Fixture::default();
+            fixture.submit_copies(1);
+            fixture.decide_range(0..1, Err(cause));
+            assert_eq!(fixture.submissions.find_pause_cause(Instant::now()), None);
+        }
     }
 
     #[test]
