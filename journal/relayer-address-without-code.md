@@ -10,7 +10,8 @@ An empty answer counted as a failure of the provider.
 
 ## Fix
 
-Until the contract has answered once, missing code ends the relayer with exit code 2, unless another provider works.
+Until the contract has answered once, missing code ends the relayer with exit code 2, unless another provider works or the block
+[may precede the deployment](relayer-exits-on-lagging-provider.md).
 
 ## Test
 

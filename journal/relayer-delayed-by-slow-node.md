@@ -15,7 +15,7 @@ With several nodes, a step sends no further request to one that has taken 10 s.
 
 ## Cost and limits
 
-A slow node still delays a step by up to 20 s, and a conflict that only it can prove may go unreported.
+A slow node still delays a step by up to 20 s, and a conflict that only it can prove [takes several steps](slow-node-hid-fork.md) to report.
 
 ## Test
 

@@ -1,7 +1,8 @@
 # The relayer, and halting the contract
 
 Release 0.3.0 had helpers for relayers and no program. Its contract reverted on a conflicting proof and then went on accepting
-whichever fork it had seen first. A handoff cost 221,044 gas, and the limit is 225,000.
+whichever fork it had seen first. A handoff cost 221,044 gas, and the tests' limit was 225,000. Since the contract stores every
+epoch's commitment, a handoff costs 238,735 gas, and the limit is 242,000.
 
 ## Halting
 

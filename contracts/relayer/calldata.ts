@@ -31,6 +31,7 @@ export const RELAYER_ABI = parseAbi([
   "function reportConflictingCheckpoints(SignedCheckpoint first, SignedCheckpoint second, bytes[] statements)",
   "function reportConflictingLogs(SignedCheckpoint first, SignedCheckpoint second, bytes32[] proof, bytes[] statements)",
   "function checkpoint() view returns (uint64 epoch, uint64 height, uint64 logSize, bytes32 logRoot, bytes32 messageHash)",
+  "function previousEpochCheckpoint() view returns (uint64 epoch, uint64 height, uint64 logSize, bytes32 logRoot, bytes32 messageHash)",
   "function CHAIN_ID() view returns (bytes32)",
   "function TRUSTING_PERIOD_MS() view returns (uint64)",
   "event HandoffVerified(uint64 epoch, bytes32 statementHash)",
@@ -160,11 +161,12 @@ export function buildLogConflictCall(
   second: CheckpointWithSigner,
   proof: readonly string[],
   statements: readonly string[] = [],
+  storedMessageHash: `0x${string}` = zeroHash,
 ): ContractCall {
   const signed = [first, second].map((item) =>
     item
       ? buildSignedCheckpoint(item.signer, item.checkpoint)
-      : { message: "0x", points: "0x", statementHash: zeroHash },
+      : { message: "0x", points: "0x", statementHash: storedMessageHash },
   );
   const lists = [proof, statements].map((list) => list.map((hex) => `0x${hex}`));
   return { functionName: "reportConflictingLogs", args: [...signed, ...lists] };

@@ -61,6 +61,8 @@ contract HandoffLightClient {
     Progress private storedProgress;
     /// The highest verified checkpoint. `messageHash` is zero until there is one.
     Checkpoint public checkpoint;
+    /// The last value of `checkpoint` in an earlier epoch, so that a claim after a restore cannot prevent a report.
+    Checkpoint public previousEpochCheckpoint;
     /// `commitToEpoch` of every accepted epoch, so that no number of handoffs enlarges a report.
     mapping(uint64 epoch => bytes32 commitment) private commitments;
 
@@ -182,7 +184,8 @@ contract HandoffLightClient {
     }
 
     /// @notice Like `reportConflictingCheckpoints`, and also halts if neither log extends the other.
-    /// @param first An empty `message` selects the stored `checkpoint`, whose signature may be lost.
+    /// @param first An empty `message` selects the stored `checkpoint`, whose signature may be lost, or
+    /// `previousEpochCheckpoint` if `statementHash` is that checkpoint's `messageHash`.
     /// @param proof The consistency proof between the two log sizes, unless the checkpoints conflict without it.
     function reportConflictingLogs(
         SignedCheckpoint calldata first,
@@ -191,16 +194,24 @@ contract HandoffLightClient {
         bytes[] calldata statements
     ) external {
         Checkpoint memory reported = verifyReportedCheckpoint(second, statements);
-        Checkpoint memory known = first.message.length == 0 ? checkpoint : verifyReportedCheckpoint(first, statements);
+        Checkpoint memory known = first.message.length == 0
+            ? selectStoredCheckpoint(first.statementHash)
+            : verifyReportedCheckpoint(first, statements);
         if (known.messageHash == 0 || !(areInConflict(known, reported) || haveDivergentLogs(known, reported, proof))) {
             revert NoConflict();
         }
         haltContract(first.message, second.message);
     }
 
+    function selectStoredCheckpoint(bytes32 messageHash) private view returns (Checkpoint memory) {
+        if (messageHash != 0 && messageHash == previousEpochCheckpoint.messageHash) return previousEpochCheckpoint;
+        return checkpoint;
+    }
+
     function haltContract(bytes calldata firstMessage, bytes calldata secondMessage) private {
         storedProgress.isHalted = true;
         delete checkpoint;
+        delete previousEpochCheckpoint;
         emit ConflictReported(sha256(firstMessage), sha256(secondMessage));
     }
 
@@ -235,6 +246,7 @@ contract HandoffLightClient {
         if (known.messageHash != 0) {
             if (areInConflict(known, verified)) revert ConflictingCheckpoint();
             if (verified.height < known.height) return;
+            if (verified.epoch > known.epoch) previousEpochCheckpoint = known;
         }
         checkpoint = verified;
     }

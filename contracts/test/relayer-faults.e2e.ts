@@ -1,7 +1,7 @@
 /** The relayer with a restored chain, faulty RPC providers and pending transactions. */
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
@@ -388,7 +388,45 @@ test("a step stops asking a slow node, and relays from another", OPTIONS, async 
 });
 
 test("an address without code ends the relayer with code 2", OPTIONS, async (context) => {
-  const { first, startRelayer } = await startForkBridge(context);
+  const { evm, first, startRelayer } = await startForkBridge(context);
+  await evm.rpc.increaseTime({ seconds: 3600 });
+  await evm.rpc.mine({ blocks: 1 });
   const nodeUrl = await startForkNode(context, [first]);
   assert.equal(await startRelayer([nodeUrl], "--contract", `0x${"11".repeat(20)}`).exitCode, 2);
+});
+
+test("the relayer waits for a provider that is behind the deployment", OPTIONS, async (context) => {
+  const { evm, first, startRelayer, getLatestEpoch } = await startForkBridge(context);
+  let stepCount = 0;
+  const { url } = await startProxy(context, evm.url, (method) =>
+    method === "eth_blockNumber" && ++stepCount <= 3 ? { result: "0x0" } : undefined,
+  );
+  startRelayer([await startForkNode(context, [first, signHandoff(first)])], "--rpc", url);
+  await waitUntil("the contract is at epoch 2", async () => (await getLatestEpoch()) === 2);
+});
+
+test(
+  "a fork is reported from a node that needs several steps",
+  { timeout: 120_000 },
+  async (context) => {
+    const { nodeUrl, startRelayer, isHalted } = await startForkedBridge(context);
+    const slowUrl = await startServer(context, (request, response) => {
+      Promise.all([fetch(nodeUrl + String(request.url)), setTimeout(3000)])
+        .then(async ([reply]) => response.end(await reply.text()))
+        .catch(() => response.destroy());
+    });
+    const failingUrl = await startServer(context, (_, response) => response.destroy());
+    const relayer = startRelayer([slowUrl, failingUrl]);
+    await waitUntil("the relayer has sent a report", () => hasSentReport(relayer));
+    assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
+  },
+);
+
+test("deploy refuses a state with a recorded conflict", OPTIONS, async (context) => {
+  const evm = await startEvm(context);
+  const statePath = evm.writeFile(JSON.stringify(createAnchor(createFirstEpoch(Date.now()))));
+  writeFileSync(`${statePath}.evidence.json`, "{}");
+  symlinkSync(statePath, `${statePath}.link`);
+  for (const path of [statePath, `${statePath}.link`])
+    await assert.rejects(evm.deployContract(artifact, "--state", path), { code: 7 });
 });

@@ -3,10 +3,11 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 
-import { describeEpoch } from "@handoff/client";
-import { getAbiItem, toFunctionSelector } from "viem";
+import { type SignedMessage, describeEpoch } from "@handoff/client";
+import { type Address, getAbiItem, toFunctionSelector } from "viem";
 
 import { RELAYER_ABI, buildCheckpointCall, encodeCall } from "../relayer/calldata.js";
+import type { startEvm } from "./bridge.js";
 import { waitUntil } from "./devnet.js";
 import { artifact } from "./fixtures.js";
 import { signCheckpoint, signHandoff } from "./forks.js";
@@ -14,6 +15,18 @@ import { computeRoot } from "./merkle.js";
 import { listEvents, startForkBridge, startForkNode, startProxy } from "./providers.js";
 
 const OPTIONS = { timeout: 120_000 };
+
+async function storeCheckpoint(
+  evm: Awaited<ReturnType<typeof startEvm>>,
+  address: Address,
+  signer: SignedMessage,
+  checkpoint: SignedMessage,
+) {
+  const data = encodeCall(buildCheckpointCall(describeEpoch(signer.message), checkpoint));
+  const [account = null] = await evm.rpc.getAddresses();
+  const hash = await evm.rpc.sendTransaction({ account, chain: null, to: address, data });
+  await evm.rpc.waitForTransactionReceipt({ hash, pollingInterval: 100 });
+}
 
 /** Starts a contract and a node in epoch 1 with the log `ab`. */
 async function startLogBridge(context: TestContext, contractArtifact?: object) {
@@ -88,10 +101,7 @@ for (const [result, contractArtifact, expectedHalt] of [
     async (context) => {
       const { evm, address, first, checkpoint, startRelayer, replaceLog, isHalted } =
         await startLogBridge(context, contractArtifact);
-      const data = encodeCall(buildCheckpointCall(describeEpoch(first.message), checkpoint));
-      const [account = null] = await evm.rpc.getAddresses();
-      const hash = await evm.rpc.sendTransaction({ account, chain: null, to: address, data });
-      await evm.rpc.waitForTransactionReceipt({ hash, pollingInterval: 100 });
+      await storeCheckpoint(evm, address, first, checkpoint);
       replaceLog("aXY", 1);
       const relayer = startRelayer();
       assert.deepEqual([await relayer.exitCode, await isHalted()], [7, expectedHalt]);
@@ -99,3 +109,43 @@ for (const [result, contractArtifact, expectedHalt] of [
     },
   );
 }
+
+/** Relays a restored chain's handoff, and stores one of its checkpoints before the next step. */
+async function replaceLostCheckpoint(context: TestContext, isInLostEpoch: boolean) {
+  const { evm, address, first, startRelayer, getLatestEpoch, isHalted } =
+    await startForkBridge(context);
+  const second = signHandoff(first);
+  const restored = signCheckpoint(isInLostEpoch ? first : second, 2, 3, computeRoot("aXY"));
+  await storeCheckpoint(evm, address, first, signCheckpoint(first, 1, 2, computeRoot("ab")));
+  let [hasRelayed, hasClaimed] = [false, false];
+  const rpc = await startProxy(context, evm.url, (method) => {
+    hasRelayed ||= method === "eth_sendRawTransaction";
+    const isRefused = method === "eth_blockNumber" && hasRelayed && !hasClaimed;
+    return isRefused ? { error: { code: -32000, message: "unavailable" } } : undefined;
+  });
+  const newest = signCheckpoint(second, 3, 3, computeRoot("aXY"));
+  const nodeUrl = await startForkNode(context, [first, second], newest, () => "aXY");
+  const relayer = startRelayer([nodeUrl], "--rpc", rpc.url);
+  await waitUntil("the contract is at epoch 2", async () => (await getLatestEpoch()) === 2);
+  await storeCheckpoint(evm, address, isInLostEpoch ? first : second, restored);
+  hasClaimed = true;
+  return { relayer, isHalted };
+}
+
+test("a lost log is reported after a claim in the next epoch", OPTIONS, async (context) => {
+  const { relayer, isHalted } = await replaceLostCheckpoint(context, false);
+  assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
+});
+
+test("a lost log is logged after a claim in the same epoch", OPTIONS, async (context) => {
+  const { relayer, isHalted } = await replaceLostCheckpoint(context, true);
+  await waitUntil(
+    "three steps log the conflict",
+    () => listEvents(relayer, "conflict").length >= 3,
+  );
+  await context.test("expected failure: the contract halts", () =>
+    assert.rejects(async () => {
+      assert.ok(await isHalted(), "the contract has not halted");
+    }, /the contract has not halted/),
+  );
+});

@@ -20,7 +20,13 @@ import {
 import { keccak256 } from "viem";
 
 import type { CheckpointSummary, ContractView } from "./contract.js";
-import { EXIT_VERIFICATION_FAILED, FatalError, collectResults, logEvent } from "./log.js";
+import {
+  EXIT_VERIFICATION_FAILED,
+  FatalError,
+  collectResults,
+  logEvent,
+  logFailure,
+} from "./log.js";
 import { addStatements } from "./statements.js";
 
 export interface NodeCheckpoint extends CheckpointWithSigner {
@@ -47,6 +53,8 @@ const getUrl = ({ signed }: Candidate) => signed.node.url;
 export class CheckpointMonitor {
   /** The highest checkpoint of earlier steps that was consistent with its predecessor. */
   #highest: Candidate | undefined;
+  /** A stored checkpoint that no node has extended yet. It is kept because a claim may replace it. */
+  #unconfirmed: CheckpointSummary | undefined;
   /** They are kept because a node may stop serving its checkpoint before a report is mined. */
   #conflicts: Conflict[] = [];
 
@@ -78,18 +86,30 @@ export class CheckpointMonitor {
   }
 
   async #compareCheckpoints(view: ContractView, checkpoints: NodeCheckpoint[]): Promise<void> {
-    if (checkpoints.length === 0 || !(await view.canHalt())) return;
-    const [stored, candidates] = await Promise.all([
-      view.readCheckpoint(),
+    if (!(await view.canHalt())) return;
+    const [stored, previous, candidates] = await Promise.all([
+      view.readCheckpoint("checkpoint"),
+      view
+        .canHalt("reportConflictingLogs")
+        .then((isSupported) =>
+          isSupported ? view.readCheckpoint("previousEpochCheckpoint") : undefined,
+        ),
       collectResults(
         checkpoints,
         ({ node }) => node.url,
         (signed) => verifySignature(view, signed),
       ),
     ]);
-    const references = [this.#highest, stored && { summary: stored, signed: undefined }].filter(
-      (reference) => reference !== undefined,
+    this.#unconfirmed ??= stored;
+    const replaced = [stored, previous].some(
+      (summary) => summary?.messageHash === this.#unconfirmed?.messageHash,
+    )
+      ? undefined
+      : this.#unconfirmed;
+    const unsigned = [stored, previous, replaced].map(
+      (summary) => summary && { summary, signed: undefined },
     );
+    const references = [this.#highest, ...unsigned].filter((reference) => reference !== undefined);
     const conflicts: Conflict[] = [];
     const compareCandidate = async (candidate: Candidate) => {
       const compared = await collectResults(
@@ -105,14 +125,32 @@ export class CheckpointMonitor {
     };
     const consistent = await collectResults(candidates, getUrl, compareCandidate);
     if (conflicts.length > 0) {
-      this.#conflicts = conflicts;
+      // A report of a replaced checkpoint needs its signature, which the contract never stored.
+      const reportable = conflicts.filter(({ reference }) => reference.summary !== replaced);
+      if (reportable.length > 0) this.#conflicts = reportable;
+      else conflicts.forEach(logUnreportableConflict);
       return;
     }
+    if (consistent.some(({ summary }) => summary.height >= (this.#unconfirmed?.height ?? 0)))
+      this.#unconfirmed = stored;
     for (const candidate of consistent) {
       if (candidate.summary.height > (this.#highest?.summary.height ?? -1))
         this.#highest = candidate;
     }
   }
+}
+
+function logUnreportableConflict({ reference, candidate, proof }: Conflict): void {
+  const { message, signature } = candidate.signed.checkpoint;
+  logEvent("conflict", {
+    replaced_checkpoint: reference.summary,
+    checkpoint: { message, signature },
+    proof,
+  });
+  logFailure(
+    getUrl(candidate),
+    "its checkpoint conflicts with one that the contract has replaced, so no report is possible; stop the bridge",
+  );
 }
 
 /** A report of a checkpoint against itself reverts with `NoConflict` only after both signature checks. */
@@ -178,6 +216,12 @@ function buildReport(
   return addStatements(view, candidate.signed.node, signerEpochs, latestEpoch, (statements) =>
     reference.signed && proof.length === 0
       ? buildCheckpointConflictCall(reference.signed, candidate.signed, statements)
-      : buildLogConflictCall(reference.signed, candidate.signed, proof, statements),
+      : buildLogConflictCall(
+          reference.signed,
+          candidate.signed,
+          proof,
+          statements,
+          reference.summary.messageHash,
+        ),
   );
 }

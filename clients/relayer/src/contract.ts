@@ -61,14 +61,16 @@ export class ContractView {
     };
   }
 
-  /** Returns the highest checkpoint that the contract has verified, if any. */
-  async readCheckpoint(): Promise<CheckpointSummary | undefined> {
+  /** Returns the checkpoint in the contract's variable `functionName`, if any. */
+  async readCheckpoint(
+    functionName: "checkpoint" | "previousEpochCheckpoint",
+  ): Promise<CheckpointSummary | undefined> {
     const { address, blockNumber } = this;
     const [epoch, height, logSize, logRoot, messageHash] = await this.rpc.readContract({
       abi: RELAYER_ABI,
       address,
       blockNumber,
-      functionName: "checkpoint",
+      functionName,
     });
     if (messageHash === zeroHash) return undefined;
     return {

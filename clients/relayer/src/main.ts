@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 /** The command line. `docs/bridges.md` describes it. */
 
-import { readFileSync, statSync } from "node:fs";
+import { existsSync, readFileSync, realpathSync, statSync } from "node:fs";
 import { parseArgs } from "node:util";
 
 import {
@@ -114,6 +114,16 @@ function createRpc(url: string): PublicClient {
   });
 }
 
+/** Throws if `handoff light-client` has recorded a conflict beside the state or its link's target. */
+function checkEvidence(statePath: string): void {
+  // A pipe or an unlinked file has no target path.
+  const stats = statSync(statePath);
+  const targetPath = stats.isFile() && stats.nlink > 0 ? realpathSync(statePath) : statePath;
+  const path = [statePath, targetPath].map((prefix) => `${prefix}.evidence.json`).find(existsSync);
+  if (path !== undefined)
+    throw new FatalError(EXIT_VERIFICATION_FAILED, `${path} records a conflict; resolve it first`);
+}
+
 function prepareDeployment(options: Options): () => Promise<void> {
   const [url, ...otherUrls] = requireOption(options, "rpc");
   if (url === undefined || otherUrls.length > 0) throw new Error("deploy takes exactly one --rpc");
@@ -129,6 +139,7 @@ function prepareDeployment(options: Options): () => Promise<void> {
   };
   const [account, rpc] = [readAccount(options), createRpc(url).extend(walletActions)];
   return async () => {
+    if (options.state !== undefined) checkEvidence(options.state);
     const expiryMs = state.trusted_at_ms + state.trusting_period_ms;
     if (Number((await rpc.getBlock()).timestamp) * 1000 >= expiryMs) {
       throw new FatalError(

@@ -129,11 +129,13 @@ export class Relayer {
     view: ContractView,
   ): Promise<{ latestEpoch: number; trustedAtMs: number; renewalTimeMs: number }> {
     // Once the contract has answered, missing code is a failure of the provider.
-    if (this.#loggedProgress === "" && (await view.readCode()) === undefined)
-      throw new FatalError(
-        EXIT_USAGE,
-        `--contract ${view.address} has no code at block ${view.blockNumber}`,
-      );
+    if (this.#loggedProgress === "" && (await view.readCode()) === undefined) {
+      const message = `--contract ${view.address} has no code at block ${view.blockNumber}`;
+      const { timestamp } = await view.rpc.getBlock({ blockNumber: view.blockNumber });
+      // A provider may be behind the deployment, unless its block is newer than this process.
+      const isCurrent = 1000 * Number(timestamp) > performance.timeOrigin + MAX_CLOCK_DRIFT_MS;
+      throw isCurrent ? new FatalError(EXIT_USAGE, message) : new Error(message);
+    }
     const [{ chainId, latestEpoch, trustedAtMs, trustingPeriodMs }, errorName] = await Promise.all([
       view.readState(),
       view.findRevert({ functionName: "verifyHandoffs", args: [[]] }),

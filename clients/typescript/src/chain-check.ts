@@ -13,6 +13,11 @@ export const IDENTITY_TIMEOUT_MS = 1000;
 const IDENTITY_FIELDS = ["chain_id", "genesis_hash"] as const;
 type ChainIdentity = Partial<Record<(typeof IDENTITY_FIELDS)[number], string>>;
 
+/** A proxy may answer with its own page. Statuses 408, 429 and 5xx are temporary failures. */
+function isRouteDenied({ retryable, status }: ApiError): boolean {
+  return !retryable || (status !== undefined && status < 500 && ![408, 429].includes(status));
+}
+
 export class ChainCheck {
   /** The key is a node's URL. */
   readonly #identities = new Map<string, ChainIdentity>();
@@ -44,7 +49,7 @@ export class ChainCheck {
   /** The identity is empty if a proxy denies the route. */
   async #fetchIdentity(node: NodeClient): Promise<ChainIdentity> {
     const identity = await node.requestJson<ChainIdentity>("/v1/status").catch((error: unknown) => {
-      if (error instanceof ApiError && !error.retryable) return {};
+      if (error instanceof ApiError && isRouteDenied(error)) return {};
       throw error;
     });
     this.#identities.set(node.url, { ...identity });

@@ -87,6 +87,7 @@ export class NodeClient {
       headers: { ...this.#headers, "content-type": "application/json" },
       body: JSON.stringify(body),
     };
+    let status: number | undefined;
     try {
       const signal = AbortSignal.timeout(this.timeoutMs + waitMs);
       const response = await fetch(url, {
@@ -100,9 +101,9 @@ export class NodeClient {
         const message = `${url}: status ${response.status}; check the credentials in the node URL`;
         throw new ApiError("access_denied", message, false);
       }
-      const value = parseExactJson(
-        await new Response(limitBody(response, MAX_RESPONSE_BYTES, signal)).text(),
-      );
+      const text = await new Response(limitBody(response, MAX_RESPONSE_BYTES, signal)).text();
+      status = response.status;
+      const value = parseExactJson(text);
       if (response.ok) return value as T;
       const { code, message, retryable } = value as Partial<ApiError>;
       if (code === undefined) throw new Error(`status ${response.status} without an error code`);
@@ -110,7 +111,7 @@ export class NodeClient {
     } catch (error) {
       if (error instanceof ApiError) throw error;
       const cause = (error as Error).cause ?? error;
-      throw new ApiError("unreachable", `${url}: ${(cause as Error).message}`, true);
+      throw new ApiError("unreachable", `${url}: ${(cause as Error).message}`, true, status);
     }
   }
 
@@ -172,13 +173,15 @@ export class Client {
    * thrown at once. A node that fails with any other error that is not retryable is not asked again.
    * While a node is silent, `operation` also runs on another. After an error for which
    * `endsRetries` holds, each other node is asked once, and that error is thrown unless one succeeds.
+   * A silent node then gets its full timeout only if `awaitsSilentNodes` holds.
    */
   runWithFailover<T>(
     operation: (node: NodeClient) => Promise<T>,
     isFinal: (error: unknown) => boolean,
     endsRetries: (error: unknown) => boolean = () => false,
+    awaitsSilentNodes: () => boolean = () => false,
   ): Promise<T> {
-    return this.#pool.runOperation(operation, isFinal, endsRetries);
+    return this.#pool.runOperation(operation, isFinal, endsRetries, awaitsSilentNodes);
   }
 
   /** Requests any `GET` route with failover. Throws `chain_mismatch` if the nodes' chains differ. */

@@ -42,6 +42,8 @@ export class ApiError extends Error {
     readonly code: string,
     message: string,
     readonly retryable: boolean,
+    /** The HTTP status, if the code is `unreachable` because a complete response was invalid. */
+    readonly status?: number,
   ) {
     super(message);
   }

@@ -68,6 +68,22 @@ class Attempts<T> {
     this.#notifyChange?.();
   }
 
+  /** After a terminal error, it abandons nodes that stay silent, unless `awaitsSilentNodes` holds. */
+  async waitForOpenNodes(awaitsSilentNodes: () => boolean): Promise<void> {
+    const hasEnded = () => this.outcome !== undefined || this.openNodes.size === 0;
+    const canReturn = () =>
+      hasEnded() ||
+      (this.terminalError !== undefined && !awaitsSilentNodes() && this.areOpenNodesSilent());
+    do {
+      await this.waitUntil(canReturn);
+      if (!hasEnded()) await this.waitUntil(hasEnded, SILENCE_CONFIRMATION_MS);
+    } while (!canReturn());
+  }
+
+  areOpenNodesSilent(): boolean {
+    return [...this.openNodes].every(({ monitor }) => monitor.isSilent());
+  }
+
   /** Returns when `isDone` holds, the operation has its outcome, or `timeoutMs` has passed. */
   async waitUntil(isDone: () => boolean, timeoutMs?: number): Promise<void> {
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -101,6 +117,7 @@ export class NodePool {
     operation: (node: NodeClient) => Promise<T>,
     isFinal: (error: unknown) => boolean,
     endsRetries: (error: unknown) => boolean,
+    awaitsSilentNodes: () => boolean,
   ): Promise<T> {
     const [nodes, attempts] = [this.#nodes, new Attempts<T>(isFinal, endsRetries)];
     const deadlineMs = performance.now() + this.retryTimeoutMs;
@@ -113,7 +130,7 @@ export class NodePool {
       if (hasEnded || performance.now() + backoffMs >= deadlineMs) break;
       await attempts.waitUntil(() => false, backoffMs);
     }
-    await attempts.waitUntil(() => attempts.openNodes.size === 0);
+    await attempts.waitForOpenNodes(awaitsSilentNodes);
     const { outcome } = attempts;
     if (outcome === undefined) throw attempts.getLastError();
     if ("error" in outcome) throw outcome.error;
@@ -149,9 +166,7 @@ export class NodePool {
       return true;
     }
     await attempts.waitUntil(() => openNodes.size === 0, SILENCE_CONFIRMATION_MS);
-    return (
-      attempts.outcome === undefined && [...openNodes].every(({ monitor }) => monitor.isSilent())
-    );
+    return attempts.outcome === undefined && attempts.areOpenNodesSilent();
   }
 
   #rotateNodes(firstIndex: number): void {

@@ -26,6 +26,8 @@ const PAGE_SIZE = 100;
 const HANDOFF_WAIT_MS = 1000;
 /** A node whose newest checkpoint is older may be partitioned from the chain. */
 const MAX_CHECKPOINT_AGE_MS = 5000;
+/** A silent node may be slow, so an update waits for it if the other checkpoints are older. */
+const MAX_FALLBACK_AGE_MS = 120_000;
 
 export interface Update {
   state: TrustedState;
@@ -246,6 +248,12 @@ export class LightClient {
     };
     const endsRetries = (error: unknown) =>
       error instanceof OutdatedUpdateError || hasApiErrorCode(error, "not_found");
+    // A short trusting period lowers the limit, so that a slow node can renew the trust in time.
+    const isFallbackTooOld = ({ state }: T) =>
+      this.getTimeMs() - state.trusted_at_ms >
+      Math.min(MAX_FALLBACK_AGE_MS, state.trusting_period_ms / 4);
+    const awaitsSilentNodes = () =>
+      outdatedUpdates.length > 0 && outdatedUpdates.every(isFallbackTooOld);
     const selectNewestUpdate = (error: unknown) => {
       const [newest] = outdatedUpdates.sort(
         (first, second) => second.state.trusted_at_ms - first.state.trusted_at_ms,
@@ -256,7 +264,7 @@ export class LightClient {
     const result = this.#queue.then(async () => {
       checkConflict();
       const update = await this.client
-        .runWithFailover(runAttempt, isFinalError, endsRetries)
+        .runWithFailover(runAttempt, isFinalError, endsRetries, awaitsSilentNodes)
         .catch(selectNewestUpdate);
       checkConflict();
       this.#records = appendRecords(this.#records, this.#state, update.handoffs);

@@ -16,6 +16,7 @@ import {
   type Receipt,
   type SignedMessage,
   UnknownOutcomeError,
+  decodeCheckpoint,
 } from "../src/index.js";
 import {
   NOW_MS,
@@ -408,4 +409,57 @@ test("an integer of 2^53 or more is returned exactly, as a decimal string", asyn
     2 ** 53 - 1,
     0.9007199254740993,
   ]);
+});
+
+test("a read succeeds if proxies hide the status route with an HTML page", async (context) => {
+  const server = createServer((request, response) => {
+    if (request.url === "/v1/log/0") response.end(JSON.stringify(commit));
+    else response.writeHead(404).end("<html></html>");
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => {
+    server.close().closeAllConnections();
+  });
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const client = new Client([url, url], { retryTimeoutMs: 5000 });
+  assert.deepEqual(await client.getJson("/v1/log/0"), commit);
+});
+
+/** Its first node has a checkpoint of age `ageMs` and no receipt. Its second node is silent. */
+async function startClientWithSilentNode(
+  context: TestContext,
+  ageMs: number,
+  attemptTimeoutMs: number,
+) {
+  const checkpoint = getCheckpoint("epoch_0");
+  const urls = await Promise.all([
+    startServer(context, ({ pathname }) =>
+      pathname === "/v1/checkpoint" ? [200, checkpoint] : createError(404, "not_found"),
+    ),
+    startServer(
+      context,
+      () => "no_response",
+      () => false,
+    ),
+  ]);
+  const nowMs = decodeCheckpoint(checkpoint.message).timestamp_ms + ageMs;
+  return new LightClient(
+    lightClientVectors.initial_state,
+    new Client(urls, { attemptTimeoutMs }),
+    () => nowMs,
+  );
+}
+
+test("a light client with an answer leaves a silent node", { timeout: 30_000 }, async (context) => {
+  const light = await startClientWithSilentNode(context, 6000, 600_000);
+  const { state } = await light.updateState();
+  assert.ok(state.checkpoint.endsWith(getCheckpoint("epoch_0").signature));
+  await assert.rejects(light.fetchReceipt(0), { code: "not_found" });
+});
+
+test("an update waits for a silent node if the checkpoint is an hour old", async (context) => {
+  const light = await startClientWithSilentNode(context, 3_600_000, 4000);
+  const startTimeMs = performance.now();
+  await light.updateState();
+  assert.ok(performance.now() - startTimeMs > 3900);
 });
