@@ -12,8 +12,7 @@ A retired key counted as a failed verification, and the last error took preceden
 ## Fix
 
 A retired checkpoint that proves no conflict, or a missing handoff, is the retryable error `stale`, which takes precedence over `pruned`.
-Both commands then exit with 4. `light-client` also leaves a silent node like the other commands: an update with one took 1.3 s, against the
-tester's 15 s.
+Both commands then exit with 4.
 
 ## Test
 

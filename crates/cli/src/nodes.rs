@@ -31,6 +31,14 @@ async fn fetch_identity(node: &NodeClient) -> Result<ChainIdentity, ClientError>
     node.get_json("/v1/status").await
 }
 
+/// A proxy may answer with its own page. Statuses 408, 429 and 5xx are temporary failures.
+fn is_route_denied(error: &ClientError) -> bool {
+    match error {
+        ClientError::InvalidResponse { status, .. } => !matches!(status, 408 | 429 | 500..),
+        _ => !error.is_retryable(),
+    }
+}
+
 #[derive(clap::Args)]
 pub struct Nodes {
     /// The API of a node: http[s]://[USER:PASSWORD@]HOST[:PORT]. Repeat it, or separate URLs with
@@ -91,8 +99,7 @@ impl Nodes {
         let identity = match identities.iter().find(|(other_url, _)| *other_url == url) {
             Some((_, identity)) => *identity,
             None => match fetch_identity(node).await {
-                // A proxy may deny the route.
-                Err(error) if !error.is_retryable() => return result,
+                Err(error) if is_route_denied(&error) => return result,
                 identity => identity?,
             },
         };

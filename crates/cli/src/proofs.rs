@@ -208,7 +208,8 @@ impl Follow {
     }
 
     fn load_client(&self, file: &StateFile) -> Result<LightClient> {
-        let client = LightClient::new(self.load_state()?, self.nodes.create_linked_clients()?);
+        // A linked client would abandon a slow provider, which may have a conflict or the only progress.
+        let client = LightClient::new(self.load_state()?, self.nodes.create_clients()?);
         Ok(client.with_history(file.read_history()?))
     }
 

@@ -29,6 +29,9 @@ pub struct StateFile<'a> {
 impl<'a> StateFile<'a> {
     pub fn new(path: &'a Path) -> Result<Self, FileError> {
         let target_path = if path.is_symlink() { path.canonicalize() } else { Ok(path.into()) };
+        // A link to a pipe, such as `/dev/stdin`, has a target without a path.
+        let target_path =
+            target_path.or_else(|error| if path.exists() { Ok(path.into()) } else { Err(error) });
         Ok(Self { path, target_path: target_path.map_err(|error| FileError::new(path, error))? })
     }
 

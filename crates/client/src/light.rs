@@ -365,12 +365,19 @@ impl LightClient {
             _ => (self.fetch_handoff_conflict(provider).await)
                 .or_else(|| self.history.find_checkpoint_conflict(known?, signed)),
         };
+        // A lagging provider's checkpoint precedes the trusted one. A restored chain's does not.
+        let is_restored = known.is_some_and(|known| {
+            known.checkpoint.epoch > signed.checkpoint.epoch
+                && known.checkpoint.timestamp_ms < signed.checkpoint.timestamp_ms
+        });
         match (evidence, cause) {
             (Some(evidence), _) => LightClientError::Conflict(evidence),
-            (None, VerifyError::RetiredKey { epoch, current_epoch }) => create_stale_error(
-                provider,
-                format!("has a checkpoint of epoch {epoch}, expected at least {current_epoch}"),
-            ),
+            (None, VerifyError::RetiredKey { epoch, current_epoch }) if !is_restored => {
+                create_stale_error(
+                    provider,
+                    format!("has a checkpoint of epoch {epoch}, expected at least {current_epoch}"),
+                )
+            }
             (None, cause) => cause.into(),
         }
     }
@@ -489,8 +496,12 @@ fn is_silent<T>(result: &Result<T>) -> bool {
 fn is_unanswered<T>(result: &Result<T>) -> bool {
     match result {
         Err(LightClientError::Request(error)) => error.get_code() != Some(ErrorCode::NotFound),
-        Err(LightClientError::PrunedLog { .. }) => true,
-        _ => false,
+        Ok(_)
+        | Err(
+            LightClientError::Conflict(_)
+            | LightClientError::Verify(VerifyError::TrustExpired { .. }),
+        ) => false,
+        Err(_) => true,
     }
 }
 

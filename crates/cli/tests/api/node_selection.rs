@@ -28,7 +28,6 @@ async fn commands_leave_a_paused_node_before_the_request_timeout() -> Result<()>
         "submit tx.json".into(),
         format!("entries {account}"),
         format!("verify-balance {account} --genesis genesis.json"),
-        "light-client --genesis genesis.json --state state.json --once".into(),
     ] {
         let arguments = format!("{command} --node {urls}");
         let run = run_command(cluster.directory.path(), &arguments, 0);

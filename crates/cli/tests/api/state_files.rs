@@ -1,5 +1,6 @@
 //! Commands that share the state file of `handoff light-client`.
 
+use std::io::Write;
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
@@ -71,5 +72,22 @@ async fn a_running_light_client_adopts_the_state_and_the_conflict_of_another() -
 
     std::fs::write(directory.join("state.json.evidence.json"), "{}")?;
     assert_eq!(timeout(TIMEOUT, child.wait()).await??.code(), Some(7));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_is_verified_with_a_state_from_a_pipe() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (directory, url) = (cluster.directory.path(), cluster.get_node(0).get_url());
+    let position = cluster.commit_transfers(0..1).await?[0].position;
+    retry_request(async || cluster.get_node(0).get_receipt(position).await).await?;
+    run_command(directory, &format!("receipt 0 --output receipt.json --node {url}"), 0).await?;
+    run_command(directory, &format!("{LIGHT_CLIENT} --once --node {url}"), 0).await?;
+    let (reader, mut writer) = std::io::pipe()?;
+    writer.write_all(&std::fs::read(directory.join("state.json"))?)?;
+    drop(writer);
+    let mut command = build_command(directory, "verify receipt.json --state /dev/stdin");
+    let output = command.stdin(reader).output().await?;
+    assert!(output.status.success(), "{output:?}");
     Ok(())
 }
