@@ -4,9 +4,10 @@ A model tester stopped one of two listed archives and started a pruning node. It
 disks had caused it: only the confirmation of every archive let the pruning horizon pass a gap.
 
 The node now asks the validators for their horizons before it backfills, and skips the old entries that more than 2/3 of the stake has pruned.
-It still fetches the unarchived entries that they hold, and this rule deletes no entry.
+Validators that keep the whole log count towards that stake.
+The node still fetches the unarchived entries, and this rule deletes no entry.
 
-Backfill of such a node begins up to three query intervals later, or 30 s if too few validators answer. If 1/3 of the stake keeps its whole log or
+Backfill of such a node begins up to three query intervals later, or 30 s if too few validators answer. If 1/3 of the stake
 does not answer, nothing shows what the stopped archive holds, and the node still fetches everything.
 
 `a_new_node_skips_what_the_validators_pruned_while_an_archive_is_down` in `handoff-sync` shows it.

@@ -1,7 +1,7 @@
 //! Finding the old entries that a pruning node need not backfill while an archive is down.
 //!
-//! Entries that more than 2/3 of the stake has pruned were confirmed to honest validators earlier.
-//! Those are only skipped: an entry that this node holds still needs its own archives' confirmation.
+//! If more than 2/3 of the stake has pruned an entry or keeps the whole log, an archive holds it.
+//! Such entries are only skipped: one that this node holds still needs its own archives' confirmation.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,13 +21,13 @@ pub struct Horizons {
     /// When the present gap was first seen.
     started_at: Option<Duration>,
     next_query_at: Duration,
-    /// Where each validator's log begins, by its identity key.
-    reported: BTreeMap<PublicKey, u64>,
+    /// Where each validator's log begins, by its identity key. It is `None` for a complete archive.
+    reported: BTreeMap<PublicKey, Option<u64>>,
     pruned_end: u64,
 }
 
 impl Horizons {
-    /// Returns the position below which more than 2/3 of the stake has pruned its log.
+    /// Returns the position below which backfill may skip the entries.
     pub fn get_pruned_end(&self) -> u64 {
         self.pruned_end
     }
@@ -35,7 +35,9 @@ impl Horizons {
     pub fn record_report(&mut self, peer: &Peer, report: &HistoryReport, context: &Context) {
         if let Some(index) = context.validators.find_peer(peer) {
             let horizon = report.pruning_horizon.map_or(0, |horizon| horizon.0);
-            self.reported.insert(context.validators[index].keys.identity_key, horizon);
+            let is_archive = report.pruning_horizon.is_none() && report.extent.is_some();
+            let identity = context.validators[index].keys.identity_key;
+            self.reported.insert(identity, (!is_archive).then_some(horizon));
         }
     }
 
@@ -67,7 +69,7 @@ impl Horizons {
     }
 
     /// Returns the highest reported horizon that more than 2/3 of the stake reaches. This node's
-    /// own stake counts, since it lacks the entries too.
+    /// own stake counts, since it lacks the entries too, and so does that of archives.
     fn find_quorum_horizon(&self, local: &LocalState, context: &Context) -> Option<u64> {
         let (mut stake, mut stakes_by_horizon) = (0, BTreeMap::<u64, u128>::new());
         for member in context.validators.get_members() {
@@ -75,7 +77,11 @@ impl Horizons {
             if local.keyring.has_identity(identity) {
                 stake += member_stake;
             } else if let Some(horizon) = self.reported.get(identity) {
-                *stakes_by_horizon.entry(*horizon).or_default() += member_stake;
+                let horizon_stake = stakes_by_horizon.entry(horizon.unwrap_or(0)).or_default();
+                match horizon {
+                    Some(_) => *horizon_stake += member_stake,
+                    None => stake += member_stake,
+                }
             }
         }
         let required_stake = context.validators.get_required_stake(Threshold::TwoThirds);

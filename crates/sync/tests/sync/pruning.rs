@@ -139,11 +139,15 @@ fn a_slow_confirmation_counts_until_it_expires() {
 
 #[test]
 fn a_new_node_skips_what_the_validators_pruned_while_an_archive_is_down() {
-    for (horizons, expected_start) in [([70, 60, 50], 50), ([70, 60, 0], 0), ([120; 3], 110)] {
+    // The validators without a horizon keep the whole log.
+    for (horizons, expected_start) in
+        [(&[70, 60, 50][..], 60), (&[70, 0, 0], 0), (&[120; 3], 110), (&[70], 70)]
+    {
         let mut cluster = Cluster::new(1, 20);
         cluster.run_epochs(3);
-        for (node, horizon) in cluster.nodes.iter().zip(horizons) {
-            node.storage.history.prune_below(Position(horizon)).unwrap();
+        for (index, horizon) in horizons.iter().enumerate() {
+            cluster.nodes[index].storage.history.prune_below(Position(*horizon)).unwrap();
+            cluster.enable_pruning(index, Archives::Listed(vec!["stopped".into()]));
         }
         cluster.enable_pruning(CLIENT, Archives::Listed(vec!["3".into(), "stopped".into()]));
         cluster.run_until(1000, Cluster::is_client_current);
