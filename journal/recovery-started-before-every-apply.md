@@ -10,3 +10,4 @@ operators in the tester's case write new reports and keep every transfer.
 The nodes do not enforce the wait, so operators who skip it still lose the transfers. Enforcing it needs a change to how nodes resume, which was not attempted.
 
 `the_next_step_first_waits_for_every_intact_node` in `handoff-cli` checks the instruction.
+`a_plan_detects_an_outdated_report_without_the_vote_counters` shows the remaining wrong `is_lossless`, and is expected to fail.

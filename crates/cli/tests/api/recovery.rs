@@ -680,3 +680,28 @@ async fn an_export_is_not_lossless_after_a_run_without_the_exporting_node() {
         "an export without an acknowledged transfer is lossless"
     );
 }
+
+/// Only `apply` on node 0 detects this report, and no node enforces the wait for it.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a lossless plan omits an acknowledged transfer")]
+async fn a_plan_detects_an_outdated_report_without_the_vote_counters() {
+    let compute_plan = async {
+        let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+        let (nodes, directory) = (&cluster.nodes, &cluster.nodes[0].directory);
+        kill_nodes(&nodes[..2]).await?;
+        run_command(directory, "recover report --intact --output outdated.json", 0).await?;
+        start_nodes(&nodes[..1]).await?;
+        wait_for_status(cluster.get_node(0), |status| status.is_ready).await?;
+        cluster.commit_transfers(0..1).await?;
+        cluster.local.stop_nodes().await?;
+        for local in &nodes[2..] {
+            std::fs::remove_dir_all(&local.data_directory)?;
+            std::fs::remove_file(local.directory.join("node.key.counter"))?;
+        }
+        plan_recovery(&cluster, &[1]).await?;
+        let reports = REPORTS.replace("../../0.json", "outdated.json");
+        run_command(directory, &format!("recover plan {reports}"), 0).await
+    };
+    let plan = compute_plan.await.expect("the reports give a plan");
+    assert_eq!(plan["is_lossless"], false, "a lossless plan omits an acknowledged transfer");
+}
