@@ -119,10 +119,13 @@ impl Report {
         covered_keys.filter(|key| self.is_intact && self.identity_keys.contains(key))
     }
 
-    /// A record of an earlier release that names no keys covers those of this report.
+    /// A record of an earlier release that names no keys covers those of this report. The report may
+    /// also cover generated keys that no start has added to the record in `state`.
     pub(crate) fn has_state(&self, state: &DiskState) -> bool {
         let mut state = state.clone();
         state.record.bind_keys(self.identity_keys.clone());
+        let covered_keys = self.state.record.covered_keys.as_deref().unwrap_or_default();
+        state.record.cover_generated_keys(&self.identity_keys, |key| covered_keys.contains(key));
         encode(&self.state) == encode(&state)
     }
 

@@ -11,8 +11,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use handoff_chain::Chain;
 use handoff_ledger::Ledger;
 use handoff_node::files::{
-    Config, FileError, VoteCounterFile, WriteMode, create_directories, propagate_owner,
-    read_application_genesis, read_balances, read_json, write_json,
+    Config, FileError, VoteCounterFile, WriteMode, create_directories, is_generated_key,
+    propagate_owner, read_application_genesis, read_balances, read_json, write_json,
 };
 use handoff_node::list_identities;
 use handoff_storage::{JournalRecord, OsDisk, Recovered, RecoveryMetadata, Storage};
@@ -83,11 +83,19 @@ impl StoppedNode {
             log_ranges,
             ..self.build_anonymous_report()?
         };
-        report.state.record.bind_keys(report.identity_keys.clone());
+        self.cover_keys(&mut report.state.record, &report.identity_keys);
         match report.state.find_rollback_reason().filter(|_| is_intact) {
             Some(reason) => Err(RecoveryError::NotIntact { reason }),
             None => Ok(report),
         }
+    }
+
+    /// Makes `record` cover those of `identities` that it would cover after a start.
+    fn cover_keys(&self, record: &mut SafetyRecord, identities: &[PublicKey]) {
+        record.bind_keys(identities.iter().copied());
+        record.cover_generated_keys(identities, |key| {
+            is_generated_key(&self.config.data_directory, key)
+        });
     }
 
     fn list_identities(&self) -> Result<Vec<PublicKey>, RecoveryError> {
@@ -108,8 +116,7 @@ impl StoppedNode {
 
     /// Whether `report` describes the present files, apart from what an interrupted `plan` wrote.
     fn is_report_current(&self, report: &Report, plan: &Plan) -> Result<bool, RecoveryError> {
-        let mut present = self.build_anonymous_report()?.state;
-        present.record.bind_keys(report.identity_keys.clone());
+        let present = self.build_anonymous_report()?.state;
         let held = self.list_log_ranges()?;
         let is_held = |range: &Range<u64>| list_uncovered_ranges(range.clone(), &held).is_empty();
         Ok(report.has_state_before_plan(present, &plan.blocks)

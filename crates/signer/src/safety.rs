@@ -116,15 +116,11 @@ impl SafetyRules {
         self.keys.len() > known_count
     }
 
-    /// Covers keys that have never signed with another record. A record that covers no key is lost
-    /// or old, and stays so.
+    /// Applies [`SafetyRecord::cover_generated_keys`] to the present key file.
     pub fn cover_generated_keys(&mut self, identities: &[PublicKey]) {
-        let is_intact = self.keys.keys().any(|identity| self.is_covered(identity));
-        for identity in identities {
-            if is_intact && self.keys.contains_key(identity) && !self.is_covered(identity) {
-                self.get_covered_keys_mut().push(*identity);
-            }
-        }
+        let held_keys: Vec<_> = self.keys.keys().copied().collect();
+        self.is_record_changed |=
+            self.record.cover_generated_keys(&held_keys, |key| identities.contains(key));
     }
 
     pub fn get_record(&self) -> &SafetyRecord {

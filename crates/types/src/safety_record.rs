@@ -42,6 +42,24 @@ impl SafetyRecord {
         self.covered_keys.get_or_insert_with(|| identities.into_iter().collect());
     }
 
+    /// Covers those of `held_keys` that `is_generated` shows never to have signed with another record.
+    /// A record that covers none of `held_keys` is lost or old, and stays so. Returns whether it changed.
+    pub fn cover_generated_keys(
+        &mut self,
+        held_keys: &[PublicKey],
+        is_generated: impl Fn(&PublicKey) -> bool,
+    ) -> bool {
+        let Some(covered_keys) = &mut self.covered_keys else { return false };
+        let previous_count = covered_keys.len();
+        let is_intact = held_keys.iter().any(|key| covered_keys.contains(key));
+        for key in held_keys {
+            if is_intact && is_generated(key) && !covered_keys.contains(key) {
+                covered_keys.push(*key);
+            }
+        }
+        covered_keys.len() > previous_count
+    }
+
     /// Returns `None` for an epoch below `first_epoch`, and an empty record for a future one.
     pub fn get_voting_record(&self, epoch: Epoch) -> Option<&VotingRecord> {
         const EMPTY: &VotingRecord = &VotingRecord {

@@ -7,8 +7,11 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use handoff_client::api::Recovery;
 use handoff_devnet::LocalNode;
+use handoff_node::files::read_json;
+use handoff_recovery::Report;
 
 use crate::cluster::{Cluster, LONG_EPOCH_MS, TIMEOUT, wait_until};
+use crate::command::run_command;
 
 async fn stop_node(local: &LocalNode) -> Result<()> {
     let status = local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
@@ -103,4 +106,27 @@ async fn a_node_whose_standard_error_is_blocked_keeps_voting() -> Result<()> {
     wait_until_ready(local).await?;
     stop_node(&cluster.nodes[3]).await?;
     cluster.commit_transfers(0..1).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_intact_report_covers_a_key_that_was_generated_while_the_node_was_down() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    cluster.local.stop_nodes().await?;
+    for local in &cluster.nodes[..2] {
+        run_command(&local.directory, "keys add", 0).await?;
+    }
+    // Without its marker, the key of node 1 equals one that was copied into the key file.
+    std::fs::remove_dir_all(cluster.nodes[1].data_directory.join("generated_keys"))?;
+    for (index, expected_count) in [2, 1, 1].into_iter().enumerate() {
+        let arguments = format!("recover report --intact --output ../../{index}.json");
+        run_command(&cluster.nodes[index].directory, &arguments, 0).await?;
+        let report: Report = read_json(&cluster.directory.path().join(format!("{index}.json")))?;
+        assert_eq!(report.iter_intact_keys().count(), expected_count, "node {index}");
+    }
+    let (directory, reports) =
+        (&cluster.nodes[0].directory, "../../0.json ../../1.json ../../2.json");
+    let plan = run_command(directory, &format!("recover plan {reports}"), 0).await?;
+    let plan_hash = plan["plan_hash"].as_str().context("the plan has no plan_hash")?;
+    run_command(directory, &format!("recover apply {reports} --plan-hash {plan_hash}"), 0).await?;
+    Ok(())
 }

@@ -22,6 +22,11 @@ pub fn record_generated_key(data_directory: &Path, identity: PublicKey) -> Resul
     write_file(&path, Visibility::Public, WriteMode::CreateNew, |_| Ok(()))
 }
 
+/// Whether `identity` has a marker. One that cannot be read counts as absent.
+pub fn is_generated_key(data_directory: &Path, identity: &PublicKey) -> bool {
+    data_directory.join(DIRECTORY).join(identity.to_string()).exists()
+}
+
 /// Returns the identities in `keyring` that have a marker. It removes the other markers, because a
 /// key that has left the key file may sign elsewhere.
 pub fn retain_generated_keys(

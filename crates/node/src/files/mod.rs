@@ -25,7 +25,7 @@ use serde::de::DeserializeOwned;
 
 pub use balances::{read_balances, read_proposed_balances, write_balances};
 pub use config::{Config, Limits, RemoteSignerConfig, SignerConfig};
-pub use generated_keys::{record_generated_key, retain_generated_keys};
+pub use generated_keys::{is_generated_key, record_generated_key, retain_generated_keys};
 pub use handoff_signer::Seed;
 pub(crate) use key_watcher::{KEY_FILE_POLL_INTERVAL, KeyFileWatcher};
 pub use keys::{ConnectionKeyFile, KeyFile, OwnerKeyFile, change_encryption};
