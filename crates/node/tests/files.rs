@@ -125,11 +125,14 @@ fn a_generated_key_is_marked_until_it_leaves_the_key_file() {
     let keyring = file.derive_keyring();
     let identity = keyring.iter_identities().last().unwrap();
     record_generated_key(directory.path(), identity).unwrap();
+    let temporary_path = directory.path().join("generated_keys/.tmp123456");
+    std::fs::write(&temporary_path, "").unwrap();
     for (keyring, expected) in
         [(&keyring, vec![identity]), (&old_keyring, vec![]), (&keyring, vec![])]
     {
         assert_eq!(retain_generated_keys(directory.path(), keyring).unwrap(), expected);
     }
+    assert!(temporary_path.exists(), "the file of a concurrent `keys add` was removed");
 }
 
 #[test]

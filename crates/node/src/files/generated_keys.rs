@@ -42,6 +42,10 @@ pub fn retain_generated_keys(
         let path = entry?.path();
         match keyring.iter_identities().find(|identity| path.ends_with(identity.to_string())) {
             Some(identity) => identities.push(identity),
+            // A concurrent `keys add` has yet to rename its temporary file.
+            None if path
+                .file_name()
+                .is_some_and(|name| name.as_encoded_bytes().starts_with(b".")) => {}
             None => {
                 std::fs::remove_file(path)?;
                 std::fs::File::open(&directory)?.sync_all()?;
