@@ -1,0 +1,8 @@
+# A node does not reach its signer if the first address of its name drops packets
+
+A model tester gave a signer's name an IPv6 and an IPv4 address, dropped packets to the first, and restarted the signer. The node
+reported `no handshake within 3s` until the test ended after 30 s. If the first address refuses connections, the node reconnects.
+
+One timeout covers all addresses in `connect_after_lookup`, so the second is never dialed. The peer dialer has a timeout for each.
+
+The bug is open. `known_issues/signer_second_address_never_dialed.py` shows it.
