@@ -1,0 +1,37 @@
+# Failures and leads without a reproduction
+
+Models saw each of these once, or suspect it from the code. None has a script or a test yet.
+
+## From the [unmerged speed work](unmerged-speed-work.md)
+
+- The load of a 150-validator devnet collapsed twice and did not recover. The [fix of the overload collapse](overload-collapse.md) may cover it, but that run was not repeated.
+- At 60,000 transfers/s with faults, commits stopped for 4.6 s. A run with 490 validators had one timeout. Stopped leaders caused gaps of 236 and 279 ms.
+- A run of 0.4.0 reported violations of P2, probably because the next network replaced it during the check.
+- Links that are too slow for the leader's traffic depose honest leaders. A switch at full load can lose shards.
+- A leader that combines censorship with delays keeps its term at a p99 of 2.2 s. One that shows a few validators another handover can get its successor deposed.
+- Just after a launch or a switch, `wait` can print an outdated list of missing validators.
+
+## From earlier entries
+
+- At 100,000 transfers/s offered, a node took 769 MiB and 30,567 transfers got no answer. That was not measured again.
+- Many validators that return together stopped commits for 5 to 10 s ([mass restarts](mass-restarts.md)).
+- A remote signer signs false checkpoints for a compromised node, and an application that omits `ProvenKeys::verify` exposes the group secret ([review](dkg-proof-review.md)).
+- A validator can exhaust shared relay and sync budgets, one unstaked peer can use all observers' sync budget, and a double-signer can evade evidence.
+
+## From the code
+
+- `Session::select_first_dealers` may panic in a large set. Two checks in `crypto/src/curve/point.rs` disagree on x = 0.
+- With `checkpoint_interval_ms = 100` and round trips above 400 ms, no signed checkpoint may ever match a retained state.
+- `Ready` may be signed before the record that covers its key is durable. Joins with invalid key proofs may saturate the executor.
+- A second restart with the same `--trusted-hash` after a handoff's tail may find the trust expired.
+- A paused `light-client` that holds the state's lock blocks the others. A concurrent update discards `--trusted-hash`.
+- The relayer can renew with a checkpoint whose consistency proof was withheld.
+- One transaction that retries until the timeout leaves the later chunks of `submit_batch` unsent.
+- `keys add` writes to the data directory first, so a full disk may block a rotation. `journal/bounds` assumes that an overwrite needs no free space.
+
+## Tests
+
+- `a_leader_that_pauses_in_any_phase` once took 721 ms against its limit of 700, and `a_leader_cannot_take_the_next_term_as_the_standby_of_an_uninformed_successor` failed once. Both
+  are deterministic, failed on trees that were not merged, and pass without a change. In the second, the faulty validator may have been the scheduled standby.
+- `a_node_that_cannot_write_its_vote_counter` once found its port in use, beside other clusters.
+- The simulator's campaign has no fault of these kinds: a leader that hands over to itself, an altered nonce, a crash loop during a late handoff, and a slow disk or clock that the quorum needs.
