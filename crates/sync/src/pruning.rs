@@ -204,7 +204,11 @@ impl Pruner {
         });
         let present_end = self.compute_confirmed_end(&|holder| holder.present_end, context);
         self.archived_end = present_end.min(self.audit.get_verified_end()).max(start);
-        let position = confirmed_end.max(start).min(self.target_position);
+        // A gap within a stored file may close when a read error ends.
+        let first_stored = self.history.find_first_stored().unwrap_or(u64::MAX);
+        let unconfirmed_end = start.min(first_stored.max(self.history.get_first_retained().0));
+        let position = if confirmed_end > start { confirmed_end } else { unconfirmed_end };
+        let position = position.min(self.target_position);
         self.history.prune_below(Position(position))?;
 
         let is_complete = position == self.target_position;
@@ -216,6 +220,10 @@ impl Pruner {
         if is_round_due {
             self.next_round_at = now + context.get_query_interval();
             let needs_audit = position < validator_horizon.0;
+            if let Some(last) = self.sent_queries.back() {
+                let is_current = |holder: &Holder| u64::from(holder.queried_at == last.sent_at);
+                self.audit.record_round(self.compute_confirmed_end(&is_current, context) > 0);
+            }
             if !is_complete || needs_audit {
                 self.send_queries(self.find_first_obtainable(permanent_gaps), needs_audit, context);
             }
@@ -227,12 +235,13 @@ impl Pruner {
         self.history.list_present().first().map_or(u64::MAX, |held| held.start)
     }
 
-    /// Returns the first unpruned position that is in no permanent gap.
+    /// Returns the first unpruned position that is in no permanent gap, or is in an unread file.
     /// Any other gap needs a confirmation too, because pruning it ends its backfill.
     fn find_first_obtainable(&self, permanent_gaps: &[Range<u64>]) -> u64 {
         let skip_gap = |start, gap: &Range<u64>| if gap.contains(&start) { gap.end } else { start };
         let start = permanent_gaps.iter().fold(self.history.get_first_retained().0, skip_gap);
-        start.min(self.find_first_held())
+        let first_unread = self.history.find_first_unread().unwrap_or(u64::MAX);
+        start.min(self.find_first_held()).min(first_unread.max(self.history.get_first_retained().0))
     }
 
     fn send_queries(&mut self, position: u64, needs_audit: bool, context: &mut Context) {

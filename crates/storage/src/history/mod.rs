@@ -140,6 +140,16 @@ impl History {
         Position(self.0.state.read().floor)
     }
 
+    /// Returns the start of the first segment, whether or not its entries are intact.
+    pub fn find_first_stored(&self) -> Option<u64> {
+        self.0.state.read().segments.keys().next().copied()
+    }
+
+    /// Returns the start of the first file that a read error has made a gap.
+    pub fn find_first_unread(&self) -> Option<u64> {
+        self.0.state.read().unread_starts.first().copied()
+    }
+
     /// Stores consecutive executed entries, and compares those that it has. The three slices are
     /// parallel. The entries are readable at once and durable after [`History::sync`].
     ///

@@ -7,6 +7,8 @@ use std::ops::Range;
 
 /// The most entries, about 14 MB, whose verification one query repeats.
 const MAX_REPEATED_ENTRIES: u64 = 1 << 16;
+/// Late answers shorten a query to no fewer than 128 entries.
+const MAX_HALVINGS: u32 = 10;
 
 #[derive(Clone, Copy, Default)]
 pub struct Audit {
@@ -16,6 +18,8 @@ pub struct Audit {
     repeated_end: u64,
     /// Whether the last query was a repetition.
     is_repeating: bool,
+    /// How often late answers have halved the length of a query.
+    halving_count: u32,
 }
 
 impl Audit {
@@ -32,6 +36,15 @@ impl Audit {
         Self { verified_end, repeated_end, ..self }
     }
 
+    /// An archive that is busy with audits answers all nodes too late to permit pruning, so the
+    /// queries shrink faster than they grow.
+    pub fn record_round(&mut self, is_answered: bool) {
+        self.halving_count = match is_answered {
+            true => self.halving_count.saturating_sub(1),
+            false => (self.halving_count + 4).min(MAX_HALVINGS),
+        };
+    }
+
     /// Returns the part of `unpruned` for the next query. Once few entries are unverified, the
     /// queries alternate between those and the repetition.
     pub fn select_positions(&mut self, unpruned: Range<u64>) -> Range<u64> {
@@ -39,12 +52,29 @@ impl Audit {
         self.is_repeating = !self.is_repeating
             && first_unverified > unpruned.start
             && unpruned.end.saturating_sub(first_unverified) <= MAX_REPEATED_ENTRIES;
+        let max_length = (2 * MAX_REPEATED_ENTRIES) >> self.halving_count;
         if !self.is_repeating {
-            return first_unverified..unpruned.end;
+            return first_unverified..unpruned.end.min(first_unverified + max_length);
         }
         if !(unpruned.start..self.verified_end).contains(&self.repeated_end) {
             self.repeated_end = unpruned.start;
         }
-        self.repeated_end..unpruned.end.min(self.repeated_end + MAX_REPEATED_ENTRIES)
+        self.repeated_end
+            ..unpruned.end.min(self.repeated_end + max_length.min(MAX_REPEATED_ENTRIES))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Audit;
+
+    #[test]
+    fn late_answers_shorten_the_queries_until_the_archives_keep_up() {
+        let mut audit = Audit::default();
+        let lengths = [true, false, false, false, true, true].map(|is_answered| {
+            audit.record_round(is_answered);
+            audit.select_positions(0..1 << 30).end
+        });
+        assert_eq!(lengths, [131_072, 8192, 512, 128, 256, 512]);
     }
 }

@@ -144,6 +144,7 @@ fn snapshot_of_another_log_is_not_installed_if_one_peer_proves_the_conflict() {
     });
     cluster.run_until(3000, |cluster| cluster.nodes[CLIENT].storage.check_conflict().is_err());
     assert_eq!(cluster.installed_count, 0);
+    assert!(!cluster.has_contradicting_evidence);
 }
 
 #[test]

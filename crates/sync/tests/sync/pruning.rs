@@ -206,3 +206,18 @@ fn a_pruning_leaver_keeps_the_only_intact_copy_until_its_archive_is_repaired() {
         assert_eq!(entries.unwrap().len(), 121);
     }
 }
+
+#[test]
+fn a_read_error_permits_no_pruning_without_a_confirmation() {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.run_epochs(3);
+    cluster.nodes[CLIENT].transport.peers.clear();
+    for node in &cluster.nodes[..CLIENT] {
+        node.disk.fail_pages(&format!("history/{:020}.entries", 0), 0..16);
+        assert!(node.storage.history.get_entry(Position(0)).is_err());
+    }
+    cluster.enable_pruning(0, Archives::Listed(vec!["stopped".into()]));
+    cluster.run_for(15_000);
+    assert_eq!(get_first_retained(&cluster), 0);
+    assert!(!cluster.nodes[0].synchronizer.get_status().permanent_gaps.is_empty());
+}
