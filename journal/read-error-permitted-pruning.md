@@ -4,7 +4,7 @@
 
 **Cause.** Since [read errors became gaps](unreadable-sector.md), such a gap could become permanent before the next retry. Pruning passed a permanent gap without a confirmation, and removed its files.
 
-**Fix.** Without a confirmation, pruning passes only positions that have no file. It never passes an unread file on a confirmation of later entries.
+**Fix.** Without a confirmation, pruning passes only positions that have no file. The first attempt missed that skipping to the validators' horizon did the same. Pruning never passes an unread file on a confirmation of later entries.
 
 **Cost.** If the only copy of a file stays unreadable, pruning is suspended with a warning.
 

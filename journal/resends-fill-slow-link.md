@@ -8,3 +8,6 @@ A resend now carries the oldest 512 items, those that the leader owes, those tha
 same case, the observer sent 9 MB and failed no read after the first second. A lost window of more than 512 items can now take two resends.
 
 The test is `a_large_window_is_resent_whole_only_once_a_block_shows_that_it_was_lost`.
+
+**The bug is still open.** The tester's script passed once with this change, but failed in two later runs with a release build. Reads failed for 46 and 53 s, and the observer sent 62 and 49 MB.
+That was not traced. Each new proposer still gets the whole window, and [block fetches](block-fetches-during-snapshot.md) may fill the other direction.

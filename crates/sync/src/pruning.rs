@@ -177,7 +177,7 @@ impl Pruner {
         // This deletes no entry. It only ends the backfill of those that the validators have pruned.
         let skipped_end = self.horizons.get_pruned_end().min(self.target_position);
         if skipped_end > self.history.get_first_retained().0 {
-            self.history.prune_below(Position(skipped_end.min(self.find_first_held())))?;
+            self.history.prune_below(Position(skipped_end.min(self.find_first_in_file())))?;
         }
         if self.history.get_first_retained().0 >= self.target_position.max(validator_horizon.0) {
             (self.archived_end, self.unconfirmed_round_count, self.error) = (0, 0, None);
@@ -204,9 +204,7 @@ impl Pruner {
         });
         let present_end = self.compute_confirmed_end(&|holder| holder.present_end, context);
         self.archived_end = present_end.min(self.audit.get_verified_end()).max(start);
-        // A gap within a stored file may close when a read error ends.
-        let first_stored = self.history.find_first_stored().unwrap_or(u64::MAX);
-        let unconfirmed_end = start.min(first_stored.max(self.history.get_first_retained().0));
+        let unconfirmed_end = start.min(self.find_first_in_file());
         let position = if confirmed_end > start { confirmed_end } else { unconfirmed_end };
         let position = position.min(self.target_position);
         self.history.prune_below(Position(position))?;
@@ -229,6 +227,13 @@ impl Pruner {
             }
         }
         Ok(())
+    }
+
+    /// Returns the first unpruned position in a file. A gap there may close when a read error ends.
+    fn find_first_in_file(&self) -> u64 {
+        let starts = [self.history.find_first_stored(), self.history.find_first_unread()];
+        let start = starts.into_iter().flatten().min().unwrap_or(u64::MAX);
+        start.max(self.history.get_first_retained().0)
     }
 
     fn find_first_held(&self) -> u64 {

@@ -140,9 +140,11 @@ impl History {
         Position(self.0.state.read().floor)
     }
 
-    /// Returns the start of the first segment, whether or not its entries are intact.
+    /// Returns the start of the first segment with unpruned entries, whether or not they are intact.
     pub fn find_first_stored(&self) -> Option<u64> {
-        self.0.state.read().segments.keys().next().copied()
+        let state = self.0.state.read();
+        let mut ranges = state.segments.values().map(|segment| &segment.summary.positions);
+        ranges.find(|range| range.end > state.floor.max(range.start)).map(|range| range.start)
     }
 
     /// Returns the start of the first file that a read error has made a gap.
