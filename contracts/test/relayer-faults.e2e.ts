@@ -405,22 +405,31 @@ test("the relayer waits for a provider that is behind the deployment", OPTIONS, 
   await waitUntil("the contract is at epoch 2", async () => (await getLatestEpoch()) === 2);
 });
 
-test(
-  "a fork is reported from a node that needs several steps",
-  { timeout: 120_000 },
-  async (context) => {
-    const { nodeUrl, startRelayer, isHalted } = await startForkedBridge(context);
-    const slowUrl = await startServer(context, (request, response) => {
-      Promise.all([fetch(nodeUrl + String(request.url)), setTimeout(3000)])
-        .then(async ([reply]) => response.end(await reply.text()))
-        .catch(() => response.destroy());
-    });
-    const failingUrl = await startServer(context, (_, response) => response.destroy());
-    const relayer = startRelayer([slowUrl, failingUrl]);
-    await waitUntil("the relayer has sent a report", () => hasSentReport(relayer));
-    assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
-  },
-);
+for (const hasRpcFailures of [false, true]) {
+  test(
+    `a fork is reported from a node that needs several steps${hasRpcFailures ? ", between RPC failures" : ""}`,
+    { timeout: 120_000 },
+    async (context) => {
+      const { evm, nodeUrl, startRelayer, isHalted } = await startForkedBridge(context);
+      let [stepCount, refusesNextCall] = [0, false];
+      const rpc = await startProxy(context, evm.url, (method) => {
+        if (method === "eth_blockNumber") refusesNextCall = hasRpcFailures && ++stepCount % 2 === 1;
+        if (method !== "eth_call" || !refusesNextCall) return undefined;
+        refusesNextCall = false;
+        return { error: { code: -32005, message: "rate limit exceeded" } };
+      });
+      const slowUrl = await startServer(context, (request, response) => {
+        Promise.all([fetch(nodeUrl + String(request.url)), setTimeout(3000)])
+          .then(async ([reply]) => response.end(await reply.text()))
+          .catch(() => response.destroy());
+      });
+      const failingUrl = await startServer(context, (_, response) => response.destroy());
+      const relayer = startRelayer([slowUrl, failingUrl], "--rpc", rpc.url);
+      await waitUntil("the relayer has sent a report", () => hasSentReport(relayer));
+      assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
+    },
+  );
+}
 
 test("deploy refuses a state with a recorded conflict", OPTIONS, async (context) => {
   const evm = await startEvm(context);

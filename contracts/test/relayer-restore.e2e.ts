@@ -7,7 +7,7 @@ import { type SignedMessage, describeEpoch } from "@handoff/client";
 import { type Address, getAbiItem, toFunctionSelector } from "viem";
 
 import { RELAYER_ABI, buildCheckpointCall, encodeCall } from "../relayer/calldata.js";
-import type { startEvm } from "./bridge.js";
+import { type startEvm, startServer } from "./bridge.js";
 import { waitUntil } from "./devnet.js";
 import { artifact } from "./fixtures.js";
 import { signCheckpoint, signHandoff } from "./forks.js";
@@ -43,7 +43,8 @@ async function startLogBridge(context: TestContext, contractArtifact?: object) {
   return {
     ...bridge,
     checkpoint,
-    startRelayer: () => bridge.startRelayer([nodeUrl], "--rpc", rpc.url),
+    nodeUrl,
+    startRelayer: (url = nodeUrl) => bridge.startRelayer([url], "--rpc", rpc.url),
     replaceLog: (newLog: string, handoffCount: number) => {
       for (let count = 0; count < handoffCount; count++)
         epochs.push((signer = signHandoff(signer)));
@@ -81,6 +82,27 @@ for (const [restoredLog, handoffCount] of [
     },
   );
 }
+
+test("a lost log is reported from a node that lacks an old entry", OPTIONS, async (context) => {
+  const bridge = await startLogBridge(context);
+  await storeCheckpoint(bridge.evm, bridge.address, bridge.first, bridge.checkpoint);
+  const damagedUrl = await startServer(context, (request, response) => {
+    if (request.url?.includes("old_size=2&")) {
+      const error = { code: "history_unavailable", message: "no position 0", retryable: true };
+      response.writeHead(503).end(JSON.stringify(error));
+      return;
+    }
+    fetch(bridge.nodeUrl + String(request.url))
+      .then(async (reply) => response.end(await reply.text()))
+      .catch(() => response.destroy());
+  });
+  bridge.replaceLog("abc", 0);
+  const relayer = bridge.startRelayer(damagedUrl);
+  await bridge.waitForStep();
+  bridge.replaceLog("abXY", 0);
+  await waitUntil("the relayer logs a conflict", () => listEvents(relayer, "conflict").length > 0);
+  assert.deepEqual([await relayer.exitCode, await bridge.isHalted()], [7, true]);
+});
 
 /** Another selector makes the contract equivalent to one without `reportConflictingLogs`. */
 const ARTIFACT_WITHOUT_LOG_REPORTS = {

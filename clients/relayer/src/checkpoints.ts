@@ -109,7 +109,8 @@ export class CheckpointMonitor {
     const unsigned = [stored, previous, replaced].map(
       (summary) => summary && { summary, signed: undefined },
     );
-    const references = [this.#highest, ...unsigned].filter((reference) => reference !== undefined);
+    const highest = this.#highest;
+    const references = [highest, ...unsigned].filter((reference) => reference !== undefined);
     const conflicts: Conflict[] = [];
     const compareCandidate = async (candidate: Candidate) => {
       const compared = await collectResults(
@@ -121,9 +122,9 @@ export class CheckpointMonitor {
           return reference;
         },
       );
-      return compared.length === references.length ? candidate : undefined;
+      return { candidate, compared };
     };
-    const consistent = await collectResults(candidates, getUrl, compareCandidate);
+    const comparisons = await collectResults(candidates, getUrl, compareCandidate);
     if (conflicts.length > 0) {
       // A report of a replaced checkpoint needs its signature, which the contract never stored.
       const reportable = conflicts.filter(({ reference }) => reference.summary !== replaced);
@@ -131,9 +132,14 @@ export class CheckpointMonitor {
       else conflicts.forEach(logUnreportableConflict);
       return;
     }
+    const consistent = comparisons
+      .filter(({ compared }) => compared.length === references.length)
+      .map(({ candidate }) => candidate);
     if (consistent.some(({ summary }) => summary.height >= (this.#unconfirmed?.height ?? 0)))
       this.#unconfirmed = stored;
-    for (const candidate of consistent) {
+    for (const { candidate, compared } of comparisons) {
+      // A node may lack the entries for a proof from one of the contract's older checkpoints.
+      if (highest !== undefined && !compared.includes(highest)) continue;
       if (candidate.summary.height > (this.#highest?.summary.height ?? -1))
         this.#highest = candidate;
     }

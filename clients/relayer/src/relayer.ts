@@ -86,8 +86,9 @@ export class Relayer {
 
   async runStep(view: ContractView): Promise<void> {
     const { nodes, sender } = this.options;
-    for (const node of nodes) if (node instanceof TimeLimitedNode) node.startStep();
     const { latestEpoch, trustedAtMs, renewalTimeMs } = await this.#checkContract(view);
+    // A step that fails in `#checkContract` asks no node, and must not discard their responses.
+    for (const node of nodes) if (node instanceof TimeLimitedNode) node.startStep();
     const getUrl = (node: NodeClient) => node.url;
     const [extensions, checkpoints, historyReports] = await Promise.all([
       collectResults(nodes, getUrl, (node) => this.#fetchExtension(view, node, latestEpoch)),

@@ -46,13 +46,14 @@ export class ChainCheck {
     }
   }
 
-  /** The identity is empty if a proxy denies the route. */
+  /** The identity is empty if a proxy denies the route. That may be temporary, so it is not cached. */
   async #fetchIdentity(node: NodeClient): Promise<ChainIdentity> {
-    const identity = await node.requestJson<ChainIdentity>("/v1/status").catch((error: unknown) => {
+    const status = await node.requestJson<ChainIdentity>("/v1/status").catch((error: unknown) => {
       if (error instanceof ApiError && isRouteDenied(error)) return {};
       throw error;
     });
-    this.#identities.set(node.url, { ...identity });
-    return { ...identity };
+    const identity: ChainIdentity = { ...status };
+    if (IDENTITY_FIELDS.some((field) => identity[field])) this.#identities.set(node.url, identity);
+    return identity;
   }
 }

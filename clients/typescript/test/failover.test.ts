@@ -463,3 +463,28 @@ test("an update waits for a silent node if the checkpoint is an hour old", async
   await light.updateState();
   assert.ok(performance.now() - startTimeMs > 3900);
 });
+
+for (const status of [200, 404]) {
+  test(`a node's chain is checked after a temporary page with status ${status}`, async (context) => {
+    let isFirstRead = true;
+    const urls = [
+      await startServer(context, () => (isFirstRead ? [200, { chain_id: "a" }] : "disconnect")),
+      await startServer(context, () =>
+        isFirstRead ? [status, { message: "no backend" }] : [200, { chain_id: "b" }],
+      ),
+    ];
+    const client = new Client(urls);
+    await client.getJson("/v1/status");
+    isFirstRead = false;
+    await assert.rejects(client.getJson("/v1/status"), { code: "chain_mismatch" });
+  });
+}
+
+test("expected failure: an unproven not_found waits for a silent node", async (context) => {
+  const light = await startClientWithSilentNode(context, 0, 20_000);
+  const startTimeMs = performance.now();
+  await assert.rejects(light.fetchReceipt(0), { code: "not_found" });
+  assert.throws(() => {
+    assert.ok(performance.now() - startTimeMs > 19_000, "not_found preceded attemptTimeoutMs");
+  }, /not_found preceded attemptTimeoutMs/);
+});
