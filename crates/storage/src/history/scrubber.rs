@@ -26,6 +26,8 @@ pub struct Scrubber {
     step_count: usize,
     /// The position at which the next retry of damaged groups continues.
     retry_position: u64,
+    /// Whether the last retry closed a gap, in which case the next step continues it.
+    has_restored_group: bool,
 }
 
 /// The history has recorded every error other than an I/O error as a gap.
@@ -65,6 +67,7 @@ impl Scrubber {
             remaining_pause_steps: 0,
             step_count: 0,
             retry_position: 0,
+            has_restored_group: false,
         }
     }
 
@@ -76,7 +79,7 @@ impl Scrubber {
             None => self.verify_checksums()?,
         }
         self.step_count += 1;
-        if self.step_count.is_multiple_of(RETRY_STEP_COUNT) {
+        if self.has_restored_group || self.step_count.is_multiple_of(RETRY_STEP_COUNT) {
             self.retry_reads()?;
         }
         Ok(())
@@ -93,7 +96,13 @@ impl Scrubber {
         let positions: Vec<_> = groups.map(|(position, _)| *position).collect();
         drop(state);
         self.retry_position = positions.get(GROUPS_PER_STEP - 1).map_or(0, |last| last + 1);
-        positions.into_iter().try_for_each(|it| self.history.lock_writer()?.recheck_group(it))
+        for position in &positions {
+            self.history.lock_writer()?.recheck_group(*position)?;
+        }
+        let damaged_groups = &self.history.0.state.read().damaged_groups;
+        self.has_restored_group =
+            positions.iter().any(|position| !damaged_groups.contains_key(position));
+        Ok(())
     }
 
     fn check_lengths(&mut self) -> Result<(), StorageError> {

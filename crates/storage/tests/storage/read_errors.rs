@@ -126,3 +126,16 @@ fn a_lost_index_and_a_corrupt_group_in_one_segment_cost_one_group() {
     let result = open_storage(&disk).history.get_entry(Position(end - 1));
     result.expect("an intact entry after the corrupt group is not served");
 }
+
+#[test]
+fn a_retry_continues_while_it_restores_groups() {
+    let (log, disk) = (Log::new(25_000), MemoryDisk::with_segment_bytes(64 << 20));
+    let history = open_storage(&disk).history;
+    log.append_to(&history, 0..25_000).unwrap();
+    fail_history_reads(&disk);
+    history.get_entry(Position(0)).unwrap_err();
+    disk.clear_page_failures();
+    let mut scrubber = Scrubber::new(history.clone());
+    (0..62).for_each(|_| scrubber.run_step().unwrap());
+    assert_eq!(history.list_gaps().unwrap().len(), 0);
+}
