@@ -43,9 +43,11 @@ class Node(Endpoint):
     def read_thread_states(self) -> set[str]:
         """Returns the state letters of the threads that have not exited."""
         states = set()
-        for path in Path(f"/proc/{self.pid}/task").glob("*/stat"):
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                states.add(path.read_text().rpartition(") ")[2][0])
+        # The process can exit during the listing, and a thread before its file is read.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for path in Path(f"/proc/{self.pid}/task").glob("*/stat"):
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    states.add(path.read_text().rpartition(") ")[2][0])
         return states - {"Z", "X"}
 
     async def wait_until_stopped(self, number: signal.Signals) -> None:
