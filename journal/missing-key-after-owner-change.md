@@ -4,7 +4,6 @@ A model tester changed a stopped validator's owner, and started its node with th
 
 The node remembered its validator only by the owner's account, and forgot it once no set named that account. `journal/validator` now also has the
 identity keys, and either identifies the validator. A file of an earlier version is read as having no keys, and gains them when a set names its account
-or the node's key. If both the owner and the keys change while the node is stopped, no later set links the validator to this node, which then retires
-as after a move to another machine.
+or the node's key. [The address](retired-after-owner-and-key-change.md) covers a change of both.
 
 `a_node_misses_its_keys_although_the_owner_changed_while_it_was_stopped` shows it.

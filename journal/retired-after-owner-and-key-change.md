@@ -5,7 +5,11 @@ and keys both change while its node is stopped, a start without the new keys rep
 
 **Cause.** The node identifies its validator by the owner or by an identity key, and neither matches.
 
-**State.** The bug is open.
+**Fix.** `journal/validator` also has the validator's address in the pending set. If no pending member has the recorded owner or keys, the member at
+that address is the validator. Any member can copy an address, so the node records none once it sees its validator leave or share the address.
 
-**Test.** `a_node_misses_its_keys_although_the_owner_and_the_keys_changed_while_it_was_stopped` in `crates/cli/tests/api/health.rs` asserts
-the right behavior, and is marked `should_panic`.
+**Cost.** If a validator leaves and another joins at its address while the node is stopped, the node retires only once that joiner is connected.
+A change of the owner, the keys and the address together is a move, and the node retires.
+
+**Test.** `a_node_misses_its_keys_although_the_owner_and_the_keys_changed_while_it_was_stopped`.
+`a_leaver_retires_although_an_absent_joiner_has_copied_its_address` guards against the opposite mistake.

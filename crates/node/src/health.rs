@@ -14,7 +14,7 @@ use handoff_api::{AbsenceReason, DiskUsage};
 use handoff_engine::{MemberIdentity, ReplicaStatus};
 use handoff_network::DuplicateProcess;
 use handoff_storage::{StorageError, ValidatorRecord};
-use handoff_types::{AccountId, ClockFault, PublicKey, Transport, ValidatorIndex};
+use handoff_types::{AccountId, ClockFault, PublicKey, Transport, Validator, ValidatorIndex};
 
 use crate::NodeHandle;
 use crate::diagnosis::DiagnosisMonitor;
@@ -72,16 +72,41 @@ fn is_recorded_validator(member: &MemberIdentity, record: &ValidatorRecord) -> b
     member.account == record.account || record.identity_keys.contains(&member.identity_key)
 }
 
-/// Describes the validator whose entry in some set satisfies `is_match`.
+/// Returns the accounts that the current, the frozen or the pending set names with `record.address`.
+fn list_accounts_at_address(replica: &ReplicaStatus, record: &ValidatorRecord) -> Vec<AccountId> {
+    let sets =
+        [replica.view.get_validators()].into_iter().chain(replica.view.get_next_validators());
+    (sets.flat_map(|set| set.get_members()).chain(replica.head_state.list_pending_validators()))
+        .filter(|member| record.address.as_ref() == Some(&member.address))
+        .map(|member| member.account)
+        .collect()
+}
+
+/// Describes the validator whose entry in some set satisfies `is_match`. If no pending entry does,
+/// the owner and the keys may both have changed, so the address in `previous` matches too.
 fn build_validator_record(
     replica: &ReplicaStatus,
+    previous: Option<&ValidatorRecord>,
     is_match: impl Fn(&MemberIdentity) -> bool,
 ) -> Option<ValidatorRecord> {
-    let accounts: Vec<_> =
+    let mut accounts: Vec<_> =
         replica.iter_members().filter(is_match).map(|member| member.account).collect();
+    let pending = replica.head_state.list_pending_validators();
+    if !pending.iter().any(|member| accounts.contains(&member.account)) {
+        accounts.extend(previous.iter().flat_map(|it| list_accounts_at_address(replica, it)));
+    }
     let members = replica.iter_members().filter(|member| accounts.contains(&member.account));
     let keys: BTreeSet<_> = members.map(|member| member.identity_key).collect();
-    Some(ValidatorRecord { account: *accounts.last()?, identity_keys: keys.into_iter().collect() })
+    let account = *accounts.last()?;
+    let address = find_unique_address(&pending, account);
+    Some(ValidatorRecord { account, identity_keys: keys.into_iter().collect(), address })
+}
+
+/// Any member can copy an address, which must not keep a leaver's node from retiring.
+fn find_unique_address(members: &[&Validator], account: AccountId) -> Option<String> {
+    let address = &members.iter().find(|member| member.account == account)?.address;
+    let member_count = members.iter().filter(|member| member.address == *address).count();
+    (member_count == 1).then(|| address.clone())
 }
 
 impl Node {
@@ -95,12 +120,19 @@ impl Node {
 
     /// Whether a current, frozen or pending set names this node, or the validator that it ran.
     pub(crate) fn is_in_any_set(&self, replica: &ReplicaStatus) -> bool {
+        if replica.own_index.is_some() {
+            return true;
+        }
         let record = self.latest.findings.borrow().validator.clone();
+        // The record follows `replica` by one check.
+        let accounts: Vec<_> =
+            record.iter().flat_map(|record| list_accounts_at_address(replica, record)).collect();
         let is_own = |member: MemberIdentity| {
-            let is_recorded = record.iter().any(|record| is_recorded_validator(&member, record));
+            let is_recorded = accounts.contains(&member.account)
+                || record.iter().any(|record| is_recorded_validator(&member, record));
             self.has_identity(&member) || (is_recorded && !self.is_running_elsewhere(&member))
         };
-        replica.own_index.is_some() || replica.iter_members().any(is_own)
+        replica.iter_members().any(is_own)
     }
 
     /// A validator of the current set is not at fault if its next keys are on another machine.
@@ -309,14 +341,18 @@ impl DirectoryMonitor {
         let is_own = |member: &MemberIdentity| {
             Some(member.account) == own_account || node.has_identity(member)
         };
-        let record = build_validator_record(replica, is_own).or_else(|| match &previous {
+        let record = match &previous {
+            _ if replica.iter_members().any(|member| is_own(&member)) => {
+                build_validator_record(replica, previous.as_ref(), is_own)
+            }
             // Only the present state shows that the validator has changed, left or moved.
             Some(previous) if replica.is_current => {
-                build_validator_record(replica, |member| is_recorded_validator(member, previous))
+                let is_match = |member: &MemberIdentity| is_recorded_validator(member, previous);
+                build_validator_record(replica, Some(previous), is_match)
                     .filter(|_| node.is_in_any_set(replica))
             }
             _ => previous.clone(),
-        });
+        };
         if record != previous {
             node.latest.findings.send_modify(|findings| findings.validator.clone_from(&record));
             if let Err(error) = node.storage.write_validator_record(record.as_ref()) {

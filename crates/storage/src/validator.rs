@@ -15,13 +15,17 @@ pub struct ValidatorRecord {
     pub account: AccountId,
     /// The keys by which the current, the frozen and the pending set name the validator.
     pub identity_keys: Vec<PublicKey>,
+    /// Its address in the pending set, unless it is leaving or another member has that address too.
+    /// It identifies the validator if the node misses a change of both the owner and the keys.
+    pub address: Option<String>,
 }
 
 impl Storage {
     /// Returns what [`Storage::write_validator_record`] stored. A corrupt file counts as absent.
     pub fn read_validator_record(&self) -> Result<Option<ValidatorRecord>, StorageError> {
         // Up to version 4, the file has only the account.
-        let migrate = |account| ValidatorRecord { account, identity_keys: Vec::new() };
+        let migrate =
+            |account| ValidatorRecord { account, identity_keys: Vec::new(), address: None };
         Ok(self.read_validator_file()?.or(self.read_validator_file()?.map(migrate)))
     }
 
@@ -49,7 +53,7 @@ mod tests {
         let (storage, _) = Storage::open(std::sync::Arc::new(crate::MemoryDisk::new()))?;
         let account = AccountId::default();
         storage.volume.write_value(PATH, Format::Validator, &Some(account))?;
-        let expected = ValidatorRecord { account, identity_keys: Vec::new() };
+        let expected = ValidatorRecord { account, identity_keys: Vec::new(), address: None };
         assert_eq!(storage.read_validator_record()?, Some(expected));
         Ok(())
     }

@@ -154,8 +154,9 @@ async fn a_node_misses_its_keys_although_the_owner_changed_while_it_was_stopped(
     assert_unhealthy(&cluster, &format!("{owner}, which is still in the set")).await
 }
 
-/// Returns whether node 0 retires without its new keys, although the set still names its address.
-async fn detect_retirement_after_owner_and_key_change() -> Result<bool> {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_misses_its_keys_although_the_owner_and_the_keys_changed_while_it_was_stopped()
+-> Result<()> {
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
     let (local, account) = (&cluster.nodes[0], cluster.nodes[0].node.account);
     wait_until(async || local.data_directory.join("journal/validator").exists()).await?;
@@ -171,14 +172,29 @@ async fn detect_retirement_after_owner_and_key_change() -> Result<bool> {
     }
     wait_for_status(cluster.get_node(1), |status| status.local_epoch >= epoch).await?;
     local.start_process().await?;
-    wait_for_status(cluster.get_node(0), |status| status.local_epoch >= epoch).await?;
-    Ok(wait_for_status(cluster.get_node(0), |status| status.has_retired).await.is_ok())
+    let identity_key = KEYS.derive_online_keys(9).public.identity_key;
+    let reason = format!("{owner}, which is still in the set, but its identity key {identity_key}");
+    assert_unhealthy(&cluster, &reason).await?;
+    let epoch = cluster.get_node(1).get_status().await?.local_epoch.next().next();
+    wait_for_status(cluster.get_node(0), |status| {
+        assert!(!status.has_retired, "the node of a current validator has retired");
+        status.local_epoch >= epoch
+    })
+    .await?;
+    assert_unhealthy(&cluster, &reason).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the node of a current validator has retired")]
-async fn a_node_misses_its_keys_although_the_owner_and_the_keys_changed_while_it_was_stopped() {
-    let has_retired =
-        detect_retirement_after_owner_and_key_change().await.expect("the set-up succeeds");
-    assert!(!has_retired, "the node of a current validator has retired");
+async fn a_leaver_retires_although_an_absent_joiner_has_copied_its_address() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let (chain_id, key) = (&cluster.local.network.chain_id, KEYS.derive_load_key(0));
+    let randomness = &mut Randomness::from_seed(1);
+    let keys = KEYS.derive_online_keys(9).prove_keys(chain_id, &key.get_public_key(), randomness);
+    let address = cluster.nodes[0].node.peer_address.clone();
+    let action = Action::Join { stake: Stake(100), keys: Box::new(keys), address };
+    let join = handoff_client::sign_action(chain_id, &key, action, randomness);
+    let commit = cluster.client.submit_transaction(&join).await?;
+    cluster.wait_for_epoch(commit.effective_epoch.context("the join was rejected")?).await?;
+    commit_action(&cluster, 0, Action::Leave {}).await?;
+    wait_for_status(cluster.get_node(0), |status| status.has_retired).await.map(drop)
 }
