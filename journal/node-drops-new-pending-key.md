@@ -5,7 +5,6 @@ key that leaves its key file between the rotation and the next checkpoint.
 
 **Cause.** `retain_named_keys` gets the state of the last checkpoint, and not that of the head.
 
-**State.** The bug is open.
+**Fix.** It gets the head's state, from the replica's status.
 
-**Test.** `a_running_validator_refuses_to_drop_a_key_that_became_pending_after_the_last_checkpoint` in `crates/cli/tests/api/node_files.rs`
-asserts the right behavior, and is marked `should_panic`.
+**Test.** `a_running_validator_refuses_to_drop_a_key_that_became_pending_after_the_last_checkpoint`.

@@ -196,7 +196,6 @@ async fn detect_dropped_pending_key() -> Result<bool> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the node has dropped a key of the pending set")]
 async fn a_running_validator_refuses_to_drop_a_key_that_became_pending_after_the_last_checkpoint() {
     let is_dropped = detect_dropped_pending_key().await.expect("the set-up succeeds");
     assert!(!is_dropped, "the node has dropped a key of the pending set");
