@@ -5,7 +5,7 @@ loses a handoff, an absent validator's remote signer refuses every epoch until i
 
 **Cause.** The record keeps the lost handoff. The signer cannot tell a recovery from a fork, and its refusal names only two hashes.
 
-**State.** The bug is open.
+**Fix.** Each refusal of a handoff, a set or a start block that contradicts the record now says so, and names the remedy. The node shows it in
+`not_ready_reason`. The operator must still replace the record: a signer that followed other handoffs on its node's word would sign for a fork.
 
-**Test.** `a_signer_with_a_lost_handoff_follows_the_recovered_chain_or_names_its_record` in `crates/remote-signer/tests/signer/votes.rs`
-asserts the right behavior, and is marked `should_panic`.
+**Test.** `a_signer_with_a_lost_handoff_follows_the_recovered_chain_or_names_its_record`.

@@ -27,12 +27,21 @@ use crate::protocol::{
 };
 use crate::record::{SignerRecord, TrustedEpoch};
 
+/// A pending key is in the set after at most two epoch starts, and the signer may be one behind.
+const REMOVED_KEY_EPOCH_COUNT: u64 = 3;
+
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Refusal {
     #[error("the request is for epoch {actual}, and the signer is in epoch {trusted}")]
     Epoch { trusted: Epoch, actual: Epoch },
     #[error("the {name} is {actual}, expected {expected}")]
     Mismatch { name: &'static str, expected: Hash, actual: Hash },
+    #[error(
+        "{0}, so the node's chain contradicts the signer's record. If `recover apply` has dropped a \
+         handoff, replace signer.record; otherwise the node may be compromised. See \"A remote \
+         signer fails\" in the runbook"
+    )]
+    OtherHistory(Box<Self>),
     #[error("the validator set names no key of the signer")]
     NotMember,
     #[error("a request has {count} {name}, expected at most {max_count}")]
@@ -60,6 +69,11 @@ pub(crate) fn check_hash(name: &'static str, expected: Hash, actual: Hash) -> Re
     (actual == expected).then_some(()).ok_or(Refusal::Mismatch { name, expected, actual })
 }
 
+/// Like [`check_hash`], for an `expected` hash that the record has from a handoff or an epoch's start.
+fn check_recorded_hash(name: &'static str, expected: Hash, actual: Hash) -> Result<(), Refusal> {
+    check_hash(name, expected, actual).map_err(|mismatch| Refusal::OtherHistory(mismatch.into()))
+}
+
 pub(crate) fn check_chain(expected: ChainId, actual: ChainId) -> Result<(), Refusal> {
     check_hash("chain id", Hash(expected.0), Hash(actual.0))
 }
@@ -72,6 +86,8 @@ pub(crate) struct State {
     pub record: SignerRecord,
     pub file: RecordFile,
     keyring: Keyring,
+    /// The keys of `keyring` that have left the key file, each with the epochs started since.
+    removed_keys: BTreeMap<PublicKey, u64>,
     identities: Vec<ExportedIdentity>,
     key_file_error: Option<String>,
     /// The sets of the trusted epochs. After a restart, a node sends them again.
@@ -97,6 +113,7 @@ impl SigningService {
             record: file.get_record().clone(),
             file,
             keyring: Keyring(Vec::new()),
+            removed_keys: BTreeMap::new(),
             identities: Vec::new(),
             key_file_error: None,
             validator_sets: BTreeMap::new(),
@@ -155,29 +172,39 @@ impl SigningService {
 }
 
 impl State {
-    /// Adds the keys of `loaded`. The signer does not know the frozen and the pending set, so it
-    /// keeps a removed key unless a started set shows that a newer key has replaced it.
+    /// Adds the keys of `loaded`, and marks the others as removed.
     fn merge_keyring(&mut self, loaded: &Keyring) {
-        let is_named = |identity: &PublicKey| {
-            self.validator_sets.values().any(|set| set.find_identity(identity).is_some())
-        };
         let identities: Vec<_> = self.keyring.iter_identities().collect();
-        let unused_identities: Vec<_> = (identities.iter().rev())
-            .take_while(|identity| !is_named(identity))
+        self.removed_keys = (identities.iter())
             .filter(|identity| !loaded.has_identity(identity))
-            .take(MAX_KEYRING_KEYS)
+            .map(|identity| (*identity, self.removed_keys.get(identity).copied().unwrap_or(0)))
             .collect();
-        self.keyring.0.retain(|keys| {
-            let identity = &keys.get_public_keys().identity_key;
-            loaded.has_identity(identity)
-                || is_named(identity)
-                || unused_identities.contains(&identity)
-        });
         let added = loaded
             .0
             .iter()
             .filter(|keys| !identities.contains(&keys.get_public_keys().identity_key));
         self.keyring.0.extend(added.cloned());
+        self.drop_removed_keys();
+    }
+
+    /// The signer does not know the frozen and the pending set. So it keeps a removed key for
+    /// [`REMOVED_KEY_EPOCH_COUNT`] epochs, and until a started set names a newer key instead.
+    fn drop_removed_keys(&mut self) {
+        let identities: Vec<_> = self.keyring.iter_identities().collect();
+        let (mut is_replaced, mut unnamed_count) = (false, 0);
+        for identity in identities.iter().rev() {
+            if self.validator_sets.values().any(|set| set.find_identity(identity).is_some()) {
+                is_replaced = true;
+            } else if let Some(epoch_count) = self.removed_keys.get(identity) {
+                let has_expired = is_replaced && *epoch_count >= REMOVED_KEY_EPOCH_COUNT;
+                if has_expired || unnamed_count == MAX_KEYRING_KEYS {
+                    self.keyring.0.retain(|keys| keys.get_public_keys().identity_key != *identity);
+                    self.removed_keys.remove(identity);
+                } else {
+                    unnamed_count += 1;
+                }
+            }
+        }
     }
 
     fn refuse_epoch(&self, actual: Epoch) -> Refusal {
@@ -211,6 +238,7 @@ impl State {
                 handoffs.iter().try_for_each(|handoff| self.follow_handoff(chain_id, handoff))?;
                 // The newest is first, so that a refusal of the ending epoch does not affect it.
                 epochs.into_iter().rev().try_for_each(|start| self.start_epoch(start))?;
+                self.drop_removed_keys();
             }
             ConsensusRequest::Status => {}
         }
@@ -237,7 +265,7 @@ impl State {
             return Err(self.refuse_epoch(statement.epoch));
         }
         check_chain(chain_id, statement.chain_id)?;
-        check_hash("previous statement", statement_hash, statement.previous_hash)?;
+        check_recorded_hash("previous statement", statement_hash, statement.previous_hash)?;
         EpochKey { chain_id, epoch, group_key }.verify(&statement.encode_message(), signature)?;
         let previous = std::mem::replace(&mut self.record.newest_epoch, statement.into());
         self.record.previous_epoch = Some(previous);
@@ -250,10 +278,12 @@ impl State {
     fn start_epoch(&mut self, start: EpochStart) -> Result<(), Refusal> {
         let EpochStart { epoch, validators, start_block_hash } = start;
         let Some(trusted) = self.record.find_epoch_mut(epoch) else { return Ok(()) };
-        check_hash("validator set", trusted.validator_set_hash, validators.get_hash())?;
+        check_recorded_hash("validator set", trusted.validator_set_hash, validators.get_hash())?;
         let expected = *trusted.start_block_hash.get_or_insert(start_block_hash);
-        check_hash("start block", expected, start_block_hash)?;
-        self.validator_sets.entry(epoch).or_insert(validators);
+        check_recorded_hash("start block", expected, start_block_hash)?;
+        if self.validator_sets.insert(epoch, validators).is_none() {
+            self.removed_keys.values_mut().for_each(|epoch_count| *epoch_count += 1);
+        }
         Ok(())
     }
 

@@ -213,7 +213,6 @@ fn request_timeout_after_handoff(
 }
 
 #[test]
-#[should_panic(expected = "the signer has dropped the pending key")]
 fn an_older_key_that_is_removed_during_a_rotation_back_to_it_signs_in_the_next_epoch() {
     let [has_signed_with_key, has_signed_after_removal] = [0, 1].map(|removed_count| {
         let fixture = Fixture::new();
@@ -234,7 +233,6 @@ fn an_older_key_that_is_removed_during_a_rotation_back_to_it_signs_in_the_next_e
 
 /// The signer cannot tell a recovery from a fork, so it may refuse, but must then name the remedy.
 #[test]
-#[should_panic(expected = "the refusal after a lost handoff does not name the record")]
 fn a_signer_with_a_lost_handoff_follows_the_recovered_chain_or_names_its_record() {
     let fixture = Fixture::new();
     let service = fixture.start_service();
