@@ -129,25 +129,40 @@ impl Credentials {
         self.connect_after_lookup(lookup_host(address)).await
     }
 
-    /// The resolver has its own timeouts, which exceed the handshake's if a name server is down.
+    /// Tries each address with a timeout of its own. The resolver has its own timeouts too, which
+    /// exceed the handshake's if a name server is down.
     async fn connect_after_lookup(
         &self,
         lookup: impl Future<Output = io::Result<impl Iterator<Item = SocketAddr>>>,
     ) -> io::Result<Stream> {
-        let addresses: Vec<_> = lookup.await?.collect();
-        limit_time(HANDSHAKE_TIMEOUT, "handshake", async {
-            let socket = TcpStream::connect(&addresses[..]).await?;
-            socket.set_nodelay(true)?;
-            let server_name = socket.peer_addr()?.ip().into();
-            let mut stream = self.connector.connect(server_name, socket).await?.into();
-            let hello = self.create_hello(&stream, false)?;
-            write_hello(&mut stream, &hello).await?;
-            let reply: Result<Hello, String> = read_hello(&mut stream).await?;
-            let describe = |cause| io::Error::other(format!("the signer refused: {cause:?}"));
-            self.verify_hello(&stream, &reply.map_err(describe)?, true)?;
-            Ok(stream)
-        })
-        .await
+        let (addresses, mut failures) = (Vec::from_iter(lookup.await?), Vec::new());
+        for address in addresses {
+            let mut is_reachable = false;
+            let connect = async {
+                let socket = TcpStream::connect(address).await?;
+                is_reachable = true;
+                self.authenticate_signer(socket).await
+            };
+            match limit_time(HANDSHAKE_TIMEOUT, "handshake", connect).await {
+                Ok(stream) => return Ok(stream),
+                Err(error) => failures.push((is_reachable, error)),
+            }
+        }
+        // An address without a listener must not hide the signer's refusal at another.
+        let failure = failures.into_iter().max_by_key(|(is_reachable, _)| *is_reachable);
+        Err(failure.map_or_else(|| io::Error::other("the name has no address"), |(_, error)| error))
+    }
+
+    async fn authenticate_signer(&self, socket: TcpStream) -> io::Result<Stream> {
+        socket.set_nodelay(true)?;
+        let server_name = socket.peer_addr()?.ip().into();
+        let mut stream = self.connector.connect(server_name, socket).await?.into();
+        let hello = self.create_hello(&stream, false)?;
+        write_hello(&mut stream, &hello).await?;
+        let reply: Result<Hello, String> = read_hello(&mut stream).await?;
+        let describe = |cause| io::Error::other(format!("the signer refused: {cause:?}"));
+        self.verify_hello(&stream, &reply.map_err(describe)?, true)?;
+        Ok(stream)
     }
 
     pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
@@ -181,6 +196,17 @@ mod tests {
             tokio::time::sleep(HANDSHAKE_TIMEOUT + Duration::from_millis(200)).await;
             listener.local_addr().map(std::iter::once)
         };
+        let accept = async { credentials.accept(listener.accept().await?.0).await };
+        tokio::try_join!(credentials.connect_after_lookup(lookup), accept).map(drop)
+    }
+
+    #[tokio::test]
+    async fn the_second_address_is_dialed_if_the_first_is_silent() -> io::Result<()> {
+        let credentials = Credentials::new(SigningKey::from_seed(&[1; 32]), Hash::default())?;
+        let silent_listener = TcpListener::bind("127.0.0.1:0").await?;
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let lookup =
+            async { Ok([silent_listener.local_addr()?, listener.local_addr()?].into_iter()) };
         let accept = async { credentials.accept(listener.accept().await?.0).await };
         tokio::try_join!(credentials.connect_after_lookup(lookup), accept).map(drop)
     }
