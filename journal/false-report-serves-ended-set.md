@@ -5,7 +5,11 @@ third of the stake together with a partitioned node can make its `/v1/status/epo
 
 **Cause.** During a stop, the route relies on unverified reports that the other validators see no commits.
 
-**State.** The bug is open.
+**Fix.** A node that hears one of four validators cannot tell a stop from a partition with a liar, so no rule on reports is right. The route now
+answers only behind the read barrier. A diagnosis needs no claim about the present: the new `/v1/epochs/{epoch}/start` has the immutable fields of a
+named epoch, and the status page combines them with `/v1/status`. The page now shows the set on an isolated node too.
 
-**Test.** `a_false_activity_report_does_not_make_a_partitioned_node_serve_an_ended_set` in `crates/cli/tests/api/failures.rs` asserts the
-right behavior, and is marked `should_panic`.
+**Cost.** A program that reads `/v1/status/epoch` during a stop must use the new route.
+
+**Test.** `a_false_activity_report_does_not_make_a_partitioned_node_serve_an_ended_set`. `paused_validators_are_named_before_and_after_the_chain_stops` and
+`an_isolated_node_serves_immutable_facts_and_nothing_about_the_present` read the new route without a quorum.

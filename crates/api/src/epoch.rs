@@ -61,6 +61,42 @@ pub struct EpochInfo {
     pub dealer_stake_required: Amount,
 }
 
+/// The fields of [`EpochInfo`] that are fixed when the epoch starts. The epoch may have ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EpochStart {
+    pub epoch: Epoch,
+    pub group_key: GroupKey,
+    pub validator_set_hash: Hash,
+    pub validators: Vec<Validator>,
+    pub total_stake: Amount,
+    pub start_position: Position,
+    pub start_timestamp_ms: u64,
+    pub transcript_hash: Hash,
+    pub transcript_bytes: usize,
+    pub dealers: Vec<AccountId>,
+    pub dealer_stake: Amount,
+    pub dealer_stake_required: Amount,
+}
+
+impl From<EpochInfo> for EpochStart {
+    fn from(info: EpochInfo) -> Self {
+        Self {
+            epoch: info.epoch,
+            group_key: info.group_key,
+            validator_set_hash: info.validator_set_hash,
+            validators: info.validators,
+            total_stake: info.total_stake,
+            start_position: info.start_position,
+            start_timestamp_ms: info.start_timestamp_ms,
+            transcript_hash: info.transcript_hash,
+            transcript_bytes: info.transcript_bytes,
+            dealers: info.dealers,
+            dealer_stake: info.dealer_stake,
+            dealer_stake_required: info.dealer_stake_required,
+        }
+    }
+}
+
 /// The key shares of an epoch, and what their rounding means in stake.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EpochWeights {

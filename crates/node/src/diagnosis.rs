@@ -12,9 +12,7 @@ use handoff_engine::{RecoveryState, ReplicaStatus};
 use handoff_network::{Activity, DuplicateProcess, Presence};
 use handoff_remote_signer::RemoteSigner;
 use handoff_sync::SyncStatus;
-use handoff_types::{
-    AccountId, Amount, Phase, PublicKey, Threshold, Time, Validator, ValidatorSet,
-};
+use handoff_types::{AccountId, Amount, PublicKey, Threshold, Time, Validator, ValidatorSet};
 
 use crate::disk_usage::is_disk_filling;
 use crate::handle::Node;
@@ -34,9 +32,6 @@ const MAX_LOGGED_VALIDATORS: usize = 20;
 pub(crate) struct Diagnosis {
     pub warnings: Vec<String>,
     pub chain_stopped_for_ms: Option<u64>,
-    /// Whether the validators that report no commits leave the others without a quorum. It is false on
-    /// a node that may only be cut off.
-    pub is_stop_confirmed: bool,
     pub missing_validators: Vec<MissingValidator>,
     pub missing_stake: Amount,
     pub unconfirmed_validators: Vec<AccountId>,
@@ -257,21 +252,6 @@ impl Observation<'_> {
         missing
     }
 
-    fn is_stop_confirmed(&self) -> bool {
-        let set = self.replica.view.get_validators();
-        let other_members = set.get_members().iter().filter(|member| {
-            !matches!(
-                self.presences[&member.keys.identity_key],
-                Presence::Connected(Some(Activity::Waiting | Activity::Recovering))
-            )
-        });
-        let other_stake: u128 = other_members.map(|member| u128::from(member.stake.0)).sum();
-        // Once the next key is committed, the waiting validators may have voted for the switch.
-        other_stake < set.get_required_stake(Threshold::TwoThirds)
-            && matches!(self.replica.view.phase, Phase::Active | Phase::Frozen { .. })
-            && self.measure_chain_stop_ms().is_some()
-    }
-
     fn measure_chain_stop_ms(&self) -> Option<u64> {
         let Self { replica, now, .. } = *self;
         let set = replica.view.get_validators();
@@ -426,7 +406,6 @@ impl DiagnosisMonitor {
             warnings: Vec::new(),
             unreported_validators,
             chain_stopped_for_ms: observation.measure_chain_stop_ms(),
-            is_stop_confirmed: observation.is_stop_confirmed(),
             missing_stake: sum_stake(&missing_validators),
             missing_validators,
             unconfirmed_validators,

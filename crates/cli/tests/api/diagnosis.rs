@@ -85,7 +85,7 @@ async fn paused_validators_are_named_before_and_after_the_chain_stops() -> Resul
     }
     assert_eq!(read_metric(&cluster, "handoff_missing_stake_ratio ").await?, 0.5);
     assert!(read_metric(&cluster, "handoff_chain_stopped_seconds ").await? > 0.0);
-    let epoch = cluster.send_request("GET /v1/status/epoch", b"").await?.parse_json()?;
+    let epoch = cluster.send_request("GET /v1/epochs/0/start", b"").await?.parse_json()?;
     assert_eq!(epoch["total_stake"], "4000");
 
     cluster.send_signal(&[2, 3], Signal::CONT)?;

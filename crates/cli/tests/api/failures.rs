@@ -53,6 +53,8 @@ async fn an_isolated_node_serves_immutable_facts_and_nothing_about_the_present()
     assert_eq!(node.get_transaction(&commit.id).await?.get_commit(), Some(commit));
     assert_eq!(node.get_receipt(commit.position).await?.entry.commit, commit);
     assert_eq!(node.get_epoch(Epoch(0)).await?.epoch, Epoch(0));
+    let start: serde_json::Value = node.get_json(&format!("/v1/epochs/{epoch}/start")).await?;
+    assert!(start["total_stake"] == "4000" && start.get("phase").is_none(), "{start}");
     assert_eq!(node.get_handoffs(Epoch(0), 1, Duration::ZERO).await?.handoffs[0].epoch, Epoch(1));
 
     cluster.send_signal(&[1, 2, 3], Signal::CONT)?;
@@ -183,7 +185,6 @@ async fn request_epoch_after_false_report() -> Result<Response> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the node serves the set of an ended epoch")]
 async fn a_false_activity_report_does_not_make_a_partitioned_node_serve_an_ended_set() {
     let response = request_epoch_after_false_report().await.expect("the set-up succeeds");
     assert_ne!(response.status, 200, "the node serves the set of an ended epoch");

@@ -6,8 +6,8 @@ use axum::extract::State;
 use axum::response::Response;
 use borsh::BorshDeserialize;
 use handoff_api::{
-    EpochInfo, EpochPhase, EpochTranscript, EpochWeights, ErrorCode, FutureSet, HandoffPage,
-    NextValidators, Participation, ValidatorParticipation,
+    EpochInfo, EpochPhase, EpochStart, EpochTranscript, EpochWeights, ErrorCode, FutureSet,
+    HandoffPage, NextValidators, Participation, ValidatorParticipation,
 };
 use handoff_chain::Snapshot;
 use handoff_crypto::{Transcript, Weights};
@@ -135,22 +135,14 @@ impl Api {
     }
 }
 
-/// Returns the current epoch, from behind the read barrier. If that fails, it still answers while more
-/// than a third of the stake reports to this node that the chain has stopped.
+/// The same as `/v1/epoch`.
 #[utoipa::path(
     get,
     path = "/v1/status/epoch",
     responses((status = 200, body = EpochInfo, description = "The current epoch."))
 )]
-pub async fn get_local_epoch(State(api): ApiState) -> Result<Response> {
-    let state = api.read_present_state().await.or_else(|error| {
-        let (state, replica) = (api.node.get_snapshot(), api.node.get_replica_status());
-        let is_latest_epoch = state.get_view().get_epoch() == replica.view.get_epoch()
-            && api.node.latest.diagnosis.borrow().is_stop_confirmed;
-        if is_latest_epoch { Ok(state) } else { Err(error) }
-    })?;
-    let epoch = state.get_view().get_epoch();
-    api.encode_epoch(state, epoch, |reader| reader.read_info()).await
+pub async fn get_local_epoch(api: ApiState) -> Result<Response> {
+    get_current_epoch(api).await
 }
 
 /// Returns the current epoch, from behind the read barrier.
@@ -178,6 +170,26 @@ pub async fn get_epoch(
 ) -> Result<Response> {
     let state = api.read_epoch_state(epoch, epoch.next()).await?;
     api.encode_epoch(state, epoch, |reader| reader.read_info()).await
+}
+
+/// Returns the set and the key with which an epoch started, also while the chain is stopped.
+#[utoipa::path(
+    get,
+    path = "/v1/epochs/{epoch}/start",
+    params(("epoch" = u64, Path)),
+    responses((status = 200, body = EpochStart, description = "The epoch, which may have ended."))
+)]
+pub async fn get_epoch_start(
+    State(api): ApiState,
+    PathParameter(epoch): PathParameter<Epoch>,
+) -> Result<Response> {
+    // The chain may have stopped before the first checkpoint of the head's epoch.
+    let head_state = api.node.get_replica_status().head_state;
+    let state = match head_state.get_view().get_epoch() == epoch {
+        true => Snapshot::clone(&head_state),
+        false => api.read_epoch_state(epoch, epoch).await?,
+    };
+    api.encode_epoch(state, epoch, |reader| reader.read_info().map(EpochStart::from)).await
 }
 
 /// Returns an epoch's key shares, the stake that can forge a signature and the stake that can

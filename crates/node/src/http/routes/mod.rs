@@ -112,6 +112,7 @@ pub(super) fn build_router(state: &Snapshot) -> Router<Arc<Api>> {
         .routes(routes!(accounts::get_account_entries))
         .routes(routes!(epochs::get_current_epoch))
         .routes(routes!(epochs::get_epoch))
+        .routes(routes!(epochs::get_epoch_start))
         .routes(routes!(epochs::get_weights))
         .routes(routes!(epochs::get_participation))
         .routes(routes!(epochs::get_transcript))

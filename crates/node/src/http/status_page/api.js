@@ -23,6 +23,7 @@
  * @typedef {{chain_name: string, genesis_hash: string, software_version: string, is_ready: boolean,
  *   not_ready_reason: string | null, clock_fault: string | null, local_epoch: number, phase: string,
  *   height: number, log_size: number, timestamp_ms: number, epoch_start_timestamp_ms: number,
+ *   freeze_timestamp_ms: number | null, transcript_timestamp_ms: number | null,
  *   epoch_duration_ms: number, leader: string | null, validator: string | null, warnings: string[],
  *   chain_stopped_for_ms: number | null, missing_validators: MissingValidator[],
  *   missing_stake: string, total_stake: string, late_handoff: LateHandoff | null,

@@ -25,10 +25,6 @@ let next = {};
 let epochReadings = new Map();
 /** @type {View["records"]} */
 let records = new Map();
-/** @type {Reading<Epoch>} */
-let localEpoch = {};
-/** @type {Promise<void> | undefined} */
-let localEpochRequest;
 
 /** Returns the epoch of the URL's fragment, or else the local one. @param {Status} status */
 const getSelectedEpoch = (status) =>
@@ -75,15 +71,14 @@ function renderPage() {
   renderChanges(view);
 }
 
-/** Returns the previous reading if the request, which then continues, outlasts a poll interval. */
-async function fetchLocalEpoch() {
-  localEpochRequest ??= fetchReading("v1/status/epoch", localEpoch).then((reading) => {
-    localEpoch = reading;
-    localEpochRequest = undefined;
-  });
-  const timeout = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-  await Promise.race([localEpochRequest, timeout]);
-  return localEpoch;
+/** Combines the local epoch's start with its progress in `status`, so it takes no read barrier.
+ * @type {(status: Status, known: Reading<Epoch>) => Promise<Reading<Epoch>>} */
+async function fetchLocalEpoch(status, known) {
+  const reading = await fetchReading(`v1/epochs/${status.local_epoch}/start`, known);
+  if (!reading.value) return reading;
+  const { phase, freeze_timestamp_ms, transcript_timestamp_ms } = status;
+  const progress = { phase, freeze_timestamp_ms, transcript_timestamp_ms, end_timestamp_ms: null };
+  return { ...reading, value: { ...reading.value, ...progress } };
 }
 
 /** Returns a reading of `number`. An ended epoch never changes. @type {(number: number, status: Status) =>
@@ -92,10 +87,8 @@ async function fetchEpoch(number, status) {
   const known = epochReadings.get(number) ?? {};
   if (known.value?.phase === "ended") return [number, known];
   if (number > status.local_epoch) return [number, { error: "it has not started on this node" }];
-  const isLocal = number === status.local_epoch;
-  const reading = await (isLocal ? fetchLocalEpoch() : fetchReading(`v1/epochs/${number}`, known));
-  // The local epoch may have changed between the two requests.
-  return [number, reading.value && reading.value.epoch !== number ? known : reading];
+  if (number === status.local_epoch) return [number, await fetchLocalEpoch(status, known)];
+  return [number, await fetchReading(`v1/epochs/${number}`, known)];
 }
 
 /** @type {(number: number, status: Status) => Promise<[number, Reading<Participation>]>} */
