@@ -19,6 +19,8 @@ use crate::{NamedReport, Plan, RecoveryError, Report, StoppedNode};
 const UNPROVEN_EXPORT_WARNING: &str = "Another disk may hold later transactions. To exclude that, \
     pass the reports of `handoff recover report --intact` from a third or more of the stake.";
 const EXPORT_FORMAT_VERSION: u32 = 1;
+/// A run without the exporting node leaves no trace in an export's inputs, so reports expire.
+const MAX_REPORT_AGE_MINUTES: u64 = 60;
 
 /// Identifies the exported state.
 #[derive(Serialize)]
@@ -54,10 +56,15 @@ struct ValidatorsFile<'a> {
     unbonding: Vec<UnbondingStake>,
 }
 
-/// Returns the evidence that the chain has run since a report was written. Any of the other reports
+/// Returns why the chain may have run since a report was written. Any of the other reports
 /// may then be as old, so that they prove nothing together.
 pub(crate) fn describe_outdated_reports(plan: &Plan, own_report: &Report) -> Option<String> {
-    let cause = if plan.reports.iter().any(|report| report.has_state(&own_report.state)) {
+    let max_age_ms = MAX_REPORT_AGE_MINUTES * 60_000;
+    let min_time_ms = own_report.written_at_ms.map(|now_ms| now_ms.saturating_sub(max_age_ms));
+    let is_expired = |report: &Report| report.is_intact && report.written_at_ms < min_time_ms;
+    let cause = if plan.reports.iter().any(is_expired) {
+        format!("An intact report is not from the last {MAX_REPORT_AGE_MINUTES} minutes")
+    } else if plan.reports.iter().any(|report| report.has_state(&own_report.state)) {
         format!("Validator {} has voted since its report", plan.list_outdated_validators().first()?)
     } else {
         "No report matches this node's present state".to_owned()

@@ -260,9 +260,9 @@ impl Plan {
                 ));
                 summary.possible_loss.extend((premature_count > 0).then(|| {
                     format!(
-                        "{premature_count} of the intact reports predate another node's last vote, \
-                         and do not count. Stop every node, check the clocks, and write all reports \
-                         again."
+                        "{premature_count} of the intact reports may predate another node's last \
+                         vote, and do not count. Stop every node and check the clocks. Write the \
+                         reports without --intact first, and those with --intact after all of them."
                     )
                 }));
             }
@@ -273,9 +273,13 @@ impl Plan {
         self.summary.is_lossless = self.summary.possible_loss.is_empty();
     }
 
-    /// Whether some node voted after `report` was written, so that its node may have run again too.
+    /// Whether some node may have voted after `report` was written, so that the node of `report` may
+    /// have run again too.
     fn is_premature(&self, report: &Report) -> bool {
-        let last_vote_at_ms = self.reports.iter().filter_map(|other| other.last_vote_at_ms).max();
+        let members = self.sets.iter().flat_map(|(_, set)| self.match_reports(set).0.into_values());
+        let last_vote_at_ms = (self.reports.iter().filter_map(|other| other.last_vote_at_ms))
+            .chain(members.filter_map(Report::get_max_vote_time_ms))
+            .max();
         (report.written_at_ms)
             .is_some_and(|time_ms| Some(time_ms.saturating_add(CLOCK_MARGIN_MS)) < last_vote_at_ms)
     }

@@ -119,6 +119,16 @@ impl Report {
         covered_keys.filter(|key| self.is_intact && self.identity_keys.contains(key))
     }
 
+    /// Returns the latest time at which the node may have voted before it wrote this report.
+    ///
+    /// Without an intact record, only a vote counter that is ahead of the record has outlived the
+    /// data directory. Any other may have been lost or rolled back with it.
+    pub(crate) fn get_max_vote_time_ms(&self) -> Option<u64> {
+        let is_counter_current = self.iter_intact_keys().next().is_some()
+            || self.state.vote_counter > self.state.record.get_progress();
+        self.last_vote_at_ms.max(self.written_at_ms.filter(|_| !is_counter_current))
+    }
+
     /// A record of an earlier release that names no keys covers those of this report. The report may
     /// also cover generated keys that no start has added to the record in `state`.
     pub(crate) fn has_state(&self, state: &DiskState) -> bool {

@@ -294,6 +294,34 @@ fn a_report_from_before_another_nodes_last_vote_is_not_intact() -> Result<(), Re
 }
 
 #[test]
+fn an_intact_report_must_follow_those_without_a_vote_counter() -> Result<(), RecoveryError> {
+    let mut fixture = Fixture::new();
+    fixture.reports[2..].iter_mut().for_each(|report| report.is_intact = false);
+    fixture.reports[3].written_at_ms = Some(20_000);
+    for (written_at_ms, round_offset, expected) in
+        [(10_000, 0, false), (20_000, 0, true), (10_000, 1, true)]
+    {
+        fixture.reports[0].written_at_ms = Some(written_at_ms);
+        fixture.reports[3].state.vote_counter =
+            (Epoch(0), handoff_types::Round(fixture.blocks[1].header.round.0 + round_offset));
+        assert_eq!(fixture.compute_plan()?.summary.is_lossless, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_export_refuses_an_expired_report() -> Result<(), RecoveryError> {
+    let mut fixture = Fixture::new();
+    fixture.reports.iter_mut().for_each(|report| report.written_at_ms = Some(0));
+    for (now_ms, is_expired) in [(3_600_000, false), (3_600_001, true)] {
+        fixture.reports[0].written_at_ms = Some(now_ms);
+        let cause = describe_outdated_reports(&fixture.compute_plan()?, &fixture.reports[0]);
+        assert_eq!(cause.is_some(), is_expired, "{cause:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_committed_key_requires_a_quorum_of_the_incoming_set() {
     let mut fixture = Fixture::new();
     let leaver_key = fixture.reports[0].identity_keys[0];
