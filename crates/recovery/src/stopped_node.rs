@@ -40,7 +40,8 @@ impl StoppedNode {
         let genesis = read_application_genesis::<Ledger>(&config.genesis_file)?;
         let path = &config.data_directory;
         create_directories(path).map_err(|error| FileError::new(path, error))?;
-        let (storage, recovered) = Storage::open(Arc::new(OsDisk::open(&config.data_directory)?))?;
+        let (storage, recovered) =
+            Storage::open_for_recovery(Arc::new(OsDisk::open(&config.data_directory)?))?;
         storage.bind_genesis(genesis.compute_hash())?;
         restore_owner(&config)?;
         let load_balances = || read_balances(&config.balances_file).map_err(|it| it.to_string());

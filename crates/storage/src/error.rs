@@ -14,6 +14,11 @@ pub enum StorageError {
     #[error("the data directory already has a journal")]
     AlreadyInitialized,
     #[error(
+        "journal/bounds is missing, so the journal may be corrupt or lack synced records; move the \
+         data directory aside, or use `handoff recover` if the chain has stopped"
+    )]
+    MissingBounds,
+    #[error(
         "the data directory belongs to genesis {stored}, but the configured one is {configured}"
     )]
     Genesis { stored: Hash, configured: Hash },

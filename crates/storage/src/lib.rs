@@ -84,6 +84,13 @@ impl Storage {
         Ok((Self { journal, history, snapshots, blobs, volume }, recovered))
     }
 
+    /// Like [`Storage::open`], but also accepts a journal without its bounds, whose safety record
+    /// then no longer counts as intact.
+    pub fn open_for_recovery(disk: Arc<dyn Disk>) -> Result<(Self, Recovered), StorageError> {
+        Journal::replace_lost_bounds(&Volume::open(disk.clone())?)?;
+        Self::open(disk)
+    }
+
     /// Records `genesis_hash` on the first call, and refuses any other hash from then on.
     pub fn bind_genesis(&self, genesis_hash: Hash) -> Result<(), StorageError> {
         let read_hash = |path: &str| self.volume.read_value(path, Format::Genesis);

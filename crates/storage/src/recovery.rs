@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::{Epoch, PublicKey, Round, SafetyRecord};
 
 use crate::frame::Format;
+use crate::volume::Volume;
 use crate::{AccountIndex, DEFAULT_RUN_LENGTH, Storage, StorageError, conflict};
 
 const PATH: &str = "journal/recovery";
@@ -43,6 +44,15 @@ impl RecoveryMetadata {
             record.covered_keys.take_if(|keys| keys.is_empty());
         }
     }
+}
+
+/// Makes [`RecoveryMetadata::restore_keys`] restore no key.
+pub(crate) fn clear_suspended_keys(volume: &Volume) -> Result<(), StorageError> {
+    let metadata = volume.read_value::<RecoveryMetadata>(PATH, Format::Recovery)?;
+    metadata.map_or(Ok(()), |RecoveryMetadata { first_trusted_epoch, .. }| {
+        let metadata = RecoveryMetadata { first_trusted_epoch, ..RecoveryMetadata::default() };
+        volume.write_value(PATH, Format::Recovery, &metadata)
+    })
 }
 
 impl Storage {

@@ -2,12 +2,12 @@
 //!
 //! A segment cannot show that its own end, or another segment, is missing. So this file is
 //! overwritten after each sync. It fits one sector and is not synced itself: a power loss may leave
-//! an older value, which is still true.
+//! an older value, which is still true. It is durable before the first segment of its version.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
-use super::segment::{SegmentReader, get_path};
+use super::segment::{SegmentReader, get_path, list_segments};
 use crate::StorageError;
 use crate::frame::Format;
 use crate::volume::{File, Volume};
@@ -25,6 +25,13 @@ pub struct Bounds {
 }
 
 impl Bounds {
+    /// Whether the file is missing although the release that wrote the newest segment maintains it.
+    pub fn is_lost(volume: &Volume) -> Result<bool, StorageError> {
+        let Some(newest) = list_segments(volume)?.pop() else { return Ok(false) };
+        Ok(volume.find_file(PATH)?.is_none()
+            && SegmentReader::open(volume, newest)?.version >= FIRST_VERSION)
+    }
+
     /// Returns the bounds of the sorted `segments`, and fails if a segment within them is missing.
     /// The result is `None` if there is no segment, since the safety record then counts as lost.
     pub fn load(volume: &Volume, segments: &[u32]) -> Result<Option<Self>, StorageError> {

@@ -85,12 +85,37 @@ impl Journal {
         if Bounds::load(&volume, &segment::list_segments(&volume)?)?.is_some() {
             return Err(StorageError::AlreadyInitialized);
         }
+        BoundsFile::open(&volume, Bounds::default())?;
         SegmentWriter::create(&volume, None, &[JournalRecord::Safety(safety)]).map(drop)
     }
 
-    pub(crate) fn open(volume: Volume) -> Result<(Self, Recovered), StorageError> {
+    /// Replaces lost bounds by those of the present segments. Later records may be lost too, so the
+    /// safety record then covers no key.
+    pub(crate) fn replace_lost_bounds(volume: &Volume) -> Result<(), StorageError> {
+        if !Bounds::is_lost(volume)? {
+            return Ok(());
+        }
         let mut state = State::default();
-        let bounds = Bounds::load(&volume, &segment::list_segments(&volume)?)?.unwrap_or_default();
+        let bounds = Bounds::load(volume, &segment::list_segments(volume)?)?.unwrap_or_default();
+        let mut segment = segment::recover_segments(volume, bounds.synced_end, &mut state)?;
+        if let Some(record) = state.get_recovered().safety {
+            let covered_keys = Some(Vec::new());
+            segment.append(&JournalRecord::Safety(SafetyRecord { covered_keys, ..record }));
+            segment.sync()?;
+        }
+        crate::recovery::clear_suspended_keys(volume)?;
+        BoundsFile::open(volume, bounds).map(drop)
+    }
+
+    pub(crate) fn open(volume: Volume) -> Result<(Self, Recovered), StorageError> {
+        if Bounds::is_lost(&volume)? {
+            return Err(StorageError::MissingBounds);
+        }
+        let mut state = State::default();
+        let bounds = match Bounds::load(&volume, &segment::list_segments(&volume)?)? {
+            Some(bounds) => bounds,
+            None => BoundsFile::open(&volume, Bounds::default()).map(|_| Bounds::default())?,
+        };
         let segment = segment::recover_segments(&volume, bounds.synced_end, &mut state)?;
         let bounds =
             BoundsFile::open(&volume, Bounds { synced_end: segment.get_synced_end(), ..bounds })?;
