@@ -15,7 +15,7 @@ start.
 **Cost.** A snapshot catch-up fetches one more page of up to 512 KiB, in parallel with the chunks. If no peer answers that
 request, the installation waits for up to 3 s.
 
-**Limit.** If no peer supplies that page, the node installs the snapshot and serves its earlier entries until backfill gets
+**Limit.** If the peers lack that page, the node installs the snapshot and serves its earlier entries until backfill gets
 the page. Waiting for it would keep a node out of a network whose peers have all pruned that position.
 
 A node that has executed a handoff which the other fork lacks can verify none of that fork's snapshots. It installs nothing, stays unready and

@@ -345,7 +345,8 @@ impl CatchUp {
             return;
         }
         let is_downloaded = download.builder.get_missing_count() == 0;
-        let is_log_checked = download.log_check.advance_check(is_downloaded, requests, context);
+        let is_log_checked =
+            download.log_check.advance_check(is_downloaded, local, requests, context);
         if is_downloaded && is_log_checked {
             let deadline = context.now.monotonic + 8 * APPLY_TIMEOUT;
             let epoch = download.checkpoint.checkpoint.epoch;

@@ -1,20 +1,23 @@
 //! Checking that the log of a snapshot extends this node's log, while the snapshot is downloaded.
 //!
 //! A log page from the end of the local history proves the checkpoint's frontier at that position.
-//! Peers may have pruned that page. The snapshot is then installed without it, and backfill makes the
-//! same comparison if the page ever arrives.
+//! Peers may have pruned that page. If they say so, the snapshot is installed without it, and backfill
+//! makes the same comparison if the page ever arrives. Timeouts alone never permit the installation.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use handoff_storage::{History, PageError, StorageError};
-use handoff_types::{Checkpoint, Hash, Position, PublicKey};
+use handoff_types::{Checkpoint, Hash, Peer, Position, PublicKey, Threshold};
 
 use crate::requests::{Context, Requests, SentRequest};
+use crate::synchronizer::LocalState;
 use crate::{Request, Response};
 
-/// How long a complete download waits for the page.
+/// How long a complete download waits for the other peers, if more than 2/3 of the stake has refused.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long it waits otherwise. The validators that this node knows may all have left.
+const PAGE_TIMEOUT_WITHOUT_QUORUM: Duration = Duration::from_secs(30);
 /// Each refusal allows one more outstanding request, up to this number.
 const MAX_OUTSTANDING_REQUESTS: usize = 8;
 
@@ -25,8 +28,9 @@ pub struct LogCheck {
     /// The checkpoint's log.
     size: u64,
     root: Hash,
+    /// The peers that have answered without a valid page.
     refusals: BTreeSet<PublicKey>,
-    deadline: Option<Duration>,
+    downloaded_at: Option<Duration>,
     is_finished: bool,
 }
 
@@ -39,7 +43,7 @@ impl LogCheck {
             size,
             root: checkpoint.log_root,
             refusals: BTreeSet::new(),
-            deadline: None,
+            downloaded_at: None,
             // The executor compares a snapshot whose log ends within the history.
             is_finished: !(1..size).contains(&from.0),
         }
@@ -53,13 +57,13 @@ impl LogCheck {
     pub fn advance_check(
         &mut self,
         is_downloaded: bool,
+        local: &LocalState,
         requests: &mut Requests,
         context: &mut Context,
     ) -> bool {
-        let (request, now) = (self.get_request(), context.now.monotonic);
-        self.is_finished = self.is_finished
-            || (is_downloaded && now >= *self.deadline.get_or_insert(now + PAGE_TIMEOUT))
-            || (is_downloaded && self.has_every_peer_refused(context));
+        let request = self.get_request();
+        self.is_finished =
+            self.is_finished || (is_downloaded && self.is_page_unavailable(local, context));
         let outstanding = requests.iter_outstanding().filter(|sent| sent.request == request);
         let mut asked_peers: Vec<_> = outstanding.map(|sent| sent.peer).collect();
         while !self.is_finished
@@ -73,14 +77,35 @@ impl LogCheck {
         self.is_finished
     }
 
-    fn has_every_peer_refused(&self, context: &Context) -> bool {
-        context.transport.list_peers().iter().all(|peer| self.refusals.contains(peer))
+    /// Whether the peers that have not refused can all be faulty, so that a wait might never end.
+    fn is_page_unavailable(&mut self, local: &LocalState, context: &Context) -> bool {
+        let (now, validators) = (context.now.monotonic, context.validators);
+        let downloaded_at = *self.downloaded_at.get_or_insert(now);
+        if self.refusals.is_empty() {
+            return false;
+        }
+        if context.transport.list_peers().iter().all(|peer| self.refusals.contains(peer)) {
+            return true;
+        }
+        let (mut refusing_stake, mut pending_stake) = (0, 0);
+        for member in validators.get_members() {
+            let (identity, stake) = (&member.keys.identity_key, u128::from(member.stake.0));
+            if self.refusals.contains(identity) || local.keyring.has_identity(identity) {
+                refusing_stake += stake;
+            } else if context.transport.is_connected(identity) {
+                pending_stake += stake;
+            }
+        }
+        let has_quorum = refusing_stake >= validators.get_required_stake(Threshold::TwoThirds);
+        let timeout = if has_quorum { PAGE_TIMEOUT } else { PAGE_TIMEOUT_WITHOUT_QUORUM };
+        pending_stake < validators.get_required_stake(Threshold::OneThird)
+            && now >= downloaded_at + timeout
     }
 
     /// Fails with a conflict if the response proves that the logs differ.
     pub fn handle_response(
         &mut self,
-        sent: &SentRequest,
+        (peer, sent): (&Peer, &SentRequest),
         response: Response,
         requests: &mut Requests,
         now: Duration,
@@ -90,10 +115,13 @@ impl LogCheck {
             {
                 Ok(_) if page.frontier.get_size() == self.from.0 => self.is_finished = true,
                 Err(PageError::Storage(error)) => return Err(error),
-                _ => requests.record_invalid_response(sent, now),
+                _ => {
+                    requests.record_invalid_response(sent, now);
+                    self.refusals.extend(peer.get_identities());
+                }
             },
             Response::Busy => requests.defer_peer(sent.peer, now),
-            _ => _ = self.refusals.insert(sent.peer),
+            _ => self.refusals.extend(peer.get_identities()),
         }
         Ok(())
     }

@@ -216,7 +216,7 @@ impl Synchronizer {
                 return Ok(());
             }
             if let Some(check) = self.catch_up.find_log_check(sent.request) {
-                return check.handle_response(&sent, response, requests, now.monotonic);
+                return check.handle_response((peer, &sent), response, requests, now.monotonic);
             }
             return self.backfill.handle_response(
                 (peer, &sent),

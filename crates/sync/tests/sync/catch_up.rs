@@ -162,7 +162,6 @@ fn snapshot_of_the_same_log_is_installed_at_once_or_after_a_timeout_without_a_va
 }
 
 #[test]
-#[should_panic(expected = "the snapshot of another log is installed")]
 fn snapshot_of_another_log_is_not_installed_while_its_peers_withhold_the_log_page() {
     let mut cluster = build_cluster_with_stored_entry(1);
     cluster.is_conflict_expected = true;
@@ -170,6 +169,21 @@ fn snapshot_of_another_log_is_not_installed_while_its_peers_withhold_the_log_pag
         Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
     cluster.run_for(10_000);
     assert_eq!(cluster.installed_count, 0, "the snapshot of another log is installed");
+}
+
+#[test]
+fn only_silent_peers_with_more_than_a_third_of_the_stake_delay_a_snapshot_indefinitely() {
+    for (silent_count, duration_ms, expected_count) in [(1, 4000, 1), (2, 40_000, 0)] {
+        let mut cluster = build_cluster_with_stored_entry(0);
+        cluster.fault = Box::new(move |server, response| match response {
+            Response::LogPage(_) => (server >= silent_count).then_some(Response::Unavailable),
+            response => Some(response),
+        });
+        cluster.run_for(duration_ms);
+        assert_eq!(cluster.installed_count, expected_count, "{silent_count} silent peers");
+        cluster.fault = build_mutation_fault(0, 1);
+        cluster.run_until(10_000, Cluster::is_client_current);
+    }
 }
 
 /// Returns whether a client whose own fork has `handoff_count` handoffs finds the conflict.
