@@ -18,9 +18,7 @@ request, the installation waits for up to 3 s.
 **Limit.** If the peers lack that page, the node installs the snapshot and serves its earlier entries until backfill gets
 the page. Waiting for it would keep a node out of a network whose peers have all pruned that position.
 
-A node that has executed a handoff which the other fork lacks can verify none of that fork's snapshots. It installs nothing, stays unready and
-logs `refusing a snapshot`, but does not stop. The other fork's first handoff is signed by a key that this node has retired, and accepting that as
-proof would let a leaked key stop every node.
+A fork that began before the node's epoch needs [another check](forks-after-their-own-handoffs.md).
 
 **Tests.** `snapshot_of_another_log_is_not_installed_if_one_peer_proves_the_conflict`,
 `a_state_with_a_different_or_shorter_log_is_not_installed`, `only_a_certified_page_with_another_parent_stops_the_node`,

@@ -12,6 +12,7 @@ use handoff_types::*;
 use handoff_verifier::VerifyError;
 
 use crate::download::Download;
+use crate::fork_check::ForkCheck;
 use crate::log_check::LogCheck;
 use crate::requests::{Context, Requests, SentRequest};
 use crate::server::HANDOFF_PAGE_LENGTH;
@@ -65,6 +66,7 @@ pub struct CatchUp {
     spare_builder: Option<SnapshotBuilder>,
     /// Why this node needs the operator.
     trust_error: Option<VerifyError>,
+    pub fork_check: ForkCheck,
     pub events: Vec<SyncEvent>,
 }
 
@@ -78,6 +80,7 @@ impl CatchUp {
             preferred_peer: None,
             spare_builder: None,
             trust_error: None,
+            fork_check: ForkCheck::default(),
             events: Vec::new(),
         }
     }
@@ -263,6 +266,10 @@ impl CatchUp {
             tracing::warn!(%peer, %error, "refusing a snapshot");
             if let OfferError::Proof(error @ VerifyError::UnknownTrustedHash(_)) = error {
                 self.trust_error = Some(error);
+            }
+            // The validators of an epoch whose trust has expired may all be dishonest.
+            if local.build_trust_chain(wall_ms).find_expiry(wall_ms).is_none() {
+                self.fork_check.start_check(peer, local, requests, context);
             }
             requests.record_invalid_response(sent, now);
             self.restart_attempt();

@@ -9,6 +9,7 @@ mod budget;
 mod catch_up;
 mod download;
 mod evidence;
+mod fork_check;
 mod gap_search;
 mod local_blocks;
 mod log_check;

@@ -211,6 +211,17 @@ impl Synchronizer {
             else {
                 return Ok(());
             };
+            let check = &mut self.catch_up.fork_check;
+            if let Some(epoch) = check.find_requested_epoch(&sent) {
+                return (check.handle_response(
+                    (sent.peer, epoch),
+                    response,
+                    local,
+                    requests,
+                    context,
+                ))
+                .map_or(Ok(()), |conflict| Err(self.server.storage.record_conflict(conflict)));
+            }
             if let Request::CatchUp(_) | Request::Chunk { .. } = sent.request {
                 self.catch_up.handle_response(&sent, response, local, requests, context);
                 return Ok(());

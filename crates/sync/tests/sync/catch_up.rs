@@ -188,7 +188,13 @@ fn only_silent_peers_with_more_than_a_third_of_the_stake_delay_a_snapshot_indefi
 
 /// Returns whether a client whose own fork has `handoff_count` handoffs finds the conflict.
 fn detect_fork(handoff_count: usize) -> bool {
+    detect_fork_of_servers(handoff_count, CLIENT)
+}
+
+/// Only the first `server_count` servers answer.
+fn detect_fork_of_servers(handoff_count: usize, server_count: usize) -> bool {
     let mut cluster = Cluster::new(1, 20);
+    cluster.fault = Box::new(move |server, response| (server < server_count).then_some(response));
     cluster.is_conflict_expected = true;
     cluster.run_epochs(3);
     let mut fork = TestChain::new(ACCOUNT_COUNT, build_parameters());
@@ -205,8 +211,13 @@ fn detect_fork(handoff_count: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the fork is undetected after its own handoff")]
 fn forks_that_have_each_passed_a_handoff_detect_their_conflict() {
     assert!(detect_fork(0));
     assert!(detect_fork(1), "the fork is undetected after its own handoff");
+}
+
+#[test]
+fn a_handoff_of_a_retired_key_stops_a_node_only_with_more_than_a_third_of_the_stake() {
+    assert!(!detect_fork_of_servers(2, 1));
+    assert!(detect_fork_of_servers(2, 2));
 }

@@ -1,0 +1,137 @@
+//! Detecting a fork that began before this node's epoch, so that none of its offers verifies.
+//!
+//! A validator whose offer is refused is asked for its earlier handoffs. The first one that differs
+//! from this node's has the signature of a retired key, which may have leaked. So it is a conflict
+//! only if validators with more than 1/3 of the current stake, and thus an honest one, serve one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use handoff_storage::Conflict;
+use handoff_types::{Epoch, EpochKey, Height, PublicKey, SignedHandoff, Threshold, encode};
+
+use crate::requests::{Context, Requests, SentRequest};
+use crate::server::HANDOFF_PAGE_LENGTH;
+use crate::synchronizer::LocalState;
+use crate::{CatchUpRequest, Request, Response};
+
+/// Each validator is checked at most once in this time, and its answer counts until then.
+const CHECK_LIFETIME: Duration = Duration::from_secs(30);
+
+struct PeerCheck {
+    expires_at: Duration,
+    conflicting_handoff: Option<SignedHandoff>,
+}
+
+#[derive(Default)]
+pub struct ForkCheck {
+    /// By the identity key of a validator.
+    checks: BTreeMap<PublicKey, PeerCheck>,
+}
+
+/// Requests the handoffs after `epoch`. No catch-up request is the same, unless it is from genesis.
+fn build_request(epoch: Epoch) -> Request {
+    Request::CatchUp(CatchUpRequest {
+        height: Height(0),
+        log_size: 0,
+        epoch,
+        accepts_blocks: false,
+    })
+}
+
+fn request_page_ending_at(
+    epoch: Epoch,
+    peer: PublicKey,
+    requests: &mut Requests,
+    context: &mut Context,
+) {
+    let previous_epoch = Epoch(epoch.0.saturating_sub(HANDOFF_PAGE_LENGTH as u64));
+    requests.send_request(peer, build_request(previous_epoch), context);
+}
+
+impl ForkCheck {
+    /// Asks `peer` for its handoffs, if it is a validator that was not asked recently.
+    pub fn start_check(
+        &mut self,
+        peer: PublicKey,
+        local: &LocalState,
+        requests: &mut Requests,
+        context: &mut Context,
+    ) {
+        let (now, epoch) = (context.now.monotonic, local.snapshot.get_view().get_epoch());
+        self.checks.retain(|_, check| now < check.expires_at);
+        if epoch > Epoch(0)
+            && !self.checks.contains_key(&peer)
+            && context.validators.find_identity(&peer).is_some()
+            && context.transport.is_connected(&peer)
+        {
+            let check = PeerCheck { expires_at: now + CHECK_LIFETIME, conflicting_handoff: None };
+            self.checks.insert(peer, check);
+            request_page_ending_at(epoch, peer, requests, context);
+        }
+    }
+
+    /// Returns the epoch after which `sent` requests handoffs, if it belongs to a check.
+    pub fn find_requested_epoch(&self, sent: &SentRequest) -> Option<Epoch> {
+        let Request::CatchUp(CatchUpRequest { epoch, .. }) = sent.request else { return None };
+        (self.checks.contains_key(&sent.peer) && sent.request == build_request(epoch))
+            .then_some(epoch)
+    }
+
+    /// Compares the handoffs after `requested_epoch` in the response of `peer` with this node's.
+    pub fn handle_response(
+        &mut self,
+        (peer, requested_epoch): (PublicKey, Epoch),
+        response: Response,
+        local: &LocalState,
+        requests: &mut Requests,
+        context: &mut Context,
+    ) -> Option<Conflict> {
+        let handoffs = match response {
+            Response::Handoffs(handoffs) => handoffs,
+            Response::Offer(offer) => offer.handoffs,
+            _ => return None,
+        };
+        let previous_summaries = local.snapshot.iter_epoch_summaries(requested_epoch);
+        let summaries = local.snapshot.iter_epoch_summaries(requested_epoch.next());
+        let ((previous, own), handoff) =
+            previous_summaries.zip(summaries).zip(handoffs).find(|((_, own), handoff)| {
+                own.handoff.as_ref().is_some_and(|own| own.statement != handoff.statement)
+            })?;
+        let chain_id = local.view.session.chain_id;
+        let key = EpochKey { chain_id, epoch: previous.epoch, group_key: previous.group_key };
+        if handoff.statement.epoch != own.epoch
+            || key.verify(&handoff.statement.encode_message(), &handoff.signature).is_err()
+        {
+            // The histories may have diverged before this page.
+            if previous.epoch == requested_epoch && requested_epoch > Epoch(0) {
+                request_page_ending_at(requested_epoch, peer, requests, context);
+            }
+            return None;
+        }
+        self.checks.get_mut(&peer)?.conflicting_handoff = Some(handoff);
+        // A valid signature is rare enough to justify a request to every validator.
+        let validators = context.validators;
+        for identity in validators.iter_identities() {
+            self.start_check(identity, local, requests, context);
+        }
+        self.find_conflict(own.epoch, context)
+    }
+
+    fn find_conflict(&self, epoch: Epoch, context: &Context) -> Option<Conflict> {
+        let validators = context.validators;
+        let (members, handoffs): (Vec<_>, Vec<_>) = (self.checks.iter())
+            .filter_map(|(identity, check)| {
+                validators.find_identity(identity).zip(check.conflicting_handoff.as_ref())
+            })
+            .unzip();
+        let (stake, total_stake) = (validators.sum_stake(members), validators.get_total_stake());
+        (stake >= validators.get_required_stake(Threshold::OneThird)).then(|| Conflict {
+            description: format!(
+                "validators with {stake} of {total_stake} stake serve signed handoffs that differ \
+                 from this node's, such as the one to epoch {epoch}"
+            ),
+            evidence: encode(&handoffs),
+        })
+    }
+}
