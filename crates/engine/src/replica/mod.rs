@@ -281,7 +281,8 @@ impl Actor for Replica {
     fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
         let now = host.get_time().monotonic;
         if self.next_tick_at.is_none() {
-            self.recovery.started_at = now;
+            let head_height = self.chain.get_head().height;
+            self.recovery.record_start(head_height, self.spec.created_at_ms, host.get_time());
             host.post(KeysInput::EpochState(self.get_state().clone()));
             self.publish_peers(host);
             self.report_progress(host);

@@ -24,8 +24,8 @@ use handoff_consensus::Consensus;
 use handoff_signer::SafetyRules;
 use handoff_storage::Conflict;
 use handoff_types::{
-    Barrier, Block, Height, Peer, PublicKey, Randomness, ResumeFloor, Threshold, ValidatorIndex,
-    encode,
+    Barrier, Block, Height, Peer, PublicKey, Randomness, ResumeFloor, Threshold, Time,
+    ValidatorIndex, encode,
 };
 
 use super::epochs::{LiveEpoch, LiveEpochs};
@@ -59,7 +59,9 @@ enum PeerReport {
 
 pub(super) struct Recovery {
     pub challenge: Barrier,
-    pub started_at: Duration,
+    started_at: Duration,
+    /// Whether this run started too soon after the genesis for an earlier run to have signed.
+    is_launch: bool,
     /// The barrier that ends the recovery. It is younger than every key in the key file.
     pub nonce: Option<Barrier>,
     /// Whether each member that sees no commits has a record.
@@ -127,6 +129,7 @@ impl Recovery {
         Self {
             challenge: Barrier(randomness.sample_bytes()),
             started_at: Duration::ZERO,
+            is_launch: false,
             nonce: None,
             answers: BTreeMap::new(),
             peer_reports: BTreeMap::new(),
@@ -139,6 +142,13 @@ impl Recovery {
             stall_duration: Duration::ZERO,
             next_challenge_at: Duration::ZERO,
         }
+    }
+
+    /// Every run waits for [`STALL_TIMEOUT`] before the chain's first signature.
+    pub fn record_start(&mut self, head_height: Height, created_at_ms: u64, now: Time) {
+        let genesis_age = Duration::from_millis(now.wall_ms.abs_diff(created_at_ms));
+        self.started_at = now.monotonic;
+        self.is_launch = head_height == Height(0) && genesis_age < STALL_TIMEOUT;
     }
 
     /// Returns a new nonce, if a key has not recovered and no nonce is waiting for its commit.
@@ -294,7 +304,6 @@ impl Recovery {
         let has_quorum = stake * 100 >= validators.get_total_stake() * PROMPT_RESUME_PERCENT
             || ((has_waited || have_all_answered)
                 && stake >= validators.get_required_stake(Threshold::TwoThirds));
-        let is_launch = live.consensus.core.get_head().height == Height(0);
         let is_awaited = |peer: &PublicKey| match self.peer_reports.get(peer) {
             Some(PeerReport::Missing { deadline } | PeerReport::Ahead { deadline }) => {
                 now < *deadline
@@ -302,7 +311,7 @@ impl Recovery {
             Some(PeerReport::NotAhead) => false,
             None => true,
         };
-        if !has_quorum || (!is_launch && now < self.started_at + RECONNECT_DELAY) {
+        if !has_quorum || (!self.is_launch && now < self.started_at + RECONNECT_DELAY) {
             return;
         }
         if (self.peer_wait_duration < MAX_PEER_WAIT || !has_answer_time_elapsed)

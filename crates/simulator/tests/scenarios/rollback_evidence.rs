@@ -258,9 +258,7 @@ fn no_validator_resumes_at_a_snapshot_of_an_epoch_boundary() {
     assert_no_validator_resumes(&mut simulation).unwrap();
 }
 
-/// Before the first block, the validators skip the delay for reconnections.
 #[test]
-#[should_panic(expected = "is not the block committed at height")]
 fn validators_from_images_before_the_launch_wait_for_a_running_observer() {
     let mut simulation = start_observed_network().unwrap();
     simulation.run_for(5 * SECOND).unwrap();
