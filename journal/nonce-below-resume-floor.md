@@ -12,8 +12,11 @@ also compares each execution result with the evidence that is still ahead, and s
 sampled the nonce.
 
 The costs are one new peer message, and that a node which verified a history that `handoff recover` later discarded stops with a conflict
-unless it applies the plan. The proof is not journaled, so after a restart without its source a node protects only itself.
+unless it applies the plan.
+
+At first the proof was not journaled, so after a restart without its source a node protected only itself, and the others resumed after 30 s. The floor's
+journal record now holds the proof.
 
 The tests are in the simulator's `rollback_evidence.rs`, and each failed before the fix: `no_validator_resumes_if_the_observer_reaches_only_one`,
 `a_node_stops_at_a_block_that_contradicts_earlier_evidence` and `a_node_stops_if_its_nonce_commits_below_its_journaled_floor`.
-`no_validator_resumes_beside_a_restarted_peer_with_a_higher_floor` shows the remainder and is expected to fail.
+`no_validator_resumes_beside_a_restarted_peer_with_a_higher_floor` forks without the journaled proof.

@@ -101,10 +101,12 @@ impl SafetyRecord {
 
 /// How far threshold signatures show the chain to have advanced. A validator's record may be old,
 /// so it does not resume from it before it has reached this point.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ResumeFloor {
     /// The newest epoch whose key has endorsed a successor.
     pub epoch: Epoch,
     /// The height of the highest signed checkpoint.
     pub height: Height,
+    /// The signed statements that raise the floor of a peer in this node's epoch. It may be empty.
+    pub encoded_proof: Vec<u8>,
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use handoff_chain::Snapshot;
 use handoff_storage::{Conflict, JournalRecord};
 use handoff_sync::ProgressEvidence;
-use handoff_types::{Epoch, ResumeFloor, SignedCheckpoint, encode};
+use handoff_types::{Epoch, ResumeFloor, SignedCheckpoint, decode, encode};
 
 use super::Replica;
 use super::recovery::has_reached_floor;
@@ -43,7 +43,7 @@ impl PendingEvidence {
     }
 
     /// Returns the content of a [`crate::Message::FloorProof`] for a peer in `epoch`.
-    pub fn build_proof(&self, epoch: Epoch) -> Option<Vec<ProgressEvidence>> {
+    fn build_proof(&self, epoch: Epoch) -> Option<Vec<ProgressEvidence>> {
         let find_evidence = |epoch, kind| self.0.get(&(epoch, kind)).cloned();
         let next_evidence = find_evidence(epoch.next(), EvidenceKind::Handoff)
             .or_else(|| find_evidence(epoch.next(), EvidenceKind::Checkpoint));
@@ -68,6 +68,15 @@ impl Replica {
     /// Restores the journal's floor.
     pub fn set_resume_floor(&mut self, floor: ResumeFloor) {
         self.recovery.floor = floor;
+    }
+
+    /// Returns the proof of a later history from this run's evidence, or else from the journal.
+    pub(super) fn find_floor_proof(&self) -> Option<Vec<ProgressEvidence>> {
+        let floor = &self.recovery.floor;
+        match self.pending_evidence.build_proof(self.get_state().get_epoch()) {
+            None if !has_reached_floor(&self.epochs, floor) => decode(&floor.encoded_proof).ok(),
+            proof => proof,
+        }
     }
 
     pub(super) fn receive_checkpoint(
@@ -105,15 +114,16 @@ impl Replica {
         proof: &[ProgressEvidence],
         host: &dyn Host,
     ) {
-        let (key, floor, now) = (self.get_state().get_key(), self.recovery.floor, host.get_time());
-        let claimed_floor = proof.iter().fold(floor, |floor, evidence| evidence.raise_floor(floor));
+        let (key, floor, now) = (self.get_state().get_key(), &self.recovery.floor, host.get_time());
+        let claimed_floor =
+            proof.iter().fold(floor.clone(), |floor, evidence| evidence.raise_floor(floor));
         let is_relevant = !self.safety.has_recovered_all_keys()
             && proof.len() <= MAX_PROOF_LENGTH
             && proof.first().is_some_and(|evidence| evidence.get_signing_epoch() == key.epoch)
             && key.epoch >= self.commands.first_trusted_epoch
             && !self.has_trust_expired(now)
             && has_reached_floor(&self.epochs, floor)
-            && !has_reached_floor(&self.epochs, claimed_floor);
+            && !has_reached_floor(&self.epochs, &claimed_floor);
         if !is_relevant || !(sender.is_validator() || self.limits.take_probe(&sender.peer)) {
             return;
         }
@@ -145,9 +155,15 @@ impl Replica {
         } else if evidence.is_ahead_of(&self.chain) {
             self.pending_evidence.add_evidence(evidence);
         }
-        let floor = evidence.raise_floor(self.recovery.floor);
-        if floor != self.recovery.floor && !self.safety.has_recovered_all_keys() {
-            self.recovery.floor = floor;
+        if self.safety.has_recovered_all_keys() {
+            return;
+        }
+        let mut floor = evidence.raise_floor(self.recovery.floor.clone());
+        if let Some(proof) = self.pending_evidence.build_proof(self.get_state().get_epoch()) {
+            floor.encoded_proof = encode(&proof);
+        }
+        if floor != self.recovery.floor {
+            self.recovery.floor = floor.clone();
             self.unposted_records.push(JournalRecord::ResumeFloor(floor));
         }
     }

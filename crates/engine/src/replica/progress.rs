@@ -147,13 +147,11 @@ impl Replica {
     ) {
         let (current, now) = (&self.epochs.current, host.get_time().monotonic);
         let is_stalled = self.recovery.measure_stall(current, &self.progress, now).is_some();
-        if is_stalled
-            && let Some(proof) = self.pending_evidence.build_proof(current.state.get_epoch())
-        {
+        if is_stalled && let Some(proof) = self.find_floor_proof() {
             Message::FloorProof(proof).send(&[sender.identity], host);
         }
         let can_resume =
-            is_stalled && super::recovery::has_reached_floor(&self.epochs, self.recovery.floor);
+            is_stalled && super::recovery::has_reached_floor(&self.epochs, &self.recovery.floor);
         let mut certificates = Box::new(current.consensus.core.get_certificates().clone());
         let journaled_commit = self.journaled_commit.clone().filter(|commit| {
             commit.kind == VoteKind::Commit && commit.get_target().epoch == certificates.get_epoch()

@@ -109,7 +109,7 @@ fn get_stall_timeout(live: &LiveEpoch) -> Duration {
 
 /// A certified block suffices, since a power loss can erase every node's record of its commit.
 /// A head above every certificate, as after a snapshot, does not: an intact quorum has a lock there.
-pub(super) fn has_reached_floor(epochs: &LiveEpochs, floor: ResumeFloor) -> bool {
+pub(super) fn has_reached_floor(epochs: &LiveEpochs, floor: &ResumeFloor) -> bool {
     epochs.current.state.get_epoch() >= floor.epoch
         && epochs.iter().all(|live| {
             let core = &live.consensus.core;
@@ -162,14 +162,14 @@ impl Recovery {
             return None;
         }
         self.nonce.is_none().then(|| {
-            self.nonce_floor = self.floor;
+            self.nonce_floor = self.floor.clone();
             *self.nonce.insert(Barrier(randomness.sample_bytes()))
         })
     }
 
     /// A committed `block` that has the nonce below `nonce_floor` is on a fork.
     pub fn find_nonce_conflict(&self, block: &Block) -> Option<Conflict> {
-        let (header, floor) = (&block.header, self.nonce_floor);
+        let (header, floor) = (&block.header, &self.nonce_floor);
         let is_below_floor = header.epoch < floor.epoch || header.height <= floor.height;
         (is_below_floor && block.payload.barriers.contains(&self.nonce?)).then(|| Conflict {
             description: format!(
@@ -286,7 +286,7 @@ impl Recovery {
         // A joiner cannot resume before its epoch, but its wait counts.
         self.stall_duration = stall;
         // Only a nonce that is younger than the floor can reveal a fork below it.
-        if self.nonce_floor != self.floor && !has_reached_floor(epochs, self.floor) {
+        if self.nonce_floor != self.floor && !has_reached_floor(epochs, &self.floor) {
             self.nonce = None;
         }
         if get_recovery_state(live, safety) != RecoveryState::AwaitingNonceOrQuorum {
@@ -320,14 +320,14 @@ impl Recovery {
             self.last_peer_wait_at = Some(now);
             return;
         }
-        if has_reached_floor(epochs, self.floor) {
+        if has_reached_floor(epochs, &self.floor) {
             tracing::info!(
                 "recovered: the other validators are stalled too, so resuming from the safety record"
             );
             epochs.iter_mut().for_each(|live| live.consensus.abandon_for_recovery(safety, false));
             safety.resume_from_record();
         } else if !std::mem::replace(&mut self.has_reported_floor, true) {
-            let ResumeFloor { epoch, height } = self.floor;
+            let ResumeFloor { epoch, height, .. } = self.floor;
             tracing::warn!(
                 %epoch, %height,
                 "a quorum is stalled below a signed checkpoint or handoff, so its data directories \

@@ -104,9 +104,8 @@ fn no_validator_resumes_if_the_observer_reaches_only_one() -> Outcome {
     assert_no_validator_resumes(&mut simulation)
 }
 
-/// The journal has the floor without its proof, and an unproven floor must not stop the others.
+/// An unproven floor must not stop the others, so the journal has the floor with its proof.
 #[test]
-#[should_panic(expected = "is not the block committed at height")]
 fn no_validator_resumes_beside_a_restarted_peer_with_a_higher_floor() {
     let mut simulation = roll_back_validators().unwrap();
     for node in &VALIDATORS[1..] {

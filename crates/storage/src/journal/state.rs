@@ -107,7 +107,7 @@ impl State {
         let blocks = self.list_blocks().into_iter().map(JournalRecord::Block);
         let checkpoint =
             self.checkpoint.clone().map(|(signed, hash)| JournalRecord::Checkpoint(signed, hash));
-        let floor = self.resume_floor.map(JournalRecord::ResumeFloor);
+        let floor = self.resume_floor.clone().map(JournalRecord::ResumeFloor);
         safety.into_iter().chain(commit).chain(checkpoint).chain(floor).chain(blocks).collect()
     }
 
@@ -117,7 +117,7 @@ impl State {
             blocks: self.list_blocks(),
             last_commit: self.highest_commit.clone().map(|(height, _, proof)| (height, proof)),
             checkpoint: self.checkpoint.clone(),
-            resume_floor: self.resume_floor.unwrap_or_default(),
+            resume_floor: self.resume_floor.clone().unwrap_or_default(),
         }
     }
 }
