@@ -30,7 +30,7 @@ pub use interface::{
     Actor, Actors, BoxedActor, Engine, EngineError, Host, MIN_CPU_BOUND_VALIDATOR_COUNT,
     MemberIdentity, Notification, Options, RecoveryState, ReplicaStatus, Setup,
 };
-pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, hash_proposal};
+pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, RecordState, hash_proposal};
 pub use open::{open_engine, read_chain, suspend_voting};
 pub use overflow::{MAX_BACKLOG_BYTES, OverflowPolicy, QueuedInput};
 pub use relay_plan::RelayPlan;

@@ -26,6 +26,17 @@ pub enum Delivery {
     Shards { manifest: Manifest, plan: RelayPlan },
 }
 
+/// What a node reports about its safety record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RecordState {
+    /// The node cannot vote without a committed nonce.
+    Missing,
+    Present,
+    /// The node has a record, but has entered its epoch by a snapshot: the record has no entry for
+    /// the epoch, and the journal ends below the previous epoch's last block.
+    BeforeBoundary,
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// A part of the sender's stream, for a proposer.
@@ -60,8 +71,7 @@ pub enum Message {
         next_certificates: Option<Box<Certificates>>,
         /// The probe's challenge, if the sender sees no commits either and has reached its resume floor.
         stalled_challenge: Option<Barrier>,
-        /// Whether the sender can vote without a committed nonce.
-        has_record: bool,
+        record_state: RecordState,
     },
     /// An observer asks for [`Message::Committed`] for the next few seconds.
     Subscribe,

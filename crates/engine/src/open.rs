@@ -93,10 +93,14 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     );
     let payload = PayloadActor::new(ledger.clone(), &options, randomness.fork());
     let spec = Arc::new(genesis.spec.clone());
+    let block_heights = recovered.blocks.iter().map(|block| block.header.height);
+    let committed_height = recovered.last_commit.as_ref().map(|(height, _)| *height);
+    let journaled_height = block_heights.chain(committed_height).max().unwrap_or_default();
     let mut replica =
         Replica::new(spec, ledger.clone(), record, recovered.blocks, keyring, options, randomness);
     replica.set_first_trusted_epoch(metadata.first_trusted_epoch);
     replica.set_resume_floor(recovered.resume_floor);
+    replica.set_journaled_height(journaled_height);
     let head_commit =
         recovered.last_commit.filter(|(height, _)| *height == ledger.get_head().height);
     replica.journaled_commit = head_commit.map(|(_, proof)| proof.get_commit().0);

@@ -200,13 +200,13 @@ impl Rewriter<'_> {
                     certificates,
                     next_certificates,
                     stalled_challenge,
-                    has_record,
+                    record_state,
                 },
             ) => {
                 let excess = self.randomness.sample_choice([0, 1, 1000, u64::MAX]);
                 height.0 = height.0.saturating_add(excess);
                 (*stalled_challenge, *next_certificates) = (self.adversary.last_challenge, None);
-                *has_record = true;
+                *record_state = handoff_engine::RecordState::Present;
                 **certificates = self.create_start_certificates(certificates.get_epoch())?;
             }
             (Misbehavior::InvalidResponder, Message::Blocks(blocks)) => {

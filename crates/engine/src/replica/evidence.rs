@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use handoff_chain::Snapshot;
 use handoff_storage::{Conflict, JournalRecord};
 use handoff_sync::ProgressEvidence;
-use handoff_types::{Epoch, ResumeFloor, SignedCheckpoint, decode, encode};
+use handoff_types::{Epoch, Height, ResumeFloor, SignedCheckpoint, decode, encode};
 
 use super::Replica;
 use super::recovery::has_reached_floor;
@@ -68,6 +68,11 @@ impl Replica {
     /// Restores the journal's floor.
     pub fn set_resume_floor(&mut self, floor: ResumeFloor) {
         self.recovery.floor = floor;
+    }
+
+    /// Restores the height of the journal's highest block.
+    pub fn set_journaled_height(&mut self, height: Height) {
+        self.recovery.record_journaled_height(height);
     }
 
     /// Returns the proof of a later history from this run's evidence, or else from the journal.

@@ -5,6 +5,7 @@ use handoff_types::{Epoch, Peer, Term, ValidatorIndex, decode};
 
 use super::Replica;
 use super::execution::Origin;
+use super::recovery::Answer;
 use crate::penalties::Sender;
 use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message};
 
@@ -117,7 +118,7 @@ impl Replica {
                 certificates,
                 next_certificates,
                 stalled_challenge,
-                has_record,
+                record_state,
             } => {
                 for certificates in std::iter::once(&certificates).chain(&next_certificates) {
                     if let Some(live) = self.epochs.find_epoch(certificates.get_epoch()) {
@@ -126,13 +127,14 @@ impl Replica {
                 }
                 let state = &self.epochs.current.state;
                 let index = state.get_validators().find_peer(&sender.peer);
+                let previous_index = state.session.dealers.find_peer(&sender.peer);
                 let is_ahead = certificates.get_epoch() > state.get_epoch()
                     || height > self.chain.get_head().height;
                 self.recovery.record_peer_report(&sender.peer, is_ahead, now);
                 self.recovery.record_answer(
                     index.filter(|_| certificates.get_epoch() == state.get_epoch()),
                     stalled_challenge,
-                    has_record,
+                    Answer { record_state, previous_index },
                 );
             }
             Message::Proposers(proposers) if self.observers.is_upstream(&sender.peer) => {

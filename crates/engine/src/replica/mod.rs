@@ -183,6 +183,7 @@ impl Replica {
             while let Some(effect) = live.consensus.pop_effect() {
                 match effect {
                     Effect::Append(block) => {
+                        self.recovery.record_journaled_height(block.header.height);
                         self.unposted_records.push(JournalRecord::Block(block))
                     }
                     Effect::VerifyPayload(block) => self.verification.add_block(block),
@@ -292,7 +293,13 @@ impl Actor for Replica {
             self.run_tick(now, host);
         }
         self.start_execution(host);
-        self.recovery.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.progress, host);
+        self.recovery.resume_if_stalled(
+            &mut self.epochs,
+            &mut self.safety,
+            &self.keyring,
+            &self.progress,
+            host,
+        );
         let proposal_deadline = self.drive_consensus(host);
         self.update_payload_actor(host);
         let deadlines = [self.next_tick_at, proposal_deadline, self.fetch_missing_blocks(host)];

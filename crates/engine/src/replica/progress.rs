@@ -169,8 +169,7 @@ impl Replica {
                 .as_ref()
                 .map(|it| Box::new(it.consensus.core.get_certificates().clone())),
             stalled_challenge: can_resume.then_some(challenge),
-            has_record: super::recovery::get_recovery_state(current, &self.safety)
-                != crate::RecoveryState::AwaitingNonce,
+            record_state: self.recovery.get_record_state(current, &self.safety),
         };
         self.limits.record_answer(sender.source, 0);
         progress.send(&[sender.identity], host);

@@ -16,21 +16,22 @@
 //!   reports a later epoch or height has had [`QUORUM_RESUME_DELAY`] to prove it. All peers together
 //!   get at most [`MAX_PEER_WAIT`].
 //! - It has reached its [`ResumeFloor`], however long that takes.
+//! - The answers do not show that the votes for the previous epoch's last block were lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use handoff_consensus::Consensus;
-use handoff_signer::SafetyRules;
+use handoff_signer::{Keyring, SafetyRules};
 use handoff_storage::Conflict;
 use handoff_types::{
-    Barrier, Block, Height, Peer, PublicKey, Randomness, ResumeFloor, Threshold, Time,
-    ValidatorIndex, encode,
+    Barrier, Block, EpochState, Height, Peer, PublicKey, Randomness, ResumeFloor, Round, Threshold,
+    Time, ValidatorIndex, encode,
 };
 
 use super::epochs::{LiveEpoch, LiveEpochs};
 use super::progress::Progress;
-use crate::{Host, RecoveryState};
+use crate::{Host, RecordState, RecoveryState};
 
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// An absent validator gets this long to deliver a certificate that shows this node's record to be old.
@@ -57,6 +58,14 @@ enum PeerReport {
     NotAhead,
 }
 
+/// The answer of a member that sees no commits.
+#[derive(Clone, Copy)]
+pub(super) struct Answer {
+    pub record_state: RecordState,
+    /// The member's index in the previous epoch's set.
+    pub previous_index: Option<ValidatorIndex>,
+}
+
 pub(super) struct Recovery {
     pub challenge: Barrier,
     started_at: Duration,
@@ -64,8 +73,9 @@ pub(super) struct Recovery {
     is_launch: bool,
     /// The barrier that ends the recovery. It is younger than every key in the key file.
     pub nonce: Option<Barrier>,
-    /// Whether each member that sees no commits has a record.
-    answers: BTreeMap<ValidatorIndex, bool>,
+    answers: BTreeMap<ValidatorIndex, Answer>,
+    /// The height of the highest block in the journal. A snapshot does not raise it.
+    journaled_height: Height,
     /// The peers that were connected at the last challenge, each with its report.
     peer_reports: BTreeMap<PublicKey, PeerReport>,
     /// The time that counts toward [`MAX_PEER_WAIT`], and the last poll if it ended in such a wait.
@@ -132,6 +142,7 @@ impl Recovery {
             is_launch: false,
             nonce: None,
             answers: BTreeMap::new(),
+            journaled_height: Height(0),
             peer_reports: BTreeMap::new(),
             peer_wait_duration: Duration::ZERO,
             last_peer_wait_at: None,
@@ -198,15 +209,49 @@ impl Recovery {
         }
     }
 
+    pub fn record_journaled_height(&mut self, height: Height) {
+        self.journaled_height = self.journaled_height.max(height);
+    }
+
+    pub fn get_record_state(&self, live: &LiveEpoch, safety: &SafetyRules) -> RecordState {
+        let head = live.consensus.core.get_head();
+        if get_recovery_state(live, safety) == RecoveryState::AwaitingNonce {
+            RecordState::Missing
+        } else if head.round == Round(0)
+            && self.journaled_height < head.height
+            && safety.get_record().get_progress() <= (live.state.get_epoch(), Round(0))
+        {
+            RecordState::BeforeBoundary
+        } else {
+            RecordState::Present
+        }
+    }
+
+    /// A quorum of the previous set journaled its epoch's last block, so less than 1/3 of it can lack
+    /// that block with intact disks. Byzantine members can add less than another 1/3, which must not
+    /// stop a quorum in which a member has the block.
+    fn has_lost_boundary_votes(&self, state: &EpochState) -> bool {
+        let iter_answers =
+            |expected| self.answers.values().filter(move |it| it.record_state == expected);
+        let indices: BTreeSet<_> =
+            iter_answers(RecordState::BeforeBoundary).filter_map(|it| it.previous_index).collect();
+        let previous_set = &state.session.dealers;
+        let stake = previous_set.sum_stake(indices);
+        let quorum_stake = previous_set.get_required_stake(Threshold::TwoThirds);
+        stake >= quorum_stake
+            || (previous_set.get_total_stake() - stake < quorum_stake
+                && iter_answers(RecordState::Present).next().is_none())
+    }
+
     /// The answer is from the current epoch, and its certificates have been adopted.
     pub fn record_answer(
         &mut self,
         sender: Option<ValidatorIndex>,
         challenge: Option<Barrier>,
-        has_record: bool,
+        answer: Answer,
     ) {
         let sender = sender.filter(|_| challenge == Some(self.challenge));
-        self.answers.extend(sender.map(|index| (index, has_record)));
+        self.answers.extend(sender.map(|index| (index, answer)));
     }
 
     /// The certificates in the answer of `peer` have been adopted, if their epoch is live.
@@ -272,6 +317,7 @@ impl Recovery {
         &mut self,
         epochs: &mut LiveEpochs,
         safety: &mut SafetyRules,
+        keyring: &Keyring,
         progress: &Progress,
         host: &dyn Host,
     ) {
@@ -292,9 +338,13 @@ impl Recovery {
         if get_recovery_state(live, safety) != RecoveryState::AwaitingNonceOrQuorum {
             return;
         }
-        self.answers.extend(live.consensus.get_own_index().map(|index| (index, true)));
+        let own_answer = Answer {
+            record_state: self.get_record_state(live, safety),
+            previous_index: keyring.find_membership(&live.state.session.dealers).map(|it| it.index),
+        };
+        self.answers.extend(live.consensus.get_own_index().map(|index| (index, own_answer)));
         let validators = live.state.get_validators();
-        let members = self.answers.iter().filter(|(_, has_record)| **has_record);
+        let members = self.answers.iter().filter(|(_, it)| it.record_state != RecordState::Missing);
         let stake = validators.sum_stake(members.map(|(index, _)| *index));
         // Even in a later stall, the running validators get one stall timeout to answer.
         let has_answer_time_elapsed = stall >= QUORUM_RESUME_DELAY.min(2 * get_stall_timeout(live));
@@ -320,7 +370,7 @@ impl Recovery {
             self.last_peer_wait_at = Some(now);
             return;
         }
-        if has_reached_floor(epochs, &self.floor) {
+        if has_reached_floor(epochs, &self.floor) && !self.has_lost_boundary_votes(&live.state) {
             tracing::info!(
                 "recovered: the other validators are stalled too, so resuming from the safety record"
             );

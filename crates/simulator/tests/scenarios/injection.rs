@@ -56,7 +56,7 @@ fn a_false_height_does_not_prevent_the_fetch_of_a_certified_block() -> Outcome {
         certificates,
         next_certificates: None,
         stalled_challenge: None,
-        has_record: true,
+        record_state: handoff_engine::RecordState::Present,
     }];
     simulation.set_filter(move |packet| match packet.content {
         Content::Consensus(Message::Proposal { .. }) => drop_if(packet.recipient == victim),

@@ -249,12 +249,36 @@ fn no_validator_resumes_at_a_snapshot_above_every_lock() -> Outcome {
     assert_no_validator_resumes(&mut install_snapshot_after_rollback(2 * SECOND)?)
 }
 
-/// An epoch's first block needs no certificate, so intact validators may have no lock there either.
+/// An epoch's first block needs no certificate, but intact validators have journaled its predecessor.
 #[test]
-#[should_panic(expected = "is not the block committed at height")]
 fn no_validator_resumes_at_a_snapshot_of_an_epoch_boundary() {
     let mut simulation = install_snapshot_after_rollback(Duration::from_millis(100)).unwrap();
     assert_no_validator_resumes(&mut simulation).unwrap();
+    simulation.inject_fault(&[3, OBSERVER], DISCONNECT, INDEFINITELY).unwrap();
+    simulation.inject_fault(&VALIDATORS[..3], Fault::Kill, DOWNTIME).unwrap();
+    assert_no_validator_resumes(&mut simulation).unwrap();
+}
+
+#[test]
+fn an_intact_validator_that_the_quorum_needs_resumes_at_a_snapshot_of_an_epoch_boundary() -> Outcome
+{
+    let mut simulation = start_observed_network()?;
+    simulation.inject_fault(&[3, OBSERVER], Fault::Kill, INDEFINITELY)?;
+    simulation.set_filter(|packet| {
+        drop_if(
+            matches!(&packet.content, Content::Consensus(it) if it.get_epoch() == Some(Epoch(3))),
+        )
+    });
+    simulation.run_until(TIMEOUT, |simulation| {
+        simulation.get_checkpoint(0).is_some_and(|checkpoint| checkpoint.epoch == Epoch(3))
+    })?;
+    simulation.run_for(SECOND)?;
+    simulation.inject_fault(&[2], Fault::Kill, INDEFINITELY)?;
+    simulation.inject_fault(&[0, 1], Fault::PowerLoss, DOWNTIME)?;
+    simulation.set_filter(|_| drop_if(false));
+    simulation.start_node(3)?;
+    simulation.run_for(QUORUM_RESUME_DELAY)?;
+    wait_for_blocks(&mut simulation, 10)
 }
 
 #[test]
