@@ -42,6 +42,13 @@ impl PendingEvidence {
         self.0.retain(|_, evidence| evidence.is_ahead_of(state));
     }
 
+    pub fn find_checkpoint_height(&self) -> Option<Height> {
+        self.0.values().rev().find_map(|evidence| match evidence {
+            ProgressEvidence::Checkpoint(signed) => Some(signed.checkpoint.height),
+            ProgressEvidence::Handoff(_) => None,
+        })
+    }
+
     /// Returns the content of a [`crate::Message::FloorProof`] for a peer in `epoch`.
     fn build_proof(&self, epoch: Epoch) -> Option<Vec<ProgressEvidence>> {
         let find_evidence = |epoch, kind| self.0.get(&(epoch, kind)).cloned();

@@ -3,11 +3,13 @@
 //! A few missing blocks are fetched by hash. Anything more goes to the synchronizer. What peers
 //! advertise decides whom the synchronizer asks, but never prevents a request.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use handoff_types::{
-    Barrier, Certificate, Epoch, Hash, Height, PublicKey, Randomness, ValidatorSet, VoteKind,
+    Barrier, Certificate, Epoch, Hash, Height, PublicKey, Randomness, Threshold, ValidatorSet,
+    VoteKind,
 };
 
 use super::Replica;
@@ -17,6 +19,8 @@ use crate::{Host, KeysInput, Message, Notification, ReplicaStatus, SyncInput};
 /// A proposal that is this many blocks ahead is beyond the blocks that peers keep in memory.
 const FAR_AHEAD_BLOCKS: u64 = 64;
 const ADVERTISEMENT_LIFETIME: Duration = Duration::from_secs(1);
+/// A claim of a greater height leaves the status if no commit has followed it in this time.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBED_PEER_COUNT: usize = 2;
 /// A node is stale after this long, plus two commit timeouts, without a commit.
 const STALE_AFTER: Duration = Duration::from_secs(2);
@@ -39,11 +43,16 @@ pub(super) struct Progress {
     pub last_commit_at: Option<Duration>,
     pub last_live_commit_at: Option<Duration>,
     advertised: Option<AdvertisedHeight>,
+    /// When the first advertisement since the last commit arrived.
+    first_claim_at: Option<Duration>,
+    /// The height that each validator has advertised since the last commit.
+    claimed_heights: BTreeMap<PublicKey, Height>,
 }
 
 impl Progress {
     pub fn record_commit(&mut self, is_live: bool, now: Duration) {
-        self.last_commit_at = Some(now);
+        (self.last_commit_at, self.first_claim_at) = (Some(now), None);
+        self.claimed_heights.clear();
         if is_live {
             self.last_live_commit_at = Some(now);
         }
@@ -54,6 +63,24 @@ impl Progress {
     fn get_credible_height(&self, has_validator_peer: impl FnOnce() -> bool) -> Option<Height> {
         let advertised = self.advertised.as_ref()?;
         (advertised.is_validator || !has_validator_peer()).then_some(advertised.height)
+    }
+
+    fn has_claim_timed_out(&self, now: Duration) -> bool {
+        self.first_claim_at.is_some_and(|at| now >= at + CLAIM_TIMEOUT)
+    }
+
+    /// Returns the greatest height that more than 1/3 of the stake, and so an honest validator, claims.
+    fn find_confirmed_height(&self, validators: &ValidatorSet) -> Option<Height> {
+        let claims = self.claimed_heights.iter();
+        let mut claims: Vec<_> = claims
+            .filter_map(|(peer, height)| Some((*height, validators.find_identity(peer)?)))
+            .collect();
+        claims.sort_unstable();
+        let mut stake = 0;
+        claims.into_iter().rev().find_map(|(height, index)| {
+            stake += validators.sum_stake([index]);
+            (stake >= validators.get_required_stake(Threshold::OneThird)).then_some(height)
+        })
     }
 
     /// `epoch` and `head` are this node's.
@@ -85,6 +112,8 @@ impl Progress {
         let is_outranked =
             self.advertised.as_ref().is_some_and(|it| it.is_validator && !is_validator);
         if height > head && !is_outranked {
+            self.first_claim_at.get_or_insert(now);
+            self.claimed_heights.extend(is_validator.then_some((sender.identity, height)));
             let (peer, expires_at) = (sender.identity, now + ADVERTISEMENT_LIFETIME);
             self.advertised = Some(AdvertisedHeight { peer, is_validator, height, expires_at });
         }
@@ -203,6 +232,17 @@ impl Replica {
                 .iter_identities()
                 .any(|identity| host.is_connected(&identity))
         });
+        // A node with expired trust can verify no claim.
+        let now = host.get_time();
+        let is_refuted =
+            self.progress.has_claim_timed_out(now.monotonic) && !self.has_trust_expired(now);
+        let peer_height = match advertised_height {
+            Some(_) if is_refuted => self
+                .progress
+                .find_confirmed_height(live.state.get_validators())
+                .max(self.pending_evidence.find_checkpoint_height()),
+            height => height,
+        };
         host.notify(Notification::ReplicaStatus(ReplicaStatus {
             parameters: self.chain.get_parameters().clone(),
             view: live.state.clone(),
@@ -221,7 +261,7 @@ impl Replica {
             recovery: super::recovery::get_recovery_state(live, &self.safety),
             is_current: self.progress.is_current,
             last_commit_at: self.progress.last_commit_at,
-            peer_height: advertised_height.unwrap_or_default().max(head.height),
+            peer_height: peer_height.unwrap_or_default().max(head.height),
             pending_transaction_count: self.pending_count.load(Ordering::Relaxed),
             timeout_count: self.timeout_count,
             takeover_count: self.takeover_count,

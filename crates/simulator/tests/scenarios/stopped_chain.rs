@@ -132,7 +132,6 @@ fn a_node_with_expired_trust_accepts_no_checkpoint() -> Outcome {
 
 /// A node whose `peer_height` is far ahead reports that it is catching up, and no stop.
 #[test]
-#[should_panic(expected = "peer_height is one validator's false height")]
 fn the_false_height_of_one_validator_does_not_hide_a_stop() {
     const FALSE_HEIGHT: Height = Height(1 << 40);
     let mut simulation = start_chain().unwrap();
