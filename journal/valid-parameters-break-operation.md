@@ -6,9 +6,11 @@ full restart and the report of a stop, and a tiny `leader_term_rounds` can make 
 **Cause.** The read barrier's timeout and the plan's limit of 100,000 terms ignore the parameters. The stall timeout and the time for which
 a node stays current grow with the round timeout.
 
-**State.** The bug is open.
+**Fix.** A leader now proposes at least once a second, whatever the parameters are. Only 2 s of `min_round_timeout_ms` count toward the detection of a stall,
+and all of it still counts toward replacing a leader. The cost is that a `block_interval_ms` above 1,000 acts as 1,000. Refusing such values was rejected,
+because existing chains may have them.
 
-**Test.** `reads_are_answered_with_any_valid_block_interval`, `a_full_restart_takes_seconds_with_any_valid_round_timeout` and
-`a_stop_is_noticed_with_any_valid_round_timeout` in `crates/simulator/tests/scenarios/long_timeouts.rs`, and
-`a_plan_accepts_a_vote_counter_that_short_terms_have_advanced` in `crates/recovery/src/tests.rs` assert the right behavior, and are marked
-`should_panic`. Refusing the values would also satisfy them.
+**Tests.** `reads_are_answered_with_any_valid_block_interval`, `a_full_restart_takes_seconds_with_any_valid_round_timeout` and
+`a_stop_is_noticed_with_any_valid_round_timeout` in `crates/simulator/tests/scenarios/long_timeouts.rs` fail without the fix.
+
+**What remains.** The plan's limit is open. `a_plan_accepts_a_vote_counter_that_short_terms_have_advanced` in `crates/recovery/src/tests.rs` is marked `should_panic`.

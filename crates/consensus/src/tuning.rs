@@ -4,6 +4,11 @@ use std::time::Duration;
 
 use handoff_types::Parameters;
 
+/// Reads wait 3 s for a commit, and nodes take a few seconds without one for a stop.
+const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// The part of `min_round_timeout_ms` that counts toward `stall_margin`.
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// A number of uncommitted blocks, and the sum of their payloads.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Window {
@@ -39,6 +44,8 @@ pub struct TuningProfile {
     pub stage_margin: Duration,
     /// A commit, or the inclusion of a transaction, may take this much longer than its message delays.
     pub processing_margin: Duration,
+    /// Replaces `processing_margin` where a timeout only detects a stall, and deposes no leader.
+    pub stall_margin: Duration,
     /// A late proposal counts against its leader with at most this, so one stall deposes nobody. A
     /// quarter of it is free for each proposal, and a total of four times it causes a complaint.
     pub pace_margin: Duration,
@@ -91,22 +98,25 @@ impl TuningProfile {
     /// With `has_shared_cores`, all validators pay for each block on the same cores and may wait
     /// long for one. So blocks are further apart, and margins are wider.
     pub fn new(parameters: &Parameters, validator_count: usize, has_shared_cores: bool) -> Self {
-        let (min_interval_ms, margin_factor) = if has_shared_cores { (50, 3) } else { (0, 1) };
+        let (min_interval_ms, margin_factor) = if has_shared_cores { (50, 3_u32) } else { (0, 1) };
         let min_timeout = Duration::from_millis(parameters.min_round_timeout_ms);
         // A leader's longest steps, such as the start of a term, grow with the validator set.
         let size_factor = (validator_count as f64 / 200.0).max(1.0);
-        let processing_margin = (min_timeout * margin_factor).mul_f64(size_factor);
+        let scale_margin = |timeout: Duration| (timeout * margin_factor).mul_f64(size_factor);
+        let processing_margin = scale_margin(min_timeout);
         let interval_ms = parameters.block_interval_ms.max(validator_count as u64 / 10);
-        let block_interval = Duration::from_millis(interval_ms.max(min_interval_ms));
+        let block_interval =
+            Duration::from_millis(interval_ms.max(min_interval_ms)).min(MAX_BLOCK_INTERVAL);
         let stage_margin = processing_margin * 2 / 5;
         let mut profile = Self {
             block_interval,
-            idle_interval: block_interval.max(min_timeout * 2 / 5),
+            idle_interval: block_interval.max(min_timeout * 2 / 5).min(MAX_BLOCK_INTERVAL),
             max_slowdown: 4,
             slowdown_margin: stage_margin.max(4 * block_interval),
             takeover_margin: processing_margin * 6 / 25,
             stage_margin,
             processing_margin,
+            stall_margin: scale_margin(min_timeout.min(MAX_STALL_TIMEOUT)),
             pace_margin: stage_margin.max(4 * block_interval),
             vote_linger: Duration::from_millis(5),
             ping_interval: Duration::from_millis(100),

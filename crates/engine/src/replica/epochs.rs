@@ -30,6 +30,12 @@ impl LiveEpoch {
         self.state.get_validators()[index].keys.identity_key
     }
 
+    /// Returns the base timeout with the stall margin in place of the processing margin.
+    pub fn get_progress_timeout(&self) -> Duration {
+        let tuning = self.consensus.get_tuning();
+        self.consensus.get_base_timeout() - tuning.processing_margin + tuning.stall_margin
+    }
+
     /// Lists the members of the frozen next set that follow this epoch without voting in it.
     pub fn list_non_voters(&self) -> Vec<PublicKey> {
         let identities =

@@ -148,7 +148,8 @@ impl Replica {
 
     /// While commits do not arrive by themselves, asks a few peers for their progress.
     pub(super) fn probe_peers(&mut self, host: &mut dyn Host) {
-        let (timeout, now) = (self.get_base_timeout(), host.get_time().monotonic);
+        let (timeout, now) =
+            (self.epochs.current.get_progress_timeout(), host.get_time().monotonic);
         let is_stalled = self.progress.last_live_commit_at.is_none_or(|at| now >= at + timeout);
         // The synchronizer may have the next blocks in this node's own journal.
         if is_stalled || self.progress.advertised.is_some() {
@@ -205,7 +206,8 @@ impl Replica {
     }
 
     pub(super) fn update_sync_status(&mut self, host: &mut dyn Host) {
-        let timeout = self.get_base_timeout() + 2 * self.epochs.current.consensus.get_sync_delay();
+        let timeout = self.epochs.current.get_progress_timeout()
+            + 2 * self.epochs.current.consensus.get_sync_delay();
         let (max_age, now) = (STALE_AFTER + 2 * timeout, host.get_time().monotonic);
         // A nonce in the tail recovers only the epoch that is ending, which makes no node current.
         let is_current = super::recovery::has_recovered(&self.epochs.current, &self.safety)

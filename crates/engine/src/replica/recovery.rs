@@ -114,7 +114,7 @@ pub(super) fn get_recovery_state(live: &LiveEpoch, safety: &SafetyRules) -> Reco
 }
 
 fn get_stall_timeout(live: &LiveEpoch) -> Duration {
-    STALL_TIMEOUT.max(2 * live.consensus.get_base_timeout())
+    STALL_TIMEOUT.max(2 * live.get_progress_timeout())
 }
 
 /// A certified block suffices, since a power loss can erase every node's record of its commit.

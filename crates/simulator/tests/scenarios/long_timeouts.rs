@@ -31,7 +31,6 @@ fn start_chain(min_round_timeout_ms: u64, block_interval_ms: u64) -> Option<Simu
 }
 
 #[test]
-#[should_panic(expected = "a read exceeds the API's barrier timeout of 3 s")]
 fn reads_are_answered_with_any_valid_block_interval() {
     let Some(mut simulation) = start_chain(20_000, 10_000) else { return };
     for _ in 0..5 {
@@ -45,7 +44,6 @@ fn reads_are_answered_with_any_valid_block_interval() {
 }
 
 #[test]
-#[should_panic(expected = "a full restart takes more than 15 s")]
 fn a_full_restart_takes_seconds_with_any_valid_round_timeout() {
     let Some(mut simulation) = start_chain(30_000, 25) else { return };
     simulation.inject_fault(&[0, 1, 2, 3], Fault::Kill, SECOND).unwrap();
@@ -56,7 +54,6 @@ fn a_full_restart_takes_seconds_with_any_valid_round_timeout() {
 
 /// A current node is ready, and reports no stop.
 #[test]
-#[should_panic(expected = "the node is current 20 s after the chain has stopped")]
 fn a_stop_is_noticed_with_any_valid_round_timeout() {
     let Some(mut simulation) = start_chain(20_000, 25) else { return };
     simulation.inject_fault(&[2, 3], Fault::Kill, INDEFINITELY).unwrap();
