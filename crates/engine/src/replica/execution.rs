@@ -141,7 +141,7 @@ impl Replica {
 
     fn begin_job(&mut self, origin: Origin, blocks: Vec<Block>, host: &dyn Host) {
         self.progress.record_commit(false, host.get_time().monotonic);
-        self.recovery.clear_answers();
+        self.recovery.record_commit(&blocks, host.get_time().monotonic);
         self.execution.running = Some((origin, blocks));
     }
 
@@ -184,11 +184,11 @@ impl Replica {
         ExecutionResult { outcomes, chain }: ExecutionResult,
         host: &mut dyn Host,
     ) {
-        let (origin, _) = self.execution.running.take().expect("each result answers a job");
+        let (origin, blocks) = self.execution.running.take().expect("each result answers a job");
         self.unposted_records.extend(self.execution.commit_record.take());
         self.chain = chain;
         self.progress.record_commit(origin != Origin::Synchronizer, host.get_time().monotonic);
-        self.recovery.clear_answers();
+        self.recovery.record_commit(&blocks, host.get_time().monotonic);
         if outcomes.is_empty() {
             self.adopt_snapshot(host);
         } else {
@@ -249,6 +249,12 @@ impl Replica {
         let (head, now) = (self.chain.get_head(), host.get_time().monotonic);
         let environment = Environment { keyring: &self.keyring, safety: &self.safety, now };
         self.epochs.follow_state(&self.chain, environment);
+        // The answers cover only the members and certificates of the epochs that were live.
+        if previous.get_epoch() != state.get_epoch()
+            || previous.get_next_epoch().is_some() != state.get_next_epoch().is_some()
+        {
+            self.recovery.end_stall(now);
+        }
         if !Arc::ptr_eq(&previous, &state) {
             let (epoch, phase) = (state.get_epoch(), state.phase.get_name());
             let is_switching = state.get_next_epoch().is_some();

@@ -216,6 +216,7 @@ impl Replica {
     fn run_tick(&mut self, now: Duration, host: &mut dyn Host) {
         self.post_records(None, host);
         self.update_sync_status(host);
+        self.recovery.detect_stall(&self.epochs.current, now);
         self.probe_peers(host);
         self.renew_subscription(host);
         self.limits.start_tick(now);
@@ -293,13 +294,7 @@ impl Actor for Replica {
             self.run_tick(now, host);
         }
         self.start_execution(host);
-        self.recovery.resume_if_stalled(
-            &mut self.epochs,
-            &mut self.safety,
-            &self.keyring,
-            &self.progress,
-            host,
-        );
+        self.recovery.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.keyring, host);
         let proposal_deadline = self.drive_consensus(host);
         self.update_payload_actor(host);
         let deadlines = [self.next_tick_at, proposal_deadline, self.fetch_missing_blocks(host)];

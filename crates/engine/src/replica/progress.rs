@@ -157,8 +157,7 @@ impl Replica {
         }
         if is_stalled {
             let live = &self.epochs.current;
-            let mut peers =
-                self.recovery.list_unanswered_members(live, &self.safety, &self.progress, host);
+            let mut peers = self.recovery.list_unanswered_members(live, &self.safety, host);
             let validators = live.state.get_validators();
             peers.extend(
                 (0..PROBED_PEER_COUNT)
@@ -176,7 +175,7 @@ impl Replica {
         host: &mut dyn Host,
     ) {
         let (current, now) = (&self.epochs.current, host.get_time().monotonic);
-        let is_stalled = self.recovery.measure_stall(current, &self.progress, now).is_some();
+        let is_stalled = self.recovery.measure_stall(current, now).is_some();
         if is_stalled && let Some(proof) = self.find_floor_proof() {
             Message::FloorProof(proof).send(&[sender.identity], host);
         }

@@ -6,7 +6,7 @@
 //! provided that all of the following hold:
 //!
 //! - The record covers its key, and nothing has shown the record to be old.
-//! - It has seen no commit for [`STALL_TIMEOUT`].
+//! - It has seen no commit for [`STALL_TIMEOUT`], and since then none of a newly certified block.
 //! - Validators have answered its challenge in the same epoch, have a record, and see no commits
 //!   either. With this node they hold 90% of stake. More than 2/3 suffices once all others have
 //!   answered that they have no record, or after stalls of [`QUORUM_RESUME_DELAY`] in total.
@@ -25,12 +25,11 @@ use handoff_consensus::Consensus;
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_storage::Conflict;
 use handoff_types::{
-    Barrier, Block, EpochState, Height, Peer, PublicKey, Randomness, ResumeFloor, Round, Threshold,
-    Time, ValidatorIndex, encode,
+    Barrier, Block, Epoch, EpochState, Height, Peer, PublicKey, Randomness, ResumeFloor, Round,
+    Threshold, Time, ValidatorIndex, encode,
 };
 
 use super::epochs::{LiveEpoch, LiveEpochs};
-use super::progress::Progress;
 use crate::{Host, RecordState, RecoveryState};
 
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -85,6 +84,10 @@ pub(super) struct Recovery {
     nonce_floor: ResumeFloor,
     pub floor: ResumeFloor,
     has_reported_floor: bool,
+    /// The last commit that ended or prevented a stall.
+    last_progress_at: Option<Duration>,
+    /// Commits up to this round do not end the current stall.
+    stalled_round: Option<(Epoch, Round)>,
     /// The sum of the stalls that a commit has ended.
     past_stall_duration: Duration,
     stall_duration: Duration,
@@ -149,6 +152,8 @@ impl Recovery {
             nonce_floor: ResumeFloor::default(),
             floor: ResumeFloor::default(),
             has_reported_floor: false,
+            last_progress_at: None,
+            stalled_round: None,
             past_stall_duration: Duration::ZERO,
             stall_duration: Duration::ZERO,
             next_challenge_at: Duration::ZERO,
@@ -265,21 +270,40 @@ impl Recovery {
         }
     }
 
-    /// Ends the stall, because this node has seen a commit.
-    pub fn clear_answers(&mut self) {
+    /// Notes the highest certified block when a stall begins.
+    pub fn detect_stall(&mut self, live: &LiveEpoch, now: Duration) {
+        if self.stalled_round.is_none() && self.measure_stall(live, now).is_some() {
+            let core = &live.consensus.core;
+            let highest = core.get_certificates().highest.get_target();
+            // A node that is further behind than a voter can be is catching up.
+            let window = live.consensus.get_tuning().voter_window.block_count as u64;
+            let block = core.get_block(&highest.block_hash);
+            let is_near =
+                block.is_some_and(|it| it.header.height.0 <= core.get_head().height.0 + window);
+            self.stalled_round =
+                Some((highest.epoch, if is_near { highest.round } else { Round(0) }));
+        }
+    }
+
+    /// Ends the stall, unless `blocks` were certified before it: a leader can withhold their commits
+    /// and release them one at a time. `blocks` is empty for a snapshot.
+    pub fn record_commit(&mut self, blocks: &[Block], now: Duration) {
+        let round = blocks.last().map(|block| (block.header.epoch, block.header.round));
+        if round.is_none() || round > self.stalled_round {
+            self.end_stall(now);
+        }
+    }
+
+    pub fn end_stall(&mut self, now: Duration) {
+        (self.last_progress_at, self.stalled_round) = (Some(now), None);
         self.answers.clear();
         self.peer_reports.clear();
         self.past_stall_duration += std::mem::take(&mut self.stall_duration);
     }
 
     /// Returns how long this node has seen no commit, if that is a stall.
-    pub fn measure_stall(
-        &self,
-        live: &LiveEpoch,
-        progress: &Progress,
-        now: Duration,
-    ) -> Option<Duration> {
-        let duration = now.saturating_sub(progress.last_commit_at.unwrap_or(self.started_at));
+    pub fn measure_stall(&self, live: &LiveEpoch, now: Duration) -> Option<Duration> {
+        let duration = now.saturating_sub(self.last_progress_at.unwrap_or(self.started_at));
         (duration >= get_stall_timeout(live)).then_some(duration)
     }
 
@@ -288,13 +312,12 @@ impl Recovery {
         &mut self,
         live: &LiveEpoch,
         safety: &SafetyRules,
-        progress: &Progress,
         host: &dyn Host,
     ) -> Vec<PublicKey> {
         let now = host.get_time().monotonic;
         if get_recovery_state(live, safety) != RecoveryState::AwaitingNonceOrQuorum
             || now < self.next_challenge_at
-            || self.measure_stall(live, progress, now).is_none()
+            || self.measure_stall(live, now).is_none()
         {
             return Vec::new();
         }
@@ -318,7 +341,6 @@ impl Recovery {
         epochs: &mut LiveEpochs,
         safety: &mut SafetyRules,
         keyring: &Keyring,
-        progress: &Progress,
         host: &dyn Host,
     ) {
         if safety.has_recovered_all_keys() {
@@ -328,7 +350,7 @@ impl Recovery {
         self.peer_wait_duration += now.saturating_sub(self.last_peer_wait_at.take().unwrap_or(now));
         epochs.iter().for_each(|live| live.consensus.detect_rollback(safety));
         let live = &epochs.current;
-        let Some(stall) = self.measure_stall(live, progress, now) else { return };
+        let Some(stall) = self.measure_stall(live, now) else { return };
         // A joiner cannot resume before its epoch, but its wait counts.
         self.stall_duration = stall;
         // Only a nonce that is younger than the floor can reveal a fork below it.

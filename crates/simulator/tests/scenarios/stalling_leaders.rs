@@ -244,10 +244,9 @@ fn a_leader_that_pads_blocks_in_five_regions_leaves_the_p99_under_2_s() {
     assert!(p99 <= 2 * SECOND, "padding delays transfers by more than 2 s: p99 is {p99:?}");
 }
 
-/// The quorum needs the leader or the restarted validator. Each withheld commit that the leader
-/// releases ends the stall after which that validator would resume from its record.
+/// The quorum needs the leader or the restarted validator. The withheld commits that the leader
+/// releases must not end the stall after which that validator resumes from its record.
 #[test]
-#[should_panic(expected = "released commits have postponed the recovery")]
 fn a_leader_that_the_quorum_needs_cannot_postpone_the_recovery_of_a_restarted_validator() {
     let set_stakes = |config: &mut Config| config.chain.stakes = vec![1; 5];
     let mut leader = ScriptedLeader::start_configured_term(set_stakes).unwrap();
