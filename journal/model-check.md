@@ -133,3 +133,10 @@ and skips states in which a validator is still recovering.
 The switch model assumes the consensus model's result for each epoch, and does not run two instances vote by vote. It
 treats a transcript and its `Ready` as one payload, and has no rollback. The detection of rollbacks, the thresholds of 90%
 and 30 s, keys that arrive at run time and payload availability are not modelled.
+
+## Resuming
+
+`resume.rs` has four validators, three blocks, one epoch boundary and an observer with a checkpoint. It checks that no validator with access to that checkpoint resumes if every
+journal ends below it, and that false answers cannot stop an intact quorum. Six changed rules each have a counterexample.
+
+It omits the time limits, changes of the set, handoffs as evidence, and answers that precede their sender's evidence. The simulator's `rollback_evidence.rs` tests the limits and handoffs.

@@ -7,6 +7,7 @@
 
 pub mod consensus;
 pub mod governance;
+pub mod resume;
 pub mod switch;
 
 use std::fmt::Debug;

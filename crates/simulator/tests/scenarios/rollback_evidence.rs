@@ -292,6 +292,22 @@ fn validators_from_images_before_the_launch_wait_for_a_running_observer() {
     assert_no_validator_resumes(&mut simulation).unwrap();
 }
 
+/// Until node 3 connects, the others cannot tell this from the restart of an intact quorum.
+#[test]
+fn no_validator_resumes_before_a_validator_that_is_absent_for_25_s_reveals_a_rollback() -> Outcome {
+    let mut simulation = start_default_network(1, vec![1; 4])?;
+    let restored_nodes = &VALIDATORS[..3];
+    restored_nodes.iter().for_each(|node| simulation.take_backup(*node));
+    simulation.run_for(3 * SECOND)?;
+    simulation.inject_fault(&[3], DISCONNECT, 25 * SECOND)?;
+    simulation.inject_fault(restored_nodes, Fault::RollbackDisk { is_declared: false }, SECOND)?;
+    simulation.run_for(2 * QUORUM_RESUME_DELAY)?;
+    for node in restored_nodes {
+        assert_ne!(simulation.get_status(*node).unwrap().recovery, RecoveryState::Recovered);
+    }
+    Ok(())
+}
+
 /// `docs/safety.md` proves that no node can tell this from a power loss.
 #[test]
 #[should_panic(expected = "is not the block committed at height")]
