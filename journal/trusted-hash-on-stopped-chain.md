@@ -22,3 +22,9 @@ decides: the runbook gives the lagging node the previous epoch's hash.
 ## Tests
 
 `stopped_chain.rs` of the simulator has each case. `a_trusted_hash_resumes_a_chain_that_stopped_before_the_first_checkpoint_of_its_epoch` is expected to fail.
+
+## Untried fixes
+
+The statement names the new set, so more than 1/3 of that set could vouch for a state. The lagging node could install a snapshot that they attest without
+a signed checkpoint, or sign its part of a checkpoint that they have signed without holding the state. The first changes how snapshots are offered and stored,
+and the second changes what an honest share holder signs.
