@@ -149,7 +149,13 @@ enum ClientCommand {
     /// Wait until a node is ready, has reached an epoch or has retired
     Wait(status::Wait),
     /// Show the hash of the statement that began a node's epoch, for --trusted-hash elsewhere
-    TrustedHash(Nodes),
+    TrustedHash {
+        /// Print the hash although no node is ready, because the whole chain has stopped
+        #[arg(long)]
+        allow_not_ready: bool,
+        #[command(flatten)]
+        nodes: Nodes,
+    },
     /// Save the receipt of a log entry, with the handoffs that lead to its key
     Receipt(proofs::FetchReceipt),
     /// Verify a receipt offline
@@ -188,7 +194,9 @@ async fn run_client_command(command: ClientCommand, output: &Output) -> Result<(
             status::show_status(allow_not_ready, &nodes, output).await
         }
         ClientCommand::Wait(command) => command.run_command(output).await,
-        ClientCommand::TrustedHash(nodes) => queries::show_trusted_hash(&nodes, output).await,
+        ClientCommand::TrustedHash { allow_not_ready, nodes } => {
+            queries::show_trusted_hash(allow_not_ready, &nodes, output).await
+        }
         ClientCommand::Receipt(command) => command.run_command(output).await,
         ClientCommand::Verify(command) => command.run_command(output),
         ClientCommand::LightClient(command) => command.run_command(output).await,

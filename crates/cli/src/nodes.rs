@@ -2,16 +2,21 @@
 //!
 //! With several nodes, an answer counts only if all nodes that respond belong to one chain. Otherwise
 //! a failover could report a committed transaction as expired, or return a cursor of another log.
+//! The nodes that respond may all belong to the wrong chain, which only an expected genesis reveals.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::path::Path;
 
 use handoff_client::api::{ErrorCode, TransactionStatus};
 use handoff_client::{Client, ClientError, NodeClient};
-use handoff_types::{ChainId, Hash, TransactionId};
+use handoff_node::files;
+use handoff_types::{ChainId, Genesis, Hash, TransactionId};
 use serde::Deserialize;
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
+
+const LOCAL_GENESIS_PATH: &str = "./genesis.json";
 
 /// The fields of `/v1/status` that identify a chain. Release 0.3.0 has no `genesis_hash`.
 #[derive(Clone, Copy, Deserialize)]
@@ -21,6 +26,10 @@ struct ChainIdentity {
 }
 
 impl ChainIdentity {
+    fn from_genesis(genesis: &Genesis) -> Self {
+        Self { chain_id: genesis.spec.get_chain_id(), genesis_hash: Some(genesis.compute_hash()) }
+    }
+
     fn is_other_chain(&self, other: &Self) -> bool {
         let genesis_hashes = self.genesis_hash.zip(other.genesis_hash);
         self.chain_id != other.chain_id || genesis_hashes.is_some_and(|(own, other)| own != other)
@@ -29,6 +38,22 @@ impl ChainIdentity {
 
 async fn fetch_identity(node: &NodeClient) -> Result<ChainIdentity, ClientError> {
     node.get_json("/v1/status").await
+}
+
+/// Fails unless `node` reports the `expected` hash, or serves a genesis with that hash.
+async fn check_genesis_hash(node: &NodeClient, expected: Hash) -> Result<(), ClientError> {
+    let actual = match fetch_identity(node).await {
+        Ok(ChainIdentity { genesis_hash: Some(hash), .. }) => hash,
+        Err(error @ (ClientError::Silent { .. } | ClientError::Timeout { .. })) => {
+            return Err(error);
+        }
+        _ => node.get_genesis().await?.compute_hash(),
+    };
+    if actual != expected {
+        let (url, other_url) = (node.get_url().into(), format!("--genesis-hash {expected}"));
+        return Err(ClientError::ChainMismatch { url, other_url });
+    }
+    Ok(())
 }
 
 /// A proxy may answer with its own page. Statuses 408, 429 and 5xx are temporary failures.
@@ -47,7 +72,12 @@ pub struct Nodes {
     #[arg(long = "node", value_name = "URL", env = "HANDOFF_NODE", value_delimiter = ',')]
     #[arg(default_value = "http://127.0.0.1:7480", hide_env_values = true)]
     urls: Vec<String>,
-    /// The URL and the identity of each node that responded during the first query.
+    /// Trust only answers from the chain with this genesis hash. Without it, the nodes are compared
+    /// with each other, and with ./genesis.json if one of them does not respond
+    #[arg(long, value_name = "HASH", env = "HANDOFF_GENESIS_HASH")]
+    genesis_hash: Option<Hash>,
+    /// The URL and the identity of each node that responded during the first query. The local
+    /// genesis file, if there is one, represents the others.
     #[arg(skip)]
     identities: OnceCell<Vec<(String, ChainIdentity)>>,
 }
@@ -77,7 +107,14 @@ impl Nodes {
             let requests = self.create_linked_clients()?.into_iter().map(|node| async move {
                 Some((node.get_url().to_owned(), fetch_identity(&node).await.ok()?))
             });
-            Ok(JoinSet::from_iter(requests).join_all().await.into_iter().flatten().collect())
+            let responses = JoinSet::from_iter(requests).join_all().await;
+            let mut identities: Vec<_> = responses.into_iter().flatten().collect();
+            if identities.len() < self.urls.len()
+                && let Ok(genesis) = files::read_json(Path::new(LOCAL_GENESIS_PATH))
+            {
+                identities.push((LOCAL_GENESIS_PATH.into(), ChainIdentity::from_genesis(&genesis)));
+            }
+            Ok(identities)
         };
         self.identities.get_or_try_init(fetch_all).await
     }
@@ -88,6 +125,10 @@ impl Nodes {
         node: &NodeClient,
         request: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, ClientError> {
+        if let Some(expected) = self.genesis_hash {
+            check_genesis_hash(node, expected).await?;
+            return request.await;
+        }
         if self.urls.len() == 1 {
             return request.await;
         }
@@ -98,6 +139,8 @@ impl Nodes {
         let (url, identities) = (node.get_url().to_owned(), identities?);
         let identity = match identities.iter().find(|(other_url, _)| *other_url == url) {
             Some((_, identity)) => *identity,
+            // The node's identity could not differ from any other, so its status is not needed.
+            None if identities.is_empty() => return result,
             None => match fetch_identity(node).await {
                 Err(error) if is_route_denied(&error) => return result,
                 identity => identity?,
@@ -147,7 +190,7 @@ impl Nodes {
             }
             let answer = request(node).await?;
             if let Err(error) = readiness {
-                fallback_answers.borrow_mut().push(answer);
+                fallback_answers.borrow_mut().push((node.with_alternatives(&[]), answer));
                 return Err(error);
             }
             Ok(answer)
@@ -155,7 +198,14 @@ impl Nodes {
         match self.query(request_if_ready).await {
             Err(error @ ClientError::ChainMismatch { .. }) => Err(error),
             Err(error) if error.get_code() != Some(ErrorCode::NotFound) => {
-                fallback_answers.take().into_iter().max_by_key(get_rank).ok_or(error)
+                let mut answers = Vec::new();
+                for (node, answer) in fallback_answers.take() {
+                    match self.run_with_chain_check(&node, async { Ok(answer) }).await {
+                        Err(error @ ClientError::ChainMismatch { .. }) => return Err(error),
+                        result => answers.extend(result.ok()),
+                    }
+                }
+                answers.into_iter().max_by_key(get_rank).ok_or(error)
             }
             result => result,
         }

@@ -8,6 +8,7 @@ use handoff_client::{ClientError, NodeClient};
 use handoff_types::{AccountId, Epoch, Hash};
 use serde_json::{Value, json};
 
+use crate::exit::Exit;
 use crate::nodes::Nodes;
 use crate::output::{Output, print_progress};
 
@@ -51,16 +52,24 @@ async fn fetch_trusted_hash(node: &NodeClient) -> Result<(Status, Result<Hash>),
     Ok((status, handoff.and_then(|handoff| Ok(handoff.decode()?.statement.compute_hash()))))
 }
 
-/// Needs no read barrier, so it works while the chain is stopped.
-pub async fn show_trusted_hash(nodes: &Nodes, output: &Output) -> Result<()> {
+/// Needs no read barrier, so with `allow_not_ready` it works while the chain is stopped.
+pub async fn show_trusted_hash(
+    allow_not_ready: bool,
+    nodes: &Nodes,
+    output: &Output,
+) -> Result<()> {
     // A recovery may lower the epoch and the height, so the newest block decides.
     let (status, hash) =
         nodes.query_ready_node(fetch_trusted_hash, |(status, _)| status.timestamp_ms).await?;
     let (epoch, hash) = (status.local_epoch, hash?);
     if let Some(reason) = &status.not_ready_reason {
-        print_progress(format_args!(
-            "warning: epoch {epoch} may have ended, since no --node is ready: {reason}"
-        ));
+        let message = format!("epoch {epoch} may have ended, since no --node is ready: {reason}");
+        if !allow_not_ready {
+            return Err(Exit::Unavailable.create_error(format!(
+                "{message}. Pass --allow-not-ready only if the whole chain has stopped"
+            )));
+        }
+        print_progress(format_args!("warning: {message}"));
     }
     output.print_result(&json!({
         "local_epoch": epoch,

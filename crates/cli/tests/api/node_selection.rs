@@ -127,8 +127,9 @@ async fn the_trusted_hash_does_not_come_from_a_stale_first_node() -> Result<()> 
     assert_ne!(result["local_epoch"], 0);
     run_command(directory, &format!("wait --epoch 1 --timeout-seconds 60 --node {urls}"), 0)
         .await?;
-    assert_failure(directory, &format!("trusted-hash --node {stale_url}"), 0, "may have ended")
-        .await
+    let arguments = format!("trusted-hash --node {stale_url}");
+    assert_failure(directory, &arguments, 4, "may have ended").await?;
+    assert_failure(directory, &format!("{arguments} --allow-not-ready"), 0, "may have ended").await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -240,7 +241,6 @@ async fn read_entries_from_another_chain() -> Result<Output> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the command prints the entries of another chain")]
 async fn a_read_fails_if_only_nodes_of_another_chain_answer() {
     let output = read_entries_from_another_chain().await.expect("the set-up succeeds");
     assert!(!output.status.success(), "the command prints the entries of another chain");
@@ -253,8 +253,22 @@ async fn request_trusted_hash_from_stale_node() -> Result<Output> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the command prints the hash of an ended epoch")]
 async fn no_trusted_hash_is_printed_if_only_stale_nodes_answer() {
     let output = request_trusted_hash_from_stale_node().await.expect("the set-up succeeds");
     assert!(!output.status.success(), "the command prints the hash of an ended epoch");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_genesis_hash_is_checked_for_a_ready_node_and_for_a_fallback() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
+    let stale_url = start_stale_provider(&cluster).await?;
+    let hash = node.get_genesis().await?.compute_hash();
+    for url in [node.get_url(), &stale_url] {
+        let command = format!("trusted-hash --allow-not-ready --node {url} --genesis-hash");
+        run_command(directory, &format!("{command} {hash}"), 0).await?;
+        let arguments = format!("{command} {}", "00".repeat(32));
+        assert_failure(directory, &arguments, 3, "different chains").await?;
+    }
+    Ok(())
 }

@@ -66,7 +66,7 @@ async fn credentials_are_sent_over_verified_tls_and_never_printed() -> Result<()
     });
 
     let cases = [
-        ("trusted-hash", "secret%2F1", "proxy.pem", 0, "trusted_hash"),
+        ("trusted-hash --allow-not-ready", "secret%2F1", "proxy.pem", 0, "trusted_hash"),
         ("trusted-hash", "secret2", "proxy.pem", 3, "status 401"),
         ("trusted-hash", "secret%2F1", "other.pem", 4, "certificate"),
         ("trusted-hash", "secret/1", "proxy.pem", 3, "percent-encoded"),
