@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use handoff_client::api::{Handoff, MAX_PAGE_SIZE, ReceiptInfo};
@@ -20,6 +20,11 @@ use crate::exit::Exit;
 use crate::nodes::Nodes;
 use crate::output::{Output, print_progress};
 use crate::state_file::StateFile;
+
+/// At this interval, an update of `light-client` gives silent providers the full request timeout.
+const FULL_COMPARISON_INTERVAL: Duration = Duration::from_secs(60);
+/// After other processes have superseded this many updates in a row, the next one holds the lock.
+const MAX_UNLOCKED_ATTEMPTS: usize = 3;
 
 /// The answer of `GET /v1/receipts/{position}`, optionally with handoffs.
 #[derive(Serialize)]
@@ -208,9 +213,12 @@ impl Follow {
     }
 
     fn load_client(&self, file: &StateFile) -> Result<LightClient> {
-        // A linked client would abandon a slow provider, which may have a conflict or the only progress.
-        let client = LightClient::new(self.load_state()?, self.nodes.create_clients()?);
+        let client = LightClient::new(self.load_state()?, self.nodes.create_linked_clients()?);
         Ok(client.with_history(file.read_history()?))
+    }
+
+    fn has_state_changed(&self, saved_state: &TrustedState) -> Result<bool> {
+        Ok(self.state.try_exists()? && *saved_state != files::read_json(&self.state)?)
     }
 
     fn print_state(state: &TrustedState, output: &Output) -> Result<()> {
@@ -233,22 +241,43 @@ impl Follow {
         if let Some(hash) = self.trusted_hash {
             client.restore_trust(hash).await?;
         }
+        let (mut unsaved_hash, mut superseded_count) = (self.trusted_hash, 0);
+        let mut next_full_comparison_at = Instant::now() + FULL_COMPARISON_INTERVAL;
+        let (linked_providers, unlinked_providers) =
+            (self.nodes.create_linked_clients()?, self.nodes.create_clients()?);
         loop {
-            let lock = file.acquire_lock()?;
+            let needs_lock = superseded_count >= MAX_UNLOCKED_ATTEMPTS;
+            let lock = needs_lock.then(|| file.acquire_lock()).transpose()?;
             // Another process may have recorded a conflict or advanced the state.
             file.check_evidence()?;
-            if self.state.try_exists()? && saved_state != files::read_json(&self.state)? {
+            if self.has_state_changed(&saved_state)? {
                 client = self.load_client(&file)?;
                 saved_state = client.get_state().clone();
+                if let Some(hash) = unsaved_hash {
+                    client.restore_trust(hash).await?;
+                }
+            }
+            if Instant::now() < next_full_comparison_at {
+                client.set_providers(linked_providers.clone());
+            } else {
+                client.set_providers(unlinked_providers.clone());
+                next_full_comparison_at = Instant::now() + FULL_COMPARISON_INTERVAL;
             }
             let result = client.update_state().await;
+            let lock = lock.map_or_else(|| file.acquire_lock(), Ok)?;
             match &result {
+                Ok(_) if self.has_state_changed(&saved_state)? => {
+                    superseded_count += 1;
+                    continue;
+                }
                 Ok(_) => {
-                    saved_state = client.get_state().clone();
+                    file.check_evidence()?;
+                    (saved_state, unsaved_hash) = (client.get_state().clone(), None);
                     file.write_state(&saved_state, client.get_history())?;
                 }
                 Err(error) => file.record_conflict(error),
             }
+            superseded_count = 0;
             drop(lock);
             match result {
                 Ok(_) => Self::print_state(&saved_state, output)?,

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `handoffs.json` | The [`HandoffHistory`]. It is written first, so it always reaches the state |
 //! | `evidence.json` | A conflict. No command uses the state while it exists |
-//! | `lock` | A process locks it from reading the state to replacing it, so the state never regresses |
+//! | `lock` | A process locks it to replace the state that it started from, so the state never regresses |
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};

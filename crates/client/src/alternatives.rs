@@ -12,7 +12,7 @@ use crate::NodeClient;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// It counts from another node's answer, and covers a TLS handshake with a distant node.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl NodeClient {
     /// Returns a client whose calls fail with [`crate::ClientError::Silent`] once the node has ignored
@@ -41,12 +41,15 @@ impl NodeClient {
         std::future::pending().await
     }
 
-    pub(crate) async fn wait_for_silence(&self) {
+    pub(crate) async fn wait_for_silence(&self, probe_timeout: Duration) {
+        if self.alternatives.is_empty() {
+            return std::future::pending().await;
+        }
         loop {
             sleep(PROBE_INTERVAL).await;
             let wait_for_timeout = async {
                 self.wait_for_live_alternative().await;
-                sleep(PROBE_TIMEOUT).await;
+                sleep(probe_timeout).await;
             };
             tokio::select! {
                 biased;

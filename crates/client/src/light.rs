@@ -11,6 +11,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use handoff_api::{ApiError, ErrorCode, MAX_PAGE_SIZE};
 use handoff_types::{
     AccountId, BalanceProof, DecodeError, Epoch, Hash, Position, Receipt, SignedCheckpoint,
@@ -21,6 +22,12 @@ use handoff_verifier::{
 };
 
 use crate::{ClientError, NodeClient, get_unix_time_ms};
+
+/// A linked provider that answers its probes within this time always gets the full request timeout.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A provider may lack the consistency proof from a checkpoint of at least this age.
+const MIN_PRUNED_AGE_MS: u64 = 10 * 60 * 1000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LightClientError {
@@ -194,6 +201,11 @@ impl LightClient {
         Self { state, history: HandoffHistory::default(), conflict: None, providers }
     }
 
+    /// Replaces the providers of later calls.
+    pub fn set_providers(&mut self, providers: Vec<NodeClient>) {
+        self.providers = providers;
+    }
+
     /// Restores a saved [`LightClient::get_history`]. Handoffs that do not lead to the state are ignored.
     #[must_use]
     pub fn with_history(self, history: HandoffHistory) -> Self {
@@ -269,21 +281,7 @@ impl LightClient {
         self.history.retain_trusted(&self.state, get_unix_time_ms());
         let unlinked_providers: Vec<_> =
             self.providers.iter().map(|provider| provider.with_alternatives(&[])).collect();
-        let mut requests = Vec::new();
-        for provider in &self.providers {
-            requests.push(self.fetch_update(provider, fetch_proof(provider.clone())));
-        }
-        let mut results = join_all(requests).await;
-        // If no provider has an answer, the silent ones are asked again with the full timeout.
-        let mut retries = Vec::new();
-        if results.iter().all(|(_, result)| is_unanswered(result)) {
-            for ((_, result), provider) in results.iter().zip(&unlinked_providers) {
-                if is_silent(result) {
-                    retries.push(self.fetch_update(provider, fetch_proof(provider.clone())));
-                }
-            }
-        }
-        results.extend(join_all(retries).await);
+        let results = self.fetch_updates(&unlinked_providers, &fetch_proof).await;
         match self.select_update(results).await {
             Ok((Update { handoffs, state, .. }, proof)) => {
                 self.history.append_handoffs(&self.state, &handoffs);
@@ -297,6 +295,62 @@ impl LightClient {
                 Err(error)
             }
         }
+    }
+
+    /// Waits for every provider, since a slow one may have a conflict or the only progress. Silent
+    /// ones are abandoned only after another has proved that it follows a running chain.
+    async fn fetch_updates<'a, T: Proof, F: Future<Output = Result<T>>>(
+        &self,
+        unlinked_providers: &'a [NodeClient],
+        fetch_proof: &impl Fn(NodeClient) -> F,
+    ) -> Vec<(Update<'a>, Result<T>)> {
+        let started_at_ms = get_unix_time_ms();
+        let mut requests = FuturesUnordered::new();
+        for (index, provider) in unlinked_providers.iter().enumerate() {
+            let request = self.fetch_update(provider, fetch_proof(provider.clone()));
+            requests.push(async move { (index, request.await) });
+        }
+        let mut open_indexes: Vec<_> = (0..self.providers.len()).collect();
+        let (mut results, mut repeated_results) = (Vec::new(), Vec::new());
+        let (mut valid_providers, mut max_height) = (Vec::<&NodeClient>::new(), None);
+        while !open_indexes.is_empty() {
+            let mut silences = Vec::new();
+            for index in &open_indexes {
+                silences.push(self.providers[*index].wait_for_silence(SILENCE_TIMEOUT));
+            }
+            let wait_for_progress = async {
+                join_all(silences).await;
+                loop {
+                    for provider in &valid_providers {
+                        let request = fetch_proof((*provider).clone());
+                        let (update, result) = self.fetch_update(provider, request).await;
+                        let has_progressed = result.as_ref().is_ok_and(|proof| {
+                            let checkpoint = &proof.get_checkpoint().checkpoint;
+                            Some(checkpoint.height) > max_height
+                                && checkpoint.timestamp_ms >= started_at_ms
+                        });
+                        repeated_results.push((update, result));
+                        if has_progressed {
+                            return;
+                        }
+                    }
+                    tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
+                }
+            };
+            let (index, (update, result)) = tokio::select! {
+                biased;
+                Some(response) = requests.next() => response,
+                () = wait_for_progress => break,
+            };
+            open_indexes.retain(|other| *other != index);
+            if let Ok(proof) = &result {
+                valid_providers.push(update.provider);
+                max_height = max_height.max(Some(proof.get_checkpoint().checkpoint.height));
+            }
+            results.push((index, (update, result)));
+        }
+        results.sort_by_key(|(index, _)| *index);
+        results.into_iter().map(|(_, result)| result).chain(repeated_results).collect()
     }
 
     async fn fetch_update<'a, T: Proof>(
@@ -389,7 +443,7 @@ impl LightClient {
     }
 
     /// Returns a conflict if there is one, else the highest valid update, else a provider's error.
-    async fn select_update<'a, T>(
+    async fn select_update<'a, T: Proof>(
         &self,
         mut results: Vec<(Update<'a>, Result<T>)>,
     ) -> Result<(Update<'a>, T)> {
@@ -409,11 +463,18 @@ impl LightClient {
         let mut checkpoints: Vec<_> =
             results.iter().filter_map(|(update, _)| update.checkpoint.clone()).collect();
         checkpoints.dedup_by_key(|signed| signed.checkpoint.log_size);
-        let mut errors = Vec::new();
+        let (mut errors, mut is_proof_missing) = (Vec::new(), false);
         for (update, result) in results {
-            match (self.check_shorter_logs(&update, &checkpoints).await, result) {
+            // A lagging provider has proved nothing about the trusted log, so it is no fallback.
+            let is_lagging = !T::IS_RETURNED
+                && update.checkpoint.as_ref().map(get_log_size)
+                    < self.state.checkpoint.as_ref().map(get_log_size);
+            let comparison = self.check_shorter_logs(&update, &checkpoints).await;
+            is_proof_missing |= comparison.is_err();
+            match (comparison, result) {
                 (Err(conflict @ LightClientError::Conflict(_)), _) => return Err(conflict),
                 (_, Err(error)) | (Err(error), _) => errors.push(error),
+                (Ok(()), Ok(_)) if is_proof_missing && is_lagging => {}
                 (Ok(()), Ok(proof)) => return Ok((update, proof)),
             }
         }
@@ -423,25 +484,27 @@ impl LightClient {
     /// Verifies that the log of `update` extends the shorter logs among the verified `checkpoints`.
     ///
     /// A missing proof is tolerated where an honest provider may have pruned it. Otherwise anyone
-    /// could block all updates by replaying an old checkpoint.
+    /// could block all updates by replaying an old checkpoint. Below the trusted log size, the
+    /// checkpoint's signed timestamp decides that, because the provider's error is unverified.
     async fn check_shorter_logs(
         &self,
         update: &Update<'_>,
         checkpoints: &[SignedCheckpoint],
     ) -> Result<()> {
         let Some(longer) = &update.checkpoint else { return Ok(()) };
-        let get_log_size = |signed: &SignedCheckpoint| signed.checkpoint.log_size;
         let trusted_size = self.state.checkpoint.as_ref().map_or(0, get_log_size);
         let mut checks = Vec::new();
         for shorter in checkpoints {
             if get_log_size(shorter) >= get_log_size(longer) {
                 continue;
             }
+            let age_ms = get_unix_time_ms().saturating_sub(shorter.checkpoint.timestamp_ms);
             checks.push(async move {
                 check_log(update.provider, shorter, longer).await.err().filter(
                     |error| match error {
                         LightClientError::Conflict(_) => true,
                         LightClientError::PrunedLog { .. } if trusted_size == 0 => false,
+                        _ if get_log_size(shorter) < trusted_size => age_ms < MIN_PRUNED_AGE_MS,
                         _ => get_log_size(shorter) > trusted_size,
                     },
                 )
@@ -493,16 +556,8 @@ fn is_silent<T>(result: &Result<T>) -> bool {
     matches!(result, Err(LightClientError::Request(ClientError::Silent { .. })))
 }
 
-fn is_unanswered<T>(result: &Result<T>) -> bool {
-    match result {
-        Err(LightClientError::Request(error)) => error.get_code() != Some(ErrorCode::NotFound),
-        Ok(_)
-        | Err(
-            LightClientError::Conflict(_)
-            | LightClientError::Verify(VerifyError::TrustExpired { .. }),
-        ) => false,
-        Err(_) => true,
-    }
+fn get_log_size(signed: &SignedCheckpoint) -> u64 {
+    signed.checkpoint.log_size
 }
 
 /// Returns the most informative error. An unavailable provider may have what another has pruned.

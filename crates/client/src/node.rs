@@ -24,6 +24,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::Semaphore;
 
 use crate::ClientError;
+use crate::alternatives::PROBE_TIMEOUT;
 use crate::connector::{Connector, build_connector};
 use crate::endpoint::Endpoint;
 
@@ -156,7 +157,8 @@ impl NodeClient {
     async fn send_request(&self, path: &str, body: Option<Bytes>) -> Result<(u16, Bytes)> {
         let _permit = self.calls.acquire().await;
         let url = format!("{}{path}", self.get_url());
-        let silence = (!self.alternatives.is_empty()).then(|| self.wait_for_silence().boxed());
+        let silence =
+            (!self.alternatives.is_empty()).then(|| self.wait_for_silence(PROBE_TIMEOUT).boxed());
         let result = tokio::select! {
             biased;
             result = tokio::time::timeout(self.timeout, self.exchange_messages(&url, body)) => result,

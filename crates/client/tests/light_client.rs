@@ -419,7 +419,6 @@ async fn a_lost_handoff_outside_the_saved_history_yields_evidence() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a withheld consistency proof hides the fork")]
 async fn an_update_fails_if_the_provider_of_a_trusted_fork_withholds_the_consistency_proof() {
     let (chain, state, base) = build_chain();
     let [first, other_first, second] = [1, 2, 3].map(|byte| merkle::hash_leaf(&[byte]));
@@ -438,4 +437,8 @@ async fn an_update_fails_if_the_provider_of_a_trusted_fork_withholds_the_consist
 
     let result = start_client(client.get_state(), &[&honest, &fork]).await.update_state().await;
     assert!(result.is_err(), "a withheld consistency proof hides the fork");
+
+    let replayed = fork_checkpoint(&chain, &honest, |old| old.timestamp_ms -= 3_600_000);
+    let result = start_client(client.get_state(), &[&replayed, &fork]).await.update_state().await;
+    result.expect("the provider may have pruned the log of an old checkpoint");
 }

@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use handoff_client::api::CheckpointInfo;
+use handoff_client::verifier::TrustedState;
 use handoff_devnet::Signal;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 use super::{NOT_FOUND_PAGE, start_static_provider, start_static_routes};
 use crate::cluster::*;
-use crate::command::run_command;
+use crate::command::{build_command, run_command};
 
 const LIGHT_CLIENT: &str = "light-client --genesis genesis.json --state state.json --once";
 
@@ -31,7 +34,6 @@ async fn run_during_pause(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "light-client waits for the paused node")]
 async fn the_light_client_leaves_a_paused_node_before_the_request_timeout() {
     let cluster = Cluster::start(LONG_EPOCH_MS).await.expect("the cluster starts");
     let urls = [0, 1].map(|index| cluster.get_node(index).get_url()).join(",");
@@ -87,7 +89,6 @@ async fn verify_balance_beside_old_proof() -> Result<serde_json::Value> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the slow provider was not compared")]
 async fn a_balance_is_compared_with_a_slow_linked_provider() {
     let result = verify_balance_beside_old_proof().await.expect("the command succeeds");
     assert_eq!(result["log_size"], 2, "the slow provider was not compared");
@@ -121,4 +122,51 @@ async fn a_read_succeeds_if_proxies_hide_the_status_route() -> Result<()> {
     let urls = [start_static_routes(routes.clone()).await?, start_static_routes(routes).await?];
     let arguments = format!("transaction {id} --node {}", urls.join(","));
     run_command(cluster.directory.path(), &arguments, 0).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_succeeds_if_the_status_route_of_every_node_fails() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let id = cluster.commit_transfers(0..1).await?[0].id;
+    let status = retry_request(async || cluster.get_node(0).get_transaction(&id).await).await?;
+    let url = start_static_provider(format!("/v1/transactions/{id}").leak(), &status).await?;
+    let arguments = format!("transaction {id} --node {url},{url}");
+    run_command(tempfile::tempdir()?.path(), &arguments, 0).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_light_client_holds_no_lock_while_it_waits_for_a_provider() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let (directory, listener) = (cluster.directory.path(), TcpListener::bind("127.0.0.1:0").await?);
+    let arguments = format!("{LIGHT_CLIENT} --node http://{}", listener.local_addr()?);
+    let _process = build_command(directory, &arguments).kill_on_drop(true).spawn()?;
+    let _connection = listener.accept().await?;
+    Ok(std::fs::File::create(directory.join("state.json.lock"))?.try_lock()?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_concurrent_update_does_not_discard_the_trusted_hash() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
+    retry_request(async || node.get_checkpoint().await).await?;
+    let mut state = TrustedState::from_genesis(&node.get_genesis().await?)?;
+    state.trusted_at_ms = 0;
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let (hash, address) = (state.current.statement_hash, listener.local_addr()?);
+    let arguments = format!("{LIGHT_CLIENT} --trusted-hash {hash} --node http://{address}");
+    let forward_connections = async {
+        loop {
+            let (mut client, _) = listener.accept().await?;
+            // The command has read its state before it connects.
+            if !directory.join("state.json").exists() {
+                std::fs::write(directory.join("state.json"), serde_json::to_vec(&state)?)?;
+            }
+            let mut server = TcpStream::connect(node.get_url().replace("http://", "")).await?;
+            tokio::spawn(async move { copy_bidirectional(&mut client, &mut server).await });
+        }
+    };
+    tokio::select! {
+        result = run_command(directory, &arguments, 0) => result.map(drop),
+        result = forward_connections => result,
+    }
 }
