@@ -4,11 +4,13 @@ mod support;
 
 use std::time::{Duration, Instant};
 
+use axum::routing::post;
+use axum::{Json, Router};
 use futures_util::future::join_all;
-use handoff_api::{ApiError, Commit, ErrorCode};
+use handoff_api::{ApiError, Batch, BatchItem, BatchResults, Commit, ErrorCode, MAX_BATCH_SIZE};
 use handoff_client::{AttemptResult, Client, ClientError, NodeClient, Protocol, SubmitError};
-use handoff_types::{AccountId, Action, Position, Proposal};
-use support::{Behavior, MockNode, build_transaction};
+use handoff_types::{AccountId, Action, Position, Proposal, Transaction};
+use support::{Behavior, MockNode, build_status, build_transaction};
 
 const COMMIT: Behavior = Behavior::Commit { latency: Duration::ZERO };
 
@@ -410,4 +412,26 @@ async fn a_batch_above_the_body_limit_is_split() {
     let results = client.submit_batch(&vec![transaction; 600]).await;
     assert!(results.len() == 600 && results.iter().all(Result::is_ok));
     assert_eq!(nodes[0].get_submission_count(), 2);
+}
+
+#[tokio::test]
+async fn a_transaction_that_is_retried_until_the_timeout_does_not_block_later_batches() {
+    let submit_batch = async |Json(batch): Json<Batch>| {
+        let build_item = |transaction: &Transaction| match transaction.body.nonce.0 {
+            0 => BatchItem::Error { error: ApiError::new(ErrorCode::Overloaded, "refused") },
+            _ => BatchItem::Status(build_status(transaction)),
+        };
+        Json(BatchResults { results: batch.transactions.iter().map(build_item).collect() })
+    };
+    let router = Router::new().route("/v1/transactions/batch", post(submit_batch));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
+    let url = format!("http://{}", listener.local_addr().expect("the socket is bound"));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let client = Client::new([url]).expect("the URL is valid");
+    let transactions: Vec<_> = (0..=MAX_BATCH_SIZE as u64).map(build_transaction).collect();
+    let results = client.with_timeout(Duration::from_secs(10)).submit_batch(&transactions).await;
+    assert!(matches!(results[0], Err(SubmitError::Timeout { .. })));
+    for (index, result) in results.into_iter().enumerate().skip(1) {
+        assert_eq!(result.map(|commit| commit.position), Ok(Position(index as u64)));
+    }
 }

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::stream::{FuturesOrdered, StreamExt};
 use handoff_api::{Batch, BatchItem, Commit, ErrorCode, MAX_BATCH_SIZE, MAX_BODY_BYTES};
 use handoff_types::Transaction;
 use tokio::time::Instant;
@@ -16,8 +17,8 @@ use super::health::Node;
 use super::pool::contains_node;
 use super::refusals::Refusals;
 use super::{Backoff, Client, SubmitError, wait_for_replacement};
-use crate::ClientError;
 use crate::node::{DEFAULT_TIMEOUT, encode_json};
+use crate::{ClientError, get_unix_time_ms};
 
 /// The first attempt at a node ends after this long without any acknowledgement from it. That
 /// node's timeout then doubles, in case the chain is that slow.
@@ -84,35 +85,55 @@ async fn send_attempt(
 }
 
 impl Client {
-    /// Submits any number of transactions, one batch at a time and all within the client's timeout.
-    /// Returns one result for each.
+    /// Submits any number of transactions in batches, all within the client's timeout. Returns one
+    /// result for each.
+    ///
+    /// A batch waits for the earlier ones, but only for half of the time to its expiry or the timeout.
+    /// Otherwise the retries of one transaction could leave all later batches unsent.
     pub async fn submit_batch(
         &self,
         transactions: &[Transaction],
     ) -> Vec<Result<Commit, SubmitError>> {
         let mut all_results = Vec::with_capacity(transactions.len());
-        let deadline = Instant::now() + self.timeout;
+        let (started_at, started_at_ms) = (Instant::now(), get_unix_time_ms());
+        let mut open_batches = FuturesOrdered::new();
         for batch in split_batches(transactions) {
-            let permit_count = batch.len().div_ceil(TRANSACTIONS_PER_PERMIT) as u32;
             let expiries_ms = batch.iter().map(|transaction| transaction.body.expires_at_ms);
-            let permit =
-                self.acquire_permits(permit_count, expiries_ms.fold(0, u64::max), deadline).await;
-            if let Err(error) = permit {
-                all_results.extend(vec![Err(error); batch.len()]);
-                continue;
+            let expires_at_ms = expiries_ms.fold(0, u64::max);
+            let lifetime = Duration::from_millis(expires_at_ms.saturating_sub(started_at_ms));
+            let due_at = started_at + lifetime.min(self.timeout) / 2;
+            while let Ok(Some(results)) = tokio::time::timeout_at(due_at, open_batches.next()).await
+            {
+                all_results.extend(results);
             }
-            let create_slot =
-                |transaction| Slot { transaction, refusals: Refusals::default(), result: None };
-            let mut slots: Vec<_> = batch.iter().map(create_slot).collect();
-            if Instant::now() < deadline {
-                let _ = tokio::time::timeout_at(deadline, self.retry_batch(&mut slots)).await;
-            }
-            all_results.extend(slots.into_iter().map(|Slot { refusals, result, .. }| {
-                let last_error = refusals.get_last_error();
-                result.unwrap_or(Err(SubmitError::Timeout { timeout: self.timeout, last_error }))
-            }));
+            open_batches.push_back(self.run_batch(batch, expires_at_ms, started_at + self.timeout));
         }
+        all_results.extend(open_batches.concat().await);
         all_results
+    }
+
+    async fn run_batch(
+        &self,
+        batch: &[Transaction],
+        expires_at_ms: u64,
+        deadline: Instant,
+    ) -> Vec<Result<Commit, SubmitError>> {
+        let permit_count = batch.len().div_ceil(TRANSACTIONS_PER_PERMIT) as u32;
+        let _permit = match self.acquire_permits(permit_count, expires_at_ms, deadline).await {
+            Ok(permit) => permit,
+            Err(error) => return vec![Err(error); batch.len()],
+        };
+        let create_slot =
+            |transaction| Slot { transaction, refusals: Refusals::default(), result: None };
+        let mut slots: Vec<_> = batch.iter().map(create_slot).collect();
+        if Instant::now() < deadline {
+            let _ = tokio::time::timeout_at(deadline, self.retry_batch(&mut slots)).await;
+        }
+        let take_result = |Slot { refusals, result, .. }| {
+            let last_error = refusals.get_last_error();
+            result.unwrap_or(Err(SubmitError::Timeout { timeout: self.timeout, last_error }))
+        };
+        slots.into_iter().map(take_result).collect()
     }
 
     /// Resends the transactions that have no result until all have one.

@@ -62,7 +62,7 @@ pub fn build_transaction(nonce: u64) -> Transaction {
 }
 
 /// The position is the nonce.
-fn build_status(transaction: &Transaction) -> TransactionStatus {
+pub fn build_status(transaction: &Transaction) -> TransactionStatus {
     let (id, position) = (TransactionId::default(), Position(transaction.body.nonce.0));
     Commit::new(id, position, Epoch(0), Outcome::Transferred).into()
 }
