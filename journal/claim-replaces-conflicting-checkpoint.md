@@ -11,17 +11,18 @@ The claim replaced the stored checkpoint, which was the only record of the lost 
 
 ## Fix
 
-The contract keeps the last stored checkpoint of the previous epoch, and a report may select it. The relayer compares both, and also remembers a
-stored checkpoint until a node has extended it.
+The contract keeps every checkpoint that it has verified, and a report may select any of them. Each step of the relayer compares the last four,
+and four more of a repeating scan. A first attempt kept only the last checkpoint of the previous epoch, which a claim in the same epoch, or claims
+in two later epochs, still erased.
 
 ## Cost and limits
 
-The first checkpoint of each epoch writes three more storage slots, and a step fetches one more consistency proof from each node.
-
-It remains open that a claim in the lost checkpoint's own epoch, or claims in two later epochs, erase it. A relayer that has read it then only
-logs the conflict. Closing that needs a consistency proof in each claim, or storage for every checkpoint.
+A claim under any checkpoint but the highest stored one writes three new storage slots, and a step fetches up to eight more consistency proofs from
+each node. A new relayer needs one step for every four checkpoints after the lost one. The contract accepts both histories until the report is
+mined. Preventing that needs a consistency proof in each claim, which would change every bridge's calls. Deployed contracts keep one checkpoint, so
+the relayer can only log the conflict there.
 
 ## Test
 
-"a lost log is reported after a claim in the next epoch" in `contracts/test/relayer-restore.e2e.ts` shows it. "a lost log is logged after a
-claim in the same epoch" has the open case as an expected failure.
+"a lost log is reported after a claim in the same epoch", "… in the next epoch" and "a new relayer reports a lost log in claim … of 20" in
+`contracts/test/relayer-restore.e2e.ts` show it.

@@ -11,7 +11,7 @@ import {
   type TrustedState,
   decodeHandoffStatement,
 } from "@handoff/client";
-import { type Hex, encodeFunctionData, parseAbi, zeroHash } from "viem";
+import { type Hex, encodeFunctionData, parseAbi, toHex } from "viem";
 
 import { encodePoints } from "./points.js";
 
@@ -31,7 +31,8 @@ export const RELAYER_ABI = parseAbi([
   "function reportConflictingCheckpoints(SignedCheckpoint first, SignedCheckpoint second, bytes[] statements)",
   "function reportConflictingLogs(SignedCheckpoint first, SignedCheckpoint second, bytes32[] proof, bytes[] statements)",
   "function checkpoint() view returns (uint64 epoch, uint64 height, uint64 logSize, bytes32 logRoot, bytes32 messageHash)",
-  "function previousEpochCheckpoint() view returns (uint64 epoch, uint64 height, uint64 logSize, bytes32 logRoot, bytes32 messageHash)",
+  "function getCheckpointCount() view returns (uint256)",
+  "function acceptedCheckpoints(uint256 number) view returns (uint64 epoch, uint64 height, uint64 logSize, bytes32 logRoot, bytes32 messageHash)",
   "function CHAIN_ID() view returns (bytes32)",
   "function TRUSTING_PERIOD_MS() view returns (uint64)",
   "event HandoffVerified(uint64 epoch, bytes32 statementHash)",
@@ -154,19 +155,19 @@ export function buildCheckpointConflictCall(
 
 /**
  * Like `buildCheckpointConflictCall`, with the consistency `proof` between the two log sizes. Without
- * `first`, the contract uses its stored checkpoint.
+ * `first`, the contract uses its accepted checkpoint with `checkpointNumber`, or its highest for 0.
  */
 export function buildLogConflictCall(
   first: CheckpointWithSigner | undefined,
   second: CheckpointWithSigner,
   proof: readonly string[],
   statements: readonly string[] = [],
-  storedMessageHash: `0x${string}` = zeroHash,
+  checkpointNumber = 0,
 ): ContractCall {
   const signed = [first, second].map((item) =>
     item
       ? buildSignedCheckpoint(item.signer, item.checkpoint)
-      : { message: "0x", points: "0x", statementHash: storedMessageHash },
+      : { message: "0x", points: "0x", statementHash: toHex(checkpointNumber, { size: 32 }) },
   );
   const lists = [proof, statements].map((list) => list.map((hex) => `0x${hex}`));
   return { functionName: "reportConflictingLogs", args: [...signed, ...lists] };

@@ -41,6 +41,8 @@ contract HandoffLightClient {
         uint64 trustedAtMs;
         /// A conflict was reported. The flag shares the storage slot, so it costs no further read.
         bool isHalted;
+        /// The highest number in `acceptedCheckpoints`. It fills the storage slot.
+        uint56 checkpointCount;
     }
 
     struct Checkpoint {
@@ -61,8 +63,8 @@ contract HandoffLightClient {
     Progress private storedProgress;
     /// The highest verified checkpoint. `messageHash` is zero until there is one.
     Checkpoint public checkpoint;
-    /// The last value of `checkpoint` in an earlier epoch, so that a claim after a restore cannot prevent a report.
-    Checkpoint public previousEpochCheckpoint;
+    /// Every verified checkpoint by its number, from 1, so that no claim after a restore can prevent a report.
+    mapping(uint256 number => Checkpoint accepted) public acceptedCheckpoints;
     /// `commitToEpoch` of every accepted epoch, so that no number of handoffs enlarges a report.
     mapping(uint64 epoch => bytes32 commitment) private commitments;
 
@@ -94,7 +96,7 @@ contract HandoffLightClient {
         ANCHOR_EPOCH = anchor.epoch;
         ANCHOR_TRUSTED_AT_MS = anchor.trustedAtMs;
         commitments[anchor.epoch] = commitToEpoch(anchor.statementHash, anchor.groupKey);
-        storedProgress = Progress(anchor.epoch, anchor.epoch, anchor.trustedAtMs, false);
+        storedProgress = Progress(anchor.epoch, anchor.epoch, anchor.trustedAtMs, false, 0);
     }
 
     function progress() external view returns (uint64 currentEpoch, uint64 latestEpoch, uint64 trustedAtMs) {
@@ -103,6 +105,10 @@ contract HandoffLightClient {
 
     function isHalted() external view returns (bool) {
         return storedProgress.isHalted;
+    }
+
+    function getCheckpointCount() external view returns (uint256) {
+        return storedProgress.checkpointCount;
     }
 
     /// @notice Follows consecutive `handoffs`, oldest first, and skips those already verified.
@@ -151,7 +157,7 @@ contract HandoffLightClient {
         ThresholdSignature.verifySignature(CHAIN_ID, epoch, message, signed.points);
         uint64 timestampMs = message.readUint64(173);
         checkTimestamp(timestampMs);
-        recordCheckpoint(Checkpoint(epoch, message.readUint64(61), logSize, logRoot, messageHash));
+        recordCheckpoint(state, Checkpoint(epoch, message.readUint64(61), logSize, logRoot, messageHash));
         state.currentEpoch = epoch;
         if (timestampMs > state.trustedAtMs) state.trustedAtMs = timestampMs;
         storedProgress = state;
@@ -185,7 +191,7 @@ contract HandoffLightClient {
 
     /// @notice Like `reportConflictingCheckpoints`, and also halts if neither log extends the other.
     /// @param first An empty `message` selects the stored `checkpoint`, whose signature may be lost, or
-    /// `previousEpochCheckpoint` if `statementHash` is that checkpoint's `messageHash`.
+    /// the one in `acceptedCheckpoints` whose number is a nonzero `statementHash`.
     /// @param proof The consistency proof between the two log sizes, unless the checkpoints conflict without it.
     function reportConflictingLogs(
         SignedCheckpoint calldata first,
@@ -195,7 +201,7 @@ contract HandoffLightClient {
     ) external {
         Checkpoint memory reported = verifyReportedCheckpoint(second, statements);
         Checkpoint memory known = first.message.length == 0
-            ? selectStoredCheckpoint(first.statementHash)
+            ? selectStoredCheckpoint(uint256(first.statementHash))
             : verifyReportedCheckpoint(first, statements);
         if (known.messageHash == 0 || !(areInConflict(known, reported) || haveDivergentLogs(known, reported, proof))) {
             revert NoConflict();
@@ -203,15 +209,13 @@ contract HandoffLightClient {
         haltContract(first.message, second.message);
     }
 
-    function selectStoredCheckpoint(bytes32 messageHash) private view returns (Checkpoint memory) {
-        if (messageHash != 0 && messageHash == previousEpochCheckpoint.messageHash) return previousEpochCheckpoint;
-        return checkpoint;
+    function selectStoredCheckpoint(uint256 number) private view returns (Checkpoint memory) {
+        return number == 0 ? checkpoint : acceptedCheckpoints[number];
     }
 
     function haltContract(bytes calldata firstMessage, bytes calldata secondMessage) private {
         storedProgress.isHalted = true;
         delete checkpoint;
-        delete previousEpochCheckpoint;
         emit ConflictReported(sha256(firstMessage), sha256(secondMessage));
     }
 
@@ -241,12 +245,12 @@ contract HandoffLightClient {
         emit HandoffVerified(epoch, statementHash);
     }
 
-    function recordCheckpoint(Checkpoint memory verified) private {
+    function recordCheckpoint(Progress memory state, Checkpoint memory verified) private {
+        acceptedCheckpoints[++state.checkpointCount] = verified;
         Checkpoint memory known = checkpoint;
         if (known.messageHash != 0) {
             if (areInConflict(known, verified)) revert ConflictingCheckpoint();
             if (verified.height < known.height) return;
-            if (verified.epoch > known.epoch) previousEpochCheckpoint = known;
         }
         checkpoint = verified;
     }

@@ -389,10 +389,26 @@ test("a step stops asking a slow node, and relays from another", OPTIONS, async 
 
 test("an address without code ends the relayer with code 2", OPTIONS, async (context) => {
   const { evm, first, startRelayer } = await startForkBridge(context);
-  await evm.rpc.increaseTime({ seconds: 3600 });
-  await evm.rpc.mine({ blocks: 1 });
-  const nodeUrl = await startForkNode(context, [first]);
-  assert.equal(await startRelayer([nodeUrl], "--contract", `0x${"11".repeat(20)}`).exitCode, 2);
+  const nodeUrl = await startForkNode(context, [first, signHandoff(first)]);
+  const minStartSeconds = Math.floor(Date.now() / 1000);
+  const relayer = startRelayer([nodeUrl], "--contract", `0x${"11".repeat(20)}`);
+  const waitForFailures = async () => {
+    const message = `has no code at block ${await evm.rpc.getBlockNumber()}`;
+    await waitUntil(
+      `three steps log "${message}"`,
+      () => relayer.events.filter(({ error }) => error?.endsWith(message)).length >= 3,
+    );
+  };
+  const mineBlock = async (timestampSeconds: number) => {
+    await evm.rpc.setNextBlockTimestamp({ timestamp: BigInt(timestampSeconds) });
+    await evm.rpc.mine({ blocks: 1 });
+  };
+  await waitForFailures();
+  const maxStartSeconds = Math.ceil(Date.now() / 1000);
+  await mineBlock(minStartSeconds + 599);
+  await waitForFailures();
+  await mineBlock(maxStartSeconds + 600);
+  assert.deepEqual([await relayer.exitCode, listEvents(relayer, "sent")], [2, []]);
 });
 
 test("the relayer waits for a provider that is behind the deployment", OPTIONS, async (context) => {
@@ -405,16 +421,16 @@ test("the relayer waits for a provider that is behind the deployment", OPTIONS, 
   await waitUntil("the contract is at epoch 2", async () => (await getLatestEpoch()) === 2);
 });
 
-for (const hasRpcFailures of [false, true]) {
+for (const failingMethod of [undefined, "eth_call", "eth_getLogs"]) {
   test(
-    `a fork is reported from a node that needs several steps${hasRpcFailures ? ", between RPC failures" : ""}`,
+    `a fork is reported from a node that needs several steps${failingMethod ? `, between failures of ${failingMethod}` : ""}`,
     { timeout: 120_000 },
     async (context) => {
       const { evm, nodeUrl, startRelayer, isHalted } = await startForkedBridge(context);
       let [stepCount, refusesNextCall] = [0, false];
       const rpc = await startProxy(context, evm.url, (method) => {
-        if (method === "eth_blockNumber") refusesNextCall = hasRpcFailures && ++stepCount % 2 === 1;
-        if (method !== "eth_call" || !refusesNextCall) return undefined;
+        if (method === "eth_blockNumber") refusesNextCall = ++stepCount % 2 === 1;
+        if (method !== failingMethod || !refusesNextCall) return undefined;
         refusesNextCall = false;
         return { error: { code: -32005, message: "rate limit exceeded" } };
       });

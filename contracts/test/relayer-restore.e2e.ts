@@ -10,7 +10,7 @@ import { RELAYER_ABI, buildCheckpointCall, encodeCall } from "../relayer/calldat
 import { type startEvm, startServer } from "./bridge.js";
 import { waitUntil } from "./devnet.js";
 import { artifact } from "./fixtures.js";
-import { signCheckpoint, signHandoff } from "./forks.js";
+import { createAnchor, createFirstEpoch, signCheckpoint, signHandoff } from "./forks.js";
 import { computeRoot } from "./merkle.js";
 import { listEvents, startForkBridge, startForkNode, startProxy } from "./providers.js";
 
@@ -133,9 +133,15 @@ for (const [result, contractArtifact, expectedHalt] of [
 }
 
 /** Relays a restored chain's handoff, and stores one of its checkpoints before the next step. */
-async function replaceLostCheckpoint(context: TestContext, isInLostEpoch: boolean) {
-  const { evm, address, first, startRelayer, getLatestEpoch, isHalted } =
-    await startForkBridge(context);
+async function replaceLostCheckpoint(
+  context: TestContext,
+  isInLostEpoch: boolean,
+  contractArtifact?: object,
+) {
+  const { evm, address, first, startRelayer, getLatestEpoch, isHalted } = await startForkBridge(
+    context,
+    contractArtifact,
+  );
   const second = signHandoff(first);
   const restored = signCheckpoint(isInLostEpoch ? first : second, 2, 3, computeRoot("aXY"));
   await storeCheckpoint(evm, address, first, signCheckpoint(first, 1, 2, computeRoot("ab")));
@@ -159,15 +165,49 @@ test("a lost log is reported after a claim in the next epoch", OPTIONS, async (c
   assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
 });
 
-test("a lost log is logged after a claim in the same epoch", OPTIONS, async (context) => {
+test("a lost log is reported after a claim in the same epoch", OPTIONS, async (context) => {
   const { relayer, isHalted } = await replaceLostCheckpoint(context, true);
+  await waitUntil("the contract has halted", async () => (await isHalted()) === true);
+  assert.equal(await relayer.exitCode, 7);
+});
+
+test("a lost log is logged after an older contract has replaced it", OPTIONS, async (context) => {
+  const { relayer } = await replaceLostCheckpoint(context, true, ARTIFACT_WITHOUT_LOG_REPORTS);
   await waitUntil(
     "three steps log the conflict",
     () => listEvents(relayer, "conflict").length >= 3,
   );
-  await context.test("expected failure: the contract halts", () =>
-    assert.rejects(async () => {
-      assert.ok(await isHalted(), "the contract has not halted");
-    }, /the contract has not halted/),
-  );
+});
+
+for (const lostIndex of [0, 1]) {
+  test(`a new relayer reports a lost log in claim ${lostIndex} of 20`, OPTIONS, async (context) => {
+    const { evm, address, first, startRelayer, isHalted } = await startForkBridge(context);
+    const signLog = (height: number, log: string) =>
+      signCheckpoint(first, height, log.length, computeRoot(log));
+    for (let index = 0; index < 20; index++) {
+      const checkpoint = index === lostIndex ? signLog(1, "ab") : signLog(index + 2, "aXY");
+      await storeCheckpoint(evm, address, first, checkpoint);
+    }
+    startRelayer([await startForkNode(context, [first], signLog(30, "aXY"), () => "aXY")]);
+    await waitUntil("the contract has halted", async () => (await isHalted()) === true);
+  });
+}
+
+test("a checkpoint without its consistency proof renews no trust", OPTIONS, async (context) => {
+  const { evm, first, startRelayer } = await startForkBridge(context);
+  const anchor = createFirstEpoch(Date.now() - 0.75 * createAnchor(first).trusting_period_ms);
+  const statePath = evm.writeFile(JSON.stringify(createAnchor(anchor)));
+  const address = await evm.deployContract(artifact, "--state", statePath);
+  await storeCheckpoint(evm, address, anchor, signCheckpoint(anchor, 1, 2, computeRoot("ab")));
+  const signLog = (log: string, timestampMs: number) =>
+    signCheckpoint({ ...anchor, timestampMs }, log.length, log.length, computeRoot(log));
+  const expectedMs = Date.now() - 1000;
+  const urls = [
+    await startForkNode(context, [anchor], signLog("aXYZ", expectedMs + 1)),
+    await startForkNode(context, [anchor], signLog("abc", expectedMs), () => "abc"),
+  ];
+  startRelayer(urls, "--contract", address);
+  const readTrustedAtMs = async () => (await evm.readProgress(address)).trustedAtMs;
+  await waitUntil("the trust is renewed", async () => (await readTrustedAtMs()) >= expectedMs);
+  assert.equal(await readTrustedAtMs(), expectedMs);
 });

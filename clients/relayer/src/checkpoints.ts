@@ -1,6 +1,6 @@
 /**
- * Compares the nodes' checkpoints with the contract's stored checkpoint and with the highest one of
- * earlier steps. After a restore from a backup all nodes agree, so only those two show the lost log.
+ * Compares the nodes' checkpoints with the contract's checkpoints and with the highest one of
+ * earlier steps. After a restore from a backup all nodes agree, so only those show the lost log.
  */
 
 import {
@@ -29,6 +29,9 @@ import {
 } from "./log.js";
 import { addStatements } from "./statements.js";
 
+/** Each step compares this many of the last accepted checkpoints, and as many earlier ones. */
+const CHECKPOINT_PAGE_SIZE = 4;
+
 export interface NodeCheckpoint extends CheckpointWithSigner {
   node: NodeClient;
 }
@@ -37,6 +40,8 @@ export interface NodeCheckpoint extends CheckpointWithSigner {
 interface VerifiedCheckpoint<Signed = NodeCheckpoint | undefined> {
   summary: CheckpointSummary;
   signed: Signed;
+  /** Its key in the contract's `acceptedCheckpoints`. */
+  checkpointNumber?: number;
 }
 
 type Candidate = VerifiedCheckpoint<NodeCheckpoint>;
@@ -53,10 +58,18 @@ const getUrl = ({ signed }: Candidate) => signed.node.url;
 export class CheckpointMonitor {
   /** The highest checkpoint of earlier steps that was consistent with its predecessor. */
   #highest: Candidate | undefined;
-  /** A stored checkpoint that no node has extended yet. It is kept because a claim may replace it. */
+  /** A stored checkpoint that no node has extended yet. An older contract forgets it after a claim. */
   #unconfirmed: CheckpointSummary | undefined;
   /** They are kept because a node may stop serving its checkpoint before a report is mined. */
   #conflicts: Conflict[] = [];
+  /** The scan of earlier checkpoints continues here. It repeats, because a node's log may be replaced. */
+  #nextCheckpointNumber = 0;
+  #unprovenCheckpoints = new Set<NodeCheckpoint>();
+
+  /** Returns whether the last `findReports` failed to compare `checkpoint` with the stored one. */
+  isUnproven(checkpoint: NodeCheckpoint): boolean {
+    return this.#unprovenCheckpoints.has(checkpoint);
+  }
 
   /** Throws a `FatalError` for a conflict that the contract cannot accept, and logs other failures. */
   async findReports(
@@ -85,15 +98,34 @@ export class CheckpointMonitor {
     return reports;
   }
 
+  async #readAcceptedCheckpoints(view: ContractView): Promise<VerifiedCheckpoint[]> {
+    const count = await view.readCheckpointCount();
+    const maxNumber = count - CHECKPOINT_PAGE_SIZE;
+    const start =
+      this.#nextCheckpointNumber > 0 ? Math.min(this.#nextCheckpointNumber, maxNumber) : maxNumber;
+    const numbers = [count, start]
+      .flatMap((last) => Array.from({ length: CHECKPOINT_PAGE_SIZE }, (_, index) => last - index))
+      .filter((number) => number > 0);
+    this.#nextCheckpointNumber = start - CHECKPOINT_PAGE_SIZE;
+    return collectResults(
+      numbers,
+      () => view.rpc.name,
+      async (checkpointNumber) => {
+        const summary = await view.readCheckpoint(checkpointNumber);
+        return summary && { summary, signed: undefined, checkpointNumber };
+      },
+    );
+  }
+
   async #compareCheckpoints(view: ContractView, checkpoints: NodeCheckpoint[]): Promise<void> {
-    if (!(await view.canHalt())) return;
-    const [stored, previous, candidates] = await Promise.all([
-      view.readCheckpoint("checkpoint"),
-      view
-        .canHalt("reportConflictingLogs")
-        .then((isSupported) =>
-          isSupported ? view.readCheckpoint("previousEpochCheckpoint") : undefined,
-        ),
+    this.#unprovenCheckpoints = new Set(checkpoints);
+    if (!(await view.canHalt())) {
+      this.#unprovenCheckpoints.clear();
+      return;
+    }
+    const [stored, accepted, candidates] = await Promise.all([
+      view.readCheckpoint(),
+      this.#readAcceptedCheckpoints(view),
       collectResults(
         checkpoints,
         ({ node }) => node.url,
@@ -101,17 +133,21 @@ export class CheckpointMonitor {
       ),
     ]);
     this.#unconfirmed ??= stored;
-    const replaced = [stored, previous].some(
-      (summary) => summary?.messageHash === this.#unconfirmed?.messageHash,
-    )
-      ? undefined
-      : this.#unconfirmed;
-    const unsigned = [stored, previous, replaced].map(
+    const isStored = ({ messageHash }: CheckpointSummary) => messageHash === stored?.messageHash;
+    const replaced =
+      accepted.length === 0 && this.#unconfirmed && !isStored(this.#unconfirmed)
+        ? this.#unconfirmed
+        : undefined;
+    const isStoredListed = accepted.some(({ summary }) => isStored(summary));
+    const unsigned = [isStoredListed ? undefined : stored, replaced].map(
       (summary) => summary && { summary, signed: undefined },
     );
     const highest = this.#highest;
-    const references = [highest, ...unsigned].filter((reference) => reference !== undefined);
+    const references = [highest, ...unsigned, ...accepted].filter(
+      (reference) => reference !== undefined,
+    );
     const conflicts: Conflict[] = [];
+    if (stored === undefined) this.#unprovenCheckpoints.clear();
     const compareCandidate = async (candidate: Candidate) => {
       const compared = await collectResults(
         references,
@@ -119,6 +155,7 @@ export class CheckpointMonitor {
         async (reference) => {
           const proof = await findConflictProof(reference, candidate, candidates);
           if (proof !== undefined) conflicts.push({ reference, candidate, proof });
+          else if (isStored(reference.summary)) this.#unprovenCheckpoints.delete(candidate.signed);
           return reference;
         },
       );
@@ -227,7 +264,7 @@ function buildReport(
           candidate.signed,
           proof,
           statements,
-          reference.summary.messageHash,
+          reference.checkpointNumber,
         ),
   );
 }

@@ -59,6 +59,7 @@ export function listCheckpointReports(
 export class HistoryMonitor {
   /** It exists while some node lacks the contract's latest statement. */
   #events: HandoffEvents | undefined;
+  readonly #searchedNodes = new Set<NodeClient>();
 
   constructor(
     private readonly nodes: NodeClient[],
@@ -66,12 +67,20 @@ export class HistoryMonitor {
     private readonly monitoredBlockCount: bigint,
   ) {}
 
+  /** Returns whether a failed request ended the last search for a fork of `node`. */
+  hasUnfinishedSearch(node: NodeClient): boolean {
+    return !this.#searchedNodes.has(node);
+  }
+
   /** Logs every failure and throws none, so that relaying continues. */
   async findReports(view: ContractView, latestEpoch: number): Promise<ContractCall[]> {
     const getUrl = (node: NodeClient) => node.url;
-    const nodes = await collectResults(this.nodes, getUrl, async (node) =>
-      (await hasLatestStatement(view, node, latestEpoch)) ? undefined : node,
-    );
+    this.#searchedNodes.clear();
+    const nodes = await collectResults(this.nodes, getUrl, async (node) => {
+      if (!(await hasLatestStatement(view, node, latestEpoch))) return node;
+      this.#searchedNodes.add(node);
+      return undefined;
+    });
     if (nodes.length === 0) {
       this.#events = undefined;
       return [];
@@ -86,7 +95,9 @@ export class HistoryMonitor {
     return collectResults(nodes, getUrl, async (node) => {
       const sharedCount = await countSharedHandoffs(node, accepted);
       if (sharedCount === 0) events.requestOlderBlocks();
-      return this.#buildReport(view, node, accepted.slice(sharedCount));
+      const report = await this.#buildReport(view, node, accepted.slice(sharedCount));
+      this.#searchedNodes.add(node);
+      return report;
     });
   }
 

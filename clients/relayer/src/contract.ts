@@ -61,17 +61,23 @@ export class ContractView {
     };
   }
 
-  /** Returns the checkpoint in the contract's variable `functionName`, if any. */
-  async readCheckpoint(
-    functionName: "checkpoint" | "previousEpochCheckpoint",
-  ): Promise<CheckpointSummary | undefined> {
-    const { address, blockNumber } = this;
-    const [epoch, height, logSize, logRoot, messageHash] = await this.rpc.readContract({
-      abi: RELAYER_ABI,
-      address,
-      blockNumber,
-      functionName,
-    });
+  /** A contract has `acceptedCheckpoints` if and only if it has `reportConflictingLogs`. */
+  async readCheckpointCount(): Promise<number> {
+    if (!(await this.canHalt("reportConflictingLogs"))) return 0;
+    const contract = { abi: RELAYER_ABI, address: this.address, blockNumber: this.blockNumber };
+    return Number(await this.rpc.readContract({ ...contract, functionName: "getCheckpointCount" }));
+  }
+
+  /** Returns the accepted checkpoint with `checkpointNumber`, or else the highest one, if any. */
+  async readCheckpoint(checkpointNumber?: number): Promise<CheckpointSummary | undefined> {
+    const contract = { abi: RELAYER_ABI, address: this.address, blockNumber: this.blockNumber };
+    const [epoch, height, logSize, logRoot, messageHash] = await (checkpointNumber === undefined
+      ? this.rpc.readContract({ ...contract, functionName: "checkpoint" })
+      : this.rpc.readContract({
+          ...contract,
+          functionName: "acceptedCheckpoints",
+          args: [BigInt(checkpointNumber)],
+        }));
     if (messageHash === zeroHash) return undefined;
     return {
       epoch: Number(epoch),

@@ -15,9 +15,15 @@ export class TimeLimitedNode extends NodeClient {
   #responses = new Map<string, unknown>();
   #previousResponses = new Map<string, unknown>();
 
-  /** If the previous step reached the limit, this one reuses its responses and so resumes its work. */
-  startStep(): void {
-    const isResumed = this.#hasReachedLimit && this.#resumedStepCount < MAX_RESUMED_STEPS;
+  /**
+   * If the previous step reached the limit, this one reuses its responses and so resumes its work.
+   * With `wasInterrupted`, a failure has prevented that reuse, so those responses are kept too.
+   */
+  startStep(wasInterrupted: boolean): void {
+    const isRepeated = wasInterrupted && !this.#hasReachedLimit && this.#resumedStepCount > 0;
+    if (isRepeated) this.#responses = new Map([...this.#previousResponses, ...this.#responses]);
+    const isResumed =
+      (this.#hasReachedLimit || isRepeated) && this.#resumedStepCount < MAX_RESUMED_STEPS;
     this.#resumedStepCount = isResumed ? this.#resumedStepCount + 1 : 0;
     if (!isResumed) this.#responses.clear();
     this.#previousResponses = this.#responses;

@@ -88,7 +88,8 @@ export class Relayer {
     const { nodes, sender } = this.options;
     const { latestEpoch, trustedAtMs, renewalTimeMs } = await this.#checkContract(view);
     // A step that fails in `#checkContract` asks no node, and must not discard their responses.
-    for (const node of nodes) if (node instanceof TimeLimitedNode) node.startStep();
+    for (const node of nodes)
+      if (node instanceof TimeLimitedNode) node.startStep(this.#monitor.hasUnfinishedSearch(node));
     const getUrl = (node: NodeClient) => node.url;
     const [extensions, checkpoints, historyReports] = await Promise.all([
       collectResults(nodes, getUrl, (node) => this.#fetchExtension(view, node, latestEpoch)),
@@ -117,6 +118,7 @@ export class Relayer {
       timeMs > trustedAtMs && Math.max(timeMs, Date.now()) > renewalTimeMs;
     const renewals = checkpoints
       .filter((checkpoint) => isRenewal(getTimeMs(checkpoint)))
+      .filter((checkpoint) => !this.#checkpointMonitor.isUnproven(checkpoint))
       .sort((first, second) => getTimeMs(second) - getTimeMs(first))
       .map(({ signer, checkpoint }) => buildCheckpointCall(signer, checkpoint));
     const call =
