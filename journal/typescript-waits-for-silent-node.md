@@ -16,7 +16,7 @@ or a quarter of the trusting period.
 
 ## Cost and limits
 
-A lagging node's `not_found` is the result if all other nodes are silent.
+This let a false `not_found` win, so that error [waits again](not-found-beats-slow-node.md).
 
 ## Test
 

@@ -24,15 +24,42 @@ export class ChainCheck {
   #initialRequests: Promise<unknown> | undefined;
 
   /** The timeout of `nodes` is `IDENTITY_TIMEOUT_MS`. */
-  constructor(private readonly nodes: readonly NodeClient[]) {}
+  constructor(
+    private readonly nodes: readonly NodeClient[],
+    private readonly genesisHash?: string,
+  ) {}
 
-  /** Throws `chain_mismatch` unless `node` and every node that has identified itself agree. */
-  async checkNode(node: NodeClient): Promise<void> {
-    if (this.nodes.length === 1) return;
+  /** Runs `read`, unless `node` differs from `genesisHash` or from a node that has identified itself. */
+  async runRead<T>(node: NodeClient, read: () => Promise<T>): Promise<T> {
+    if (this.nodes.length === 1 && this.genesisHash === undefined) return read();
     await (this.#initialRequests ??= Promise.allSettled(
       this.nodes.map((other) => this.#fetchIdentity(other)),
     ));
-    const identity = this.#identities.get(node.url) ?? (await this.#fetchIdentity(node));
+    if (await this.#checkNode(node)) return read();
+    // The node may have started between the two requests.
+    return read().finally(() => this.#checkNode(node));
+  }
+
+  /** Returns false if the status route fails, and there is no identity to compare it with anyway. */
+  async #checkNode(node: NodeClient): Promise<boolean> {
+    let identity;
+    try {
+      identity = this.#identities.get(node.url) ?? (await this.#fetchIdentity(node));
+    } catch (error) {
+      const isTimeout = error instanceof ApiError && error.isTimeout;
+      if (isTimeout || this.#identities.size > 0 || this.genesisHash !== undefined) throw error;
+      return false;
+    }
+    if (this.genesisHash !== undefined && identity.genesis_hash !== this.genesisHash) {
+      const actual = identity.genesis_hash;
+      throw actual
+        ? new ApiError(
+            "chain_mismatch",
+            `${node.url} has genesis_hash ${actual}, expected ${this.genesisHash}`,
+            false,
+          )
+        : new ApiError("unreachable", `${node.url} reports no genesis_hash in /v1/status`, true);
+    }
     for (const [otherUrl, other] of this.#identities) {
       for (const field of IDENTITY_FIELDS) {
         const [value, otherValue] = [identity[field], other[field]];
@@ -44,6 +71,7 @@ export class ChainCheck {
         );
       }
     }
+    return true;
   }
 
   /** The identity is empty if a proxy denies the route. That may be temporary, so it is not cached. */

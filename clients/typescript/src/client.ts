@@ -22,6 +22,8 @@ export interface ClientOptions {
   attemptTimeoutMs?: number;
   /** No attempt starts this long after the first, once each node was tried. The default is 60 s. */
   retryTimeoutMs?: number;
+  /** Reads use only nodes that report this hash. Without it, nodes are compared only with each other. */
+  genesisHash?: Hex;
 }
 
 export type TransactionStatus =
@@ -111,7 +113,10 @@ export class NodeClient {
     } catch (error) {
       if (error instanceof ApiError) throw error;
       const cause = (error as Error).cause ?? error;
-      throw new ApiError("unreachable", `${url}: ${(cause as Error).message}`, true, status);
+      const message = `${url}: ${(cause as Error).message}`;
+      throw Object.assign(new ApiError("unreachable", message, true, status), {
+        isTimeout: (cause as Error).name === "TimeoutError",
+      });
     }
   }
 
@@ -164,7 +169,11 @@ export class Client {
     if (urls.length === 0) throw new TypeError("urls must name at least one node");
     const nodes = urls.map((url) => new NodeClient(url, options.attemptTimeoutMs));
     this.#pool = new NodePool(nodes, options.retryTimeoutMs ?? 60_000);
-    this.#chainCheck = new ChainCheck(urls.map((url) => new NodeClient(url, IDENTITY_TIMEOUT_MS)));
+    const { genesisHash } = options;
+    this.#chainCheck = new ChainCheck(
+      urls.map((url) => new NodeClient(url, IDENTITY_TIMEOUT_MS)),
+      genesisHash === undefined ? undefined : bytesToHex(decodeHex("genesisHash", genesisHash, 32)),
+    );
     this.#nodeCount = nodes.length;
   }
 
@@ -187,10 +196,7 @@ export class Client {
   /** Requests any `GET` route with failover. Throws `chain_mismatch` if the nodes' chains differ. */
   getJson<T>(path: string, waitMs = 0): Promise<T> {
     return this.runWithFailover(
-      async (node) => {
-        await this.#chainCheck.checkNode(node);
-        return node.requestJson<T>(path, undefined, waitMs);
-      },
+      (node) => this.#chainCheck.runRead(node, () => node.requestJson<T>(path, undefined, waitMs)),
       (error) => hasApiErrorCode(error, "not_found") || hasApiErrorCode(error, "chain_mismatch"),
     );
   }

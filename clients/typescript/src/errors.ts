@@ -37,6 +37,8 @@ export class VerificationError extends Error {
  */
 export class ApiError extends Error {
   override readonly name = "ApiError";
+  /** The code is `unreachable` because the request has timed out. */
+  readonly isTimeout: boolean = false;
 
   constructor(
     readonly code: string,

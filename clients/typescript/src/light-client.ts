@@ -8,7 +8,7 @@ import { parseAccount } from "./account.js";
 import { type ProvenBalance, verifyBalance } from "./balance.js";
 import type { Client, NodeClient } from "./client.js";
 import { ApiError, VerificationError, hasApiErrorCode } from "./errors.js";
-import { type HandoffRecord, appendRecords, findConflictingEpoch } from "./history.js";
+import { appendHandoffs, findConflictingEpoch, listRecords } from "./history.js";
 import type { LogEntry } from "./log.js";
 import { type SignedMessage, decodeCheckpoint, decodeHandoffStatement } from "./statement.js";
 import {
@@ -132,7 +132,6 @@ async function checkLog(node: NodeClient, trusted: TrustedState, signed: SignedM
 
 export class LightClient {
   #state: TrustedState;
-  #records: HandoffRecord[] = [];
   #conflict: VerificationError | undefined;
   #queue: Promise<unknown> = Promise.resolve();
 
@@ -214,7 +213,7 @@ export class LightClient {
 
   /** Returns a conflict if `node` has another signed handoff for an epoch that this client verified. */
   async #findHandoffConflict(node: NodeClient): Promise<VerificationError | undefined> {
-    const records = this.#records.filter(({ expiresAtMs }) => expiresAtMs > this.getTimeMs());
+    const records = listRecords(this.#state, this.getTimeMs());
     if (records[0] === undefined) return undefined;
     const handoffs = await node.getHandoffs(records[0].signer.epoch + 1, records.length);
     const epoch = findConflictingEpoch(records, handoffs);
@@ -252,8 +251,8 @@ export class LightClient {
     const isFallbackTooOld = ({ state }: T) =>
       this.getTimeMs() - state.trusted_at_ms >
       Math.min(MAX_FALLBACK_AGE_MS, state.trusting_period_ms / 4);
-    const awaitsSilentNodes = () =>
-      outdatedUpdates.length > 0 && outdatedUpdates.every(isFallbackTooOld);
+    // Without any valid update, the only answer is a `not_found`, which has no proof.
+    const awaitsSilentNodes = () => outdatedUpdates.every(isFallbackTooOld);
     const selectNewestUpdate = (error: unknown) => {
       const [newest] = outdatedUpdates.sort(
         (first, second) => second.state.trusted_at_ms - first.state.trusted_at_ms,
@@ -267,9 +266,9 @@ export class LightClient {
         .runWithFailover(runAttempt, isFinalError, endsRetries, awaitsSilentNodes)
         .catch(selectNewestUpdate);
       checkConflict();
-      this.#records = appendRecords(this.#records, this.#state, update.handoffs);
-      this.#state = update.state;
-      return update;
+      const history = appendHandoffs(this.#state, update.handoffs);
+      this.#state = { ...update.state, ...(history && { history }) };
+      return { ...update, state: this.#state };
     });
     this.#queue = Promise.allSettled([result]);
     return result;

@@ -3,6 +3,7 @@
 import { type Hex, Reader } from "./encoding.js";
 
 export const CHECKPOINT_TAG = "handoff/checkpoint/v1";
+export const HANDOFF_TAG = "handoff/statement/v1";
 
 export interface SignedMessage {
   message: Hex;
@@ -37,7 +38,7 @@ export interface Checkpoint {
 
 export function decodeHandoffStatement(message: Hex): HandoffStatement {
   return Reader.decode("the handoff message", message, (reader) => {
-    reader.readTag("handoff/statement/v1");
+    reader.readTag(HANDOFF_TAG);
     return {
       chain_id: reader.readHex(32),
       epoch: reader.readNumber(),

@@ -33,7 +33,7 @@ import { verifyThresholdSignature } from "./threshold.js";
 export const MAX_CLOCK_DRIFT_MS = 10 * 60 * 1000;
 export const NO_CHECKPOINT = "00";
 const CHECKPOINT_TAG_HEX = bytesToHex(utf8ToBytes(CHECKPOINT_TAG));
-const SIGNATURE_DIGITS = 2 * 144;
+export const SIGNATURE_DIGITS = 2 * 144;
 
 export interface TrustedEpoch {
   epoch: number;
@@ -51,6 +51,14 @@ export interface TrustedState {
   current: TrustedEpoch;
   next: TrustedEpoch | null;
   checkpoint: Hex;
+  /** Only `LightClient` writes and reads it. */
+  history?: HandoffHistory;
+}
+
+/** Consecutive handoffs, oldest first. `handoff` is a message without its tag, and the signature. */
+export interface HandoffHistory {
+  format_version: 1;
+  records: { signer_key: Hex; handoff: Hex }[];
 }
 
 /** The authenticated fields of a `GET /v1/receipts/{position}` response. */
@@ -293,5 +301,8 @@ export function restoreTrust(
       `neither the trusted state nor any of the handoffs has the hash ${trustedHash}`,
     );
   }
-  return { ...state, trusted_at_ms: nowMs, current: getLatestEpoch(state), next: null };
+  const restored = { ...state, trusted_at_ms: nowMs, current: getLatestEpoch(state), next: null };
+  // The trusted hash selects one history, so a fork before it is no longer a conflict.
+  delete restored.history;
+  return restored;
 }

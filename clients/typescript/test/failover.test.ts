@@ -17,6 +17,7 @@ import {
   type SignedMessage,
   UnknownOutcomeError,
   decodeCheckpoint,
+  parseTrustedState,
 } from "../src/index.js";
 import {
   NOW_MS,
@@ -244,13 +245,17 @@ interface ServedProofs {
 }
 
 /** The only provider serves the present content of `proofs`, whose handoffs begin at epoch 1. */
-async function startLightClient(context: TestContext, proofs: ServedProofs): Promise<LightClient> {
+async function startLightClient(
+  context: TestContext,
+  proofs: ServedProofs,
+  state = lightClientVectors.initial_state,
+): Promise<LightClient> {
   const url = await startServer(context, ({ pathname, searchParams }) => {
     const handoffs = proofs.handoffs.slice(Number(searchParams.get("from")) - 1);
     return [200, pathname === "/v1/checkpoint" ? proofs.checkpoint : { handoffs }];
   });
   const client = new Client([url], { retryTimeoutMs: 0 });
-  return new LightClient(lightClientVectors.initial_state, client, () => NOW_MS);
+  return new LightClient(state, client, () => NOW_MS);
 }
 
 test("the light client refuses a page that repeats an epoch without a signature", async (context) => {
@@ -454,7 +459,6 @@ test("a light client with an answer leaves a silent node", { timeout: 30_000 }, 
   const light = await startClientWithSilentNode(context, 6000, 600_000);
   const { state } = await light.updateState();
   assert.ok(state.checkpoint.endsWith(getCheckpoint("epoch_0").signature));
-  await assert.rejects(light.fetchReceipt(0), { code: "not_found" });
 });
 
 test("an update waits for a silent node if the checkpoint is an hour old", async (context) => {
@@ -480,11 +484,43 @@ for (const status of [200, 404]) {
   });
 }
 
-test("expected failure: an unproven not_found waits for a silent node", async (context) => {
+test("an unproven not_found waits for a silent node", async (context) => {
   const light = await startClientWithSilentNode(context, 0, 20_000);
   const startTimeMs = performance.now();
   await assert.rejects(light.fetchReceipt(0), { code: "not_found" });
-  assert.throws(() => {
-    assert.ok(performance.now() - startTimeMs > 19_000, "not_found preceded attemptTimeoutMs");
-  }, /not_found preceded attemptTimeoutMs/);
+  assert.ok(performance.now() - startTimeMs > 19_000, "not_found preceded attemptTimeoutMs");
+});
+
+for (const reply of [[502, "bad gateway"], [302, ""], "disconnect"] satisfies Reply[]) {
+  test(`a read succeeds if the status route fails with ${String(reply)}`, async (context) => {
+    const url = await startServer(context, ({ pathname }) =>
+      pathname === "/v1/status" ? reply : [200, commit],
+    );
+    const client = new Client([url, url], { retryTimeoutMs: 0 });
+    assert.deepEqual(await client.getJson("/v1/log/0"), commit);
+  });
+}
+
+test("a read fails if the only node that answers has another genesisHash", async (context) => {
+  const failingUrl = await startServer(context, () => "disconnect");
+  const readFromNode = async (status: object) => {
+    const urls = [failingUrl, await startServer(context, () => [200, status])];
+    return new Client(urls, { genesisHash: "AA".repeat(32), retryTimeoutMs: 0 }).getLog(0);
+  };
+  await readFromNode({ genesis_hash: "aa".repeat(32) });
+  await assert.rejects(readFromNode({ genesis_hash: "bb".repeat(32) }), { code: "chain_mismatch" });
+  await assert.rejects(readFromNode({}), /reports no genesis_hash/);
+});
+
+test("a saved state proves the replacement of a verified handoff", async (context) => {
+  const handoffs = ["epoch_1", "epoch_2"].map(getHandoff);
+  const light = await startLightClient(context, { checkpoint: getCheckpoint("epoch_2"), handoffs });
+  await light.updateState();
+  const fork = { checkpoint: getCheckpoint("epoch_1"), handoffs: [getHandoff("other_key")] };
+  const restarted = await startLightClient(
+    context,
+    fork,
+    parseTrustedState(JSON.stringify(light.getState())),
+  );
+  await assert.rejects(restarted.updateState(), { code: "conflicting_handoff" });
 });

@@ -272,7 +272,10 @@ impl Follow {
                 }
                 Ok(_) => {
                     file.check_evidence()?;
-                    (saved_state, unsaved_hash) = (client.get_state().clone(), None);
+                    // The history has its own file, so that earlier releases can read the state.
+                    saved_state =
+                        TrustedState { history: Default::default(), ..client.get_state().clone() };
+                    unsaved_hash = None;
                     file.write_state(&saved_state, client.get_history())?;
                 }
                 Err(error) => file.record_conflict(error),

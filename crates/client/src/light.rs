@@ -110,6 +110,7 @@ impl Proof for BalanceProof {
 
 pub struct LightClient {
     state: TrustedState,
+    /// Each successful call copies it into `state`.
     history: HandoffHistory,
     /// Once it is set, every call fails with it.
     conflict: Option<Evidence>,
@@ -198,7 +199,7 @@ fn find_conflict(first: &Update, second: &Update) -> Option<Evidence> {
 
 impl LightClient {
     pub fn new(state: TrustedState, providers: Vec<NodeClient>) -> Self {
-        Self { state, history: HandoffHistory::default(), conflict: None, providers }
+        Self { history: state.history.clone(), state, conflict: None, providers }
     }
 
     /// Replaces the providers of later calls.
@@ -209,10 +210,11 @@ impl LightClient {
     /// Restores a saved [`LightClient::get_history`]. Handoffs that do not lead to the state are ignored.
     #[must_use]
     pub fn with_history(self, history: HandoffHistory) -> Self {
-        Self { history, ..self }
+        if history.is_empty() { self } else { Self { history, ..self } }
     }
 
-    /// Returns the handoffs to save with the state. They prove a fork before the state's epoch.
+    /// Returns the handoffs that prove a fork before the state's epoch. The state includes them, so
+    /// only a caller that stores the two separately needs this.
     pub fn get_history(&self) -> &HandoffHistory {
         &self.history
     }
@@ -285,7 +287,7 @@ impl LightClient {
         match self.select_update(results).await {
             Ok((Update { handoffs, state, .. }, proof)) => {
                 self.history.append_handoffs(&self.state, &handoffs);
-                self.state = state;
+                self.state = TrustedState { history: self.history.clone(), ..state };
                 Ok((handoffs, proof))
             }
             Err(error) => {
@@ -526,7 +528,6 @@ impl LightClient {
                 providers.push_back(provider.with_alternatives(&[]));
             }
         }
-        // The trusted hash selects one history, so a fork before it is no longer a conflict.
         result.map(|state| (self.state, self.history) = (state, HandoffHistory::default()))
     }
 

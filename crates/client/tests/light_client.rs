@@ -398,7 +398,6 @@ async fn a_provider_that_lacks_the_account_is_compared_by_its_checkpoint() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the lost handoff yields no evidence")]
 async fn a_lost_handoff_outside_the_saved_history_yields_evidence() {
     let (chain, genesis_state, lost) = build_chain();
     let mut client = start_client(&genesis_state, &[&lost]).await;
@@ -411,7 +410,9 @@ async fn a_lost_handoff_outside_the_saved_history_yields_evidence() {
     let restarted = start_client(client.get_state(), &[&recovered]).await;
     expect_conflict(&mut restarted.with_history(client.get_history().clone())).await;
 
-    let result = start_client(client.get_state(), &[&recovered]).await.update_state().await;
+    let json = serde_json::to_string(client.get_state()).expect("a state is serializable");
+    let saved_state = serde_json::from_str(&json).expect("the JSON is valid");
+    let result = start_client(&saved_state, &[&recovered]).await.update_state().await;
     assert!(
         matches!(result, Err(LightClientError::Conflict(_))),
         "the lost handoff yields no evidence: {result:?}"

@@ -52,6 +52,7 @@ impl TrustChain {
             current: TrustedEpoch { epoch, group_key, validator_set_hash, statement_hash },
             next: None,
             checkpoint: None,
+            history: Default::default(),
         };
         let awaited_hash = trusted_hash.filter(|_| now_ms >= state.get_expiry_ms());
         Self { state, awaited_hash, unverified: Vec::new(), evidence: Vec::new() }

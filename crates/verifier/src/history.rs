@@ -1,6 +1,6 @@
 //! The recent handoffs that a light client has verified, with the keys that signed them.
 //!
-//! A [`TrustedState`] has no retired key, so it cannot distinguish a fork before its epoch from
+//! The verifier uses no retired key, so it cannot distinguish a fork before its epoch from
 //! unsigned data. These records can. They only prove conflicts, and never make a proof acceptable.
 
 use std::ops::RangeInclusive;
@@ -37,6 +37,10 @@ pub struct HandoffHistory {
 }
 
 impl HandoffHistory {
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
     /// Appends the consecutive `handoffs` after the latest epoch of `state`, which has verified them.
     pub fn append_handoffs(&mut self, state: &TrustedState, handoffs: &[SignedHandoff]) {
         let mut signer_key = state.get_latest().group_key;

@@ -15,7 +15,7 @@ use handoff_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::are_checkpoints_in_conflict;
-use crate::{FormatVersion, VerifyError};
+use crate::{FormatVersion, HandoffHistory, VerifyError};
 
 /// How far a proof's timestamp may be ahead of the verifier's clock.
 pub const MAX_CLOCK_DRIFT_MS: u64 = 10 * 60 * 1000;
@@ -50,6 +50,9 @@ pub struct TrustedState {
     /// The highest verified checkpoint.
     #[serde(with = "hex_encoded")]
     pub checkpoint: Option<SignedCheckpoint>,
+    /// A light client keeps its handoffs here, so that they are saved too. No verification reads them.
+    #[serde(default, skip_serializing_if = "HandoffHistory::is_empty")]
+    pub history: HandoffHistory,
 }
 
 impl TrustedState {
@@ -69,6 +72,7 @@ impl TrustedState {
             current,
             next: None,
             checkpoint: None,
+            history: HandoffHistory::default(),
         })
     }
 
@@ -206,6 +210,8 @@ impl TrustedState {
                 statement.ok_or(VerifyError::UnknownTrustedHash(trusted_hash))?,
             )?;
         }
+        // The trusted hash selects one history, so a fork before it is no longer a conflict.
+        state.history = HandoffHistory::default();
         Ok(Self { current: *state.get_latest(), next: None, trusted_at_ms: now_ms, ..state })
     }
 
