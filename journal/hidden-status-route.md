@@ -15,9 +15,11 @@ A complete but invalid response counts as a denied route, unless its status is 4
 
 ## Cost and limits
 
-Such a node's chain is not checked. A proxy that closes the connection, or redirects the TypeScript client, still makes the node unavailable.
+Such a node's chain is not checked. After a 5xx, a redirect or a closed connection, a node is used only if no other identity is known, because its
+own could then differ from none. Otherwise it stays unavailable, since it may belong to another chain.
 
 ## Test
 
 `a_read_succeeds_if_proxies_hide_the_status_route` in `crates/cli/tests/api/static_provider/tests.rs` and "a read succeeds if proxies hide the status
 route with an HTML page" in `clients/typescript/test/failover.test.ts` show it.
+`a_read_succeeds_if_the_status_route_of_every_node_fails` and "a read succeeds if the status route fails with …" cover the other failures.

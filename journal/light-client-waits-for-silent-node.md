@@ -10,9 +10,19 @@ The command's providers had no alternatives, so none was found silent.
 
 ## Failed attempt
 
-The bug is open. With linked clients an update took 1.3 s, but the command [ignored a slow provider](slow-provider-not-compared.md) and missed
+With linked clients an update took 1.3 s, but the command [ignored a slow provider](slow-provider-not-compared.md) and missed
 conflicts, so that change was undone. Only the timeout distinguishes a slow provider from a silent one.
+
+## Fix
+
+A provider is left once it has ignored a probe for 5 s, and another has answered a repeated request with a higher checkpoint whose timestamp
+follows the start of the call. A partitioned node or a replayed proof cannot do that.
+
+## Cost and limits
+
+The wait is about 5 s, not 1 s. Beside a fork that still signs checkpoints, one call misses a provider that is silent for 5 to 15 s. So a running
+`light-client` uses the full timeout once a minute. `--once` does not.
 
 ## Test
 
-`the_light_client_leaves_a_paused_node_before_the_request_timeout` in `crates/cli/tests/api/static_provider/tests.rs` is expected to fail.
+`the_light_client_leaves_a_paused_node_before_the_request_timeout` in `crates/cli/tests/api/static_provider/tests.rs` shows it.

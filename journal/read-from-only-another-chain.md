@@ -5,7 +5,12 @@ answer belong to another chain, an unverified read returns that chain's data.
 
 **Cause.** The clients compare the nodes with each other, and have no expected genesis hash.
 
-**State.** The bug is open.
+**Fix.** If a listed node does not identify itself, the command compares the others with `genesis.json` in its working directory.
+`--genesis-hash`, and `genesisHash` in TypeScript, name the chain for every read. The fallback to a node that is not ready had skipped the
+comparison, and now makes it.
 
-**Test.** `a_read_fails_if_only_nodes_of_another_chain_answer` in `crates/cli/tests/api/node_selection.rs` asserts the right behavior, and
-is marked `should_panic`. A fix needs the expected chain as an input, which the test must then pass.
+**Cost and limits.** Another chain's `genesis.json` in the working directory fails reads while a node is down. With neither input no fix is
+possible: the responses equal those of a correct list with a failed node.
+
+**Test.** `a_read_fails_if_only_nodes_of_another_chain_answer` and `the_genesis_hash_is_checked_for_a_ready_node_and_for_a_fallback` in
+`crates/cli/tests/api/node_selection.rs`, and "a read fails if the only node that answers has another genesisHash" in TypeScript.

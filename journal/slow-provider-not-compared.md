@@ -12,16 +12,15 @@ A provider counted as silent after about 1.25 s, and was asked again only if no 
 
 ## Fix
 
-`light-client` gives every provider the full request timeout again. `verify-balance` asks a silent provider again unless another has sent a valid
-proof, a conflict or `not_found`.
+`light-client` and `verify-balance` give every provider the full request timeout, unless it is silent while another
+[proves that the chain advances](light-client-waits-for-silent-node.md). An old proof, an invalid one and `not_found` never end the wait.
 
 ## Cost and limits
 
-A silent provider delays each update by 15 s. It remains open, as at `6d5550b`, that `verify-balance` does not compare a slow provider once another
-has answered. It refuses a state in which `light-client` has recorded the conflict.
+A silent provider delays `not_found`, and any call on a stopped chain, by 15 s.
 
 ## Test
 
 `the_light_client_waits_for_a_slow_provider_although_another_has_answered` and
 `a_silent_provider_is_asked_again_after_an_invalid_proof_of_another` in `crates/cli/tests/api/static_provider/tests.rs` show it.
-`a_balance_is_compared_with_a_slow_linked_provider` is expected to fail.
+`a_balance_is_compared_with_a_slow_linked_provider` covers `verify-balance`.
