@@ -22,6 +22,9 @@ each node. A new relayer needs one step for every four checkpoints after the los
 mined. Preventing that needs a consistency proof in each claim, which would change every bridge's calls. Deployed contracts keep one checkpoint, so
 the relayer can only log the conflict there.
 
+In `npm run gas`, the first checkpoint takes 347,025 gas instead of 279,675, a handoff 239,105 instead of 238,735, and deployment 3,109,393 instead
+of 3,036,962.
+
 ## Test
 
 "a lost log is reported after a claim in the same epoch", "… in the next epoch" and "a new relayer reports a lost log in claim … of 20" in

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures_util::stream::{FuturesOrdered, StreamExt};
 use handoff_api::{Batch, BatchItem, Commit, ErrorCode, MAX_BATCH_SIZE, MAX_BODY_BYTES};
 use handoff_types::Transaction;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::health::Node;
@@ -88,25 +89,31 @@ impl Client {
     /// Submits any number of transactions in batches, all within the client's timeout. Returns one
     /// result for each.
     ///
-    /// A batch waits for the earlier ones, but only for half of the time to its expiry or the timeout.
-    /// Otherwise the retries of one transaction could leave all later batches unsent.
+    /// A batch waits for the earlier ones. After half of the time to its expiry or the timeout, one
+    /// result of the previous batch suffices, so that a retried transaction cannot leave it unsent.
     pub async fn submit_batch(
         &self,
         transactions: &[Transaction],
     ) -> Vec<Result<Commit, SubmitError>> {
         let mut all_results = Vec::with_capacity(transactions.len());
         let (started_at, started_at_ms) = (Instant::now(), get_unix_time_ms());
+        // The number of batches that have at least one result.
+        let answered_count = &watch::Sender::new(0);
         let mut open_batches = FuturesOrdered::new();
-        for batch in split_batches(transactions) {
+        for (index, batch) in split_batches(transactions).enumerate() {
             let expiries_ms = batch.iter().map(|transaction| transaction.body.expires_at_ms);
             let expires_at_ms = expiries_ms.fold(0, u64::max);
             let lifetime = Duration::from_millis(expires_at_ms.saturating_sub(started_at_ms));
             let due_at = started_at + lifetime.min(self.timeout) / 2;
-            while let Ok(Some(results)) = tokio::time::timeout_at(due_at, open_batches.next()).await
-            {
-                all_results.extend(results);
-            }
-            open_batches.push_back(self.run_batch(batch, expires_at_ms, started_at + self.timeout));
+            let wait_until_due = async move {
+                tokio::time::sleep_until(due_at).await;
+                let _ = answered_count.subscribe().wait_for(|count| *count >= index).await;
+            };
+            all_results.extend(open_batches.by_ref().take_until(wait_until_due).concat().await);
+            let report_result =
+                move || answered_count.send_modify(|count| *count = (index + 1).max(*count));
+            let deadline = started_at + self.timeout;
+            open_batches.push_back(self.run_batch(batch, expires_at_ms, deadline, report_result));
         }
         all_results.extend(open_batches.concat().await);
         all_results
@@ -117,6 +124,7 @@ impl Client {
         batch: &[Transaction],
         expires_at_ms: u64,
         deadline: Instant,
+        report_result: impl Fn(),
     ) -> Vec<Result<Commit, SubmitError>> {
         let permit_count = batch.len().div_ceil(TRANSACTIONS_PER_PERMIT) as u32;
         let _permit = match self.acquire_permits(permit_count, expires_at_ms, deadline).await {
@@ -127,7 +135,8 @@ impl Client {
             |transaction| Slot { transaction, refusals: Refusals::default(), result: None };
         let mut slots: Vec<_> = batch.iter().map(create_slot).collect();
         if Instant::now() < deadline {
-            let _ = tokio::time::timeout_at(deadline, self.retry_batch(&mut slots)).await;
+            let _ = tokio::time::timeout_at(deadline, self.retry_batch(&mut slots, report_result))
+                .await;
         }
         let take_result = |Slot { refusals, result, .. }| {
             let last_error = refusals.get_last_error();
@@ -137,7 +146,7 @@ impl Client {
     }
 
     /// Resends the transactions that have no result until all have one.
-    async fn retry_batch(&self, slots: &mut [Slot<'_>]) {
+    async fn retry_batch(&self, slots: &mut [Slot<'_>], report_result: impl Fn()) {
         let (mut backoff, mut timeouts) = (Backoff::default(), HashMap::new());
         let mut next_attempt = NextAttempt::Immediate;
         while let Some(first_open) = slots.iter().find(|slot| slot.result.is_none()) {
@@ -157,6 +166,9 @@ impl Client {
                 }
                 None => NextAttempt::AfterBackoff,
             };
+            if slots.iter().any(|slot| slot.result.is_some()) {
+                report_result();
+            }
         }
     }
 
