@@ -147,6 +147,14 @@ pub struct Wait {
     nodes: Nodes,
 }
 
+/// Whether the archives have yet to complete a verification that began after the first call.
+fn is_audit_pending(sync: &serde_json::Value, first_pass_count: &mut Option<u64>) -> bool {
+    let Some(pass_count) = sync["audit_pass_count"].as_u64() else { return false };
+    // A restart of the node resets the count.
+    first_pass_count.take_if(|first| *first > pass_count);
+    pass_count - *first_pass_count.get_or_insert(pass_count) < 2
+}
+
 impl Wait {
     fn find_unmet_condition(&self, status: &Status) -> Option<String> {
         let epoch = status.local_epoch;
@@ -181,6 +189,7 @@ impl Wait {
         let first_node = self.nodes.create_first_client()?;
         let mut last_condition = "the node has not answered".to_owned();
         let mut next_report_at = Instant::now();
+        let mut first_pass_count = None;
         let poll = async {
             loop {
                 let condition = match self.fetch_status(&first_node).await {
@@ -189,6 +198,11 @@ impl Wait {
                     }
                     Ok(status) => match self.find_unmet_condition(&status) {
                         Some(condition) => condition,
+                        None if self.disk_removable
+                            && is_audit_pending(&status.sync, &mut first_pass_count) =>
+                        {
+                            "the archives are verifying the node's entries again".to_owned()
+                        }
                         None => return print_status(&status, output),
                     },
                     Err(error) if error.is_retryable() => error.to_string(),
@@ -213,6 +227,18 @@ impl Wait {
 #[cfg(test)]
 mod tests {
     use super::{json, truncate_lists};
+
+    #[test]
+    fn a_removal_waits_for_a_whole_new_audit_pass() {
+        let mut first_pass_count = None;
+        let results = [None, Some(5), Some(6), Some(0), Some(1), Some(2)].map(|pass_count| {
+            super::is_audit_pending(
+                &json!({ "audit_pass_count": pass_count }),
+                &mut first_pass_count,
+            )
+        });
+        assert_eq!(results, [false, true, true, true, true, false]);
+    }
 
     #[test]
     fn long_lists_keep_their_first_rows_and_count_the_rest() {

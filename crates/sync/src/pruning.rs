@@ -165,6 +165,13 @@ impl Pruner {
         }
     }
 
+    /// Returns `None` unless the archives verify entries of this node below `validator_horizon`.
+    pub fn get_audit_pass_count(&self, validator_horizon: Position) -> Option<u64> {
+        let has_archives = self.get_disposable_end() < u64::MAX;
+        (has_archives && self.history.get_first_retained() < validator_horizon)
+            .then_some(self.audit.pass_count)
+    }
+
     /// Deletes what the archives have confirmed, and asks about the rest. It also asks while
     /// this node has entries below `validator_horizon`, which validators have pruned.
     pub fn run_round(

@@ -51,6 +51,10 @@ pub struct SyncStatus {
     /// The monotonic time from which `is_safe_to_remove` must not be repeated to a client.
     #[serde(skip)]
     pub removal_expires_at: Option<Duration>,
+    /// How often the archives have begun to verify this node's entries again, if its removal depends
+    /// on them. Each pass begins when the previous one is complete.
+    #[serde(default)]
+    pub audit_pass_count: Option<u64>,
     /// Why `is_safe_to_remove` cannot become true without the operator.
     #[serde(default)]
     pub removal_error: Option<String>,

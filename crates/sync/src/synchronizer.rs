@@ -331,6 +331,10 @@ impl Synchronizer {
             },
             ..SyncStatus::default()
         };
+        if let LogRole::Pruning(pruner) = &self.log_role {
+            status.audit_pass_count =
+                pruner.get_audit_pass_count(self.retirement.get_highest_horizon());
+        }
         self.catch_up.fill_status(&mut status);
         self.retirement.fill_status(self.local.view.get_validators(), &mut status);
         status

@@ -16,6 +16,10 @@ pub struct Audit {
     verified_end: u64,
     /// Where the repeated verification continues.
     repeated_end: u64,
+    /// Where the present repetition ends. It would never reach the end of a growing log.
+    pass_end: u64,
+    /// How many repetitions have begun. Each begins when the previous one is complete.
+    pub pass_count: u64,
     /// Whether the last query was a repetition.
     is_repeating: bool,
     /// How often late answers have halved the length of a query.
@@ -56,8 +60,10 @@ impl Audit {
         if !self.is_repeating {
             return first_unverified..unpruned.end.min(first_unverified + max_length);
         }
-        if !(unpruned.start..self.verified_end).contains(&self.repeated_end) {
-            self.repeated_end = unpruned.start;
+        self.repeated_end = self.repeated_end.max(unpruned.start);
+        if !(unpruned.start..self.pass_end).contains(&self.repeated_end) {
+            (self.repeated_end, self.pass_end) = (unpruned.start, self.verified_end);
+            self.pass_count += 1;
         }
         self.repeated_end
             ..unpruned.end.min(self.repeated_end + max_length.min(MAX_REPEATED_ENTRIES))
@@ -67,6 +73,18 @@ impl Audit {
 #[cfg(test)]
 mod tests {
     use super::Audit;
+
+    #[test]
+    fn the_repetition_returns_to_the_start_of_a_growing_log() {
+        let (mut audit, mut repetition_count) = (Audit::default(), 0);
+        for log_size in 100..110 {
+            let positions = audit.select_positions(0..log_size);
+            repetition_count += u64::from(audit.is_repeating && positions.start == 0);
+            let get_end = |cursor| if positions.contains(&cursor) { positions.end } else { 0 };
+            audit = audit.advance_cursors(0, get_end);
+        }
+        assert_eq!((repetition_count, audit.pass_count), (5, 5));
+    }
 
     #[test]
     fn late_answers_shorten_the_queries_until_the_archives_keep_up() {

@@ -202,6 +202,11 @@ fn a_pruning_leaver_keeps_the_only_intact_copy_until_its_archive_is_repaired() {
         assert!(!is_removable(&cluster), "after verification: {is_damaged_after_verification}");
         cluster.fault = build_mutation_fault(0, 1);
         cluster.run_until(30_000, is_removable);
+        let get_pass_count = |cluster: &Cluster| {
+            cluster.nodes[0].synchronizer.get_status().audit_pass_count.unwrap()
+        };
+        let expected_count = get_pass_count(&cluster) + 2;
+        cluster.run_until(5000, |cluster| get_pass_count(cluster) == expected_count);
         let entries = cluster.nodes[CLIENT].storage.history.read_entries(Position(0), usize::MAX);
         assert_eq!(entries.unwrap().len(), 121);
     }
