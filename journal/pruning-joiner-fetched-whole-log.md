@@ -8,6 +8,7 @@ Validators that keep the whole log count towards that stake.
 The node still fetches the unarchived entries, and this rule deletes no entry.
 
 Backfill of such a node begins up to three query intervals later, or 30 s if too few validators answer. If 1/3 of the stake
-does not answer, nothing shows what the stopped archive holds, and the node still fetches everything.
+does not answer, nothing shows what the stopped archive holds, and the node used to fetch everything. It now defers the old entries until
+they answer (`a_new_node_fetches_only_its_retained_entries_until_a_quorum_reports_its_horizons`).
 
 `a_new_node_skips_what_the_validators_pruned_while_an_archive_is_down` in `handoff-sync` shows it.

@@ -30,6 +30,8 @@ const MAX_BLOB_REQUESTS: usize = 32;
 
 pub struct Backfill {
     storage: Storage,
+    /// The entries below this position are neither requested nor counted as missing.
+    pub min_position: u64,
     gaps: Vec<Gap>,
     /// The gap of the last request, which names the root that verifies its page.
     requested_gap: Option<Gap>,
@@ -67,6 +69,7 @@ impl Backfill {
             preferred_peer: None,
             blob_attempt_count: 0,
             storage,
+            min_position: 0,
             gaps: Vec::new(),
             requested_gap: None,
             page_request_count: 0,
@@ -136,6 +139,10 @@ impl Backfill {
             self.scrubber.run_step()?;
         }
         self.gaps = self.storage.history.list_gaps()?;
+        self.gaps.retain_mut(|Gap { positions, .. }| {
+            positions.start = positions.start.max(self.min_position);
+            positions.start < positions.end
+        });
         let mut previous_searches = std::mem::take(&mut self.searches);
         for start in self.gaps.iter().map(|gap| gap.positions.start) {
             let search = previous_searches.remove(&start).unwrap_or_else(|| GapSearch::new(now));

@@ -295,7 +295,10 @@ impl Synchronizer {
         let mut is_paused = self.catch_up.is_fetching_snapshot();
         match &mut self.log_role {
             LogRole::Archive(durable) => _ = durable.schedule_sync(now.monotonic),
-            LogRole::Pruning(pruner) => is_paused |= pruner.query_horizons(local, context),
+            LogRole::Pruning(pruner) => {
+                is_paused |= pruner.query_horizons(local, context);
+                self.backfill.min_position = pruner.horizons.deferred_end.unwrap_or(0);
+            }
         }
         let backfill_deadline = self.backfill.run_pass(is_paused, local, requests, context)?;
         self.retirement.query_validators(local, self.server.storage.history.get_size(), context);

@@ -13,7 +13,7 @@ use crate::requests::Context;
 use crate::synchronizer::LocalState;
 use crate::{HistoryReport, Message};
 
-/// Backfill waits at most this long for the answers, and for the snapshot that permits the skip.
+/// The retained entries wait this long for the answers, and for the snapshot that permits the skip.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub struct Horizons {
     /// Where each validator's log begins, by its identity key. It is `None` for a complete archive.
     reported: BTreeMap<PublicKey, Option<u64>>,
     pruned_end: u64,
+    /// While too few validators have answered, backfill requests no entry below this position.
+    pub deferred_end: Option<u64>,
 }
 
 impl Horizons {
@@ -65,7 +67,20 @@ impl Horizons {
         // Later answers can raise the horizon of a quorum, so the wait lasts until they expire.
         let is_applied = quorum_horizon.is_some_and(|horizon| horizon <= old_gap.start);
         let timeout = if is_applied { context.get_report_lifetime() } else { ANSWER_TIMEOUT };
-        now < *self.started_at.get_or_insert(now) + timeout
+        let is_waiting = now < *self.started_at.get_or_insert(now) + timeout;
+        // `old_gap` shrinks with each fetched page, so its first end is kept.
+        let is_deferred = !is_waiting && !self.has_quorum_answered(local, context);
+        self.deferred_end = self.deferred_end.or(Some(old_gap.end)).filter(|_| is_deferred);
+        is_waiting
+    }
+
+    fn has_quorum_answered(&self, local: &LocalState, context: &Context) -> bool {
+        let members = context.validators.get_members().iter().filter(|member| {
+            let identity = &member.keys.identity_key;
+            self.reported.contains_key(identity) || local.keyring.has_identity(identity)
+        });
+        members.map(|member| u128::from(member.stake.0)).sum::<u128>()
+            >= context.validators.get_required_stake(Threshold::TwoThirds)
     }
 
     /// Returns the highest reported horizon that more than 2/3 of the stake reaches. This node's

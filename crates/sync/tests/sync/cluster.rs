@@ -83,6 +83,8 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub identities: Vec<PublicKey>,
     pub fault: Fault,
+    /// The indices of the nodes whose messages are all dropped.
+    pub silent_nodes: Vec<usize>,
     pub elapsed: Duration,
     /// Added to the chain's time to give the wall clock.
     pub clock_offset_ms: u64,
@@ -110,6 +112,7 @@ impl Cluster {
             nodes: Vec::new(),
             identities: (0..5).map(|seed| derive_keys(seed).public.identity_key).collect(),
             fault: Box::new(|_, response| Some(response)),
+            silent_nodes: Vec::new(),
             elapsed: Duration::ZERO,
             clock_offset_ms: 0,
             installed_count: 0,
@@ -246,6 +249,7 @@ impl Cluster {
         for sender in 0..self.nodes.len() {
             let Node { synchronizer, transport, .. } = &mut self.nodes[sender];
             assert!(synchronizer.handle_timeout(now, transport).unwrap() > now.monotonic);
+            transport.sent.retain(|_| !self.silent_nodes.contains(&sender));
             for (identity, mut bytes) in std::mem::take(&mut transport.sent) {
                 if let Message::Response { id, response } = Message::from_bytes(&bytes).unwrap() {
                     let Some(response) = (self.fault)(sender, response) else { continue };

@@ -226,3 +226,20 @@ fn a_read_error_permits_no_pruning_without_a_confirmation() {
     assert_eq!(get_first_retained(&cluster), 0);
     assert!(!cluster.nodes[0].synchronizer.get_status().permanent_gaps.is_empty());
 }
+
+#[test]
+fn a_new_node_fetches_only_its_retained_entries_until_a_quorum_reports_its_horizons() {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.run_epochs(3);
+    cluster.silent_nodes = vec![1, 2, 3];
+    cluster.enable_pruning(CLIENT, Archives::Listed(vec!["stopped".into()]));
+    cluster.run_until(15_000, Cluster::is_client_current);
+    cluster.nodes[CLIENT].synchronizer.record_durable_snapshot(120);
+    for expected_start in [110, 0] {
+        cluster.run_for(60_000);
+        let present = cluster.nodes[CLIENT].storage.history.list_present();
+        assert_eq!(present.first(), Some(&(expected_start..120)));
+        // No validator has pruned, so the node must then hold what its archive has not confirmed.
+        cluster.silent_nodes.clear();
+    }
+}
