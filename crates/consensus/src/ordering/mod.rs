@@ -37,6 +37,8 @@ pub struct MissingBlock {
 pub struct OrderingCore {
     context: Arc<EpochContext>,
     pub(crate) store: CertificateStore,
+    /// The last committed block that was fetched and then discarded as too far ahead of the head.
+    discarded_block: Option<(Round, Height)>,
     pub(crate) tree: BlockTree,
     /// The height of the epoch's last block, once its switch has committed.
     pub(crate) boundary: Option<Height>,
@@ -53,7 +55,7 @@ impl OrderingCore {
     ) -> Self {
         let (store, tree) = (CertificateStore::new(context.clone()), BlockTree::new(head));
         let next_proposer = (head.round == Round(0)).then_some(first_leader);
-        Self { context, store, tree, boundary, next_proposer }
+        Self { discarded_block: None, context, store, tree, boundary, next_proposer }
     }
 
     pub fn get_epoch(&self) -> Epoch {
@@ -222,6 +224,13 @@ impl OrderingCore {
                 }
             }
         }
+        // Its descendants would be discarded too, and fetching them slows the catch-up.
+        if let Some((round, height)) = self.discarded_block
+            && !self.is_within_reach(height)
+            && !self.has_all_commits()
+        {
+            missing.retain(|block| block.round < round);
+        }
         missing
     }
 
@@ -243,6 +252,8 @@ impl OrderingCore {
         };
         if is_admitted {
             self.tree.insert_header(hash, header);
+        } else if is_certified && header.round <= self.store.get_commit_round() {
+            self.discarded_block = Some((header.round, header.height));
         }
         let max_bytes = self.get_max_tree_bytes(is_certified);
         Ok(missing.filter(|_| self.tree.insert_payload(&hash, block.payload.clone(), max_bytes)))

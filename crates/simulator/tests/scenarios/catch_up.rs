@@ -215,7 +215,6 @@ fn payloads_stop_while_terms_time_out_without_a_certificate() -> Outcome {
 
 /// On a slow link, the repeated blocks leave no bandwidth for the snapshot.
 #[test]
-#[should_panic(expected = "block fetches compete with the snapshot")]
 fn a_node_that_downloads_a_snapshot_does_not_fetch_blocks_faster_than_they_commit() {
     let config = Config::with_default_parameters(1, vec![1; 4]);
     let config = Config {
