@@ -502,3 +502,23 @@ fn a_seed_that_restarts_at_another_address_loses_the_old_one() {
     // The operating system may assign the same port again.
     assert!(node.network.find_seed(&address).is_none() || moved.get_entry().1 == address);
 }
+
+#[test]
+#[should_panic(expected = "the previous host still counts as the seed")]
+fn a_seed_loses_its_name_when_the_name_moves_to_another_host() {
+    let (previous, next) = (start_node(1, |_| {}), start_node(2, |_| {}));
+    let addresses = [&previous, &next].map(|node| node.network.get_local_address());
+    let (name, has_moved) = ("archive.invalid:1", Arc::new(AtomicBool::new(false)));
+    let node = start_node(3, |settings| {
+        let has_moved = has_moved.clone();
+        settings.seeds = vec![name.into()];
+        settings.resolve_name =
+            Arc::new(move |_| Ok(vec![addresses[usize::from(has_moved.load(Relaxed))]]));
+    });
+    let is_previous_host = || node.network.find_seed(name) == Some(previous.identity);
+    wait_until(is_previous_host);
+    has_moved.store(true, Relaxed);
+    let deadline = Instant::now() + TIMEOUT / 2;
+    wait_until(|| !is_previous_host() || Instant::now() >= deadline);
+    assert!(!is_previous_host(), "the previous host still counts as the seed");
+}
