@@ -2,6 +2,7 @@
 //!
 //! The dialer sends a [`Hello`]. The acceptor answers with its own, or with the reason for a
 //! refusal. Each of the two messages is a `u16` wire version, a `u16` length and a Borsh body.
+//! If either asks for it, the ends then [exchange padding](exchange_padding).
 
 use std::io;
 use std::sync::Arc;
@@ -26,6 +27,8 @@ const WIRE_VERSION: u16 = 6;
 /// The kernel takes little more than it can send, so priorities apply until shortly before that.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
+/// One full TLS record, which is larger than a jumbo frame.
+const PADDING_BYTES: usize = 16 << 10;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) type Proofs = Vec<(PublicKey, Signature)>;
@@ -45,6 +48,8 @@ struct Hello {
     expected_identity: Option<PublicKey>,
     proofs: Proofs,
     software_version: SoftwareVersion,
+    /// The sender's last connection to this peer has timed out.
+    is_padding_requested: bool,
 }
 
 /// What an identity proof is bound to. The role stops one end from reflecting the other's proofs.
@@ -162,8 +167,28 @@ pub(crate) async fn read_message<T: BorshDeserialize>(
     decode(&body).map_err(io::Error::other)
 }
 
+/// Completes only on a path that carries large packets in both directions. A hello fits a small one.
+async fn exchange_padding(stream: &mut TlsStream<TcpStream>) -> io::Result<()> {
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    // The second exchange confirms that the first has arrived.
+    for length in [PADDING_BYTES, 1] {
+        let (sent, mut received) = (vec![0; length], vec![0; length]);
+        let write = async {
+            writer.write_all(&sent).await?;
+            writer.flush().await
+        };
+        tokio::try_join!(write, reader.read_exact(&mut received))?;
+    }
+    Ok(())
+}
+
 impl Hello {
-    fn new(mesh: &Mesh, proofs: Proofs, expected_identity: Option<PublicKey>) -> Self {
+    fn new(
+        mesh: &Mesh,
+        proofs: Proofs,
+        expected_identity: Option<PublicKey>,
+        peer_identities: &[PublicKey],
+    ) -> Self {
         let (chain_id, instance_id) = (mesh.settings.chain_id, mesh.instance_id);
         let dial_number = mesh.dial_count.fetch_add(1, Ordering::Relaxed);
         let genesis_hash = mesh.settings.genesis_hash;
@@ -181,6 +206,7 @@ impl Hello {
             expected_identity,
             proofs,
             software_version,
+            is_padding_requested: mesh.has_timed_out(peer_identities),
         }
     }
 
@@ -212,7 +238,12 @@ pub(crate) async fn dial(
     let server_name = socket.peer_addr()?.ip().into();
     let mut stream = mesh.connector.connect(server_name, socket).await?.into();
     let (binding, keyring) = (export_binding(mesh, &stream)?, mesh.keyring.load_full());
-    let hello = Hello::new(mesh, binding.prove_identities(&keyring), expected_identity);
+    let hello = Hello::new(
+        mesh,
+        binding.prove_identities(&keyring),
+        expected_identity,
+        expected_identity.as_slice(),
+    );
     let sent_at = Instant::now();
     write_message(&mut stream, encode(&hello)).await?;
     let reply: Result<Hello, String> = read_message(&mut stream).await?;
@@ -221,6 +252,9 @@ pub(crate) async fn dial(
     let (peer, instance_id) = (reply.verify(mesh, &binding)?, reply.instance_id);
     if let Some(identity) = expected_identity.filter(|key| !peer.get_identities().contains(key)) {
         return Err(refuse(format!("the peer did not prove identity {identity}")));
+    }
+    if hello.is_padding_requested || reply.is_padding_requested {
+        exchange_padding(&mut stream).await?;
     }
     let (rank, software_version) = ((hello.instance_id, hello.dial_number), reply.software_version);
     let session =
@@ -254,11 +288,17 @@ pub(crate) async fn accept(mesh: &Mesh, socket: TcpStream) -> io::Result<Option<
         Ok((peer, hello))
     });
     let reply = match &admission {
-        Ok(_) => Ok(Hello::new(mesh, binding.prove_identities(&keyring), None)),
+        Ok((peer, _)) => {
+            Ok(Hello::new(mesh, binding.prove_identities(&keyring), None, peer.get_identities()))
+        }
         Err(error) => Err(error.to_string()),
     };
     write_message(&mut stream, encode(&reply)).await?;
-    let (peer, Hello { instance_id, dial_number, software_version, .. }) = admission?;
+    let (peer, Hello { instance_id, dial_number, software_version, is_padding_requested, .. }) =
+        admission?;
+    if is_padding_requested || reply.is_ok_and(|reply| reply.is_padding_requested) {
+        exchange_padding(&mut stream).await?;
+    }
     let rank = (instance_id, dial_number);
     let session =
         Session { stream, binding, peer, instance_id, software_version, rank, round_trip, keyring };

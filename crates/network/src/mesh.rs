@@ -107,6 +107,9 @@ pub(crate) struct Mesh {
     pub(crate) first_dials: Mutex<HashSet<PublicKey>>,
     pub(crate) handle_event: Box<dyn Fn(Event) + Send + Sync>,
     pub(crate) activity: Mutex<Option<Activity>>,
+    /// The listed identities whose last connection was closed while they were silent. Threads of low
+    /// priority read it.
+    timed_out_identities: ArcSwap<HashSet<PublicKey>>,
     /// Why the last handshake failed, for each identity that is being dialed.
     pub(crate) refusals: Mutex<HashMap<PublicKey, String>>,
     pub(crate) duplicates: Mutex<DuplicateState>,
@@ -145,6 +148,7 @@ impl Mesh {
             first_dials: Mutex::default(),
             handle_event,
             activity: Mutex::default(),
+            timed_out_identities: ArcSwap::default(),
             refusals: Mutex::default(),
             duplicates: Mutex::new(DuplicateState::new(instance_id)),
             key_loss: Notify::new(),
@@ -155,6 +159,23 @@ impl Mesh {
 
     pub(crate) fn find_connection(&self, identity: &PublicKey) -> Option<Arc<Connection>> {
         self.routes.load().by_identity.get(identity).cloned()
+    }
+
+    pub(crate) fn has_timed_out(&self, identities: &[PublicKey]) -> bool {
+        let timed_out_identities = self.timed_out_identities.load();
+        identities.iter().any(|identity| timed_out_identities.contains(identity))
+    }
+
+    /// Adds `identities`, and removes those that are unlisted or have a connection.
+    fn update_timed_out_identities(&self, identities: &[PublicKey]) {
+        let (table, previous) = (self.table.lock(), self.timed_out_identities.load_full());
+        let retained = (previous.iter().chain(identities)).filter(|identity| {
+            table.is_listed(identity) && self.find_connection(identity).is_none()
+        });
+        let retained: HashSet<_> = retained.copied().collect();
+        if retained != *previous {
+            self.timed_out_identities.store(Arc::new(retained));
+        }
     }
 
     pub(crate) fn get_limits(&self) -> ConnectionLimits {
@@ -276,6 +297,7 @@ impl Mesh {
         let activity = *self.activity.lock();
         activity.inspect(|activity| connection.send_activity(*activity));
         self.update_table(|table| self.insert_connection(table, connection.clone()));
+        self.update_timed_out_identities(&[]);
         let mesh = self.clone();
         tokio::spawn(async move {
             let result = tokio::select! {
@@ -329,6 +351,9 @@ impl Mesh {
         });
         let mut identities = connection.get_peer().get_identities().to_vec();
         identities.retain(|identity| self.find_connection(identity).is_none());
+        if connection.liveness.lock().is_silent() {
+            self.update_timed_out_identities(&identities);
+        }
         if !identities.is_empty() {
             (self.handle_event)(Event::Disconnected(Peer::new(identities)));
         }

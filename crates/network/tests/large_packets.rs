@@ -35,7 +35,6 @@ fn start_proxy(target: SocketAddr) -> SocketAddr {
 }
 
 #[test]
-#[should_panic(expected = "the relay is not used")]
 fn large_messages_take_a_relay_around_a_path_that_drops_them() {
     let identities = [0, 1, 2].map(|seed| OnlineKeys::from_seed(&[seed; 32]).public.identity_key);
     let (sender, deliveries) = mpsc::channel();
