@@ -70,6 +70,8 @@ pub struct WallClock {
     last_reading_at: Duration,
     /// How long every commit has been older than [`MAX_BLOCK_AGE_MS`] by the system clock.
     lag_duration: Duration,
+    /// The age of the newest live commit by the system clock.
+    lag_ms: u64,
 }
 
 fn compute_offset(monotonic: Duration, unix_ms: u64) -> i64 {
@@ -87,6 +89,7 @@ impl WallClock {
             head_timestamp_ms: 0,
             last_reading_at: monotonic,
             lag_duration: Duration::ZERO,
+            lag_ms: 0,
         }
     }
 
@@ -127,8 +130,10 @@ impl WallClock {
     fn measure_lag(&mut self, monotonic: Duration, system_offset_ms: i64) {
         let interval =
             monotonic.saturating_sub(std::mem::replace(&mut self.last_reading_at, monotonic));
-        let age_ms = self.chain_offset_ms.map(|chain_ms| system_offset_ms.saturating_sub(chain_ms));
-        self.lag_duration = match age_ms > Some(MAX_BLOCK_AGE_MS as i64) {
+        // A slow clock that the quorum needs makes this node stale at times, which must not hide it.
+        let Some(chain_ms) = self.chain_offset_ms else { return };
+        self.lag_ms = system_offset_ms.saturating_sub(chain_ms).max(0) as u64;
+        self.lag_duration = match self.lag_ms > MAX_BLOCK_AGE_MS {
             true => self.lag_duration + interval.min(MAX_READING_INTERVAL),
             false => Duration::ZERO,
         };
@@ -163,7 +168,8 @@ impl WallClock {
         } else if lead_ms > 0 {
             (offset_ms > MAX_CHAIN_LEAD_MS).then_some(ClockFault::ChainAhead { offset_ms })
         } else {
-            (self.lag_duration >= LAG_PERSISTENCE).then_some(ClockFault::ChainBehind { offset_ms })
+            (self.lag_duration >= LAG_PERSISTENCE)
+                .then_some(ClockFault::ChainBehind { offset_ms: self.lag_ms })
         }
     }
 }
@@ -230,6 +236,19 @@ mod tests {
         }
         node.run_for(10_000, 0, -20_000);
         assert_eq!(node.find_fault(), Some(ClockFault::ChainBehind { offset_ms: 20_050 }));
+    }
+
+    #[test]
+    fn a_lasting_lag_is_a_fault_although_the_node_is_current_only_at_times() {
+        let mut node = Node::new(0);
+        for _ in 0..4 {
+            node.run_for(3000, 0, -HOUR_MS);
+            node.clock.record_head(START_MS - HOUR_MS as u64, None);
+            node.clock.record_reading(node.elapsed, node.clock.get_wall_ms(node.elapsed));
+        }
+        assert_eq!(node.find_fault(), Some(ClockFault::ChainBehind { offset_ms: 3_600_050 }));
+        node.run_for(100, 0, 0);
+        assert_eq!(node.find_fault(), None);
     }
 
     #[test]
