@@ -9,9 +9,19 @@ their failures later: `docs/network.md` has the rule. `probes_of_many_routes_lea
 The first version multiplied by all members. A second model tester found that one distant validator then took up to 13 s to replace a failed relay, instead of 3 s. The rule now counts
 only the members on the node's side of the shared links: `a_single_distant_node_notices_a_failed_relay_promptly`.
 
-## What is still open
+## The messages' budgets
 
-The tester's run still fails. With slower probes alone, 0 of 3,880 transfers were acknowledged, and with separate budgets too, 408 of
-2,806. With four keys, all 1,963 were, although seven terms timed out. At eight signatures a packet, the link carries 256 messages a
-second, which is fewer than the votes of one half. `one_link_carries_a_vote_of_each_validator_for_each_block` is expected to fail.
-The budget bounds the verifications that one member can cause, so a fix needs fewer signatures on the link.
+With slower probes alone, 0 of 3,880 transfers were acknowledged, and with separate budgets too, 408 of 2,806. At eight signatures a packet, the link
+carried 256 messages a second, which is fewer than the votes of one half. A leader's own budget was also too small for its blocks.
+
+Each origin now has its own budget for messages on a link. Signatures are first charged to a common budget, so an origin keeps its share when another exhausts that.
+
+| Common budget | Acknowledged in the tester's script |
+| --- | --- |
+| 8,192 signatures/s | 19% and 100% in two runs |
+| 16,384 signatures/s, chosen | 98% in one run and 100% in four, with 0 to 9 timed-out terms |
+
+One member can now cause 16,384 more verifications a second, which is a third of the router's thread at the [measured](ed25519-batch-verification.md) 19.6 µs.
+Verifying only the signatures of members was rejected: two honest nodes can briefly disagree on the members, so an origin could get an honest relay penalized.
+
+`one_link_carries_a_vote_of_each_validator_for_each_block` and `one_link_carries_each_block_of_a_leader_to_each_validator` show the fix.

@@ -2,8 +2,12 @@
 //!
 //! An origin has a budget for each path by which its packets arrive. Every honest member checks the
 //! hop before it, so nobody else can spend the budget of a path of honest members. A Byzantine
-//! member can invent longer paths, so all routes with several relays also share one budget for each
-//! link.
+//! member can invent longer paths, so an origin's messages on all routes with several relays also
+//! share one budget for each link. It can make any member sign an acknowledgement on such a route,
+//! so the probes and acknowledgements of all origins share one.
+//!
+//! A leader sends each block to many destinations. So the signatures of messages are first charged
+//! to a common budget, and to the origin's only while that is exhausted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +19,8 @@ const BYTES_PER_SECOND: u64 = 16 << 20;
 const BURST_DURATION: Duration = Duration::from_millis(500);
 /// Added for each signature, which limits a budget to 2,048 verifications a second.
 const SIGNATURE_COST_BYTES: u64 = 8 << 10;
+/// The cost in the common budget, which covers 16,384 verifications a second.
+const COMMON_SIGNATURE_COST_BYTES: u64 = 1 << 10;
 /// Past this, packets on further paths are dropped until a budget is repaid.
 const MAX_BUDGET_COUNT: usize = 1 << 16;
 
@@ -30,7 +36,8 @@ pub(crate) fn compute_probe_interval(member_count: usize, signature_count: usize
 pub(crate) enum BudgetOwner {
     /// The origin and the relays before this node.
     Path(Vec<PublicKey>),
-    Link(PublicKey),
+    /// A neighbor, and the origin if the packet is a message.
+    Link(PublicKey, Option<PublicKey>),
 }
 
 /// Token buckets, each stored as the time at which it is full again. Each channel has its own, so a
@@ -39,7 +46,18 @@ pub(crate) enum BudgetOwner {
 #[derive(Default)]
 pub(crate) struct Budgets {
     repaid_at: BTreeMap<(BudgetOwner, Option<Channel>), Duration>,
+    common_repaid_at: Duration,
     next_pruning_at: Duration,
+}
+
+/// Returns whether the bucket had room.
+fn charge_bucket(repaid_at: &mut Duration, cost_bytes: u64, now: Duration) -> bool {
+    let has_room = *repaid_at < now + BURST_DURATION;
+    if has_room {
+        let cost = Duration::from_nanos(cost_bytes * 1_000_000_000 / BYTES_PER_SECOND);
+        *repaid_at = now.max(*repaid_at) + cost;
+    }
+    has_room
 }
 
 impl Budgets {
@@ -58,13 +76,13 @@ impl Budgets {
         if self.repaid_at.len() >= MAX_BUDGET_COUNT && !self.repaid_at.contains_key(&key) {
             return false;
         }
-        let repaid_at = self.repaid_at.entry(key).or_default();
-        let is_admitted = *repaid_at < now + BURST_DURATION;
-        if is_admitted {
-            let cost_bytes = packet_bytes as u64 + signature_count as u64 * SIGNATURE_COST_BYTES;
-            let cost = Duration::from_nanos(cost_bytes * 1_000_000_000 / BYTES_PER_SECOND);
-            *repaid_at = now.max(*repaid_at) + cost;
-        }
-        is_admitted
+        let cost_bytes = packet_bytes as u64 + signature_count as u64 * SIGNATURE_COST_BYTES;
+        charge_bucket(self.repaid_at.entry(key).or_default(), cost_bytes, now)
+    }
+
+    /// Returns whether the common budget covers `signature_count` verifications.
+    pub fn charge_common_budget(&mut self, signature_count: usize, now: Duration) -> bool {
+        let cost_bytes = signature_count as u64 * COMMON_SIGNATURE_COST_BYTES;
+        charge_bucket(&mut self.common_repaid_at, cost_bytes, now)
     }
 }

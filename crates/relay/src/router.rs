@@ -236,15 +236,14 @@ impl Router {
         }
         let channel = packet.get_channel();
         let message_channel = matches!(packet.body, Body::Message { .. }).then_some(channel);
+        let is_covered = message_channel.is_some()
+            && self.budgets.charge_common_budget(packet.origin.len(), now);
+        let signature_count = if is_covered { 0 } else { packet.origin.len() };
+        let link_owner = BudgetOwner::Link(link, message_channel.map(|_| origin));
         let mut charge_packet = |owner| {
-            self.budgets.charge_packet(
-                (owner, message_channel),
-                bytes.len(),
-                packet.origin.len(),
-                now,
-            )
+            self.budgets.charge_packet((owner, message_channel), bytes.len(), signature_count, now)
         };
-        if (packet.relays.len() > 1 && !charge_packet(BudgetOwner::Link(link)))
+        if (packet.relays.len() > 1 && !charge_packet(link_owner))
             || !charge_packet(BudgetOwner::Path(path[..index].to_vec()))
         {
             return Ok(());

@@ -288,9 +288,7 @@ fn probes_of_many_routes_leave_room_for_messages_on_their_only_link() {
     assert_eq!(graph.routers.iter().flat_map(Router::iter_routes).count(), 2 * (10 * 10 - 1));
 }
 
-/// This is an open bug: `journal/relay-probe-budget.md` describes it.
 #[test]
-#[should_panic(expected = "the link's budget dropped honest messages")]
 fn one_link_carries_a_vote_of_each_validator_for_each_block() {
     let mut graph = start_halves();
     graph.events.clear();
@@ -303,6 +301,36 @@ fn one_link_carries_a_vote_of_each_validator_for_each_block() {
     graph.run_for(STEP * (MAX_RELAYS as u32 + 2));
     assert!(graph.events.iter().all(|(_, event)| matches!(event, Output::Message { .. })));
     assert_eq!(graph.events.len(), 9 * 150, "the link's budget dropped honest messages");
+}
+
+#[test]
+fn one_link_carries_each_block_of_a_leader_to_each_validator() {
+    let mut graph = start_halves();
+    graph.events.clear();
+    for _ in 0..75 {
+        for destination in &graph.identities[10..] {
+            graph.routers[5].send_message(destination, Channel::Consensus, MESSAGE);
+        }
+        graph.run_step();
+    }
+    graph.run_for(STEP * (MAX_RELAYS as u32 + 2));
+    assert!(graph.events.iter().all(|(_, event)| matches!(event, Output::Message { .. })));
+    assert_eq!(graph.events.len(), 10 * 75);
+}
+
+#[test]
+fn an_origin_that_exhausts_the_common_budget_is_limited_and_displaces_no_other_origin() {
+    let mut graph = start_halves();
+    graph.events.clear();
+    for _ in 0..2000 {
+        graph.routers[1].send_message(&graph.identities[15], Channel::Consensus, MESSAGE);
+    }
+    graph.routers[2].send_message(&graph.identities[16], Channel::Consensus, MESSAGE);
+    graph.run_for(STEP * 4);
+    let count_events = |index| graph.events.iter().filter(|event| event.0 == index).count();
+    // Each budget allows a burst of half a second, and one more packet of eight signatures.
+    assert!(count_events(15) <= (16_384 + 2048) / 2 / 8 + 2, "{} messages", count_events(15));
+    assert_eq!(count_events(16), 1);
 }
 
 #[test]
