@@ -8,6 +8,8 @@ import { ApiError } from "./errors.js";
 
 /** The first read waits this long for the identities of the nodes that it does not use. */
 export const IDENTITY_TIMEOUT_MS = 1000;
+/** The minimum interval between requests to the unused nodes whose identity is unknown. */
+const IDENTITY_RETRY_INTERVAL_MS = 1000;
 
 /** The fields of `/v1/status` that identify a chain. Release 0.3.0 has no `genesis_hash`. */
 const IDENTITY_FIELDS = ["chain_id", "genesis_hash"] as const;
@@ -21,7 +23,10 @@ function isRouteDenied({ retryable, status }: ApiError): boolean {
 export class ChainCheck {
   /** The key is a node's URL. */
   readonly #identities = new Map<string, ChainIdentity>();
-  #initialRequests: Promise<unknown> | undefined;
+  /** The last identity request to each of these nodes timed out, so no read waits for the next. */
+  readonly #silentNodes = new Set<NodeClient>();
+  #identityRequests: Promise<unknown> | undefined;
+  #nextRequestTimeMs = 0;
 
   /** The timeout of `nodes` is `IDENTITY_TIMEOUT_MS`. */
   constructor(
@@ -32,12 +37,28 @@ export class ChainCheck {
   /** Runs `read`, unless `node` differs from `genesisHash` or from a node that has identified itself. */
   async runRead<T>(node: NodeClient, read: () => Promise<T>): Promise<T> {
     if (this.nodes.length === 1 && this.genesisHash === undefined) return read();
-    await (this.#initialRequests ??= Promise.allSettled(
-      this.nodes.map((other) => this.#fetchIdentity(other)),
-    ));
+    if (performance.now() >= this.#nextRequestTimeMs) this.#requestMissingIdentities();
+    await this.#identityRequests;
     if (await this.#checkNode(node)) return read();
     // The node may have started between the two requests.
     return read().finally(() => this.#checkNode(node));
+  }
+
+  #requestMissingIdentities(): void {
+    this.#nextRequestTimeMs = performance.now() + IDENTITY_RETRY_INTERVAL_MS;
+    const requests = [];
+    for (const node of this.nodes.filter(({ url }) => !this.#identities.has(url))) {
+      const isSilent = this.#silentNodes.has(node);
+      const request = this.#fetchIdentity(node).then(
+        () => this.#silentNodes.delete(node),
+        (error: unknown) => {
+          if (error instanceof ApiError && error.isTimeout) this.#silentNodes.add(node);
+          else this.#silentNodes.delete(node);
+        },
+      );
+      if (!isSilent) requests.push(request);
+    }
+    this.#identityRequests = Promise.all(requests);
   }
 
   /** Returns false if the status route fails, and there is no identity to compare it with anyway. */

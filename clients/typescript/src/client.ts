@@ -22,7 +22,7 @@ export interface ClientOptions {
   attemptTimeoutMs?: number;
   /** No attempt starts this long after the first, once each node was tried. The default is 60 s. */
   retryTimeoutMs?: number;
-  /** Reads use only nodes that report this hash. Without it, nodes are compared only with each other. */
+  /** Requests use only nodes that report this hash. Without it, nodes are compared only with each other. */
   genesisHash?: Hex;
 }
 
@@ -217,7 +217,11 @@ export class Client {
         throw error;
       });
     try {
-      return await this.runWithFailover(submitToNode, isFinal, isInvalid);
+      return await this.runWithFailover(
+        (node) => this.#chainCheck.runRead(node, () => submitToNode(node)),
+        (error) => isFinal(error) || hasApiErrorCode(error, "chain_mismatch"),
+        isInvalid,
+      );
     } catch (error) {
       throw isFinal(error) ? error : new UnknownOutcomeError(error as Error);
     }

@@ -7,7 +7,7 @@
  */
 
 import type { NodeClient } from "./client.js";
-import { ApiError } from "./errors.js";
+import { ApiError, hasApiErrorCode } from "./errors.js";
 import { HeartbeatMonitor } from "./heartbeats.js";
 
 const MIN_BACKOFF_MS = 50;
@@ -36,7 +36,8 @@ class Attempts<T> {
   /** It is the first error for which `endsRetries` holds. */
   terminalError: unknown;
   #permanentError: unknown;
-  #transientError: unknown;
+  /** The last error of each node that may still succeed, oldest first. */
+  readonly #transientErrors = new Map<Node, ApiError>();
   #notifyChange: (() => void) | undefined;
 
   constructor(
@@ -45,7 +46,10 @@ class Attempts<T> {
   ) {}
 
   getLastError(): unknown {
-    return this.terminalError ?? this.#permanentError ?? this.#transientError;
+    const transientError = [...this.#transientErrors.values()].at(-1);
+    const error = this.terminalError ?? this.#permanentError ?? transientError;
+    // An unavailable node may have what the others have pruned.
+    return hasApiErrorCode(error, "pruned") ? (transientError ?? error) : error;
   }
 
   async runAttempt(node: Node, request: (onSilence: () => void) => Promise<T>): Promise<void> {
@@ -54,11 +58,12 @@ class Attempts<T> {
       const value = await request(() => this.#notifyChange?.());
       this.outcome ??= { node, value };
     } catch (error) {
+      this.#transientErrors.delete(node);
       if (this.endsRetries(error)) this.terminalError ??= error;
       if (this.isFinal(error)) {
         this.outcome ??= { node, error };
       } else if (error instanceof ApiError && error.retryable) {
-        this.#transientError = error;
+        this.#transientErrors.set(node, error);
       } else {
         this.#permanentError = error;
         this.refusingNodes.add(node);

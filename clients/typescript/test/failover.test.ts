@@ -6,6 +6,7 @@ import { type IncomingHttpHeaders, type ServerResponse, createServer } from "nod
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
@@ -95,7 +96,8 @@ test("a submission sends the same transaction to each node until one commits it"
     createError(503, "commit_timeout"),
     createError(429, "overloaded"),
   ];
-  const createReply = (_: URL, body: string): Reply => {
+  const createReply = ({ pathname }: URL, body: string): Reply => {
+    if (pathname === "/v1/status") return [200, { chain_id: "aa" }];
     bodies.push(JSON.parse(body));
     return replies.shift() ?? [200, commit];
   };
@@ -123,7 +125,8 @@ test(
   HEARTBEAT_OPTIONS,
   async (context) => {
     let [heartbeatCount, requestCount] = [0, 0];
-    const holdRequest = (): Reply => (requestCount++, "no_response");
+    const holdRequest = ({ pathname }: URL): Reply =>
+      pathname === "/v1/status" ? [200, { chain_id: "aa" }] : (requestCount++, "no_response");
     const urls = [
       await startServer(context, holdRequest, () => ++heartbeatCount <= 5 || requestCount < 20),
       await startServer(
@@ -523,4 +526,39 @@ test("a saved state proves the replacement of a verified handoff", async (contex
     parseTrustedState(JSON.stringify(light.getState())),
   );
   await assert.rejects(restarted.updateState(), { code: "conflicting_handoff" });
+});
+
+test("a submission's outcome is unknown if two nodes belong to different chains", async (context) => {
+  const startNode = (genesis_hash: string, reply: Reply) =>
+    startServer(context, ({ pathname }) =>
+      pathname === "/v1/status" ? [200, { chain_id: "aa", genesis_hash }] : reply,
+    );
+  for (const reply of [createError(400, "expired"), [200, commit]] satisfies Reply[]) {
+    const client = new Client([await startNode("01", reply), await startNode("02", [200, commit])]);
+    await assert.rejects(client.submitTransaction(transaction), {
+      name: "UnknownOutcomeError",
+      message: /list only nodes of one chain/,
+    });
+  }
+});
+
+test("a node that failed during the first read is identified later", async (context) => {
+  let isRunning = false;
+  const client = new Client([
+    await startServer(context, () => (isRunning ? [200, { chain_id: "aa" }] : "disconnect")),
+    await startServer(context, () => [200, { chain_id: "bb" }]),
+  ]);
+  await client.getLog(0);
+  isRunning = true;
+  await sleep(1100);
+  await assert.rejects(client.getLog(0), { code: "chain_mismatch" });
+});
+
+test("pruned is reported only if no unavailable node may have the entry", async (context) => {
+  const prunedUrl = await startServer(context, () => createError(410, "pruned"));
+  const archiveUrl = await startServer(context, () => "disconnect");
+  const readLog = (...urls: string[]) => new Client(urls, { retryTimeoutMs: 0 }).getLog(0);
+  await assert.rejects(readLog(prunedUrl, archiveUrl), { code: "unreachable", retryable: true });
+  await assert.rejects(readLog(archiveUrl, prunedUrl), { code: "unreachable", retryable: true });
+  await assert.rejects(readLog(prunedUrl, prunedUrl), { code: "pruned" });
 });
