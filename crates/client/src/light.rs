@@ -564,10 +564,16 @@ fn get_log_size(signed: &SignedCheckpoint) -> u64 {
 /// Returns the most informative error. An unavailable provider may have what another has pruned.
 fn select_error(errors: impl IntoIterator<Item = LightClientError>) -> Option<LightClientError> {
     errors.into_iter().max_by_key(|error| match error {
-        LightClientError::Conflict(_) => 6,
-        LightClientError::Verify(VerifyError::TrustExpired { .. }) => 5,
-        LightClientError::Verify(_) => 4,
-        LightClientError::Request(error) if error.get_code() == Some(ErrorCode::NotFound) => 3,
+        LightClientError::Conflict(_) => 7,
+        LightClientError::Verify(VerifyError::TrustExpired { .. }) => 6,
+        LightClientError::Verify(_) => 5,
+        LightClientError::Request(error) if error.get_code() == Some(ErrorCode::NotFound) => 4,
+        // This provider works, and may have the answer after its next checkpoint.
+        LightClientError::Request(error)
+            if error.get_code() == Some(ErrorCode::HistoryUnavailable) =>
+        {
+            3
+        }
         LightClientError::Request(error) if error.is_retryable() => 2,
         LightClientError::PrunedLog { .. } => 1,
         _ => 0,
