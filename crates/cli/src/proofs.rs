@@ -68,6 +68,15 @@ pub struct FetchReceipt {
 impl FetchReceipt {
     async fn fetch_file(&self, node: &NodeClient) -> Result<ReceiptFile, ClientError> {
         let receipt = node.get_receipt(self.position).await?;
+        let (actual, expected) = (receipt.entry.commit.position, self.position);
+        if actual != expected {
+            let cause = format!("the receipt has position {actual}, expected {expected}");
+            return Err(ClientError::InvalidResponse {
+                url: node.get_url().into(),
+                status: 200,
+                cause,
+            });
+        }
         let (mut handoffs, mut from) = (Vec::new(), self.from_epoch.max(Epoch(1)));
         while let Some(remaining) = receipt.checkpoint.epoch.0.checked_sub(from.0) {
             let limit = remaining.min(MAX_PAGE_SIZE as u64 - 1) as usize + 1;
@@ -319,13 +328,14 @@ impl Audit {
             ));
         };
         // Only a failed request moves the audit to the next node. A failed verification is its result.
-        let audit_node = async |node: &NodeClient| {
-            node.check_readiness().await?;
-            match audit_chain(&genesis, node, report_progress).await {
+        let audit_node =
+            async |node: &NodeClient| match audit_chain(&genesis, node, report_progress).await {
                 Err(AuditError::Request(error)) => Err(error),
                 result => Ok(result),
-            }
+            };
+        let get_rank = |result: &Result<AuditedEpoch, AuditError>| {
+            (result.is_err(), result.as_ref().ok().map(|audited| audited.epoch))
         };
-        output.print_result(&self.nodes.query(audit_node).await??)
+        output.print_result(&self.nodes.query_ready_node(audit_node, get_rank).await??)
     }
 }
