@@ -9,32 +9,13 @@ use std::collections::VecDeque;
 use std::path::Path;
 
 use handoff_client::api::{ErrorCode, TransactionStatus};
-use handoff_client::{Client, ClientError, NodeClient};
+use handoff_client::{ChainIdentity, Client, ClientError, NodeClient};
 use handoff_node::files;
-use handoff_types::{ChainId, Genesis, Hash, TransactionId};
-use serde::Deserialize;
+use handoff_types::{Hash, TransactionId};
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 
 const LOCAL_GENESIS_PATH: &str = "./genesis.json";
-
-/// The fields of `/v1/status` that identify a chain. Release 0.3.0 has no `genesis_hash`.
-#[derive(Clone, Copy, Deserialize)]
-struct ChainIdentity {
-    chain_id: ChainId,
-    genesis_hash: Option<Hash>,
-}
-
-impl ChainIdentity {
-    fn from_genesis(genesis: &Genesis) -> Self {
-        Self { chain_id: genesis.spec.get_chain_id(), genesis_hash: Some(genesis.compute_hash()) }
-    }
-
-    fn is_other_chain(&self, other: &Self) -> bool {
-        let genesis_hashes = self.genesis_hash.zip(other.genesis_hash);
-        self.chain_id != other.chain_id || genesis_hashes.is_some_and(|(own, other)| own != other)
-    }
-}
 
 async fn fetch_identity(node: &NodeClient) -> Result<ChainIdentity, ClientError> {
     node.get_json("/v1/status").await

@@ -18,7 +18,7 @@ mod signing;
 
 pub use audit::{AuditError, AuditedEpoch, audit_chain};
 pub use error::ClientError;
-pub use failover::{Attempt, AttemptResult, Client, SubmitError};
+pub use failover::{Attempt, AttemptResult, ChainIdentity, Client, SubmitError};
 pub use handoff_api as api;
 pub use handoff_verifier as verifier;
 pub use light::{LightClient, LightClientError};

@@ -272,3 +272,56 @@ async fn the_genesis_hash_is_checked_for_a_ready_node_and_for_a_fallback() -> Re
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_submission_refuses_nodes_of_two_chains_with_one_name() -> Result<()> {
+    let (cluster, other) =
+        tokio::try_join!(Cluster::start(LONG_EPOCH_MS), Cluster::start(LONG_EPOCH_MS + 1))?;
+    tokio::try_join!(cluster.commit_transfers(0..1), other.commit_transfers(0..1))?;
+    let account = KEYS.derive_load_key(0).get_public_key();
+    let urls = [&other, &cluster].map(|cluster| cluster.get_node(0).get_url()).join(",");
+    let arguments =
+        format!("transfer --owner-key owner.key --recipient {account} --amount 1 --node {urls}");
+    let mut command = build_command(cluster.directory.path(), &arguments);
+    let output = command.args(["--chain-name", CHAIN_NAME]).output().await?;
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    assert!(String::from_utf8(output.stderr)?.contains("different chains"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_balance_waits_for_a_checkpoint_while_one_node_fails() -> Result<()> {
+    let parameters = Parameters { checkpoint_interval_ms: 10_000, ..Default::default() };
+    let cluster = Cluster::start_with_parameters(parameters).await?;
+    let (account, url) = (KEYS.derive_load_key(1).get_public_key(), cluster.get_node(0).get_url());
+    let failing_url = start_static_routes(Vec::new()).await?;
+    let arguments =
+        format!("verify-balance {account} --genesis genesis.json --node {url},{failing_url}");
+    // The second transfer commits just after a checkpoint.
+    for nonce in 0..2 {
+        cluster.commit_transfers(nonce..nonce + 1).await?;
+        run_command(cluster.directory.path(), &arguments, 0).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_does_not_require_the_readiness_route() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let epoch = retry_request(async || cluster.get_node(0).get_current_epoch().await).await?;
+    let url = start_static_provider("/v1/epoch", &epoch).await?;
+    let arguments = format!("audit --genesis genesis.json --node {url}");
+    assert_eq!(run_command(cluster.directory.path(), &arguments, 0).await?["epoch"], 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_of_another_position_is_refused() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    cluster.commit_transfers(0..1).await?;
+    let receipt =
+        retry_request(async || cluster.get_node(0).get_receipt(Position(0)).await).await?;
+    let url = start_static_provider("/v1/receipts/1", &receipt).await?;
+    let arguments = format!("receipt 1 --output receipt.json --node {url}");
+    assert_failure(cluster.directory.path(), &arguments, 4, "position 0, expected 1").await
+}

@@ -15,6 +15,7 @@
 //! timeout.
 
 mod batch;
+mod chain_check;
 mod detector;
 mod health;
 mod hedging;
@@ -34,6 +35,8 @@ use parking_lot::Mutex;
 use tokio::sync::{AcquireError, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use self::chain_check::ChainCheck;
+pub use self::chain_check::ChainIdentity;
 use self::health::Node;
 use self::hedging::HedgePolicy;
 use self::pool::Pool;
@@ -55,7 +58,8 @@ pub enum SubmitError {
     Refused(ApiError),
     /// No node accepted the transaction or ruled it out, so it may have committed, and may still.
     /// The usual codes are `pruned`, `expiry_too_far` and `unknown_account`. `overloaded` means that
-    /// this client's own queue was too long, and that this call sent nothing.
+    /// this client's own queue was too long, and that this call sent nothing. It also sent nothing
+    /// if the error is [`ClientError::ChainMismatch`].
     #[error("the outcome is unknown, and the transaction may have committed or may still: {0}")]
     Unresolved(ClientError),
     /// The transaction may have committed, and may still. Submit it again or look up its id.
@@ -140,6 +144,7 @@ async fn wait_for_replacement(
 pub struct Client {
     state: Arc<Mutex<State>>,
     active_submissions: Arc<Semaphore>,
+    chain_check: ChainCheck,
     protocol: Protocol,
     timeout: Duration,
 }
@@ -165,6 +170,7 @@ impl Client {
         let client = Self {
             state: Arc::new(Mutex::new(state)),
             active_submissions: Arc::new(Semaphore::new(0)),
+            chain_check: ChainCheck::default(),
             protocol,
             timeout: DEFAULT_TIMEOUT,
         };
@@ -191,6 +197,7 @@ impl Client {
         let added_count = state.permit_limit.saturating_sub(state.permit_count);
         state.permit_count += added_count;
         self.active_submissions.add_permits(added_count);
+        self.chain_check.replace_nodes(&clients);
         state.pool.replace_nodes(clients);
         Ok(())
     }
@@ -258,13 +265,15 @@ impl Client {
         }
     }
 
-    /// Waits until a submission that counts as `permit_count` may become active.
+    /// Waits until a submission that counts as `permit_count` may become active. Fails if the
+    /// nodes belong to different chains.
     async fn acquire_permits(
         &self,
         permit_count: u32,
         expires_at_ms: u64,
         deadline: Instant,
     ) -> Result<SemaphorePermit<'_>, SubmitError> {
+        self.chain_check.check_nodes(deadline).await.map_err(SubmitError::Unresolved)?;
         // Without this timeout, sustained overload would send each transaction after its expiry.
         let lifetime = Duration::from_millis(expires_at_ms.saturating_sub(get_unix_time_ms()));
         let queue_timeout = lifetime.min(deadline - Instant::now()) / 2;
