@@ -5,7 +5,7 @@ node keys with empty data directories, and the new chain then never starts.
 
 **Cause.** Only `keys generate` creates a first safety record, and no command of the ceremony checks for one.
 
-**State.** The bug is open.
+**Fix.** `genesis deal` refuses a data directory without a journal, and asks for new keys. It cannot check the node of a remote signer, or
+a directory that is deleted later. `config check` reports an empty directory before the start.
 
-**Test.** `a_ceremony_with_old_node_keys_is_refused_or_its_chain_starts` in `crates/cli/tests/api/relaunch.rs` asserts the right behavior,
-and is marked `should_panic`.
+**Test.** `a_ceremony_with_old_node_keys_is_refused_or_its_chain_starts` in `crates/cli/tests/api/relaunch.rs`.

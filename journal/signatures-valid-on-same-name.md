@@ -1,11 +1,18 @@
-# Signatures are valid on every chain with the same name
+# Signatures were valid on every chain with the same name
 
-**Symptom.** A model tester found this at `6d5550b`. A rehearsal's transfers are valid on any chain with the same name, and an honest
-validator's votes on the two chains form a valid proof of double signing.
+**Symptom.** A model tester found this at `6d5550b`. A rehearsal's transfers were valid on any chain with the same name, and an honest
+validator's votes on the two chains formed a valid proof of double signing.
 
-**Cause.** The chain id hashes only the name.
+**Cause.** The chain id hashes only the name, which the operators chose freely.
 
-**State.** The bug is open.
+**Fix.** `genesis spec` appends 128 bits of the specification's hash to the name, and `genesis deal` refuses a specification without that
+suffix, so the coordinator cannot reuse an id. The formula of the id and the file format are unchanged: a program that reads `chain_name`
+from the genesis file or the status keeps working. Registrations precede the specification, so their proofs use the base name.
 
-**Test.** `a_transfer_is_invalid_on_another_chain_with_the_same_name` and `votes_on_two_chains_with_the_same_name_are_no_conflict` in
-`crates/ledger/tests/ledger/chain_id.rs` assert the right behavior, and are marked `should_panic`.
+**Cost.** On a new chain, `keys prove`, offline signing and programs with a configured name need the full name. No fix can avoid that,
+since a signature that depends only on the chosen name is the same on both chains. The testers' harnesses now read the name from the
+specification. A specification cannot be edited after `genesis spec`. Existing chains keep their id, and so their exposure.
+
+**Test.** `two_ceremonies_with_the_same_inputs_have_different_chain_ids` and `a_dealer_sees_and_checks_what_it_agrees_to` in
+`crates/cli/tests/api/ceremony.rs`, and both tests in `crates/ledger/tests/ledger/chain_id.rs`, whose set-up now appends the suffix as the
+ceremony does.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use handoff_client::get_unix_time_ms;
 use handoff_dkg::ceremony::{self, CeremonyError};
-use handoff_node::files::{self, FileError, WriteMode};
+use handoff_node::files::{self, Config, FileError, WriteMode};
 use handoff_types::{
     GENESIS_FORMAT_VERSION, Genesis, GenesisSpec, Randomness, Registration, Stake,
 };
@@ -36,7 +36,7 @@ pub enum Command {
     },
     /// Step 2, the coordinator: combine registrations, balances and parameters
     Spec {
-        /// The name of the chain. No two chains may share one
+        /// The name in the registrations. The chain's name is this plus a hash of the specification
         #[arg(long, value_name = "NAME")]
         chain_name: String,
         /// The opening balances, as rows of `account,balance`
@@ -109,6 +109,28 @@ fn locate_ceremony_error(error: CeremonyError, dealing_paths: &[PathBuf]) -> any
     }
 }
 
+/// Without this check, the coordinator could give the chain the id of another one.
+fn check_name_suffix(spec: &GenesisSpec) -> Result<()> {
+    spec.find_base_name().map(drop).ok_or_else(|| {
+        Exit::VerificationFailed.create_error(format!(
+            "chain_name {:?} does not end in the hash of this specification; create the file with \
+             `handoff genesis spec` of this release, and do not edit it",
+            spec.chain_name
+        ))
+    })
+}
+
+/// A validator without a safety record votes only after a commit, which a new chain cannot supply.
+/// The data directory of a remote signer's node is on another machine.
+fn check_first_record(config: &Config) -> Result<(), FileError> {
+    if config.signer.is_some() || handoff_storage::has_journal_file(&config.data_directory) {
+        return Ok(());
+    }
+    let cause = "data_directory has no safety record, so this validator could not start a new \
+                 chain; create new keys with `handoff keys generate`, and register them";
+    Err(FileError::new(&config.data_directory, cause))
+}
+
 impl Command {
     pub fn run_command(self, output: &Output) -> Result<()> {
         let randomness = &mut Randomness::from_os();
@@ -147,7 +169,8 @@ impl Command {
                         .map_or(Ok(Default::default()), files::read_toml)?,
                     balances_hash: balances.hash,
                     validators,
-                };
+                }
+                .append_name_suffix();
                 print_progress(format_args!("verifying {} registrations", spec.validators.len()));
                 spec.verify().map_err(|error| Exit::InvalidInput.create_error(error))?;
                 check_new_spec(&spec)?;
@@ -162,9 +185,11 @@ impl Command {
                     Exit::InvalidInput.create_error("the specification names no key of this node")
                 })?;
                 check_new_spec(&spec)?;
-                let node_balances = config.read_config()?.balances_file;
-                let expectations = expectations.with_default_balances(node_balances);
+                let config = config.read_config()?;
+                let expectations = expectations.with_default_balances(config.balances_file.clone());
                 let balances = expectations.check_spec(&spec)?;
+                check_name_suffix(&spec)?;
+                check_first_record(&config)?;
                 print_progress(format_args!("dealing to {} validators", spec.validators.len()));
                 let dealing = ceremony::deal(&spec, &*membership.keys, randomness);
                 let dealing = dealing.map_err(|error| locate_ceremony_error(error, &[]))?;

@@ -106,6 +106,10 @@ impl TestChain {
             validators: (0..GENESIS_VALIDATOR_COUNT).map(register).collect(),
             balances_hash: hash_balances(&balances),
         };
+        Self::from_spec(spec, balances)
+    }
+
+    pub fn from_spec(spec: GenesisSpec, balances: Vec<(AccountId, Amount)>) -> Self {
         let keyring = (0..KEY_SEED_COUNT).map(derive_keys).collect();
         let session = spec.build_session().expect("the parameters are valid");
         let verified = run_dkg(&session, &keyring);

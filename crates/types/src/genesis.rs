@@ -21,6 +21,8 @@ const OMITTED_LEADER_TERM_ROUNDS: u64 = 64;
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const MAX_UNBONDING_PERIOD_MS: u64 = 3650 * DAY_MS;
 const MAX_ROUND_TIMEOUT_MS: u64 = 60_000;
+/// How many hexadecimal digits of a hash [`GenesisSpec::append_name_suffix`] uses.
+const NAME_SUFFIX_DIGIT_COUNT: usize = 32;
 
 /// The rules that all nodes of a chain share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,7 +166,9 @@ pub enum GenesisError {
     Application { expected: String, actual: String },
     #[error(transparent)]
     Validators(#[from] ValidatorSetError),
-    #[error("the key proofs of validator {account} are invalid for this chain name: {cause}")]
+    #[error(
+        "the key proofs of validator {account} are invalid for this chain name, or the specification was edited: {cause}"
+    )]
     KeyProof { account: AccountId, cause: CryptoError },
     #[error("the transcript is invalid for this specification: {0}")]
     Transcript(CryptoError),
@@ -264,6 +268,21 @@ impl GenesisSpec {
         Domain::GenesisSpec.hash(self)
     }
 
+    /// Appends a hash of this specification to `chain_name`, so that no other specification gets
+    /// the same chain id.
+    pub fn append_name_suffix(self) -> Self {
+        let suffix = &self.compute_hash().to_string()[..NAME_SUFFIX_DIGIT_COUNT];
+        Self { chain_name: format!("{}-{suffix}", self.chain_name), ..self }
+    }
+
+    /// Returns `chain_name` without its suffix, or `None` unless this specification is a result of
+    /// [`GenesisSpec::append_name_suffix`].
+    pub fn find_base_name(&self) -> Option<&str> {
+        let (base_name, _) = self.chain_name.rsplit_once('-')?;
+        let expected = Self { chain_name: base_name.into(), ..self.clone() }.append_name_suffix();
+        (expected.chain_name == self.chain_name).then_some(base_name)
+    }
+
     /// `expected` is the name of the caller's application, or `None` for the ledger.
     pub fn check_application(&self, expected: Option<&str>) -> Result<(), GenesisError> {
         let describe = |name: Option<&str>| {
@@ -299,8 +318,10 @@ impl GenesisSpec {
     /// Like [`GenesisSpec::build_session`], and verifies every proof of possession.
     pub fn verify(&self) -> Result<KeySession, GenesisError> {
         let session = self.build_session()?;
+        // Registrations precede the specification, so their proofs cannot cover the suffix.
+        let registered_id = self.find_base_name().map_or(session.chain_id, ChainId::from_name);
         for Registration { account, keys, .. } in &self.validators {
-            keys.verify(&session.chain_id, account)
+            keys.verify(&registered_id, account)
                 .map_err(|cause| GenesisError::KeyProof { account: *account, cause })?;
         }
         Ok(session)

@@ -69,6 +69,8 @@ async fn a_dealer_sees_and_checks_what_it_agrees_to() -> Result<()> {
         ("/validators/0/address", json!("127.0.0.300:1"), "", 3, "127.0.0.300:1"),
         ("/validators/0/stake", json!("9"), " --registration registration.json", 7, "stake is"),
         ("/parameters/min_stake", json!("2"), " --parameters parameters.toml", 7, "min_stake is"),
+        ("/parameters/min_stake", json!("2"), "", 7, "does not end in the hash"),
+        ("/chain_name", json!("test"), "", 7, "does not end in the hash"),
     ];
     for (pointer, value, options, expected_code, expected_text) in cases {
         write_edited_copy(path, "spec.json", pointer, value)?;
@@ -81,6 +83,16 @@ async fn a_dealer_sees_and_checks_what_it_agrees_to() -> Result<()> {
     let expected = [dealer, json!(1), json!("7"), json!("10"), json!(["--parameters"])];
     assert_eq!(shown.map(|name| result[name].clone()), expected);
     assert_eq!(result["validators"][0]["stake_percent"], "100.00");
+    Ok(())
+}
+
+#[tokio::test]
+async fn two_ceremonies_with_the_same_inputs_have_different_chain_ids() -> Result<()> {
+    let (directory, _) = register_validator().await?;
+    let rehearsal = run_command(directory.path(), SPEC_COMMAND, 0).await?;
+    fs::remove_file(directory.path().join("spec.json"))?;
+    let production = run_command(directory.path(), SPEC_COMMAND, 0).await?;
+    assert_ne!(rehearsal["chain_id"], production["chain_id"]);
     Ok(())
 }
 

@@ -123,7 +123,8 @@ async fn a_new_chain_starts_from_an_export_with_the_same_supply() -> Result<()> 
     let old_transfer = sign_transfer(0, 1, 200_000);
     std::fs::write(path.join("old.json"), serde_json::to_vec(&old_transfer)?)?;
     assert_failure(path, &format!("submit --node {url} old.json"), 3, "signature").await?;
-    let transfer = old_transfer.body.sign(&ChainId::from_name("new"), &KEYS.derive_load_key(0));
+    let chain_id = ChainId::from_name(spec["chain_name"].as_str().context("no chain_name")?);
+    let transfer = old_transfer.body.sign(&chain_id, &KEYS.derive_load_key(0));
     let commit = Client::new(urls)?.submit_transaction(&transfer).await?;
     assert_eq!(commit.get_outcome(), Outcome::Transferred);
     Ok(())
@@ -162,7 +163,6 @@ async fn relaunch_with_old_keys() -> Result<Option<Recovery>> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the new chain awaits a nonce that it cannot commit")]
 async fn a_ceremony_with_old_node_keys_is_refused_or_its_chain_starts() {
     let recovery = relaunch_with_old_keys().await.expect("the set-up succeeds");
     assert_ne!(

@@ -4,18 +4,22 @@ use handoff_crypto::SigningKey;
 use handoff_ledger::testing::{
     TestChain, build_parameters, build_transfer, derive_account, derive_keys,
 };
-use handoff_types::{ConflictingVotes, Parameters, TransactionBody, VoteKind};
+use handoff_types::{ConflictingVotes, Parameters, Term, TransactionBody, VoteKind};
 
 fn build_chains() -> [TestChain; 2] {
     let chains = [10_000, 20_000].map(|epoch_duration_ms| {
-        TestChain::with_current_rules(10, Parameters { epoch_duration_ms, ..build_parameters() })
+        let TestChain { genesis, balances, .. } =
+            TestChain::new(10, Parameters { epoch_duration_ms, ..build_parameters() });
+        let mut chain = TestChain::from_spec(genesis.spec.append_name_suffix(), balances);
+        chain.genesis.spec.verify().expect("the registrations are valid for the base name");
+        chain.term = Term::FIRST;
+        chain
     });
     assert_ne!(chains[0].genesis.compute_hash(), chains[1].genesis.compute_hash());
     chains
 }
 
 #[test]
-#[should_panic(expected = "the rehearsal's transfer is valid in production")]
 fn a_transfer_is_invalid_on_another_chain_with_the_same_name() {
     let ([mut rehearsal, production], key) = (build_chains(), SigningKey::from_seed(&[1; 32]));
     let body = rehearsal.build_transaction(5, build_transfer(6, 500)).body;
@@ -28,7 +32,6 @@ fn a_transfer_is_invalid_on_another_chain_with_the_same_name() {
 }
 
 #[test]
-#[should_panic(expected = "honest votes on two chains prove double signing")]
 fn votes_on_two_chains_with_the_same_name_are_no_conflict() {
     let mut chains = build_chains();
     let votes = chains.each_mut().map(|chain| {
