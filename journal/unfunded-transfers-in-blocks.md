@@ -17,4 +17,4 @@ origin would complain, and a sender that refills its account in each block could
 change together with that rule.
 
 A second model tester found that the first version reserved an overdraft's whole amount, and so refused the sender's funded transfers. An overdraft now reserves only its fee, which is the
-third case of the API's test. That tester also evaded the reservation with transfers that expire up to 2 s too late, followed by one that empties the account. That is still open.
+third case of the API's test. That tester also evaded the reservation with transfers that expire up to 2 s too late, followed by one that empties the account. [That is fixed](late-expiry-evades-fee-reservation.md).

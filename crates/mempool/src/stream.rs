@@ -172,7 +172,11 @@ impl Stream {
         {
             let sender = transaction.body.sender;
             let previous_total = self.reserved_amounts.get(&sender).copied().unwrap_or(0);
-            if previous_total > spending.balance_after_fee.0 {
+            // Execution skips an expiry within the clock margin for now, so a later transfer could
+            // spend the reserved amount first. A retry succeeds once the margin has elapsed.
+            let is_early = transaction.body.expires_at_ms
+                > conditions.max_expiry_ms.saturating_sub(conditions.max_clock_drift_ms);
+            if is_early || previous_total > spending.balance_after_fee.0 {
                 return Err(Resolution::SenderOverloaded);
             }
             reserved_amount = spending.max_debit.0.min(u128::MAX - previous_total);

@@ -596,3 +596,20 @@ fn a_leader_proposes_only_those_transfers_of_a_peer_that_the_sender_can_pay_for(
     let count = propose_nonces(&mut mempool).len();
     assert_eq!(count, 1, "the block has transfers whose fees the sender cannot pay");
 }
+
+#[test]
+fn a_transfer_with_a_fee_is_admitted_only_once_a_block_can_execute_it() {
+    // The transfer expires at 60,000 ms, and `max_expiry_ms` includes a margin of 2,000 ms.
+    for (conditions, max_expiry_ms, expected) in [
+        (SINGLE_FEE, 60_100, Err(Resolution::SenderOverloaded)),
+        (SINGLE_FEE, 61_999, Err(Resolution::SenderOverloaded)),
+        (SINGLE_FEE, 62_000, Ok(())),
+        (FUNDED, 60_100, Ok(())),
+    ] {
+        let mut mempool = create_mempool(100);
+        let conditions = Conditions { max_expiry_ms, ..conditions };
+        mempool.submit_transactions(sign_transfers(1, 0..1), conditions);
+        assert_eq!(take_admissions(&mut mempool), [expected], "max_expiry_ms {max_expiry_ms}");
+        assert_eq!(mempool.take_sendable(conditions).0.len(), usize::from(expected.is_ok()));
+    }
+}
