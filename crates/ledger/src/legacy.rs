@@ -130,7 +130,7 @@ fn migrate_owners(value: &mut StakingValue, state: &EpochState) {
 }
 
 /// Finds the members of `set` that changed both their owner and their identity key. Such a member's
-/// account has left the pending set without unbonding its stake, and its new owner has a lock.
+/// account has less pending and unbonded stake than it had in `set`, and its new owner has a lock.
 ///
 /// Any joiner can copy an address or a stake, so only the absence of any alternative identifies the
 /// new owner. Otherwise `FEE_ACCOUNT` becomes the owner, so that no key votes for that member.
@@ -143,8 +143,14 @@ fn migrate_rotated_owners(staking: &mut Staking, state: &EpochState, set: EpochS
         *unbonded_stakes.entry(release.account).or_default() += u128::from(release.stake.0);
     }
     let transferred: Vec<_> = (owners.iter_members(set))
-        .filter(|(owner, _)| !value.pending_set.contains_key(owner))
-        .filter(|(owner, member)| unbonded_stakes.get(owner) < Some(&member.stake.0.into()))
+        .filter(|(owner, member)| {
+            let pending_stake = match value.pending_set.get(owner) {
+                // The new owner is known, and the old account may have unbonded a part of the stake.
+                Some(_) if *owner != member.account => return false,
+                pending => pending.map_or(0, |pending| u128::from(pending.stake.0)),
+            };
+            pending_stake + unbonded_stakes.get(owner).unwrap_or(&0) < member.stake.0.into()
+        })
         .map(|(_, member)| member.account)
         .collect();
     let candidates: Vec<_> = (value.owner_lock_ends_ms.keys())

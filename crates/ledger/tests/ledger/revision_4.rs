@@ -369,9 +369,9 @@ fn migration_identifies_a_new_owner_among_two_candidates() {
 }
 
 #[test]
-#[should_panic(expected = "the replaced owner key votes")]
 fn migration_ends_the_vote_of_a_replaced_owner_that_has_joined_again() {
     let actions = [(0, build_join(0, 9, 10))];
+    assert!(can_vote_after_migration(&actions, 6), "the new owner has no vote");
     assert!(!can_vote_after_migration(&actions, 0), "the replaced owner key votes");
 }
 
