@@ -186,6 +186,7 @@ impl Ledger {
                 require(!owners.is_empty(), Rejection::NoEffect)?;
                 let min_count = governance.get_stake_parameters(context).min_validators;
                 self.staking.check_member_count(&owners, min_count)?;
+                self.staking.check_proven_member_remains(context, &owners)?;
                 Ok(Effect::Remove(owners))
             }
             Proposal::Admit { account, stake } => {

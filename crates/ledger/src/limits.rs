@@ -163,6 +163,26 @@ impl Staking {
         )
     }
 
+    /// Checks that `removed_owners` do not have all proven stake of the pending set. A drop cannot
+    /// end a handoff to a set in which no member runs.
+    pub fn check_proven_member_remains(
+        &self,
+        context: &ExecutionContext,
+        removed_owners: &[AccountId],
+    ) -> Result<(), Rejection> {
+        let parameters = self.value.governance.get_stake_parameters(context);
+        if context.rules_version < RulesVersion::Revision4 || !parameters.has_stake_limits {
+            return Ok(());
+        }
+        let has_proven_stake = |member: &&Validator| {
+            self.compute_unproven_stake(context, (member.account, member)) < member.stake.0.into()
+        };
+        let (removed, remaining): (Vec<_>, Vec<_>) = (self.value.pending_set.values())
+            .filter(has_proven_stake)
+            .partition(|member| removed_owners.contains(&member.account));
+        require(removed.is_empty() || !remaining.is_empty(), Rejection::TooMuchUnprovenStake)
+    }
+
     /// Checks that its owner may take `member` out of the pending set, by a leave or a withdrawal.
     pub fn check_leave(
         &self,

@@ -264,7 +264,6 @@ fn proposal_with_repeated_accounts_and_a_redundant_parameter_encoding_are_invali
 
 /// The joiner never starts its node, so the handoff to a set of only the joiner cannot complete.
 #[test]
-#[should_panic(expected = "the frozen set still has only the absent joiner")]
 fn the_owners_can_end_a_handoff_to_a_set_of_only_absent_members() {
     let mut chain = start_chain(Parameters { min_validators: 1, ..build_parameters() });
     assert_eq!(chain.commit_action(5, build_join(5, 5, 100)), expect_change(1));
@@ -283,6 +282,43 @@ fn the_owners_can_end_a_handoff_to_a_set_of_only_absent_members() {
         assert_ne!(commit_vote(&mut chain, voter, &propose_drop(&[5])), NOT_LATE);
     }
     chain.commit_action(5, WITHDRAWAL);
+    let frozen_seeds = chain.ledger.get_view().get_next_validators().map(|set| list_seeds(set));
+    assert_ne!(frozen_seeds, Some(vec![5]), "the frozen set still has only the absent joiner");
+}
+
+#[test]
+fn a_removal_of_all_proven_stake_is_rejected_from_revision_4() {
+    use handoff_types::RulesVersion::{Revision3, Revision4};
+    let rejected = Outcome::Rejected(Rejection::TooMuchUnprovenStake);
+    for (rules_version, removed_count, expected) in [
+        (Revision3, 4, Outcome::VoteRecorded),
+        (Revision4, 3, Outcome::VoteRecorded),
+        (Revision4, 4, rejected),
+    ] {
+        let mut chain = start_chain(Parameters { min_validators: 1, ..build_parameters() });
+        chain.rules_version = rules_version;
+        assert_eq!(chain.commit_action(5, build_join(5, 5, 100)), expect_change(1));
+        let mut accounts: Vec<_> = (0..removed_count).map(derive_account).collect();
+        accounts.sort();
+        assert_eq!(commit_vote(&mut chain, 0, &Proposal::Remove { accounts }), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the frozen set still has only the absent joiner")]
+fn the_owners_can_end_a_handoff_after_dropping_every_running_member() {
+    let mut chain = start_chain(Parameters { min_validators: 1, ..build_parameters() });
+    assert_eq!(chain.commit_action(5, build_join(5, 5, 100)), expect_change(1));
+    chain.advance_phase();
+    chain.time_ms += 5000;
+    for seeds in [&[0, 1, 2, 3][..], &[5]] {
+        for voter in 0..3 {
+            assert_ne!(commit_vote(&mut chain, voter, &propose_drop(seeds)), NOT_LATE);
+        }
+        for seed in 0..4 {
+            chain.commit_action(seed, build_join(seed, seed, 100));
+        }
+    }
     let frozen_seeds = chain.ledger.get_view().get_next_validators().map(|set| list_seeds(set));
     assert_ne!(frozen_seeds, Some(vec![5]), "the frozen set still has only the absent joiner");
 }
