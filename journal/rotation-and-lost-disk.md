@@ -15,7 +15,7 @@ Covering every new key of the same validator was rejected: that key may have sig
 
 ## What remains
 
-A key that was generated on a remote signer or another machine has no marker, and still needs a nonce.
+A key that was copied from another machine has no marker, and still needs a nonce.
 
 ## Tests
 

@@ -197,6 +197,7 @@ impl Command {
                 let seed = Seed::generate();
                 let identity = seed.derive_online_keys().public.identity_key;
                 files::record_generated_key(&config.data_directory, identity)?;
+                files::record_generated_signer_key(&config, identity)?;
                 let file = KeyFile::update(&config.key_file, source, |file| file.seeds.push(seed))?;
                 json!({ "identity_keys": list_identities(&file) })
             }

@@ -1,19 +1,21 @@
 //! Creating the files of a remote signer, and running it.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use handoff_network::bind_listener;
 use handoff_remote_signer::{
     Credentials, RecordFile, SigningService, encode_first_record, serve_nodes,
 };
+use handoff_signer::Keyring;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::NodeError;
 use crate::files::{
     Config, ConnectionKeyFile, FileError, KEY_FILE_POLL_INTERVAL, KeyFileWatcher, Seed,
-    create_signer_record, read_genesis,
+    create_signer_record, get_signer_marker_directory, read_genesis, retain_markers,
 };
 
 /// Creates the signer's record, and its connection key unless that exists. Fails if the record exists.
@@ -27,17 +29,35 @@ pub fn initialize_signer(config: &Config) -> Result<(), FileError> {
     if !signer.connection_key_file.exists() {
         ConnectionKeyFile { seed: Seed::generate() }.create(&signer.connection_key_file)?;
     }
-    create_signer_record(&signer.record_file, &record)
+    create_signer_record(&signer.record_file, &record)?;
+    let directory = get_signer_marker_directory(config);
+    let result = retain_markers(&directory, &Keyring(Vec::new()));
+    result.map(drop).map_err(|error| FileError::new(&directory, error))
+}
+
+fn load_seeds(service: &SigningService, seeds: &[Seed], marker_directory: &Path) {
+    let keyring = seeds.iter().map(Seed::derive_online_keys).collect();
+    let generated_keys = retain_markers(marker_directory, &keyring).inspect_err(|error| {
+        let directory = marker_directory.display();
+        tracing::error!(%error, %directory, "cannot use the markers, so an added key waits for a nonce");
+    });
+    service.set_marked_seeds(seeds, &generated_keys.unwrap_or_default());
 }
 
 /// An unusable file leaves the previous keys in use.
-fn reload_keys(mut watcher: KeyFileWatcher, service: &SigningService) -> ! {
+fn reload_keys(
+    mut watcher: KeyFileWatcher,
+    service: &SigningService,
+    marker_directory: &Path,
+) -> ! {
     let mut logged_error = None;
     loop {
         std::thread::sleep(KEY_FILE_POLL_INTERVAL);
         let Some(result) = watcher.reload_keys() else { continue };
-        let error =
-            result.map(|file| service.set_seeds(&file.seeds)).err().map(|it| it.to_string());
+        let error = result
+            .map(|file| load_seeds(service, &file.seeds, marker_directory))
+            .err()
+            .map(|it| it.to_string());
         if let Some(error) = error.as_ref().filter(|_| error != logged_error) {
             tracing::error!(error, "the key file is unusable, so the previous keys stay in use");
             service.set_key_file_error(error.clone());
@@ -61,10 +81,12 @@ pub fn run_signer(config: &Config) -> Result<(), NodeError> {
     let key = ConnectionKeyFile::unlock(&signer.connection_key_file, source)?.derive_signing_key();
     let credentials = Credentials::new(key, genesis.compute_hash())?;
     let service = Arc::new(SigningService::new(genesis.spec.get_chain_id(), record, &keys.seeds));
+    let marker_directory = get_signer_marker_directory(config);
+    load_seeds(&service, &keys.seeds, &marker_directory);
     drop(keys);
     let reloaded_service = service.clone();
     let reloader = std::thread::Builder::new().name("key-file".into());
-    reloader.spawn(move || reload_keys(watcher, &reloaded_service))?;
+    reloader.spawn(move || reload_keys(watcher, &reloaded_service, &marker_directory))?;
 
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {

@@ -15,7 +15,7 @@ use handoff_types::{
 use zeroize::ZeroizeOnDrop;
 
 /// Covers the handshake, the framing and every message.
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;
 /// The largest request holds a transcript and two validator sets.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// The largest response is a partial signature with all shares of the largest set.
@@ -105,6 +105,8 @@ pub struct ExportedIdentity {
     #[zeroize(skip)]
     pub keys: ValidatorKeys,
     pub identity_seed: [u8; 32],
+    /// See [`handoff_signer::RemoteVoter::is_generated`].
+    pub is_generated: bool,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -19,6 +19,7 @@ use crate::protocol::{
 pub(crate) struct RemoteKeys {
     public: ValidatorKeys,
     identity: IdentityKey,
+    is_generated: bool,
     link: Arc<Link>,
 }
 
@@ -64,7 +65,7 @@ impl Link {
 impl RemoteKeys {
     pub fn new(exported: &ExportedIdentity, link: Arc<Link>) -> Self {
         let identity = IdentityKey::from_seed(&exported.identity_seed);
-        Self { public: exported.keys.clone(), identity, link }
+        Self { public: exported.keys.clone(), identity, is_generated: exported.is_generated, link }
     }
 
     fn sign_candidate(
@@ -82,6 +83,10 @@ impl RemoteKeys {
 }
 
 impl RemoteVoter for RemoteKeys {
+    fn is_generated(&self) -> bool {
+        self.is_generated
+    }
+
     fn request_vote(&self, epoch: Epoch, request: VoteRequest) -> PendingVote {
         let vote = PendingVote::default();
         let reply = VoteReply { vote: vote.clone(), node: self.link.node.clone() };

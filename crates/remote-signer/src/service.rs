@@ -125,10 +125,16 @@ impl SigningService {
 
     /// Follows a change of the key file. A key that a set may name stays until a restart.
     pub fn set_seeds(&self, seeds: &[Seed]) {
+        self.set_marked_seeds(seeds, &[]);
+    }
+
+    /// Like [`Self::set_seeds`]. `generated_keys` are the identities that were generated for this record.
+    pub fn set_marked_seeds(&self, seeds: &[Seed], generated_keys: &[PublicKey]) {
         let keyring: Keyring = seeds.iter().map(Seed::derive_online_keys).collect();
         let identities = seeds.iter().zip(&keyring.0).map(|(seed, keys)| ExportedIdentity {
             keys: keys.get_public_keys().clone(),
             identity_seed: *seed.derive_identity_seed(),
+            is_generated: generated_keys.contains(&keys.get_public_keys().identity_key),
         });
         let identities = identities.collect();
         let state = &mut *self.state.lock();

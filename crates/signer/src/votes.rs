@@ -49,4 +49,9 @@ pub type PendingVote = Arc<OnceLock<VoteOutcome>>;
 pub trait RemoteVoter {
     /// Never blocks. The replica must be polled once the result is set.
     fn request_vote(&self, epoch: Epoch, request: VoteRequest) -> PendingVote;
+
+    /// Whether the key was generated for the signer's present record, and has signed with no other.
+    fn is_generated(&self) -> bool {
+        false
+    }
 }

@@ -259,7 +259,6 @@ async fn restart_after_rotation_on_signer() -> Result<Recovery> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "an intact validator awaits a nonce that cannot commit without it")]
 async fn a_rotation_on_a_signer_and_one_lost_validator_do_not_stop_the_chain() {
     let recovery = restart_after_rotation_on_signer().await.expect("the set-up succeeds");
     assert_ne!(

@@ -25,7 +25,10 @@ use serde::de::DeserializeOwned;
 
 pub use balances::{read_balances, read_proposed_balances, write_balances};
 pub use config::{Config, Limits, RemoteSignerConfig, SignerConfig};
-pub use generated_keys::{is_generated_key, record_generated_key, retain_generated_keys};
+pub(crate) use generated_keys::{get_signer_marker_directory, retain_markers};
+pub use generated_keys::{
+    is_generated_key, record_generated_key, record_generated_signer_key, retain_generated_keys,
+};
 pub use handoff_signer::Seed;
 pub(crate) use key_watcher::{KEY_FILE_POLL_INTERVAL, KeyFileWatcher};
 pub use keys::{ConnectionKeyFile, KeyFile, OwnerKeyFile, change_encryption};
