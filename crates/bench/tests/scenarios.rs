@@ -200,6 +200,8 @@ fn generate_network(workspace: &Workspace, tables: &str) -> u16 {
     let mut allocator = PortAllocator::default();
     let ports: Vec<_> = (0..60).map(|_| allocator.allocate_address().unwrap().port()).collect();
     let first_port = ports.windows(13).find(|range| range[12] == range[0] + 12).unwrap()[0];
+    // The nodes start later, so their ports stay reserved until the test process ends.
+    std::mem::forget(allocator);
     let scenario = HEADER.replace("handoffs = 1", "handoffs = 2");
     workspace.write_file("scenario.toml", &format!("{scenario}{tables}"));
     workspace.write_file("hosts", "# One machine\r\n127.0.0.1\r\n");

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
+use tokio::net::TcpSocket;
 
 /// Ephemeral ports start at 32,768 on Linux and at 49,152 elsewhere.
 const PORT_RANGE: Range<u16> = 16_384..32_768;
@@ -22,6 +23,16 @@ pub struct PortAllocator {
 
 fn bind_port(port: u16) -> Option<TcpListener> {
     TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()
+}
+
+/// The probe does not listen. A process that another thread is spawning holds a copy of every socket
+/// until its `exec`, and a copy that listens would keep the port in use.
+fn is_port_free(port: u16) -> bool {
+    let bind_probe = |socket: TcpSocket| {
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, port).into())
+    };
+    TcpSocket::new_v4().and_then(bind_probe).is_ok()
 }
 
 impl PortAllocator {
@@ -40,7 +51,7 @@ impl PortAllocator {
                 .with_context(|| format!("no loopback port in {PORT_RANGE:?} can be bound"))?;
             self.block_locks.push(lock);
             let ports = first_port + 1..first_port + BLOCK_SIZE;
-            self.free_ports = ports.filter(|port| bind_port(*port).is_some()).collect();
+            self.free_ports = ports.filter(|port| is_port_free(*port)).collect();
         }
     }
 
@@ -59,5 +70,20 @@ mod tests {
         let addresses: std::collections::BTreeSet<_> =
             (0..1600).map(|index| allocators[index % 2].allocate_address().unwrap()).collect();
         assert_eq!(addresses.len(), 1600);
+    }
+
+    #[test]
+    fn an_address_can_be_bound_while_another_thread_spawns_processes() {
+        let spawner = std::thread::spawn(|| {
+            (0..200).all(|_| std::process::Command::new("true").status().unwrap().success())
+        });
+        while !spawner.is_finished() {
+            let mut allocator = PortAllocator::default();
+            allocator.allocate_address().unwrap();
+            for port in allocator.free_ports.iter().rev() {
+                assert!(is_port_free(*port), "port {port} is in use");
+            }
+        }
+        assert!(spawner.join().unwrap());
     }
 }
