@@ -3,7 +3,8 @@
 A model tester delayed each `fdatasync` of one of four validators by 6 s. The node listed itself as `not_voting` in 44 of 70 samples,
 and `/health/ready` answered 200 in all 70.
 
-`lacks_own_votes` counts each completed sync as a vote for 3 s, however late it is. That resets `missing_since`, so
-`has_stopped_voting` never sees its 10 s. No single write reaches the stall timeout either.
+Each completed sync counted as a vote for 3 s, however late it was. That reset `missing_since`, so `has_stopped_voting` never saw its 10 s. No single
+write reached the stall timeout either.
 
-The bug is open. `known_issues/slow_disk_nonvoter_stays_ready.py` shows it.
+A vote whose sync took 3 s or more no longer counts. In the same run, the node was ready in 26 of the 70 samples, which is the 13 s that the two limits add up to.
+`a_validator_whose_syncs_take_seconds_is_not_ready` shows it.

@@ -65,6 +65,8 @@ pub(crate) struct NodeHost {
     network: Network,
     mailboxes: Mailboxes,
     actor_id: ActorId,
+    /// The monotonic time at which the journal writer took its current inputs.
+    write_started_at: Duration,
 }
 
 impl NodeHost {
@@ -74,6 +76,7 @@ impl NodeHost {
             network: node.network.clone(),
             mailboxes: mailboxes.clone(),
             actor_id,
+            write_started_at: Duration::ZERO,
         }
     }
 
@@ -111,6 +114,9 @@ impl NodeHost {
         loop {
             let wake_at = deadline.and_then(|time| self.node.clock.started_at.checked_add(time));
             let is_open = mailbox.take_batch(&mut batch, wake_at);
+            if self.actor_id == ActorId::Journal {
+                self.write_started_at = self.node.get_time().monotonic;
+            }
             mailbox.process_batch(&mut batch, |input| {
                 self.trace_step(Some(&input));
                 actor.handle_input(input, &mut self)
@@ -198,8 +204,8 @@ impl Host for NodeHost {
             }
             Notification::VoteCounter(counter) => _ = latest.vote_counter.send_replace(counter),
             Notification::VoteRecorded => {
-                let now = node.get_time().monotonic;
-                latest.vote_times.send_modify(|times| times.recorded_at = now);
+                let sync_times = self.write_started_at..node.get_time().monotonic;
+                latest.vote_times.send_modify(|times| times.record_own_vote(sync_times));
             }
             Notification::Committed { state, chain_time_ms, headers } => {
                 node.participation.add_headers(&state, chain_time_ms, &headers)

@@ -20,8 +20,8 @@ pub(crate) struct VoteTimes {
     validators: Option<Arc<ValidatorSet>>,
     /// When each of `validators` was last a signer of a commit certificate.
     certified_at: Vec<Option<Duration>>,
-    /// When the record of one of this node's prepare votes last became durable.
-    pub recorded_at: Duration,
+    /// When the record of one of this node's prepare votes last became durable in time.
+    recorded_at: Duration,
 }
 
 impl VoteTimes {
@@ -43,6 +43,13 @@ impl VoteTimes {
             if signers.contains(index) {
                 *time = Some(now);
             }
+        }
+    }
+
+    /// Records an own vote whose sync took `sync_times`, unless that is too late for a certificate.
+    pub(crate) fn record_own_vote(&mut self, sync_times: Range<Duration>) {
+        if sync_times.end < sync_times.start + VOTE_LIFETIME {
+            self.recorded_at = sync_times.end;
         }
     }
 

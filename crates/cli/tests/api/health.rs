@@ -198,3 +198,47 @@ async fn a_leaver_retires_although_an_absent_joiner_has_copied_its_address() -> 
     commit_action(&cluster, 0, Action::Leave {}).await?;
     wait_for_status(cluster.get_node(0), |status| status.has_retired).await.map(drop)
 }
+
+/// Delays each `fdatasync` by 6 s while the file `SLOW_SYNC_FLAG` exists.
+#[cfg(target_os = "linux")]
+const SLOW_SYNC_SOURCE: &str = r#"
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int descriptor) {
+    if (access(getenv("SLOW_SYNC_FLAG"), F_OK) == 0) sleep(6);
+    return syscall(SYS_fdatasync, descriptor);
+}
+"#;
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_whose_syncs_take_seconds_is_not_ready() -> Result<()> {
+    use tokio::process::Command;
+    use tokio::time::{Duration, timeout};
+
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
+    let [source, library, flag] = ["slow.c", "slow.so", "slow"].map(|it| local.directory.join(it));
+    std::fs::write(&source, SLOW_SYNC_SOURCE)?;
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-Wall", "-Werror", "-o"]).args([&library, &source]);
+    assert!(compiler.status().await?.success());
+    local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    let _child = Command::new(&local.command[0])
+        .args(&local.command[1..])
+        .envs([("LD_PRELOAD", &library), ("SLOW_SYNC_FLAG", &flag)])
+        .stderr(std::fs::File::create(local.get_log_path())?)
+        .kill_on_drop(true)
+        .spawn()?;
+    wait_for_status(node, |status| status.is_ready).await?;
+    std::fs::write(&flag, "")?;
+    wait_for_status(node, |status| {
+        status.not_ready_reason.as_ref().is_some_and(|reason| reason.contains("signs no votes"))
+    })
+    .await?;
+    let readiness = timeout(Duration::from_secs(13), wait_for_status(node, |it| it.is_ready)).await;
+    assert!(readiness.is_err(), "a late vote has made the node ready");
+    std::fs::remove_file(&flag)?;
+    wait_for_status(node, |status| status.is_ready).await.map(drop)
+}
