@@ -196,7 +196,9 @@ impl Command {
                 // A running node reads the marker when the key file changes.
                 let seed = Seed::generate();
                 let identity = seed.derive_online_keys().public.identity_key;
-                files::record_generated_key(&config.data_directory, identity)?;
+                files::record_generated_key(&config.data_directory, identity).context(
+                    "no key was added, because data_directory must be writable and have free space",
+                )?;
                 files::record_generated_signer_key(&config, identity)?;
                 let file = KeyFile::update(&config.key_file, source, |file| file.seeds.push(seed))?;
                 json!({ "identity_keys": list_identities(&file) })

@@ -18,7 +18,7 @@ use crate::files::{
     Config, ConnectionKeyFile, FileError, KEY_FILE_POLL_INTERVAL, KeyFile, KeyFileWatcher,
     RemoteSignerConfig,
 };
-use crate::handle::Node;
+use crate::handle::{Node, NodeHandle};
 use crate::http::serve_without_keys;
 use crate::mailbox::Mailbox;
 use crate::runtime::describe_listen;
@@ -64,7 +64,10 @@ pub fn list_identities(config: &Config, genesis_hash: Hash) -> Result<Vec<Public
 }
 
 async fn wait_for_keyring(receiver: &mut watch::Receiver<Option<Keyring>>) -> io::Result<Keyring> {
-    receiver.changed().await.map_err(|_| io::Error::other("the signer's thread has stopped"))?;
+    receiver
+        .changed()
+        .await
+        .map_err(|_| io::Error::other("the thread that loads the keys has stopped"))?;
     Ok(receiver.borrow_and_update().clone().expect("only keyrings are sent"))
 }
 
@@ -105,14 +108,23 @@ impl KeySource {
     /// Returns only with an error. It applies the keys that no duplicate process has taken, unless
     /// none is left.
     pub(crate) async fn follow_keys(
-        mut self,
-        node: &Node,
+        self,
+        node: &NodeHandle,
         mut keyring: Keyring,
         mut apply_keyring: impl FnMut(Keyring),
     ) -> io::Result<()> {
+        let mut receiver = match self {
+            Self::Remote(receiver) => receiver,
+            Self::File(watcher) => {
+                let ((sender, receiver), node) = (watch::channel(None), node.clone());
+                let thread = std::thread::Builder::new().name("key-file".into());
+                thread.spawn(move || reload_keys(watcher, &node, &sender))?;
+                receiver
+            }
+        };
         loop {
             tokio::select! {
-                result = self.wait_for_keys(node) => keyring = result?,
+                result = wait_for_keyring(&mut receiver) => keyring = result?,
                 () = node.network.wait_for_key_loss() => {}
             }
             let usable_keyring = node.network.exclude_lost_keys(&keyring);
@@ -121,24 +133,19 @@ impl KeySource {
             }
         }
     }
+}
 
-    /// Waits until the keys change. An unusable key file leaves the previous keys in use.
-    async fn wait_for_keys(&mut self, node: &Node) -> io::Result<Keyring> {
-        loop {
-            match self {
-                Self::Remote(receiver) => return wait_for_keyring(receiver).await,
-                Self::File(watcher) => {
-                    tokio::time::sleep(KEY_FILE_POLL_INTERVAL).await;
-                    if let Some(result) = watcher.reload_keys() {
-                        let error = result.as_ref().err().map(|error| error.to_string());
-                        node.latest.findings.send_modify(|it| it.key_file_error = error);
-                        if let Ok(file) = result {
-                            return Ok(file.derive_keyring());
-                        }
-                    }
-                }
-            }
+/// It has a thread of its own, because the file system may hang. An unusable key file leaves the
+/// previous keys in use.
+fn reload_keys(mut watcher: KeyFileWatcher, node: &Node, keyring: &watch::Sender<Option<Keyring>>) {
+    while !keyring.is_closed() {
+        std::thread::sleep(KEY_FILE_POLL_INTERVAL);
+        let Some(result) = watcher.reload_keys() else { continue };
+        let error = result.as_ref().err().map(|error| error.to_string());
+        if let Ok(file) = result {
+            keyring.send_replace(Some(file.derive_keyring()));
         }
+        node.latest.findings.send_modify(|findings| findings.key_file_error = error);
     }
 }
 

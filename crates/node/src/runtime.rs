@@ -1,8 +1,8 @@
 //! Starting, supervising and stopping a node.
 //!
 //! Threads: one for each actor, two for health, one each for the network, HTTP, the vote counter, the
-//! account index, the replay window, the participation record and a remote signer, and the caller's,
-//! which waits for a signal or a fatal error and reloads the keys.
+//! account index, the replay window, the participation record and the key file or the remote signer,
+//! and the caller's, which waits for a signal or a fatal error and applies new keys.
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -44,6 +44,9 @@ use crate::spiller::run_spiller;
 use crate::{NodeHandle, process};
 
 const VOTE_COUNTER_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a shutdown waits for the last write of the counter, whose file system may hang. The
+/// counter is then as old as after a crash.
+const VOTE_COUNTER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Threads that read the disk for HTTP requests.
 const MAX_HTTP_BLOCKING_THREADS: usize = 4;
 
@@ -132,8 +135,10 @@ pub fn run_application_node<A: Application>(
         signal_runtime.block_on(run_loader(&mut stop_signal, load))?
     };
     let Some((key_source, keyring, signer)) = keys else { return Ok(()) };
-    let counter_file =
-        VoteCounterFile::read(&config.get_vote_counter_file(), genesis.compute_hash())?;
+    let (counter_path, genesis_hash) = (config.get_vote_counter_file(), genesis.compute_hash());
+    let load = move || Ok(VoteCounterFile::read(&counter_path, genesis_hash)?);
+    let counter_file = signal_runtime.block_on(run_loader(&mut stop_signal, load))?;
+    let Some(counter_file) = counter_file else { return Ok(()) };
     let vote_counter = counter_file.get_counter();
     let is_cpu_bound = is_cpu_bound_network(config, &genesis);
     let (failures, mut first_failure) = mpsc::unbounded_channel();
@@ -195,7 +200,9 @@ pub fn run_application_node<A: Application>(
     report_generated_keys(config, &keyring, &mailboxes);
     let mut active_keyring = keyring;
     let ((counter_stop, stop_receiver), counter_node) = (std::sync::mpsc::channel(), node.clone());
-    let counter_thread = spawn_thread("vote-counter".into(), &failures, move || {
+    let (end_sender, counter_end) = std::sync::mpsc::channel::<Infallible>();
+    spawn_thread("vote-counter".into(), &failures, move || {
+        let _end_sender = end_sender;
         write_vote_counters(counter_file, &counter_node, &stop_receiver);
         Ok::<_, Infallible>(())
     })?;
@@ -249,7 +256,9 @@ pub fn run_application_node<A: Application>(
     mailboxes.journal.close();
     journal_thread.join().ok();
     drop(counter_stop);
-    counter_thread.join().ok();
+    if counter_end.recv_timeout(VOTE_COUNTER_TIMEOUT) == Err(RecvTimeoutError::Timeout) {
+        tracing::error!("vote_counter_file was not written within {VOTE_COUNTER_TIMEOUT:?}");
+    }
     mailboxes.sync.close();
     sync_thread.join().ok();
     node.storage.journal.sync()?;

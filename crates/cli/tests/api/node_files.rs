@@ -200,3 +200,38 @@ async fn a_running_validator_refuses_to_drop_a_key_that_became_pending_after_the
     let is_dropped = detect_dropped_pending_key().await.expect("the set-up succeeds");
     assert!(!is_dropped, "the node has dropped a key of the pending set");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_stops_while_a_read_of_its_key_file_hangs() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let local = &cluster.nodes[0];
+    let key_file = Config::read(&local.directory.join(CONFIG_FILE))?.key_file;
+    let pipe = local.directory.join("pipe");
+    assert!(tokio::process::Command::new("mkfifo").arg(&pipe).status().await?.success());
+    fs::rename(pipe, &key_file)?;
+    // A writer can open the pipe once the node has, and then keeps the node's read from returning.
+    let mut writer = None;
+    wait_until(async || {
+        writer = tokio::net::unix::pipe::OpenOptions::new().open_sender(&key_file).ok();
+        writer.is_some()
+    })
+    .await?;
+    let status = local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    assert!(status.success(), "{status}");
+    Ok(())
+}
+
+/// A key without its marker could not resume a stopped chain.
+#[tokio::test]
+async fn keys_add_changes_no_key_if_it_cannot_write_the_data_directory() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path();
+    run_command(path, "config init", 0).await?;
+    run_command(path, "keys generate", 0).await?;
+    let (expected, markers) = (fs::read(path.join("node.key"))?, path.join("data/generated_keys"));
+    fs::write(&markers, "")?;
+    assert_failure(path, "keys add", 3, "no key was added").await?;
+    assert!(fs::read(path.join("node.key"))? == expected);
+    fs::remove_file(markers)?;
+    run_command(path, "keys add", 0).await.map(drop)
+}
