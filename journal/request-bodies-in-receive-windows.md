@@ -8,5 +8,4 @@ body at once. The same run peaks at 150 MiB. `bodies_that_may_fill_receive_windo
 
 An HTTP/2 body without a declared length counts as a whole window, so it gets 429 while the budget is exhausted.
 
-The read buffers of HTTP/1.1 connections are still bounded only by the number of connections. The tester measured up to 614 MiB with
-4,000 incomplete requests.
+[HTTP/1.1](http1-read-buffers.md) had a similar bug.

@@ -276,3 +276,34 @@ async fn bodies_that_may_fill_receive_windows_are_refused_past_the_budget() -> R
     assert_eq!(statuses, [429, 503].into());
     cluster.commit_transfers(0..200).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn incomplete_request_heads_count_against_the_memory_budget() -> Result<()> {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum.or(Some(8192)), ..limit })?;
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let address = cluster.get_node(0).get_url().trim_start_matches("http://");
+    let head = format!("GET /v1/status HTTP/1.1\r\npadding: {}", "x".repeat(62 << 10));
+    let mut connections = JoinSet::new();
+    let exceed_budget = async {
+        for _ in 0..1200 {
+            let (mut stream, head) = (TcpStream::connect(address).await?, head.clone());
+            connections.spawn(async move {
+                stream.write_all(head.as_bytes()).await?;
+                stream.peek(&mut [0]).await
+            });
+        }
+        for _ in 0..200 {
+            connections.join_next().await;
+        }
+        anyhow::Ok(())
+    };
+    // After 45 s, the node would close the connections as idle.
+    let result = tokio::time::timeout(std::time::Duration::from_secs(44), exceed_budget).await;
+    result.context("the node has kept every head")??;
+    commit_transfer(cluster.get_node(0), 0).await?;
+    drop(connections);
+    retry_request(async || cluster.get_node(0).get_transcript(Epoch(0)).await).await?;
+    Ok(())
+}

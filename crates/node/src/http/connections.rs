@@ -25,6 +25,7 @@ use tokio::time::sleep;
 use tower::ServiceBuilder;
 
 use super::memory::{Account, ReceiveBuffer};
+use super::read_buffer::{MeteredReader, ReadMeter};
 use super::unread_body::UnreadBody;
 use super::{Api, Limit};
 use crate::process::get_socket_limit;
@@ -124,11 +125,16 @@ async fn serve_connection(
     let cors = ServiceBuilder::new().option_layer(api.cors.clone());
     let service = cors.service_fn(admit_request);
     let receive_buffer = ReceiveBuffer::new(&connection.0, RECEIVE_WINDOW_BYTES as usize);
+    let meter = ReadMeter::new(&connection.0);
+    let (reader, writer) = stream.into_split();
+    let stream = tokio::io::join(MeteredReader { reader, meter: meter.clone() }, writer);
     let (connection_account, request_api) = (connection.0.clone(), api.clone());
     let handle_request = move |request: Request<Incoming>| {
         activity.store(true, Ordering::Relaxed);
         let (account, api) = (connection_account.clone(), request_api.clone());
         let is_http2 = request.version() == Version::HTTP_2;
+        let meter = meter.clone();
+        meter.start_request(is_http2);
         let token = is_http2.then(|| api.unstarted_streams.clone());
         let request_charge = account.charge_request(&request);
         let (mut request, unread_body) = UnreadBody::watch_request(request);
@@ -147,6 +153,7 @@ async fn serve_connection(
             }
             let response = account.charge_response(response).await.into_response();
             unread_body.discard_bytes().await;
+            meter.finish_request();
             Ok::<_, Infallible>(response)
         }
     };
@@ -181,7 +188,7 @@ async fn serve_connection(
         }
         () = wait_until_idle => {}
         () = connection.0.wait_for_eviction() => {
-            tracing::debug!("closing the HTTP connection with the most unread responses");
+            tracing::debug!("closing the HTTP connection that holds the most memory");
         }
     }
 }

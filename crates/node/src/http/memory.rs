@@ -121,7 +121,7 @@ impl Account {
         }
     }
 
-    fn charge_bytes(&self, bytes: usize) -> Charge {
+    pub fn charge_bytes(&self, bytes: usize) -> Charge {
         let state = &mut *self.budget.0.lock();
         if let Some((account_bytes, _)) = state.accounts.get_mut(&self.id) {
             *account_bytes += bytes;

@@ -11,6 +11,7 @@ mod connections;
 mod cors;
 mod latency;
 mod memory;
+mod read_buffer;
 mod reads;
 mod request;
 mod response;
