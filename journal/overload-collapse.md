@@ -27,7 +27,7 @@ The pause of the first row failed, because a sixth of the time of seven nodes is
 
 A second model tester found three regressions. The length limit renewed the congestion for 15 s, so bursts 5 s apart were refused for good. It now renews it for 3 s:
 `bursts_that_commit_at_once_do_not_prolong_a_congestion`. And refused single submissions renewed the pause, which starved light senders' batches and hid committed ones on a stopped
-chain. They now cause no pause: `a_refused_single_submission_pauses_no_batch`. A client that keeps retrying a large batch on a stale node still has the second effect.
+chain. They now cause no pause: `a_refused_single_submission_pauses_no_batch`. [Retries of a large batch](retried-batch-excludes-others.md) had the same effect.
 
-Under an overload of batches, a light sender's batch is refused with the others, and only its single submissions use the reserve. One `Client` has at most
+One `Client` has at most
 16,384 batched transactions active for each node. The archive now competes with consensus for a busy core.

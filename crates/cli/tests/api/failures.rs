@@ -189,3 +189,56 @@ async fn a_false_activity_report_does_not_make_a_partitioned_node_serve_an_ended
     let response = request_epoch_after_false_report().await.expect("the set-up succeeds");
     assert_ne!(response.status, 200, "the node serves the set of an ended epoch");
 }
+
+/// Returns the status or the error code of each transaction, or the code of the whole request.
+async fn submit_unwaited_batch(cluster: &Cluster, batch: &[Transaction]) -> Result<Vec<String>> {
+    let body = serde_json::json!({ "transactions": batch }).to_string();
+    let response = cluster.send_request("POST /v1/transactions/batch?wait=false", body.as_bytes());
+    let response = response.await?.parse_json()?;
+    let get_outcome = |item: &serde_json::Value| {
+        let fields = [&item["status"], &item["error"]["code"], &item["code"]];
+        fields.into_iter().find_map(|field| field.as_str()).unwrap_or_default().to_owned()
+    };
+    let items = response["results"].as_array().map_or(std::slice::from_ref(&response), |it| it);
+    Ok(items.iter().map(get_outcome).collect())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unwaited_batch_fails_within_5_s_without_a_quorum() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (chain_id, unknown_key) = (&cluster.local.network.chain_id, KEYS.derive_load_key(9));
+    let new = sign_transfer(0, 1, 200_000);
+    let expired = TransactionBody { expires_at_ms: 1, ..new.body.clone() };
+    let expired = expired.sign(chain_id, &KEYS.derive_load_key(0));
+    // The admission of this one waits for a barrier too.
+    let unfunded = TransactionBody { sender: unknown_key.get_public_key(), ..new.body.clone() };
+    let unfunded = unfunded.sign(chain_id, &unknown_key);
+    let batches = [[new, expired.clone()], [unfunded, expired]];
+    cluster.send_signal(&[2, 3], Signal::KILL)?;
+    for local in &cluster.nodes[2..] {
+        local.get_process().context("the node has no process")?.wait_for_exit().await?;
+    }
+    let start = std::time::Instant::now();
+    let (first, second) = tokio::try_join!(
+        submit_unwaited_batch(&cluster, &batches[0]),
+        submit_unwaited_batch(&cluster, &batches[1]),
+    )?;
+    assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+    assert_eq!([first, second].concat(), ["stale"; 4]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retries_of_a_refused_batch_do_not_hide_a_committed_batch() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (committed, refused) = (sign_transfers(0..100), sign_transfers(100..1100));
+    assert!(cluster.client.submit_batch(&committed).await.iter().all(Result::is_ok));
+    wait_for_status(cluster.get_node(0), |status| status.log_size == 100).await?;
+    cluster.send_signal(&[2, 3], Signal::KILL)?;
+    wait_for_status(cluster.get_node(0), |status| status.chain_stopped_for_ms.is_some()).await?;
+    for _ in 0..10 {
+        assert_eq!(submit_unwaited_batch(&cluster, &refused).await?[0], "stale");
+        assert_eq!(submit_unwaited_batch(&cluster, &committed).await?, ["committed"; 100]);
+    }
+    Ok(())
+}

@@ -11,7 +11,7 @@ use handoff_api::{Commit, ErrorCode, TransactionStatus};
 use handoff_chain::Snapshot;
 use handoff_engine::{RecoveryState, ReplicaStatus};
 use handoff_types::{Epoch, LogEntry, Position, TransactionId};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
 use super::request::Query;
 use super::{Api, Error, Result};
@@ -30,6 +30,25 @@ pub(super) async fn wait_until<T>(
     predicate: impl FnMut(&T) -> bool,
 ) -> bool {
     tokio::time::timeout(timeout, value.subscribe().wait_for(predicate)).await.is_ok()
+}
+
+/// The one read barrier of a request, which is taken at its first use.
+#[derive(Default)]
+pub(super) struct SharedBarrier {
+    /// The part of [`BARRIER_TIMEOUT`] for which the request has already waited without a commit.
+    elapsed: Duration,
+    result: OnceCell<Result<Snapshot>>,
+}
+
+impl SharedBarrier {
+    pub fn new(elapsed: Duration) -> Self {
+        Self { elapsed, result: OnceCell::new() }
+    }
+
+    pub async fn read_state(&self, api: &Api) -> Result<&Snapshot> {
+        let read = || api.wait_for_barrier(BARRIER_TIMEOUT.saturating_sub(self.elapsed));
+        self.result.get_or_init(read).await.as_ref().map_err(Error::clone)
+    }
 }
 
 impl Api {
@@ -70,7 +89,11 @@ impl Api {
 
     /// Returns a state that holds everything committed anywhere before this call.
     pub(super) async fn read_present_state(&self) -> Result<Snapshot> {
-        self.node.read_current_snapshot(BARRIER_TIMEOUT).await.map_err(|error| match error {
+        self.wait_for_barrier(BARRIER_TIMEOUT).await
+    }
+
+    async fn wait_for_barrier(&self, timeout: Duration) -> Result<Snapshot> {
+        self.node.read_current_snapshot(timeout).await.map_err(|error| match error {
             ReadError::Overloaded => Error::new(ErrorCode::Overloaded, error.to_string()),
             ReadError::Timeout => self.describe_stale(&error.to_string()),
         })
@@ -193,17 +216,18 @@ impl Api {
         commits.await.unwrap_or_else(|error| vec![Err(error); id_count])
     }
 
-    /// Returns one result for each of `ids`. Those that are not in the local log share one barrier.
+    /// Returns one result for each of `ids`. Those that are not in the local log need `barrier`.
     pub(super) async fn find_transactions(
         self: &Arc<Self>,
         ids: &[TransactionId],
+        barrier: &SharedBarrier,
     ) -> Vec<Result<TransactionStatus>> {
         // An error such as `pruned` is premature here, since the entry may be about to arrive.
         let commits = self.find_commits(ids.to_vec()).await;
         let commits: Vec<_> = commits.into_iter().map(|commit| commit.ok().flatten()).collect();
         let absent = ids.iter().zip(&commits).filter(|(_, commit)| commit.is_none());
         let absent_ids: Vec<_> = absent.map(|(id, _)| *id).collect();
-        let statuses = self.find_present_statuses(&absent_ids).await;
+        let statuses = self.find_present_statuses(&absent_ids, barrier).await;
         let mut statuses =
             statuses.unwrap_or_else(|error| vec![Err(error); absent_ids.len()]).into_iter();
         let select_status = |commit: Option<Commit>| match commit {
@@ -216,13 +240,14 @@ impl Api {
     async fn find_present_statuses(
         self: &Arc<Self>,
         ids: &[TransactionId],
+        barrier: &SharedBarrier,
     ) -> Result<Vec<Result<TransactionStatus>>> {
         if ids.is_empty() {
             return Ok(Vec::new());
         }
         // One may commit just after the barrier, and then no longer be pending.
         let were_pending: Vec<_> = ids.iter().map(|id| self.node.is_pending(id)).collect();
-        let state = self.read_present_state().await?;
+        let state = barrier.read_state(self).await?;
         let (log_size, timestamp_ms) = (state.get_log_size(), state.get_head().timestamp_ms);
         self.wait_for_history(log_size).await?;
         let commits = self.find_commits(ids.to_vec()).await;

@@ -15,8 +15,9 @@ use handoff_engine::Resolution;
 use handoff_types::{
     Randomness, Transaction, TransactionError, TransactionId, verify_each_transaction,
 };
-use tokio::sync::{OnceCell, OwnedSemaphorePermit};
+use tokio::sync::OwnedSemaphorePermit;
 
+use crate::http::reads::SharedBarrier;
 use crate::http::request::{PathParameter, Query, parse_json, read_body};
 use crate::http::{Api, ApiState, Error, Result};
 use crate::submissions::{Submission, SubmissionState};
@@ -38,12 +39,13 @@ impl Api {
         };
         submission.wait_for_states(COMMIT_TIMEOUT, is_sufficient).await;
 
-        // All transactions of the request share this barrier.
-        let barrier = OnceCell::new();
-        let read_chain_time_ms = async || {
-            let read = async || Ok(self.read_present_state().await?.get_head().timestamp_ms);
-            Result::<u64>::clone(barrier.get_or_init(read).await)
-        };
+        // If the node became stale during that wait, the barrier would wait for the same commit.
+        let is_stale =
+            submission.get_states().contains(&SubmissionState::Resolved(Resolution::Stale));
+        let elapsed = if is_stale { submission.submitted_at.elapsed() } else { Duration::ZERO };
+        let barrier = SharedBarrier::new(elapsed);
+        let read_chain_time_ms =
+            async || barrier.read_state(self).await.map(|state| state.get_head().timestamp_ms);
         // A node that is behind admits a committed transaction, and resolves it before the barrier.
         if !should_wait && submission.get_states().contains(&SubmissionState::Admitted) {
             read_chain_time_ms().await.ok();
@@ -94,7 +96,8 @@ impl Api {
         self.latencies.record_commits(self.node.get_time().wall_ms, latency, commit_count);
         let unanswered = submission.ids.iter().zip(&results).filter(|(_, result)| result.is_none());
         let unanswered_ids: Vec<_> = unanswered.map(|(id, _)| *id).collect();
-        let mut outcomes = self.find_outcomes(&unanswered_ids, required_log_size).await.into_iter();
+        let mut outcomes =
+            self.find_outcomes(&unanswered_ids, required_log_size, &barrier).await.into_iter();
         let complete_result = |result: Option<_>| {
             result.or_else(|| outcomes.next()).expect("each unanswered id has an outcome")
         };
@@ -106,6 +109,7 @@ impl Api {
         self: &Arc<Self>,
         ids: &[TransactionId],
         log_size: u64,
+        barrier: &SharedBarrier,
     ) -> Vec<Result<TransactionStatus>> {
         if ids.is_empty() {
             return Vec::new();
@@ -124,7 +128,7 @@ impl Api {
             }
             _ => Err(self.describe_stale_submission()),
         };
-        self.find_transactions(ids).await.into_iter().map(require_commit).collect()
+        self.find_transactions(ids, barrier).await.into_iter().map(require_commit).collect()
     }
 
     fn describe_stale_submission(&self) -> Error {
@@ -146,7 +150,26 @@ impl Api {
         Error::new(ErrorCode::ExpiryTooFar, message)
     }
 
-    /// Fails while batches are refused unread.
+    /// During a pause, fails unless the allowance has `body_bytes` left.
+    fn check_batch_size(&self, body_bytes: usize) -> Result<()> {
+        let submissions = &self.node.clients.submissions;
+        self.check_batch_intake().or_else(|error| {
+            submissions.has_allowance(body_bytes, Instant::now()).then_some(()).ok_or(error)
+        })
+    }
+
+    /// During a pause, fails for a retry of a refused batch, and charges any other to the allowance.
+    fn admit_batch(&self, body: &[u8]) -> Result<()> {
+        let Err(error) = self.check_batch_intake() else { return Ok(()) };
+        let (submissions, now) = (&self.node.clients.submissions, Instant::now());
+        let first_id =
+            parse_first_transaction(body).map(|it| it.body.compute_id(&self.node.chain_id));
+        let is_admitted = first_id.is_some_and(|id| !submissions.was_refused(&id, now))
+            && submissions.take_allowance(body.len(), now);
+        is_admitted.then_some(()).ok_or(error)
+    }
+
+    /// Fails during a pause of the intake.
     fn check_batch_intake(&self) -> Result<()> {
         match self.node.clients.submissions.find_pause_cause(Instant::now()) {
             None => Ok(()),
@@ -155,6 +178,12 @@ impl Api {
             Some(_) => Err(describe_full_queue()),
         }
     }
+}
+
+/// The only field of a [`Batch`] is its array.
+fn parse_first_transaction(body: &[u8]) -> Option<Transaction> {
+    let start = body.iter().position(|byte| *byte == b'[')? + 1;
+    serde_json::Deserializer::from_slice(&body[start..]).into_iter().next()?.ok()
 }
 
 fn describe_eviction(id: TransactionId) -> Error {
@@ -214,7 +243,7 @@ pub async fn submit_batch(
     query: Query,
     body: Body,
 ) -> Result<Json<BatchResults>> {
-    api.check_batch_intake()?;
+    api.check_batch_size(body.size_hint().lower().min(MAX_BODY_BYTES as u64) as usize)?;
     // The server enforces a declared length. Any other body may be of the largest size.
     let declared_bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES as u64);
     let permit = api.incoming_batch_bytes.acquire_permits(declared_bytes as usize)?;
@@ -243,8 +272,7 @@ struct StartedBatch {
 }
 
 fn start_batch(api: &Api, body: &[u8]) -> Result<StartedBatch> {
-    // A pause may have begun while the batch waited for this thread.
-    api.check_batch_intake()?;
+    api.admit_batch(body)?;
     let Batch { transactions } = parse_json(body)?;
     let count = transactions.len();
     if count > MAX_BATCH_SIZE {
@@ -273,7 +301,8 @@ pub async fn get_transaction(
     State(api): ApiState,
     PathParameter(id): PathParameter<TransactionId>,
 ) -> Result<Json<TransactionStatus>> {
-    match api.find_transactions(&[id]).await.pop().expect("there is one id")? {
+    let mut statuses = api.find_transactions(&[id], &SharedBarrier::default()).await;
+    match statuses.pop().expect("there is one id")? {
         TransactionStatus::Unknown { id } => {
             let message = format!("transaction {id} is unknown, and may commit until it expires");
             Err(Error::new(ErrorCode::NotFound, message))
