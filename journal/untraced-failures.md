@@ -24,14 +24,12 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - With `checkpoint_interval_ms = 100` and round trips above 400 ms, no signed checkpoint may ever match a retained state.
 - `Ready` may be signed before the record that covers its key is durable. Joins with invalid key proofs may saturate the executor.
 - A second restart with the same `--trusted-hash` after a handoff's tail may find the trust expired.
-- A paused `light-client` that holds the state's lock blocks the others. A concurrent update discards `--trusted-hash`.
-- The relayer can renew with a checkpoint whose consistency proof was withheld.
-- One transaction that retries until the timeout leaves the later chunks of `submit_batch` unsent.
-- `keys add` writes to the data directory first, so a full disk may block a rotation. `journal/bounds` assumes that an overwrite needs no free space.
+- `journal/bounds` assumes that an overwrite needs no free space.
+- A node keeps four unmatched checkpoints, so one whose execution lags further may publish none. `/proof` and `/receipts` wait 3 s, although `checkpoint_interval_ms` may be 60 s.
+- A provider that sends handoffs slowly may delay a Rust light client. TypeScript took 103 s for 760 handoffs with four nodes, and 30 s for 539 with one.
 
 ## Tests
 
 - `a_leader_that_pauses_in_any_phase` once took 721 ms against its limit of 700, and `a_leader_cannot_take_the_next_term_as_the_standby_of_an_uninformed_successor` failed once. Both
   are deterministic, failed on trees that were not merged, and pass without a change. In the second, the faulty validator may have been the scheduled standby.
-- `a_node_that_cannot_write_its_vote_counter` once found its port in use, beside other clusters.
 - The simulator's campaign has no fault of these kinds: a leader that hands over to itself, an altered nonce, a crash loop during a late handoff, and a slow disk or clock that the quorum needs.

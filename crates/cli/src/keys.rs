@@ -25,7 +25,7 @@ pub struct Prover {
     /// The owner's account
     #[arg(long, value_parser = parse_account)]
     account: AccountId,
-    /// The name of the chain
+    /// The chain_name of the genesis file, or for `genesis register` the agreed base name
     #[arg(long, value_name = "NAME")]
     chain_name: String,
 }

@@ -30,7 +30,7 @@ cat <&3 >metrics.txt
 /// Follows the manual's first transfer. The joiner holds over 1/3 of the stake and is not running.
 const INCIDENTS: &str = r#"
 handoff transfer --owner-key owner1/owner.key --recipient "${ACCOUNT[5]}" --amount 1000
-handoff keys prove --config node5/config.toml --chain-name example --account "${ACCOUNT[5]}" \
+handoff keys prove --config node5/config.toml --chain-name "$CHAIN" --account "${ACCOUNT[5]}" \
   --output keys.json
 admit_joiner() {
   for n in 1 2 3; do
@@ -56,7 +56,7 @@ create_node 6 && start_node 6
 handoff wait --node "${API[6]}" --retired --timeout-seconds 120
 handoff transfer --owner-key owner1/owner.key --recipient "${ACCOUNT[6]}" --amount 10
 admit_joiner "${ACCOUNT[6]}" 10
-handoff keys prove --config node6/config.toml --chain-name example --account "${ACCOUNT[6]}" \
+handoff keys prove --config node6/config.toml --chain-name "$CHAIN" --account "${ACCOUNT[6]}" \
   --output keys6.json
 handoff validator join --owner-key owner6/owner.key --keys keys6.json --stake 10 \
   --address "127.0.0.1:$((PORT + 6))"
