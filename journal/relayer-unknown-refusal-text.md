@@ -15,7 +15,8 @@ provider counted a pending transaction, which not every provider does below the 
 
 ## Cost and limits
 
-A provider that fails to accept transactions for other reasons raises the offer too, within the fee limit.
+A provider that failed to accept transactions for other reasons raised the offer too, until
+[a later fix](relayer-stuck-after-send-outage.md).
 
 ## Test
 

@@ -19,6 +19,8 @@ const REPLACEMENT_FEE_PERCENT = 125n;
 const MAX_UPDATE_FEE_PERCENT = 90n;
 /** At the fee limit, refused replacements raise the tip up to this share of the limit. */
 const MAX_ESCALATED_TIP_PERCENT = 10n;
+/** A raised offer leaves the rest of the balance for a rollup's data fee. */
+const MAX_BALANCE_PERCENT = 90n;
 const GAS_MARGIN_PERCENT = 120n;
 /** EVM nodes have no error code for a nonce that another transaction has taken. */
 const NONCE_CONFLICT_PATTERN =
@@ -40,6 +42,8 @@ const selectMax = (first: bigint, second: bigint) => (first > second ? first : s
 
 export class Sender {
   #attempt: Attempt | undefined;
+  /** An offer that failed with an unknown error: an outage, or a refused replacement. */
+  #failedAttempt: Attempt | undefined;
 
   constructor(
     private readonly account: LocalAccount,
@@ -54,15 +58,21 @@ export class Sender {
     kind: CallKind,
   ): Promise<void> {
     const request = { account: this.account.address, to: address, data: encodeCall(call) };
-    const [nonce, pendingNonce, marketFees, gas, chainId, { gasLimit }] = await Promise.all([
-      rpc.getTransactionCount({ address: request.account, blockNumber }),
-      rpc.getTransactionCount({ address: request.account, blockTag: "pending" }),
-      rpc.estimateFeesPerGas(),
-      // An estimate on the pending state omits the work of the transaction that this one replaces.
-      rpc.estimateGas({ ...request, blockNumber }),
-      rpc.getChainId(),
-      rpc.getBlock({ blockNumber }),
-    ]);
+    const [nonce, pendingNonce, marketFees, gasEstimate, chainId, { gasLimit }, balanceWei] =
+      await Promise.all([
+        rpc.getTransactionCount({ address: request.account, blockNumber }),
+        rpc.getTransactionCount({ address: request.account, blockTag: "pending" }),
+        rpc.estimateFeesPerGas(),
+        // An estimate on the pending state omits the work of the transaction that this one replaces.
+        rpc.estimateGas({ ...request, blockNumber }),
+        rpc.getChainId(),
+        rpc.getBlock({ blockNumber }),
+        rpc.getBalance({ address: request.account, blockNumber }),
+      ]);
+    const gas = selectMin((gasEstimate * GAS_MARGIN_PERCENT) / 100n, gasLimit);
+    const affordableFeeWei = (balanceWei * MAX_BALANCE_PERCENT) / 100n / gas;
+    const selectFees = (attempt?: Attempt) =>
+      this.#selectFees(kind, marketFees, affordableFeeWei, attempt);
     const startTimeMs = performance.now();
     if (this.#attempt?.nonce !== nonce) {
       this.#attempt =
@@ -82,7 +92,7 @@ export class Sender {
         data: request.data,
         chainId,
         nonce,
-        gas: selectMin((gas * GAS_MARGIN_PERCENT) / 100n, gasLimit),
+        gas,
         ...fees,
       });
       const fields = {
@@ -103,36 +113,52 @@ export class Sender {
         return false;
       }
     };
-    const fees = this.#selectFees(kind, marketFees, previous);
+    let fees = selectFees(previous);
     const isAccepted = await sendTransaction(previous ? "replaced" : "sent", nonce, fees).catch(
       (error: unknown) => {
-        // An unknown error is retried in each step. It may be a refused replacement in other words, so
-        // the offer also rises after each timeout, unless the account cannot pay it.
-        const retryTimeMs = startTimeMs - this.replacementTimeoutMs;
-        const isDue = !previous || retryTimeMs - previous.startTimeMs >= this.replacementTimeoutMs;
-        if (isDue && !/insufficient ?funds/i.test(describeError(error)))
-          this.#attempt = {
-            kind: previous?.kind ?? "update",
-            nonce,
-            startTimeMs: retryTimeMs,
-            fees,
-            isAccepted: false,
-          };
-        throw error;
+        if (/insufficient ?funds/i.test(describeError(error))) throw error;
+        // Each step repeats the normal offer first, so an outage does not raise it. The error may
+        // also be a refused replacement, so a second offer follows, which rises after each timeout.
+        const failed = this.#failedAttempt;
+        if (failed?.nonce !== nonce) {
+          // A transaction that may hold the nonce counts as an update, unless its kind is known.
+          const pendingKind = previous?.kind ?? "update";
+          this.#failedAttempt = { kind: pendingKind, nonce, startTimeMs, fees, isAccepted: false };
+          throw error;
+        }
+        const maxTip = selectMax(
+          fees.maxPriorityFeePerGas,
+          (affordableFeeWei * MAX_ESCALATED_TIP_PERCENT) / 100n,
+        );
+        fees = selectFees(failed);
+        fees.maxPriorityFeePerGas = selectMin(fees.maxPriorityFeePerGas, maxTip);
+        if (startTimeMs - failed.startTimeMs >= this.replacementTimeoutMs)
+          this.#failedAttempt = { ...failed, startTimeMs, fees };
+        return sendTransaction("replaced", nonce, fees);
       },
     );
+    this.#failedAttempt = undefined;
     if (!isAccepted && kind === "report") {
       // The other transaction appeared during this step, and the next step replaces it.
       if (previous === undefined) return;
-      await sendTransaction("sent", nonce + 1, this.#selectFees(kind, marketFees));
+      await sendTransaction("sent", nonce + 1, selectFees());
     }
     // The pending transaction's fees may be unknown, so a refused replacement also raises the next offer.
     this.#attempt = { kind, nonce, startTimeMs, fees, isAccepted };
   }
 
-  #selectFees(kind: CallKind, market: FeeValuesEIP1559, previous?: Attempt): FeeValuesEIP1559 {
-    const limit =
-      kind === "report" ? this.maxFeeWei : (this.maxFeeWei * MAX_UPDATE_FEE_PERCENT) / 100n;
+  #selectFees(
+    kind: CallKind,
+    market: FeeValuesEIP1559,
+    affordableFeeWei: bigint,
+    previous?: Attempt,
+  ): FeeValuesEIP1559 {
+    const limitPercent = kind === "report" ? 100n : MAX_UPDATE_FEE_PERCENT;
+    // The balance never lowers an offer below the market's, so the provider reports the lack of funds.
+    const limit = selectMin(
+      (this.maxFeeWei * limitPercent) / 100n,
+      selectMax((affordableFeeWei * limitPercent) / 100n, market.maxFeePerGas),
+    );
     const applyLimit = (maxFee: bigint, tip: bigint) => ({
       maxFeePerGas: selectMin(maxFee, limit),
       maxPriorityFeePerGas: selectMin(tip, limit),

@@ -1,0 +1,80 @@
+/** The relayer's fees with a small balance, after `eth_sendRawTransaction` has failed. */
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { type TestContext, test } from "node:test";
+
+import { type Hex, parseEther } from "viem";
+import { privateKeyToAddress } from "viem/accounts";
+
+import { waitUntil } from "./devnet.js";
+import { signHandoff } from "./forks.js";
+import { listEvents, startForkBridge, startForkNode, startProxy } from "./providers.js";
+
+const OPTIONS = { timeout: 60_000 };
+/** Less than the cost of one call at the default `--max-fee-gwei`. */
+const BALANCE_WEI = parseEther("0.03");
+
+/** Starts a bridge whose provider at `rpcUrl` fails the first `failureCount` sends. */
+async function startLowBalanceBridge(context: TestContext, failureCount: number) {
+  const bridge = await startForkBridge(context);
+  const { rpc, url } = bridge.evm;
+  const address = privateKeyToAddress(readFileSync(bridge.keyPath, "utf8") as Hex);
+  await rpc.setBalance({ address, value: BALANCE_WEI });
+  let sendCount = 0;
+  const proxy = await startProxy(context, url, (method) =>
+    method === "eth_sendRawTransaction" && ++sendCount <= failureCount
+      ? { error: { code: -32000, message: "the sequencer is unavailable" } }
+      : undefined,
+  );
+  const assertMaxCost = async (balancePercent: bigint) => {
+    const costWei = BALANCE_WEI - (await rpc.getBalance({ address }));
+    assert.ok(costWei < (BALANCE_WEI * balancePercent) / 100n, `the call cost ${costWei} wei`);
+  };
+  return { ...bridge, rpcUrl: proxy.url, assertMaxCost };
+}
+
+test("a report halts the contract after one failed send", OPTIONS, async (context) => {
+  const bridge = await startLowBalanceBridge(context, 1);
+  const startNode = () => startForkNode(context, [bridge.first, signHandoff(bridge.first)]);
+  const urls = [await startNode(), await startNode()];
+  const relayer = bridge.startRelayer(urls, "--rpc", bridge.rpcUrl);
+  assert.deepEqual([await relayer.exitCode, await bridge.isHalted()], [7, true]);
+  await bridge.assertMaxCost(6n);
+});
+
+test("a report replaces a pending update within the balance", OPTIONS, async (context) => {
+  const { evm, first, startRelayer, isHalted } = await startLowBalanceBridge(context, 0);
+  await evm.rpc.setAutomine(false);
+  const epochs = [first];
+  const relayer = startRelayer([
+    await startForkNode(context, [first, signHandoff(first)]),
+    await startForkNode(context, epochs),
+  ]);
+  await waitUntil("an update is pending", () => listEvents(relayer, "sent").length > 0);
+  epochs.push(signHandoff(first));
+  await waitUntil("the report is pending", () => listEvents(relayer, "replaced").length > 0);
+  await evm.rpc.mine({ blocks: 1 });
+  assert.equal(await isHalted(), true);
+});
+
+// The first step sends one offer, and each later step sends the normal and the raised offer.
+for (const [offer, failureCount, maxCostPercent] of [
+  ["normal", 41, 6n],
+  ["raised", 40, 10n],
+] as const) {
+  test(
+    `an update is relayed after an outage that ends before the ${offer} offer`,
+    OPTIONS,
+    async (context) => {
+      const bridge = await startLowBalanceBridge(context, failureCount);
+      const nodeUrl = await startForkNode(context, [bridge.first, signHandoff(bridge.first)]);
+      bridge.startRelayer([nodeUrl], "--rpc", bridge.rpcUrl, "--replacement-timeout-ms", "100");
+      await waitUntil(
+        "the contract is at epoch 2",
+        async () => (await bridge.getLatestEpoch()) === 2,
+      );
+      await bridge.assertMaxCost(maxCostPercent);
+    },
+  );
+}
