@@ -62,6 +62,11 @@ function isFinalError(error: unknown): boolean {
   );
 }
 
+/** Omits the other fields of a node's response, which no signature covers. */
+function copySignedMessage({ message, signature }: SignedMessage): SignedMessage {
+  return { message, signature };
+}
+
 /** Verifies each page before it requests the next, so a node cannot send an endless chain. */
 async function fetchHandoffs(
   node: NodeClient,
@@ -100,7 +105,7 @@ async function fetchHandoffs(
         true,
       );
     }
-    handoffs.push(...page);
+    handoffs.push(...page.map(copySignedMessage));
   }
   return { state, handoffs };
 }
@@ -175,7 +180,8 @@ export class LightClient {
   /** Returns the verified entry at `position`. Check its `id` and its `outcome`. */
   fetchReceipt(position: number): Promise<VerifiedReceipt> {
     return this.#applyUpdate(async (node) => {
-      const receipt = await node.getReceipt(position);
+      const { leaf, proof, checkpoint } = await node.getReceipt(position);
+      const receipt = { leaf, proof, checkpoint: copySignedMessage(checkpoint) };
       const update = await fetchHandoffs(node, this.#state, receipt.checkpoint, this.getTimeMs());
       const { state, entry } = verifyReceipt(update.state, receipt, this.getTimeMs());
       if (entry.position !== position) {
