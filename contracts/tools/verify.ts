@@ -21,12 +21,17 @@ import {
   buildTransferCall,
   buildTrustAnchor,
 } from "../relayer/calldata.js";
+import { findEvidencePath } from "../relayer/evidence.js";
 import { compileContract } from "./compiler.js";
 import { DeployedContract } from "./evm.js";
 
 const USAGE =
   "usage: npm run verify -- --api URL... (--genesis FILE | --state FILE) --position N [--json]";
 const RETRY_TIMEOUT_MS = 15_000;
+/** As for `handoff verify`. */
+const EXIT_RECORDED_CONFLICT = 7;
+
+class RecordedConflictError extends Error {}
 
 export interface EvmReport {
   /** For each handoff, sent as a transaction of its own. */
@@ -65,6 +70,11 @@ function readTrustAnchor(genesisPath?: string, statePath?: string): TrustedState
   throw new Error(USAGE);
 }
 
+function checkEvidence(statePath?: string): void {
+  const path = statePath && findEvidencePath(statePath);
+  if (path) throw new RecordedConflictError(`${path} records a conflict; resolve it first`);
+}
+
 function formatJson(value: unknown): string {
   return JSON.stringify(
     value,
@@ -87,6 +97,7 @@ async function runCommand(): Promise<void> {
     throw new Error(`--position is ${position}, expected a log position`);
 
   const anchor = readTrustAnchor(genesis, state);
+  checkEvidence(state);
   const light = new LightClient(anchor, new Client(api, { retryTimeoutMs: RETRY_TIMEOUT_MS }));
   console.error(
     `Trusting epoch ${anchor.current.epoch}, with hash ${anchor.current.statement_hash}`,
@@ -108,5 +119,5 @@ async function runCommand(): Promise<void> {
 
 await runCommand().catch((error: unknown) => {
   console.error(`error: ${(error as Error).message}`);
-  process.exitCode = 1;
+  process.exitCode = error instanceof RecordedConflictError ? EXIT_RECORDED_CONFLICT : 1;
 });

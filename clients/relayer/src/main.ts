@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 /** The command line. `docs/bridges.md` describes it. */
 
-import { existsSync, readFileSync, realpathSync, statSync } from "node:fs";
+import { readFileSync, statSync } from "node:fs";
 import { parseArgs } from "node:util";
 
 import {
@@ -12,6 +12,7 @@ import {
   parseTrustedState,
 } from "@handoff/client";
 import { buildTrustAnchor } from "@handoff/contracts";
+import { findEvidencePath } from "@handoff/contracts/evidence";
 import {
   type Abi,
   type Hex,
@@ -116,10 +117,7 @@ function createRpc(url: string): PublicClient {
 
 /** Throws if `handoff light-client` has recorded a conflict beside the state or its link's target. */
 function checkEvidence(statePath: string): void {
-  // A pipe or an unlinked file has no target path.
-  const stats = statSync(statePath);
-  const targetPath = stats.isFile() && stats.nlink > 0 ? realpathSync(statePath) : statePath;
-  const path = [statePath, targetPath].map((prefix) => `${prefix}.evidence.json`).find(existsSync);
+  const path = findEvidencePath(statePath);
   if (path !== undefined)
     throw new FatalError(EXIT_VERIFICATION_FAILED, `${path} records a conflict; resolve it first`);
 }
