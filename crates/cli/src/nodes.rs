@@ -83,6 +83,11 @@ impl Nodes {
         Client::new(&self.urls)
     }
 
+    /// Compares the first node that responds with `--genesis-hash`, if that is set.
+    pub async fn check_expected_genesis(&self) -> Result<(), ClientError> {
+        if self.genesis_hash.is_some() { self.query(async |_| Ok(())).await } else { Ok(()) }
+    }
+
     async fn fetch_identities(&self) -> Result<&Vec<(String, ChainIdentity)>, ClientError> {
         let fetch_all = async || {
             let requests = self.create_linked_clients()?.into_iter().map(|node| async move {

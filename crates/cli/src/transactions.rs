@@ -102,6 +102,7 @@ impl Sender {
             return output
                 .print_result(&json!({ "id": id, "expires_at_ms": expires_at_ms, "file": path }));
         }
+        self.nodes.check_expected_genesis().await?;
         self.reachability.check_transaction(&transaction.body, &[], chain_id, &self.nodes).await?;
         submit_transactions(vec![transaction], &chain_id, &self.nodes, output).await
     }

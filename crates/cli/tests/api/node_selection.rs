@@ -280,12 +280,16 @@ async fn a_submission_refuses_nodes_of_two_chains_with_one_name() -> Result<()> 
     tokio::try_join!(cluster.commit_transfers(0..1), other.commit_transfers(0..1))?;
     let account = KEYS.derive_load_key(0).get_public_key();
     let urls = [&other, &cluster].map(|cluster| cluster.get_node(0).get_url()).join(",");
-    let arguments =
-        format!("transfer --owner-key owner.key --recipient {account} --amount 1 --node {urls}");
-    let mut command = build_command(cluster.directory.path(), &arguments);
-    let output = command.args(["--chain-name", CHAIN_NAME]).output().await?;
-    assert_eq!(output.status.code(), Some(3), "{output:?}");
-    assert!(String::from_utf8(output.stderr)?.contains("different chains"));
+    let hash = cluster.get_node(0).get_genesis().await?.compute_hash();
+    for nodes in [urls, format!("{} --genesis-hash {hash}", other.get_node(0).get_url())] {
+        let arguments = format!(
+            "transfer --owner-key owner.key --recipient {account} --amount 1 --node {nodes}"
+        );
+        let mut command = build_command(cluster.directory.path(), &arguments);
+        let output = command.args(["--chain-name", CHAIN_NAME]).output().await?;
+        assert_eq!(output.status.code(), Some(3), "{output:?}");
+        assert!(String::from_utf8(output.stderr)?.contains("different chains"));
+    }
     Ok(())
 }
 
