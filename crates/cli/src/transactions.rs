@@ -34,7 +34,7 @@ pub struct Sender {
     owner_key: PathBuf,
     #[command(flatten)]
     passphrase: PassphrasePath,
-    /// The chain to sign for. Without it, the node is asked
+    /// The chain_name of the genesis file, with its suffix. Without it, the node is asked
     #[arg(long, value_name = "NAME")]
     chain_name: Option<String>,
     /// Write the signed transaction to this file instead of submitting it
