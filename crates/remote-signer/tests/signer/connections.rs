@@ -189,7 +189,7 @@ fn another_version_a_reflected_role_and_an_oversized_frame_end_only_their_connec
     };
     server.block_on(async {
         let reply = send_bytes(PROTOCOL_VERSION + 1, false, &[]).await;
-        assert!(String::from_utf8_lossy(&reply).contains("protocol version 2, got 3"));
+        assert!(String::from_utf8_lossy(&reply).contains("protocol version 3, got 4"));
         let reply = send_bytes(PROTOCOL_VERSION, true, &[]).await;
         assert!(String::from_utf8_lossy(&reply).contains("different connection keys"));
         let hello_bytes = 2 + 4 + 1 + 32 + 64;
