@@ -14,6 +14,7 @@ use handoff_types::*;
 use crate::bounds::MAX_BYZANTINE_LATENCY;
 use crate::decisions::Decision;
 use crate::filters::{filter_by_kind, hide_certificates};
+use crate::prolonged_faults::run_prolonged_fault;
 use crate::sampler::Sampler;
 use crate::staking::{Stakes, collect_stakes};
 use crate::*;
@@ -34,7 +35,16 @@ const SLOW_PROPOSAL_GAP: Duration = Duration::from_millis(1900);
 
 /// An even `seed` injects faults, heals them and checks liveness. An odd one checks the bounds on
 /// delay and work beside generative adversaries. `validator_count` defaults to a number from 4 to 10.
+/// Without it, some even seeds then run a prolonged fault on a second network.
 pub fn run_seed(seed: u64, validator_count: Option<usize>) -> Result<Report, Violation> {
+    let mut report = run_random_faults(seed, validator_count)?;
+    if validator_count.is_none() {
+        run_prolonged_fault(seed, &mut report)?;
+    }
+    Ok(report)
+}
+
+fn run_random_faults(seed: u64, validator_count: Option<usize>) -> Result<Report, Violation> {
     let mut randomness = Randomness::from_seed(seed).fork();
     let config = sample_config(seed, validator_count, &mut randomness);
     tracing::info!(?config, "starting");

@@ -30,7 +30,7 @@ pub fn create_proposal_message(header: Header, payload: Arc<Payload>) -> Message
     Message::Proposal { proposal, payload: Delivery::Inline(payload) }
 }
 
-fn sign_in_epoch(
+pub(crate) fn sign_in_epoch(
     (model, keyring): (&Model, &Keyring),
     epoch: Epoch,
     message: &[u8],
@@ -39,7 +39,7 @@ fn sign_in_epoch(
     Some(member.keys.expose_consensus_key().sign(message))
 }
 
-fn set_parent(header: &mut Header, parent: &Header) {
+pub(crate) fn set_parent(header: &mut Header, parent: &Header) {
     header.parent =
         QuorumCertificate::from_block(header.epoch, parent.round, parent.compute_hash());
     header.height = parent.height.next();

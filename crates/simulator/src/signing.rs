@@ -264,6 +264,7 @@ impl Simulation {
         message: &Message,
     ) -> Result<(), Violation> {
         self.record_unsent_certificate(sender, message);
+        self.check_commit_vote(sender, message)?;
         let Node {
             signing: Some(signing), keyring, lost_disk_at, is_nonce_required, process, ..
         } = &mut self.nodes[sender]
@@ -298,6 +299,62 @@ impl Simulation {
         }
     }
 
+    /// Whether a quorum has cast prepare votes for `target`. `with_unobserved` adds those that
+    /// `sender` and the Byzantine nodes may have cast without sending them.
+    fn has_prepare_quorum(
+        &self,
+        target: &VoteTarget,
+        sender: NodeIndex,
+        with_unobserved: bool,
+    ) -> bool {
+        let Some(record) = self.get_model().find_epoch(target.epoch) else { return false };
+        let may_have_voted = |node: &NodeIndex| {
+            let signing = self.nodes[*node].signing.as_ref();
+            let history = signing.and_then(|signing| signing.epochs.get(&target.epoch));
+            match history.and_then(|it| it.votes.get(&(VoteKind::Prepare, target.round))) {
+                Some(vote) => vote.block_hash == target.block_hash,
+                None => with_unobserved && (*node == sender || signing.is_none()),
+            }
+        };
+        let voters = (0..self.nodes.len()).filter(may_have_voted);
+        let members =
+            voters.filter_map(|node| self.get_keyring(node).find_membership(&record.validators));
+        let indices: BTreeSet<_> = members.map(|member| member.index).collect();
+        check_stake(&record.validators, indices, Threshold::TwoThirds).is_ok()
+    }
+
+    /// Returns the target of the honest `sender`'s own commit vote in `message`.
+    fn find_commit_vote(&self, sender: NodeIndex, message: &Message) -> Option<VoteTarget> {
+        self.nodes[sender].signing.as_ref()?;
+        let (kind, target) = match message {
+            Message::Consensus(ConsensusMessage::Vote(vote)) => (vote.kind, vote.target),
+            Message::Consensus(ConsensusMessage::PartialAggregate(partial)) => {
+                let validators = &self.get_model().find_epoch(partial.target.epoch)?.validators;
+                let own_index = self.get_keyring(sender).find_membership(validators)?.index;
+                partial
+                    .votes
+                    .signers
+                    .contains(own_index)
+                    .then_some((partial.kind, partial.target))?
+            }
+            _ => return None,
+        };
+        (kind == VoteKind::Commit).then_some(target)
+    }
+
+    /// A commit vote follows a prepare certificate that is known, or that `sender` could have formed.
+    fn check_commit_vote(&self, sender: NodeIndex, message: &Message) -> Result<(), Violation> {
+        let Some(target) = self.find_commit_vote(sender, message) else { return Ok(()) };
+        let VoteTarget { epoch, round, block_hash, .. } = target;
+        require!(
+            self.checker.certificates.contains_key(&block_hash)
+                || self.has_prepare_quorum(&target, sender, true),
+            HonestSigning,
+            "a commit vote in round {round} of epoch {epoch} has no quorum of prepare votes"
+        );
+        Ok(())
+    }
+
     /// A node may form a certificate that it has nobody to send to. So if `message` has votes beyond
     /// the known terms, a term counts as begun once `sender` could have had a quorum that leads into
     /// it. A parent that `sender` did not vote for counts as prepared only by observed votes.
@@ -309,29 +366,20 @@ impl Simulation {
         };
         let find_history = |node: NodeIndex| self.nodes[node].signing.as_ref()?.epochs.get(&epoch);
         let find_vote = |node, round| find_history(node)?.votes.get(&(VoteKind::Prepare, round));
-        let validators = &self.get_model().find_epoch(epoch)?.validators;
-        let has_quorum = |target: &VoteTarget, with_unobserved: bool| {
-            let may_have_voted = |node: &NodeIndex| match find_vote(*node, target.round) {
-                Some(vote) => vote.block_hash == target.block_hash,
-                None => with_unobserved && (*node == sender || self.nodes[*node].signing.is_none()),
-            };
-            let voters = (0..self.nodes.len()).filter(may_have_voted);
-            let members =
-                voters.filter_map(|node| self.get_keyring(node).find_membership(validators));
-            let indices: BTreeSet<_> = members.map(|member| member.index).collect();
-            check_stake(validators, indices, Threshold::TwoThirds).is_ok()
-        };
+        self.get_model().find_epoch(epoch)?;
         let parent = self.checker.blocks.get(&block_hash).map(|block| &block.header.parent.target);
         let is_unvoted = |it: &&VoteTarget| {
             find_vote(sender, it.round).is_none_or(|own| own.block_hash != it.block_hash)
         };
-        let prepared_parent =
-            parent.filter(is_unvoted).filter(|it| has_quorum(it, false)).map(|it| it.block_hash);
+        let prepared_parent = parent
+            .filter(is_unvoted)
+            .filter(|it| self.has_prepare_quorum(it, sender, false))
+            .map(|it| it.block_hash);
         if round.get_term() > self.checker.get_current_term(epoch).next() {
             let histories = (0..self.nodes.len()).filter_map(find_history);
             let targets = histories
                 .flat_map(|history| history.votes.values())
-                .filter(|it| has_quorum(it, true));
+                .filter(|it| self.has_prepare_quorum(it, sender, true));
             let prepared_round = targets.map(|target| target.round).max()?;
             self.checker.record_term(epoch, prepared_round.next().get_term());
         }
