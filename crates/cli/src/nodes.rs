@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::path::Path;
 
-use handoff_client::api::{ErrorCode, TransactionStatus};
+use handoff_client::api::{ErrorCode, Status, TransactionStatus};
 use handoff_client::{ChainIdentity, Client, ClientError, NodeClient};
 use handoff_node::files;
 use handoff_types::{Hash, TransactionId};
@@ -86,6 +86,14 @@ impl Nodes {
     /// Compares the first node that responds with `--genesis-hash`, if that is set.
     pub async fn check_expected_genesis(&self) -> Result<(), ClientError> {
         if self.genesis_hash.is_some() { self.query(async |_| Ok(())).await } else { Ok(()) }
+    }
+
+    /// Returns the status of `node` alone, which must match `--genesis-hash` if that is set.
+    pub async fn fetch_node_status(&self, node: &NodeClient) -> Result<Status, ClientError> {
+        if let Some(expected) = self.genesis_hash {
+            check_genesis_hash(node, expected).await?;
+        }
+        node.get_status().await
     }
 
     async fn fetch_identities(&self) -> Result<&Vec<(String, ChainIdentity)>, ClientError> {

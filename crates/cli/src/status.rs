@@ -122,7 +122,7 @@ fn print_status(status: &Status, output: &Output) -> Result<()> {
 }
 
 pub async fn show_status(allow_not_ready: bool, nodes: &Nodes, output: &Output) -> Result<()> {
-    let status = nodes.create_first_client()?.get_status().await?;
+    let status = nodes.fetch_node_status(&nodes.create_first_client()?).await?;
     print_status(&status, output)?;
     status.not_ready_reason.filter(|_| !allow_not_ready).map_or(Ok(()), |reason| {
         Err(Exit::Unavailable.create_error(format!("the node is not ready: {reason}")))
@@ -180,7 +180,7 @@ impl Wait {
     /// Any node can show that the chain has reached `--epoch`. The other conditions concern `first_node`.
     async fn fetch_status(&self, first_node: &NodeClient) -> Result<Status, ClientError> {
         if self.epoch.is_none() || self.retired || self.disk_removable {
-            return first_node.get_status().await;
+            return self.nodes.fetch_node_status(first_node).await;
         }
         self.nodes.query_ready_node(NodeClient::get_status, |status| status.timestamp_ms).await
     }

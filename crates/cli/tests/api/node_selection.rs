@@ -281,7 +281,17 @@ async fn a_submission_refuses_nodes_of_two_chains_with_one_name() -> Result<()> 
     let account = KEYS.derive_load_key(0).get_public_key();
     let urls = [&other, &cluster].map(|cluster| cluster.get_node(0).get_url()).join(",");
     let hash = cluster.get_node(0).get_genesis().await?.compute_hash();
-    for nodes in [urls, format!("{} --genesis-hash {hash}", other.get_node(0).get_url())] {
+    for command in ["status", "wait"] {
+        let url = other.get_node(0).get_url();
+        let arguments = format!("{command} --node {url} --genesis-hash {hash}");
+        let output = build_command(cluster.directory.path(), &arguments).output().await?;
+        assert_eq!(output.status.code(), Some(3), "{output:?}");
+        assert!(String::from_utf8(output.stderr)?.contains("different chains"));
+    }
+    let mixed_nodes = format!("{},{urls} --genesis-hash {hash}", cluster.get_node(0).get_url());
+    for nodes in
+        [urls, mixed_nodes, format!("{} --genesis-hash {hash}", other.get_node(0).get_url())]
+    {
         let arguments = format!(
             "transfer --owner-key owner.key --recipient {account} --amount 1 --node {nodes}"
         );
