@@ -209,7 +209,8 @@ impl LightClient {
 
     /// Restores a saved [`LightClient::get_history`]. Handoffs that do not lead to the state are ignored.
     #[must_use]
-    pub fn with_history(self, history: HandoffHistory) -> Self {
+    pub fn with_history(self, mut history: HandoffHistory) -> Self {
+        history.retain_trusted(&self.state, get_unix_time_ms());
         if history.is_empty() { self } else { Self { history, ..self } }
     }
 

@@ -385,6 +385,20 @@ async fn a_saved_history_proves_a_fork_only_within_the_trusting_period() {
 }
 
 #[tokio::test]
+async fn an_outdated_history_does_not_replace_the_history_of_the_state() {
+    let (chain, genesis_state, honest) = build_chain();
+    let mut client = start_client(&genesis_state, &[&honest]).await;
+    client.update_state().await.expect("the proofs are valid");
+    let mut outdated = HandoffHistory::default();
+    outdated.append_handoffs(&genesis_state, &honest.handoffs[..1]);
+    let mut fork = fork_handoff(&chain, &honest, 0);
+    fork.checkpoint.checkpoint.height.0 += 1;
+    let mut restarted = start_client(client.get_state(), &[&fork]).await.with_history(outdated);
+    assert_eq!(restarted.get_history(), client.get_history());
+    expect_conflict(&mut restarted).await;
+}
+
+#[tokio::test]
 async fn a_provider_that_lacks_the_account_is_compared_by_its_checkpoint() {
     let (chain, state, complete) = build_chain();
     let lacking = Proofs { lacks_account: true, ..complete.clone() };
