@@ -250,6 +250,7 @@ impl Follow {
         if let Some(hash) = self.trusted_hash {
             client.restore_trust(hash).await?;
         }
+        let restored_state = client.get_state().clone();
         let (mut unsaved_hash, mut superseded_count) = (self.trusted_hash, 0);
         let mut next_full_comparison_at = Instant::now() + FULL_COMPARISON_INTERVAL;
         let (linked_providers, unlinked_providers) =
@@ -263,7 +264,17 @@ impl Follow {
                 client = self.load_client(&file)?;
                 saved_state = client.get_state().clone();
                 if let Some(hash) = unsaved_hash {
-                    client.restore_trust(hash).await?;
+                    match client.restore_trust(hash).await {
+                        // A state after the trusted statement is valid if it descends from it.
+                        Err(LightClientError::Verify(VerifyError::UnknownTrustedHash(_)))
+                            if saved_state.current.epoch >= restored_state.current.epoch =>
+                        {
+                            LightClient::new(restored_state.clone(), linked_providers.clone())
+                                .restore_trust(saved_state.current.statement_hash)
+                                .await?;
+                        }
+                        result => result?,
+                    }
                 }
             }
             if Instant::now() < next_full_comparison_at {

@@ -170,3 +170,31 @@ async fn a_concurrent_update_does_not_discard_the_trusted_hash() -> Result<()> {
         result = forward_connections => result,
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_concurrent_update_may_advance_beyond_the_trusted_hash() -> Result<()> {
+    let cluster = Cluster::start(4000).await?;
+    let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
+    while retry_request(async || node.get_checkpoint().await).await?.epoch.0 == 0 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let hash = TrustedState::from_genesis(&node.get_genesis().await?)?.current.statement_hash;
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let [proxied_arguments, direct_arguments] =
+        [format!("http://{}", listener.local_addr()?), node.get_url().to_owned()]
+            .map(|url| format!("{LIGHT_CLIENT} --trusted-hash {hash} --node {url}"));
+    let forward_connections = async {
+        loop {
+            let (mut client, _) = listener.accept().await?;
+            if !directory.join("state.json").exists() {
+                run_command(directory, &direct_arguments, 0).await?;
+            }
+            let mut server = TcpStream::connect(node.get_url().replace("http://", "")).await?;
+            tokio::spawn(async move { copy_bidirectional(&mut client, &mut server).await });
+        }
+    };
+    tokio::select! {
+        result = run_command(directory, &proxied_arguments, 0) => result.map(drop),
+        result = forward_connections => result,
+    }
+}
