@@ -98,7 +98,9 @@ export class CheckpointMonitor {
     return reports;
   }
 
-  async #readAcceptedCheckpoints(view: ContractView): Promise<VerifiedCheckpoint[]> {
+  async #readAcceptedCheckpoints(
+    view: ContractView,
+  ): Promise<{ accepted: VerifiedCheckpoint[]; nextNumber: number }> {
     const count = await view.readCheckpointCount();
     const maxNumber = count - CHECKPOINT_PAGE_SIZE;
     const start =
@@ -106,8 +108,7 @@ export class CheckpointMonitor {
     const numbers = [count, start]
       .flatMap((last) => Array.from({ length: CHECKPOINT_PAGE_SIZE }, (_, index) => last - index))
       .filter((number) => number > 0);
-    this.#nextCheckpointNumber = start - CHECKPOINT_PAGE_SIZE;
-    return collectResults(
+    const accepted = await collectResults(
       numbers,
       () => view.rpc.name,
       async (checkpointNumber) => {
@@ -115,6 +116,7 @@ export class CheckpointMonitor {
         return summary && { summary, signed: undefined, checkpointNumber };
       },
     );
+    return { accepted, nextNumber: start - CHECKPOINT_PAGE_SIZE };
   }
 
   async #compareCheckpoints(view: ContractView, checkpoints: NodeCheckpoint[]): Promise<void> {
@@ -123,7 +125,7 @@ export class CheckpointMonitor {
       this.#unprovenCheckpoints.clear();
       return;
     }
-    const [stored, accepted, candidates] = await Promise.all([
+    const [stored, { accepted, nextNumber }, candidates] = await Promise.all([
       view.readCheckpoint(),
       this.#readAcceptedCheckpoints(view),
       collectResults(
@@ -132,6 +134,8 @@ export class CheckpointMonitor {
         (signed) => verifySignature(view, signed),
       ),
     ]);
+    // A step that fails earlier or has no candidate compares nothing, so the next repeats its page.
+    if (candidates.length > 0) this.#nextCheckpointNumber = nextNumber;
     this.#unconfirmed ??= stored;
     const isStored = ({ messageHash }: CheckpointSummary) => messageHash === stored?.messageHash;
     const replaced =
