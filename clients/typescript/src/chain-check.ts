@@ -65,7 +65,9 @@ export class ChainCheck {
   async #checkNode(node: NodeClient): Promise<boolean> {
     let identity;
     try {
-      identity = this.#identities.get(node.url) ?? (await this.#fetchIdentity(node));
+      // Another chain's node may take over a URL, so `genesisHash` is compared for each request.
+      const cached = this.genesisHash === undefined ? this.#identities.get(node.url) : undefined;
+      identity = cached ?? (await this.#fetchIdentity(node));
     } catch (error) {
       const isTimeout = error instanceof ApiError && error.isTimeout;
       if (isTimeout || this.#identities.size > 0 || this.genesisHash !== undefined) throw error;

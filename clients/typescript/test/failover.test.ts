@@ -562,3 +562,12 @@ test("pruned is reported only if no unavailable node may have the entry", async 
   await assert.rejects(readLog(archiveUrl, prunedUrl), { code: "unreachable", retryable: true });
   await assert.rejects(readLog(prunedUrl, prunedUrl), { code: "pruned" });
 });
+
+test("genesisHash is compared again after the node at a URL is replaced", async (context) => {
+  const status = { genesis_hash: "aa".repeat(32) };
+  const url = await startServer(context, () => [200, status]);
+  const client = new Client([url], { genesisHash: status.genesis_hash });
+  await client.getLog(0);
+  status.genesis_hash = "bb".repeat(32);
+  await assert.rejects(client.getLog(0), { code: "chain_mismatch" });
+});
