@@ -3,6 +3,8 @@
 **Symptom.** The model that worked on [a related bug](stale-local-epoch.md) found this remaining case. Byzantine validators that hold a
 third of the stake together with a partitioned node can make its `/v1/status/epoch` serve an ended set as current.
 
+Another model tester got the genesis set in epoch 7 without any Byzantine node, from a partitioned validator that had lost its snapshot. That script passes with this fix.
+
 **Cause.** During a stop, the route relies on unverified reports that the other validators see no commits.
 
 **Fix.** A node that hears one of four validators cannot tell a stop from a partition with a liar, so no rule on reports is right. The route now
