@@ -12,7 +12,13 @@ import { waitUntil } from "./devnet.js";
 import { artifact } from "./fixtures.js";
 import { createAnchor, createFirstEpoch, signCheckpoint, signHandoff } from "./forks.js";
 import { computeRoot } from "./merkle.js";
-import { listEvents, startForkBridge, startForkNode, startProxy } from "./providers.js";
+import {
+  type RpcOverride,
+  listEvents,
+  startForkBridge,
+  startForkNode,
+  startProxy,
+} from "./providers.js";
 
 const OPTIONS = { timeout: 120_000 };
 
@@ -193,7 +199,7 @@ for (const lostIndex of [0, 1]) {
   });
 }
 
-test("a checkpoint without its consistency proof renews no trust", OPTIONS, async (context) => {
+async function checkRenewal(context: TestContext, rpcOverride?: RpcOverride) {
   const { evm, first, startRelayer } = await startForkBridge(context);
   const anchor = createFirstEpoch(Date.now() - 0.75 * createAnchor(first).trusting_period_ms);
   const statePath = evm.writeFile(JSON.stringify(createAnchor(anchor)));
@@ -206,8 +212,24 @@ test("a checkpoint without its consistency proof renews no trust", OPTIONS, asyn
     await startForkNode(context, [anchor], signLog("aXYZ", expectedMs + 1)),
     await startForkNode(context, [anchor], signLog("abc", expectedMs), () => "abc"),
   ];
-  startRelayer(urls, "--contract", address);
+  const rpc = await startProxy(context, evm.url, rpcOverride);
+  startRelayer(urls, "--contract", address, "--rpc", rpc.url);
   const readTrustedAtMs = async () => (await evm.readProgress(address)).trustedAtMs;
   await waitUntil("the trust is renewed", async () => (await readTrustedAtMs()) >= expectedMs);
   assert.equal(await readTrustedAtMs(), expectedMs);
+}
+
+test("a checkpoint without its consistency proof renews no trust", OPTIONS, (context) =>
+  checkRenewal(context),
+);
+
+test("a provider that omits revert data renews the trust", OPTIONS, (context) => {
+  const selector = toFunctionSelector(
+    getAbiItem({ abi: RELAYER_ABI, name: "reportConflictingCheckpoints" }),
+  );
+  return checkRenewal(context, (method, [call]) =>
+    method === "eth_call" && (call as { data: string }).data.startsWith(selector)
+      ? { error: { code: -32000, message: "execution reverted" } }
+      : undefined,
+  );
 });

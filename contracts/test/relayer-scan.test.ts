@@ -3,8 +3,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { describeEpoch } from "@handoff/client";
+
+import { createFirstEpoch, signCheckpoint } from "./forks.js";
+import { computeRoot, proveConsistency } from "./merkle.js";
+
 interface Monitor {
-  findReports(view: object, checkpoints: [], latestEpoch: number): Promise<unknown>;
+  findReports(view: object, checkpoints: object[], latestEpoch: number): Promise<unknown[]>;
 }
 
 // The relayer depends on this package, so a static import would be a build cycle.
@@ -31,5 +36,44 @@ for (const fault of ["an RPC failure", "no node checkpoint"]) {
       await monitor.findReports(view, [], 0);
       assert.deepEqual(numbers.splice(0), [12, 11, 10, 9, 8, 7, 6, 5]);
     }
+  });
+}
+
+for (const fault of ["a read", "a proof", "the node"]) {
+  test(`a lost checkpoint is reported although ${fault} fails in every second step`, async () => {
+    const first = createFirstEpoch(Date.now());
+    let step = 0;
+    const isFailing = (name: string) => name === fault && step % 2 === 0;
+    const view = {
+      rpc: { name: "mock" },
+      canHalt: () => Promise.resolve(true),
+      findRevert: () => Promise.resolve("NoConflict"),
+      readCheckpointCount: () => Promise.resolve(12),
+      readCheckpoint: (height = 12) => {
+        if (height === 7 && isFailing("a read")) return Promise.reject(new Error("rate limit"));
+        const log = height === 7 ? "ab" : height < 7 ? "a" : "aXY";
+        const [log_size, log_root] = [log.length, computeRoot(log)];
+        return Promise.resolve({ epoch: 1, height, log_size, log_root, messageHash: height });
+      },
+    };
+    const createCheckpoint = (log: string, height: number) => ({
+      signer: describeEpoch(first.message),
+      checkpoint: signCheckpoint(first, height, log.length, computeRoot(log)),
+      node: {
+        url: log,
+        getConsistencyProof: (oldSize: number, newSize: number) =>
+          isFailing("a proof")
+            ? Promise.reject(new Error("timeout"))
+            : Promise.resolve(proveConsistency(oldSize, log.slice(0, newSize))),
+      },
+    });
+    const [lagging, restored] = [createCheckpoint("a", 0), createCheckpoint("aXYZ", 20)];
+    const monitor = new CheckpointMonitor();
+    // A pass has two steps, and each changes its phase with a probability of at least 1/3.
+    for (; step < 400; step++) {
+      const checkpoints = isFailing("the node") ? [lagging] : [restored];
+      if ((await monitor.findReports(view, checkpoints, 1)).length > 0) return;
+    }
+    assert.fail("checkpoint 7 was never reported");
   });
 }

@@ -135,7 +135,9 @@ export class CheckpointMonitor {
       ),
     ]);
     // A step that fails earlier or has no candidate compares nothing, so the next repeats its page.
-    if (candidates.length > 0) this.#nextCheckpointNumber = nextNumber;
+    // The last page repeats at random, so that no periodic failure hits the same page in every pass.
+    if (candidates.length > 0 && (nextNumber > 0 || Math.random() < 0.5))
+      this.#nextCheckpointNumber = nextNumber;
     this.#unconfirmed ??= stored;
     const isStored = ({ messageHash }: CheckpointSummary) => messageHash === stored?.messageHash;
     const replaced =
@@ -165,7 +167,21 @@ export class CheckpointMonitor {
       );
       return { candidate, compared };
     };
-    const comparisons = await collectResults(candidates, getUrl, compareCandidate);
+    const [comparisons] = await Promise.all([
+      collectResults(candidates, getUrl, compareCandidate),
+      // `verifySignature` needs revert data, which a provider may omit. A renewal's simulation does not.
+      collectResults(
+        checkpoints.filter((signed) => candidates.every((other) => other.signed !== signed)),
+        ({ node }) => node.url,
+        async (signed) => {
+          if (stored === undefined) return;
+          const reference = { summary: stored, signed: undefined };
+          const unverified = { summary: summarizeCheckpoint(signed), signed };
+          if ((await findConflictProof(reference, unverified, [])) === undefined)
+            this.#unprovenCheckpoints.delete(signed);
+        },
+      ),
+    ]);
     if (conflicts.length > 0) {
       // A report of a replaced checkpoint needs its signature, which the contract never stored.
       const reportable = conflicts.filter(({ reference }) => reference.summary !== replaced);
@@ -209,10 +225,12 @@ async function verifySignature(
   if (errorName === "RetiredKey") return undefined;
   if (errorName !== "NoConflict")
     throw new Error(`the contract refuses the checkpoint with ${String(errorName)}`);
-  const { message } = signed.checkpoint;
+  return { summary: summarizeCheckpoint(signed), signed };
+}
+
+function summarizeCheckpoint({ checkpoint: { message } }: NodeCheckpoint): CheckpointSummary {
   const { epoch, height, log_size, log_root } = decodeCheckpoint(message);
-  const messageHash = keccak256(`0x${message}`);
-  return { summary: { epoch, height, log_size, log_root, messageHash }, signed };
+  return { epoch, height, log_size, log_root, messageHash: keccak256(`0x${message}`) };
 }
 
 /** Returns the `proof` of a `Conflict`, if there is one. It throws if a node withholds a proof. */
