@@ -1,13 +1,15 @@
 //! `handoff genesis`: the ceremony that creates the first group key. No file in it is secret.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use handoff_client::get_unix_time_ms;
 use handoff_dkg::ceremony::{self, CeremonyError};
 use handoff_node::files::{self, Config, FileError, WriteMode};
+use handoff_signer::Keyring;
+use handoff_storage::{has_genesis_file, has_journal_file};
 use handoff_types::{
-    GENESIS_FORMAT_VERSION, Genesis, GenesisSpec, Randomness, Registration, Stake,
+    GENESIS_FORMAT_VERSION, Genesis, GenesisSpec, PublicKey, Randomness, Registration, Stake,
 };
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -120,15 +122,39 @@ fn check_name_suffix(spec: &GenesisSpec) -> Result<()> {
     })
 }
 
-/// A validator without a safety record votes only after a commit, which a new chain cannot supply.
-/// The data directory of a remote signer's node is on another machine.
-fn check_first_record(config: &Config) -> Result<(), FileError> {
-    if config.signer.is_some() || handoff_storage::has_journal_file(&config.data_directory) {
-        return Ok(());
+/// A validator starts a new chain only with an unused safety record that covers `registered_key`.
+/// Otherwise it votes only after a commit, which a new chain cannot supply. The data directory of a
+/// remote signer's node may be on another machine.
+fn check_first_record(
+    config: &Config,
+    keyring: &Keyring,
+    registered_key: PublicKey,
+) -> Result<(), FileError> {
+    let create_error = |path: &Path, cause: &str| {
+        let advice = "so this validator could not start a new chain; create new keys with \
+                      `handoff keys generate` in a new directory, and register them";
+        Err(FileError::new(path, format!("{cause}, {advice}")))
+    };
+    let (directory, record_file) = (&config.data_directory, config.get_signer_config().record_file);
+    if record_file.exists() {
+        return create_error(&record_file, "signer.record_file belongs to an earlier genesis");
     }
-    let cause = "data_directory has no safety record, so this validator could not start a new \
-                 chain; create new keys with `handoff keys generate`, and register them";
-    Err(FileError::new(&config.data_directory, cause))
+    if has_genesis_file(directory) {
+        return create_error(directory, "data_directory belongs to an earlier genesis");
+    }
+    if !has_journal_file(directory) {
+        return match config.signer {
+            Some(_) => Ok(()),
+            None => create_error(directory, "data_directory has no safety record"),
+        };
+    }
+    let identities: Vec<_> = keyring.iter_identities().collect();
+    let covered_keys = files::list_covered_keys(directory, &identities);
+    if !covered_keys.map_err(|error| FileError::new(directory, error))?.contains(&registered_key) {
+        let cause = "the safety record in data_directory does not cover the registered keys";
+        return create_error(directory, cause);
+    }
+    Ok(())
 }
 
 impl Command {
@@ -189,7 +215,11 @@ impl Command {
                 let expectations = expectations.with_default_balances(config.balances_file.clone());
                 let balances = expectations.check_spec(&spec)?;
                 check_name_suffix(&spec)?;
-                check_first_record(&config)?;
+                check_first_record(
+                    &config,
+                    &keyring,
+                    membership.keys.get_public_keys().identity_key,
+                )?;
                 print_progress(format_args!("dealing to {} validators", spec.validators.len()));
                 let dealing = ceremony::deal(&spec, &*membership.keys, randomness);
                 let dealing = dealing.map_err(|error| locate_ceremony_error(error, &[]))?;

@@ -8,7 +8,7 @@ use handoff_types::Hash;
 use crate::error::WithPath;
 use crate::frame::Format;
 use crate::journal::segment;
-use crate::{StorageError, check_genesis_files, snapshots};
+use crate::{GENESIS_PATH, HISTORY_GENESIS_PATH, StorageError, check_genesis_files, snapshots};
 
 /// Fails if the directory has an unsupported version or belongs to another genesis.
 pub fn check_stored_genesis(data_directory: &Path, configured: Hash) -> Result<(), StorageError> {
@@ -32,4 +32,9 @@ pub fn has_snapshot_file(data_directory: &Path) -> bool {
 /// Returns whether the directory has a journal, which holds the safety record.
 pub fn has_journal_file(data_directory: &Path) -> bool {
     has_file(&data_directory.join(segment::DIRECTORY), segment::EXTENSION)
+}
+
+/// Returns whether a genesis has been bound to the directory, which then refuses every other one.
+pub fn has_genesis_file(data_directory: &Path) -> bool {
+    [GENESIS_PATH, HISTORY_GENESIS_PATH].iter().any(|path| data_directory.join(path).exists())
 }

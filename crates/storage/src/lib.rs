@@ -32,7 +32,7 @@ pub use conflict::Conflict;
 pub use disk::{Disk, DiskFile, MemoryDisk, OsDisk};
 pub use error::{ReadError, StorageError};
 pub use history::{Gap, History, LogPage, PageError, Scrubber};
-pub use inspection::{check_stored_genesis, has_journal_file, has_snapshot_file};
+pub use inspection::{check_stored_genesis, has_genesis_file, has_journal_file, has_snapshot_file};
 pub use journal::{Journal, JournalRecord, Recovered, SPLIT_PAGE_BYTES};
 pub use recovery::RecoveryMetadata;
 pub use snapshots::{SnapshotReader, Snapshots};

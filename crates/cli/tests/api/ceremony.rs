@@ -96,6 +96,64 @@ async fn two_ceremonies_with_the_same_inputs_have_different_chain_ids() -> Resul
     Ok(())
 }
 
+const DEAL_COMMAND: &str = "genesis deal --spec spec.json --output dealing.json";
+
+/// Completes a ceremony, and then writes the specification of another one with the same keys.
+async fn rehearse_ceremony() -> Result<TempDir> {
+    let (directory, _) = register_validator().await?;
+    let path = directory.path();
+    let finalize = "genesis finalize --spec spec.json --output genesis.json dealing.json";
+    for arguments in [SPEC_COMMAND, DEAL_COMMAND, finalize] {
+        run_command(path, arguments, 0).await?;
+    }
+    fs::remove_file(path.join("spec.json"))?;
+    fs::remove_file(path.join("dealing.json"))?;
+    run_command(path, SPEC_COMMAND, 0).await?;
+    Ok(directory)
+}
+
+#[tokio::test]
+async fn a_dealer_refuses_the_data_directory_of_a_rehearsal() -> Result<()> {
+    let directory = rehearse_ceremony().await?;
+    let path = directory.path();
+    // This opens the data directory for the rehearsal's genesis, as a node's start does.
+    fs::copy(path.join("opening.csv"), path.join("balances.csv"))?;
+    run_command(path, "recover report --output report.json", 0).await?;
+    assert_failure(path, DEAL_COMMAND, 3, "belongs to an earlier genesis").await
+}
+
+#[tokio::test]
+async fn a_dealer_refuses_the_signer_record_of_a_rehearsal() -> Result<()> {
+    let directory = rehearse_ceremony().await?;
+    run_command(directory.path(), "signer init", 0).await?;
+    assert_failure(directory.path(), DEAL_COMMAND, 3, "belongs to an earlier genesis").await
+}
+
+#[tokio::test]
+async fn a_dealer_refuses_the_first_safety_record_of_other_keys() -> Result<()> {
+    let (directory, (other_directory, _)) =
+        (rehearse_ceremony().await?, register_validator().await?);
+    let path = directory.path();
+    fs::remove_dir_all(path.join("data"))?;
+    fs::rename(other_directory.path().join("data"), path.join("data"))?;
+    assert_failure(path, DEAL_COMMAND, 3, "does not cover the registered keys").await
+}
+
+#[tokio::test]
+async fn a_dealer_accepts_keys_that_were_added_to_an_unused_data_directory() -> Result<()> {
+    let (directory, account) = register_validator().await?;
+    let path = directory.path();
+    fs::remove_file(path.join("registration.json"))?;
+    let register = format!(
+        "genesis register --account {account} --chain-name test --stake 10 \
+         --address node.example:1 --output registration.json"
+    );
+    for arguments in ["keys add", &register, SPEC_COMMAND, DEAL_COMMAND] {
+        run_command(path, arguments, 0).await?;
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn an_unexpanded_path_creates_nothing() -> Result<()> {
     let directory = tempfile::tempdir()?;

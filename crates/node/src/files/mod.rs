@@ -223,12 +223,24 @@ pub fn initialize_data_directory(data_directory: &Path) -> Result<(), StorageErr
     create_data_directory(data_directory, |disk| Storage::initialize(disk))
 }
 
-fn create_data_directory(
+/// Returns the keys among `identities` that the safety record would cover at the node's start.
+pub fn list_covered_keys(
     data_directory: &Path,
-    initialize_disk: impl FnOnce(Arc<OsDisk>) -> Result<(), StorageError>,
-) -> Result<(), StorageError> {
+    identities: &[PublicKey],
+) -> Result<Vec<PublicKey>, StorageError> {
+    let (_, recovered) = create_data_directory(data_directory, |disk| Storage::open(disk))?;
+    let Some(mut record) = recovered.safety else { return Ok(Vec::new()) };
+    record.bind_keys(identities.iter().copied());
+    record.cover_generated_keys(identities, |key| is_generated_key(data_directory, key));
+    Ok(record.covered_keys.into_iter().flatten().filter(|key| identities.contains(key)).collect())
+}
+
+fn create_data_directory<T>(
+    data_directory: &Path,
+    initialize_disk: impl FnOnce(Arc<OsDisk>) -> Result<T, StorageError>,
+) -> Result<T, StorageError> {
     let describe = |error| StorageError::Io { path: data_directory.display().to_string(), error };
     ownership::create_directories(data_directory).map_err(describe)?;
-    initialize_disk(Arc::new(OsDisk::open(data_directory)?))?;
-    ownership::propagate_owner(data_directory).map_err(describe)
+    let result = initialize_disk(Arc::new(OsDisk::open(data_directory)?))?;
+    ownership::propagate_owner(data_directory).map(|()| result).map_err(describe)
 }
