@@ -30,7 +30,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - Validators with a third of the stake that keep answering `Busy` may block a snapshot's installation, and a sole peer's invalid page may end the check of its link.
 - Deferred old entries do not count as missing. `wait --disk-removable` may time out on a large log. `recover report` may rewrite a lost `journal/bounds`, which ends the refusal to start.
 - `add_evidence` may let a lower checkpoint replace the journaled proof of a higher one.
-- A relayer's report may never raise its offer if a provider calls it underpriced but does not count an earlier process's transaction as pending.
 
 ## Tests
 

@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 
 import { type Hex, parseEther } from "viem";
-import { privateKeyToAddress } from "viem/accounts";
+import { privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
 
 import { waitUntil } from "./devnet.js";
 import { signHandoff } from "./forks.js";
@@ -53,6 +53,21 @@ test("a report replaces a pending update within the balance", OPTIONS, async (co
   ]);
   await waitUntil("an update is pending", () => listEvents(relayer, "sent").length > 0);
   epochs.push(signHandoff(first));
+  await waitUntil("the report is pending", () => listEvents(relayer, "replaced").length > 0);
+  await evm.rpc.mine({ blocks: 1 });
+  assert.equal(await isHalted(), true);
+});
+
+test("a report replaces a transaction that the pending nonce omits", OPTIONS, async (context) => {
+  const { evm, first, keyPath, startRelayer, isHalted } = await startForkBridge(context);
+  await evm.rpc.setAutomine(false);
+  const account = privateKeyToAccount(readFileSync(keyPath, "utf8") as Hex);
+  await evm.rpc.sendTransaction({ account, chain: null, to: account.address });
+  const proxy = await startProxy(context, evm.url, (method, [, block]) =>
+    method === "eth_getTransactionCount" && block === "pending" ? { result: "0x0" } : undefined,
+  );
+  const startNode = () => startForkNode(context, [first, signHandoff(first)]);
+  const relayer = startRelayer([await startNode(), await startNode()], "--rpc", proxy.url);
   await waitUntil("the report is pending", () => listEvents(relayer, "replaced").length > 0);
   await evm.rpc.mine({ blocks: 1 });
   assert.equal(await isHalted(), true);

@@ -139,8 +139,11 @@ export class Sender {
     );
     this.#failedAttempt = undefined;
     if (!isAccepted && kind === "report") {
-      // The other transaction appeared during this step, and the next step replaces it.
-      if (previous === undefined) return;
+      // The pending nonce did not count the other transaction. The next step replaces it.
+      if (previous === undefined) {
+        this.#attempt = { kind: "update", nonce, startTimeMs, fees, isAccepted };
+        return;
+      }
       await sendTransaction("sent", nonce + 1, selectFees());
     }
     // The pending transaction's fees may be unknown, so a refused replacement also raises the next offer.
