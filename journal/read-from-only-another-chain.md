@@ -9,8 +9,12 @@ answer belong to another chain, an unverified read returns that chain's data.
 `--genesis-hash`, and `genesisHash` in TypeScript, name the chain for every read. The fallback to a node that is not ready had skipped the
 comparison, and now makes it.
 
-**Cost and limits.** Another chain's `genesis.json` in the working directory fails reads while a node is down. With neither input no fix is
-possible: the responses equal those of a correct list with a failed node.
+**Cost and limits.** Another chain's `genesis.json` in the working directory fails reads while a node is down.
+
+**What remains.** With neither input no fix is possible. Take the list `A,B`, where `A` is down and `B` serves chain X. The command has the same
+arguments and receives the same bytes whether `A` belongs to X or to another chain. In the first case it must fail over to `B`, so it does in the
+second too. An SDK client [keeps the first identity](url-moves-to-another-chain.md) that it sees, which leaves only the time before `A`'s first answer.
+`a_read_without_a_genesis_fails_if_only_nodes_of_another_chain_answer` is an expected failure.
 
 **Test.** `a_read_fails_if_only_nodes_of_another_chain_answer` and `the_genesis_hash_is_checked_for_a_ready_node_and_for_a_fallback` in
 `crates/cli/tests/api/node_selection.rs`, and "a read fails if the only node that answers has another genesisHash" in TypeScript.

@@ -16,9 +16,8 @@ exit code 3 in the command. A node without a known identity is asked again at mo
 
 ## Cost and limits
 
-The first submission waits for each node's `/v1/status`, for up to 1 s. In Rust, so do submissions after `set_nodes` adds a node. The Rust
-client uses a node whose identity is still unknown, and `transfer --chain-name` checks `--genesis-hash` but not `./genesis.json`.
-A known identity is never requested again.
+The first submission waits for each node's `/v1/status`, for up to 1 s. In Rust, so do submissions after `set_nodes` adds a node.
+[A later fix](url-moves-to-another-chain.md) covers nodes that are unidentified or replaced.
 
 ## Test
 

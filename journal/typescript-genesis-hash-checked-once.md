@@ -8,8 +8,8 @@ A model tester found it. After a node of another chain took over a URL, a commit
 
 ## Fix
 
-With `genesisHash`, each read or submission requests `/v1/status` first, which costs one round trip. A replacement between those two
-requests is not detected. Without the option, identities are still cached.
+With `genesisHash`, each read or submission requests `/v1/status` first, which costs one round trip. [A later fix](url-moves-to-another-chain.md)
+covers a replacement between those two requests, and clients without the option.
 
 ## Test
 

@@ -26,6 +26,12 @@ export interface ClientOptions {
   genesisHash?: Hex;
 }
 
+/** The additional headers of one POST request, and the headers of any complete response. */
+export interface HeaderExchange {
+  postHeaders?: Record<string, string>;
+  responseHeaders?: Headers;
+}
+
 export type TransactionStatus =
   | { status: "unknown" | "pending" | "expired"; id: Hex }
   | ({ status: "committed" | "rejected" } & Commit);
@@ -82,11 +88,16 @@ export class NodeClient {
   }
 
   /** Requests any route. A `body` makes the request a POST. The result's type is not checked. */
-  async requestJson<T>(path: string, body?: unknown, waitMs = 0): Promise<T> {
+  async requestJson<T>(
+    path: string,
+    body?: unknown,
+    waitMs = 0,
+    exchange?: HeaderExchange,
+  ): Promise<T> {
     const url = this.url + path;
     const post = {
       method: "POST",
-      headers: { ...this.#headers, "content-type": "application/json" },
+      headers: { ...this.#headers, ...exchange?.postHeaders, "content-type": "application/json" },
       body: JSON.stringify(body),
     };
     let status: number | undefined;
@@ -105,6 +116,7 @@ export class NodeClient {
       }
       const text = await new Response(limitBody(response, MAX_RESPONSE_BYTES, signal)).text();
       status = response.status;
+      if (exchange) exchange.responseHeaders = response.headers;
       const value = parseExactJson(text);
       if (response.ok) return value as T;
       const { code, message, retryable } = value as Partial<ApiError>;
@@ -196,7 +208,7 @@ export class Client {
   /** Requests any `GET` route with failover. Throws `chain_mismatch` if the nodes' chains differ. */
   getJson<T>(path: string, waitMs = 0): Promise<T> {
     return this.runWithFailover(
-      (node) => this.#chainCheck.runRead(node, () => node.requestJson<T>(path, undefined, waitMs)),
+      (node) => this.#chainCheck.requestJson<T>(node, path, undefined, waitMs),
       (error) => hasApiErrorCode(error, "not_found") || hasApiErrorCode(error, "chain_mismatch"),
     );
   }
@@ -212,13 +224,15 @@ export class Client {
     const isFinal = (error: unknown) =>
       hasApiErrorCode(error, "expired") || refusingNodes.size === this.#nodeCount;
     const submitToNode = (node: NodeClient) =>
-      node.requestJson<Commit>("/v1/transactions", transaction).catch((error: unknown) => {
-        if (isInvalid(error)) refusingNodes.add(node);
-        throw error;
-      });
+      this.#chainCheck
+        .requestJson<Commit>(node, "/v1/transactions", transaction)
+        .catch((error: unknown) => {
+          if (isInvalid(error)) refusingNodes.add(node);
+          throw error;
+        });
     try {
       return await this.runWithFailover(
-        (node) => this.#chainCheck.runRead(node, () => submitToNode(node)),
+        submitToNode,
         (error) => isFinal(error) || hasApiErrorCode(error, "chain_mismatch"),
         isInvalid,
       );

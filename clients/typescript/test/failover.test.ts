@@ -30,7 +30,11 @@ import {
   transactionVectors,
 } from "./fixtures.js";
 
-type Reply = [status: number, body: unknown] | "disconnect" | "no_response" | "incomplete_body";
+type Reply =
+  | [status: number, body: unknown, headers?: Record<string, string>]
+  | "disconnect"
+  | "no_response"
+  | "incomplete_body";
 
 const { transaction, id } = getItem(transactionVectors.valid, 0);
 const commit = { id, position: 0, epoch: 0, outcome: "success" };
@@ -69,7 +73,8 @@ async function startServer(
       );
       if (reply === "disconnect") response.destroy();
       else if (reply === "incomplete_body") response.write("{");
-      else if (reply !== "no_response") response.writeHead(reply[0]).end(JSON.stringify(reply[1]));
+      else if (reply !== "no_response")
+        response.writeHead(reply[0], reply[2]).end(JSON.stringify(reply[1]));
     });
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
@@ -569,5 +574,40 @@ test("genesisHash is compared again after the node at a URL is replaced", async 
   const client = new Client([url], { genesisHash: status.genesis_hash });
   await client.getLog(0);
   status.genesis_hash = "bb".repeat(32);
+  await assert.rejects(client.getLog(0), { code: "chain_mismatch" });
+});
+
+for (const hasHeader of [true, false]) {
+  const release = hasHeader ? "this release" : "release 0.4.0";
+  test(`another chain of ${release} at a known URL is detected without genesisHash`, async (context) => {
+    let genesisHash = "aa";
+    const expectedHashes: unknown[] = [];
+    const url = await startServer(context, ({ pathname }, body, requestHeaders) => {
+      if (body) expectedHashes.push(requestHeaders["handoff-genesis-hash"]);
+      const headers = { "handoff-chain-id": "cc", "handoff-genesis-hash": genesisHash };
+      const status = { chain_id: "cc", genesis_hash: genesisHash };
+      const reply = pathname === "/v1/status" ? status : commit;
+      return [200, reply, hasHeader ? headers : { "handoff-chain-id": "cc" }];
+    });
+    for (const urls of [[url], [url, url]]) {
+      const client = new Client(urls);
+      await client.getLog(0);
+      genesisHash = "bb";
+      await assert.rejects(client.getLog(0), { code: "chain_mismatch" });
+      await assert.rejects(client.submitTransaction(transaction), UnknownOutcomeError);
+      assert.equal(expectedHashes.pop(), hasHeader ? "aa" : undefined);
+      genesisHash = "aa";
+      assert.deepEqual(await client.submitTransaction(transaction), commit);
+    }
+  });
+}
+
+test("genesisHash is compared with a node that replaces another after the status request", async (context) => {
+  const url = await startServer(context, ({ pathname }) =>
+    pathname === "/v1/status"
+      ? [200, { genesis_hash: "aa".repeat(32) }]
+      : [200, commit, { "handoff-genesis-hash": "bb".repeat(32) }],
+  );
+  const client = new Client([url], { genesisHash: "aa".repeat(32) });
   await assert.rejects(client.getLog(0), { code: "chain_mismatch" });
 });

@@ -36,6 +36,8 @@ pub enum ErrorCode {
     /// The sender's account does not exist or cannot pay the fee. The transaction may commit if the
     /// account is funded before the expiry.
     UnknownAccount,
+    /// The request's `handoff-genesis-hash` header names another chain. The request had no effect.
+    WrongChain,
     /// A code of a later release.
     #[serde(other)]
     Other,
@@ -50,6 +52,7 @@ impl ErrorCode {
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,
             Self::Pruned => 410,
+            Self::WrongChain => 412,
             Self::TooLarge => 413,
             Self::Overloaded => 429,
             Self::Internal | Self::Other => 500,

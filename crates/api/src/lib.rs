@@ -47,6 +47,8 @@ pub const COMMIT_TIMEOUT_MS: u64 = 10_000;
 /// Headers of every response. They describe the answering node, which may be behind the chain.
 pub mod headers {
     pub const CHAIN_ID: &str = "handoff-chain-id";
+    /// A `/v1` request may have it too. A node of another chain then answers `wrong_chain`.
+    pub const GENESIS_HASH: &str = "handoff-genesis-hash";
     pub const LOCAL_EPOCH: &str = "handoff-local-epoch";
     pub const LOG_SIZE: &str = "handoff-log-size";
     pub const TIMESTAMP_MS: &str = "handoff-timestamp-ms";

@@ -7,15 +7,17 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::path::Path;
+use std::time::Duration;
 
 use handoff_client::api::{ErrorCode, Status, TransactionStatus};
 use handoff_client::{ChainIdentity, Client, ClientError, NodeClient};
 use handoff_node::files;
-use handoff_types::{Hash, TransactionId};
+use handoff_types::{ChainId, Hash, TransactionId};
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 
 const LOCAL_GENESIS_PATH: &str = "./genesis.json";
+const OPTIONAL_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 async fn fetch_identity(node: &NodeClient) -> Result<ChainIdentity, ClientError> {
     node.get_json("/v1/status").await
@@ -35,14 +37,6 @@ async fn check_genesis_hash(node: &NodeClient, expected: Hash) -> Result<(), Cli
         return Err(ClientError::ChainMismatch { url, other_url });
     }
     Ok(())
-}
-
-/// A proxy may answer with its own page. Statuses 408, 429 and 5xx are temporary failures.
-fn is_route_denied(error: &ClientError) -> bool {
-    match error {
-        ClientError::InvalidResponse { status, .. } => !matches!(status, 408 | 429 | 500..),
-        _ => !error.is_retryable(),
-    }
 }
 
 #[derive(clap::Args)]
@@ -79,13 +73,29 @@ impl Nodes {
         Ok(clients.iter().map(|client| client.with_alternatives(&clients)).collect())
     }
 
-    pub fn create_failover_client(&self) -> Result<Client, ClientError> {
-        Client::new(&self.urls)
+    /// The client uses only nodes of the chain that has `chain_id`, and the genesis hash of `status`.
+    pub fn create_failover_client(
+        &self,
+        chain_id: ChainId,
+        status: Option<&Status>,
+    ) -> Result<Client, ClientError> {
+        let client = Client::new(&self.urls)?;
+        let genesis_hash = self.genesis_hash.or(status.and_then(|status| status.genesis_hash));
+        client.set_chain(ChainIdentity { chain_id, genesis_hash });
+        Ok(client)
     }
 
-    /// Compares the first node that responds with `--genesis-hash`, if that is set.
-    pub async fn check_expected_genesis(&self) -> Result<(), ClientError> {
-        if self.genesis_hash.is_some() { self.query(async |_| Ok(())).await } else { Ok(()) }
+    /// Checks `--genesis-hash`, and returns a node's status if one arrives in time. A submission must
+    /// not depend on it, since the nodes may be restarting or may hide that route.
+    pub async fn fetch_optional_status(&self) -> Result<Option<Status>, ClientError> {
+        if self.genesis_hash.is_some() {
+            self.query(async |_| Ok(())).await?;
+        }
+        let request = self.query(async |node| node.get_status().await);
+        match tokio::time::timeout(OPTIONAL_STATUS_TIMEOUT, request).await {
+            Ok(Err(error @ ClientError::ChainMismatch { .. })) => Err(error),
+            result => Ok(result.ok().and_then(Result::ok)),
+        }
     }
 
     /// Returns the status of `node` alone, which must match `--genesis-hash` if that is set.
@@ -136,7 +146,7 @@ impl Nodes {
             // The node's identity could not differ from any other, so its status is not needed.
             None if identities.is_empty() => return result,
             None => match fetch_identity(node).await {
-                Err(error) if is_route_denied(&error) => return result,
+                Err(error) if error.is_route_denied() => return result,
                 identity => identity?,
             },
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use handoff_client::api::{Commit, ErrorCode, parse_account};
-use handoff_client::{DEFAULT_EXPIRY, SubmitError, get_unix_time_ms};
+use handoff_client::{Client, DEFAULT_EXPIRY, SubmitError, get_unix_time_ms};
 use handoff_node::files::{self, FileError, OwnerKeyFile, WriteMode};
 use handoff_types::{
     AccountId, Action, Amount, ChainId, Nonce, Randomness, Transaction, TransactionBody,
@@ -80,10 +80,14 @@ impl Sender {
             let is_offline = self.output.is_some() && self.chain_name.is_some();
             check_vote(proposal, (!is_offline).then_some(&self.nodes)).await?;
         }
-        let chain_id = match self.chain_name.or(default_chain_name) {
-            Some(name) => ChainId::from_name(&name),
-            None => self.nodes.query(async |node| node.get_status().await).await?.chain_id,
+        let (chain_name, status) = match self.chain_name.or(default_chain_name) {
+            Some(name) => (name, None),
+            None => {
+                let status = self.nodes.query(async |node| node.get_status().await).await?;
+                (status.chain_name.clone(), Some(status))
+            }
         };
+        let chain_id = ChainId::from_name(&chain_name);
         if let Action::Join { keys, .. } | Action::RotateKeys { keys } = &body.action {
             keys.verify(&chain_id, &body.sender).map_err(|_| {
                 let (account, advice) = (body.sender, "run `handoff keys prove` for them");
@@ -102,9 +106,18 @@ impl Sender {
             return output
                 .print_result(&json!({ "id": id, "expires_at_ms": expires_at_ms, "file": path }));
         }
-        self.nodes.check_expected_genesis().await?;
+        let status =
+            if status.is_some() { status } else { self.nodes.fetch_optional_status().await? };
+        if let Some(status) = status.as_ref().filter(|status| status.chain_id != chain_id) {
+            return Err(Exit::InvalidInput.create_error(format!(
+                "nothing was submitted: the transaction is for chain {chain_name:?}, but the node's \
+                 chain is {:?}",
+                status.chain_name
+            )));
+        }
         self.reachability.check_transaction(&transaction.body, &[], chain_id, &self.nodes).await?;
-        submit_transactions(vec![transaction], &chain_id, &self.nodes, output).await
+        let client = self.nodes.create_failover_client(chain_id, status.as_ref())?;
+        submit_transactions(vec![transaction], &chain_id, &client, output).await
     }
 }
 
@@ -139,10 +152,9 @@ fn report_outcome(
 async fn submit_transactions(
     transactions: Vec<Transaction>,
     chain_id: &ChainId,
-    nodes: &Nodes,
+    client: &Client,
     output: &Output,
 ) -> Result<()> {
-    let client = nodes.create_failover_client()?;
     let mut errors = Vec::new();
     for batch in transactions.chunks(MAX_CONCURRENT_SUBMISSIONS) {
         let start_submission = |transaction: &Transaction| {
@@ -182,7 +194,8 @@ pub async fn submit_files(
             .check_transaction(&transaction.body, &transactions, status.chain_id, nodes)
             .await?;
     }
-    submit_transactions(transactions, &status.chain_id, nodes, output).await
+    let client = nodes.create_failover_client(status.chain_id, Some(&status))?;
+    submit_transactions(transactions, &status.chain_id, &client, output).await
 }
 
 #[derive(clap::Args)]

@@ -27,7 +27,7 @@ impl NodeClient {
 
     async fn probe_liveness(&self) -> bool {
         let url = format!("{}/health/live", self.get_url());
-        matches!(self.exchange_messages(&url, None).await, Ok((200, _)))
+        self.exchange_messages(&url, None).await.is_ok_and(|response| response.status() == 200)
     }
 
     async fn wait_for_live_alternative(&self) {

@@ -31,11 +31,23 @@ pub enum ClientError {
     InvalidResponse { url: String, status: u16, cause: String },
     #[error("{url} and {other_url} belong to different chains: list only nodes of one chain")]
     ChainMismatch { url: String, other_url: String },
+    /// A request of a [`crate::Client`] has met another chain. Earlier requests may have had an effect.
+    #[error("{url} failed the chain check: {cause}")]
+    WrongChain { url: String, cause: String },
 }
 
 impl ClientError {
     pub fn get_code(&self) -> Option<ErrorCode> {
         if let Self::Api(error) = self { Some(error.code) } else { None }
+    }
+
+    /// Whether the node or its proxy refuses the route. A proxy may answer with its own page, of which
+    /// statuses 408, 429 and 5xx are temporary failures.
+    pub fn is_route_denied(&self) -> bool {
+        match self {
+            Self::InvalidResponse { status, .. } => !matches!(status, 408 | 429 | 500..),
+            _ => !self.is_retryable(),
+        }
     }
 
     /// Whether the same request may succeed later on the same node.
@@ -44,7 +56,8 @@ impl ClientError {
             Self::InvalidUrl(_)
             | Self::InvalidProxy
             | Self::AccessDenied { .. }
-            | Self::ChainMismatch { .. } => false,
+            | Self::ChainMismatch { .. }
+            | Self::WrongChain { .. } => false,
             Self::Api(error) => error.retryable,
             Self::Transport { .. }
             | Self::Timeout { .. }

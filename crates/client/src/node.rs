@@ -10,7 +10,7 @@ use handoff_api::{
     AccountEntries, AccountInfo, ApiError, BalanceInfo, BalanceProofInfo, Batch, BatchItem,
     BatchResults, COMMIT_TIMEOUT_MS, CheckpointInfo, Commit, Entry, EpochInfo, EpochTranscript,
     EpochWeights, ErrorCode, HandoffPage, Health, LatencySamples, LogPage, NextValidators,
-    Participation, ReceiptInfo, Status, TransactionStatus,
+    Participation, ReceiptInfo, Status, TransactionStatus, headers,
 };
 use handoff_types::{AccountId, Epoch, Genesis, Position, Transaction, TransactionId};
 use http_body_util::{BodyExt, Full, Limited};
@@ -27,6 +27,7 @@ use crate::ClientError;
 use crate::alternatives::PROBE_TIMEOUT;
 use crate::connector::{Connector, build_connector};
 use crate::endpoint::Endpoint;
+use crate::failover::ChainCheck;
 
 /// Longer than the server's longest wait, not counting a long poll.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS + 5000);
@@ -62,6 +63,8 @@ pub struct NodeClient {
     /// The transactions in all requests so far. The nodes of a [`crate::Client`] share it.
     pub(crate) submission_count: Arc<AtomicU64>,
     pub(crate) alternatives: Arc<[NodeClient]>,
+    /// The nodes of a [`crate::Client`] share it.
+    pub(crate) chain_check: Option<ChainCheck>,
 }
 
 pub(crate) fn encode_json(value: &impl Serialize) -> Bytes {
@@ -105,6 +108,7 @@ impl NodeClient {
             timeout: DEFAULT_TIMEOUT,
             submission_count: Arc::default(),
             alternatives: Arc::default(),
+            chain_check: None,
         })
     }
 
@@ -137,24 +141,38 @@ impl NodeClient {
         if let Some(authorization) = &self.endpoint.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
+        if let Some(hash) = self.chain_check.as_ref().and_then(ChainCheck::get_genesis_hash) {
+            request = request.header(headers::GENESIS_HASH, hash.to_string());
+        }
         Ok(self.http.request(request.body(Full::new(body.unwrap_or_default()))?).await?)
     }
 
-    /// Returns the status and the body of any response, with no timeout.
+    /// Returns any response, with no timeout.
     pub(crate) async fn exchange_messages(
         &self,
         url: &str,
         body: Option<Bytes>,
-    ) -> std::result::Result<(u16, Bytes), TransportError> {
+    ) -> std::result::Result<Response<Bytes>, TransportError> {
         let (head, body) = self.start_request(url, body).await?.into_parts();
-        Ok((
-            head.status.as_u16(),
-            Limited::new(body, MAX_RESPONSE_BYTES).collect().await?.to_bytes(),
-        ))
+        let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?.to_bytes();
+        Ok(Response::from_parts(head, body))
     }
 
     /// Returns the status and the body of a successful response.
     async fn send_request(&self, path: &str, body: Option<Bytes>) -> Result<(u16, Bytes)> {
+        let response = match &self.chain_check {
+            Some(chain_check) => chain_check.fetch_response(self, path, body).await,
+            None => self.fetch_response(path, body).await,
+        };
+        self.check_status(path, response?)
+    }
+
+    /// Returns any response, from any chain.
+    pub(crate) async fn fetch_response(
+        &self,
+        path: &str,
+        body: Option<Bytes>,
+    ) -> Result<Response<Bytes>> {
         let _permit = self.calls.acquire().await;
         let url = format!("{}{path}", self.get_url());
         let silence =
@@ -167,13 +185,26 @@ impl NodeClient {
         match result {
             Err(_) => Err(ClientError::Timeout { url, timeout: self.timeout }),
             Ok(Err(error)) => Err(ClientError::Transport { url, cause: describe_causes(&*error) }),
-            Ok(Ok((status @ 200..300, body))) => Ok((status, body)),
-            Ok(Ok((status @ (401 | 403), _))) => Err(ClientError::AccessDenied { url, status }),
-            Ok(Ok((status, body))) => Err(self.parse_json::<ApiError>(status, &body)?.into()),
+            Ok(Ok(response)) => Ok(response),
         }
     }
 
-    fn parse_json<T: DeserializeOwned>(&self, status: u16, body: &[u8]) -> Result<T> {
+    /// Returns the status and the body of `response`, if it is a success.
+    pub(crate) fn check_status(
+        &self,
+        path: &str,
+        response: Response<Bytes>,
+    ) -> Result<(u16, Bytes)> {
+        match (response.status().as_u16(), response.into_body()) {
+            (status @ 200..300, body) => Ok((status, body)),
+            (status @ (401 | 403), _) => {
+                Err(ClientError::AccessDenied { url: format!("{}{path}", self.get_url()), status })
+            }
+            (status, body) => Err(self.parse_json::<ApiError>(status, &body)?.into()),
+        }
+    }
+
+    pub(crate) fn parse_json<T: DeserializeOwned>(&self, status: u16, body: &[u8]) -> Result<T> {
         serde_json::from_slice(body).map_err(|error| ClientError::InvalidResponse {
             url: self.get_url().into(),
             status,

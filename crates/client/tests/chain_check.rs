@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use axum::extract::State;
 use axum::http::StatusCode;
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use handoff_api::{ApiError, ErrorCode};
 use handoff_client::{Client, ClientError, SubmitError};
 use handoff_types::{AccountId, Action, ChainId, Nonce, Transaction, TransactionBody};
+use parking_lot::Mutex;
 use serde_json::json;
 
 /// The node answers `expired` to every submission, and serves its status while `has_status` holds.
@@ -21,10 +23,20 @@ async fn start_node(genesis_hash: String, has_status: Arc<AtomicBool>) -> String
     let send_refusal =
         async || (StatusCode::BAD_REQUEST, Json(ApiError::new(ErrorCode::Expired, "expired")));
     let router = Router::new().route("/v1/status", get(get_status)).fallback(send_refusal);
+    start_server(router).await
+}
+
+async fn start_server(router: Router) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
     let url = format!("http://{}", listener.local_addr().expect("the socket is bound"));
     tokio::spawn(axum::serve(listener, router).into_future());
     url
+}
+
+fn build_transaction() -> Transaction {
+    let (sender, action) = (AccountId::default(), Action::Leave {});
+    let body = TransactionBody { sender, nonce: Nonce(0), expires_at_ms: u64::MAX, action };
+    Transaction { body, signature: Default::default() }
 }
 
 fn is_chain_mismatch<T>(result: &Result<T, SubmitError>) -> bool {
@@ -39,9 +51,7 @@ async fn submissions_fail_once_a_node_reports_another_genesis_hash() {
         start_node("02".repeat(32), has_status.clone()).await,
     ];
     let client = Client::new(&urls).expect("the URLs are valid");
-    let (sender, action) = (AccountId::default(), Action::Leave {});
-    let body = TransactionBody { sender, nonce: Nonce(0), expires_at_ms: u64::MAX, action };
-    let transaction = Transaction { body, signature: Default::default() };
+    let transaction = build_transaction();
     assert!(!is_chain_mismatch(&client.submit_transaction(&transaction).await));
 
     has_status.store(true, Ordering::Relaxed);
@@ -56,4 +66,76 @@ async fn submissions_fail_once_a_node_reports_another_genesis_hash() {
 
     client.set_nodes(&urls[..1]).expect("the URL is valid");
     assert!(matches!(client.submit_transaction(&transaction).await, Err(SubmitError::Refused(_))));
+}
+
+/// The chain behind a URL, which a test may replace.
+#[derive(Clone)]
+struct Backend {
+    genesis_hash: String,
+    has_status: bool,
+    is_available: bool,
+    submission_count: usize,
+}
+
+/// Like a node of release 0.4.0, it has its genesis hash only in the status. It answers `expired`.
+async fn start_old_node(genesis_byte: &str) -> (String, Arc<Mutex<Backend>>) {
+    let genesis_hash = genesis_byte.repeat(32);
+    let backend =
+        Backend { genesis_hash, has_status: true, is_available: true, submission_count: 0 };
+    let backend = Arc::new(Mutex::new(backend));
+    let get_status = async |backend: State<Arc<Mutex<Backend>>>| {
+        let Backend { genesis_hash, has_status, .. } = backend.lock().clone();
+        let status =
+            json!({ "chain_id": ChainId::from_name("test"), "genesis_hash": genesis_hash });
+        has_status.then_some(Json(status)).ok_or(StatusCode::BAD_GATEWAY)
+    };
+    let submit = async |backend: State<Arc<Mutex<Backend>>>| {
+        let mut backend = backend.lock();
+        backend.submission_count += 1;
+        let code = if backend.is_available { ErrorCode::Expired } else { ErrorCode::Stale };
+        (StatusCode::BAD_REQUEST, Json(ApiError::new(code, "refused")))
+    };
+    let router = Router::new()
+        .route("/v1/status", get(get_status))
+        .fallback(post(submit))
+        .with_state(backend.clone());
+    (start_server(router).await, backend)
+}
+
+/// Submits one transaction alone and in a batch.
+async fn assert_outcome_is_unknown(client: &Client) {
+    let batch = [build_transaction()];
+    for result in
+        [client.submit_transaction(&batch[0]).await, client.submit_batch(&batch).await.remove(0)]
+    {
+        let is_unknown =
+            matches!(result, Err(SubmitError::Unresolved(_) | SubmitError::Timeout { .. }));
+        assert!(is_unknown, "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_unidentified_node_gets_no_submission() {
+    let [(url, node), (other_url, other)] =
+        [start_old_node("01").await, start_old_node("02").await];
+    (node.lock().is_available, other.lock().has_status) = (false, false);
+    let client = Client::new([url, other_url]).expect("the URLs are valid");
+    let short_timeout_client = client.with_timeout(Duration::from_secs(2));
+    assert_outcome_is_unknown(&short_timeout_client).await;
+    assert_eq!(other.lock().submission_count, 0);
+}
+
+#[tokio::test]
+async fn the_answer_of_an_old_node_of_another_chain_at_a_known_url_is_discarded() {
+    let (url, backend) = start_old_node("01").await;
+    let client = Client::new([url]).expect("the URL is valid");
+    let is_refused = async || {
+        let result = client.submit_transaction(&build_transaction()).await;
+        matches!(result, Err(SubmitError::Refused(_)))
+    };
+    assert!(is_refused().await);
+    backend.lock().genesis_hash = "02".repeat(32);
+    assert_outcome_is_unknown(&client).await;
+    backend.lock().genesis_hash = "01".repeat(32);
+    assert!(is_refused().await);
 }

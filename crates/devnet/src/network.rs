@@ -97,7 +97,8 @@ pub fn describe_error(error: &ClientError) -> String {
         }
         ClientError::InvalidResponse { .. }
         | ClientError::AccessDenied { .. }
-        | ClientError::ChainMismatch { .. } => "invalid_response".into(),
+        | ClientError::ChainMismatch { .. }
+        | ClientError::WrongChain { .. } => "invalid_response".into(),
     }
 }
 

@@ -94,9 +94,7 @@ impl KeySource {
             let address = config.api_address;
             let listener =
                 bind_listener(address).map_err(describe_listen("api_address", address))?;
-            serve_without_keys(listener, genesis.spec.get_chain_id(), &signer)
-                .await
-                .map_err(NodeError::from)
+            serve_without_keys(listener, genesis, &signer).await.map_err(NodeError::from)
         };
         let keyring = tokio::select! {
             result = wait_for_keyring(&mut receiver) => result?,

@@ -5,9 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use handoff_client::api::ErrorCode;
+use handoff_client::{Client, SubmitError};
 use handoff_devnet::{CONFIG_FILE, Signal};
 use handoff_node::files::Config;
 use handoff_types::{Epoch, Parameters, Position};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use crate::cluster::*;
 use crate::command::{assert_failure, build_command, run_command};
@@ -338,4 +342,86 @@ async fn a_receipt_of_another_position_is_refused() -> Result<()> {
     let url = start_static_provider("/v1/receipts/1", &receipt).await?;
     let arguments = format!("receipt 1 --output receipt.json --node {url}");
     assert_failure(cluster.directory.path(), &arguments, 4, "position 0, expected 1").await
+}
+
+/// Returns the URL of a proxy to the first node of `cluster`, and the sender that replaces its target.
+async fn start_movable_proxy(cluster: &Cluster) -> Result<(String, watch::Sender<String>)> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    let (sender, target_url) = watch::channel(cluster.get_node(0).get_url().to_owned());
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut target_url = target_url.clone();
+            tokio::spawn(async move {
+                let address = target_url.borrow_and_update().replace("http://", "");
+                let mut server = TcpStream::connect(address).await?;
+                tokio::select! {
+                    biased;
+                    _ = target_url.changed() => Ok(()),
+                    result = copy_bidirectional(&mut client, &mut server) => result.map(drop),
+                }
+            });
+        }
+    });
+    Ok((url, sender))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_chain_at_a_known_url_executes_no_submission() -> Result<()> {
+    let (cluster, other) =
+        tokio::try_join!(Cluster::start(LONG_EPOCH_MS), Cluster::start(LONG_EPOCH_MS + 1))?;
+    tokio::try_join!(cluster.commit_transfers(0..1), other.commit_transfers(0..1))?;
+    let (url, target_url) = start_movable_proxy(&cluster).await?;
+    let client = Client::new([&url])?;
+    client.submit_transaction(&sign_transfer(1, 1, 200_000)).await?;
+
+    target_url.send_replace(other.get_node(0).get_url().into());
+    let batch = [sign_transfer(2, 1, 200_000)];
+    for result in
+        [client.submit_transaction(&batch[0]).await, client.submit_batch(&batch).await.remove(0)]
+    {
+        assert!(matches!(result, Err(SubmitError::Unresolved(_))), "{result:?}");
+    }
+    assert!(client.get_nodes()[0].get_entry(Position(0)).await.is_err());
+    assert_eq!(other.commit_transfers(3..4).await?[0].position, Position(1));
+
+    client.set_nodes([&url, cluster.get_node(1).get_url()])?;
+    for _ in 0..2 {
+        assert_eq!(client.submit_transaction(&batch[0]).await?.position, Position(2));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transfer_for_another_chain_name_is_invalid_input() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    cluster.commit_transfers(0..1).await?;
+    let account = KEYS.derive_load_key(0).get_public_key();
+    let (url, failing_url) =
+        (cluster.get_node(0).get_url(), start_static_routes(Vec::new()).await?);
+    for urls in [url.into(), format!("{failing_url},{url}")] {
+        let arguments = format!(
+            "transfer --owner-key owner.key --recipient {account} --amount 1 --chain-name base \
+             --node {urls}"
+        );
+        assert_failure(cluster.directory.path(), &arguments, 3, CHAIN_NAME).await?;
+    }
+    Ok(())
+}
+
+async fn read_from_unknown_chain() -> Result<Output> {
+    let other = Cluster::start(LONG_EPOCH_MS).await?;
+    other.commit_transfers(0..1).await?;
+    let (url, failing_url) = (other.get_node(0).get_url(), start_static_routes(Vec::new()).await?);
+    let account = KEYS.derive_load_key(0).get_public_key();
+    let arguments = format!("entries {account} --node {failing_url},{url}");
+    Ok(build_command(tempfile::tempdir()?.path(), &arguments).output().await?)
+}
+
+/// The failing node stands for the intended chain. See `journal/read-from-only-another-chain.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the command prints the entries of another chain")]
+async fn a_read_without_a_genesis_fails_if_only_nodes_of_another_chain_answer() {
+    let output = read_from_unknown_chain().await.expect("the set-up succeeds");
+    assert!(!output.status.success(), "the command prints the entries of another chain");
 }

@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 use tokio::sync::{AcquireError, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use self::chain_check::ChainCheck;
+pub(crate) use self::chain_check::ChainCheck;
 pub use self::chain_check::ChainIdentity;
 use self::health::Node;
 use self::hedging::HedgePolicy;
@@ -191,15 +191,21 @@ impl Client {
     ) -> Result<(), ClientError> {
         let clients =
             urls.into_iter().map(|url| NodeClient::with_protocol(url.as_ref(), self.protocol));
-        let clients: Vec<_> = clients.collect::<Result<_, _>>()?;
+        let mut clients: Vec<_> = clients.collect::<Result<_, _>>()?;
         let state = &mut *self.state.lock();
         state.permit_limit = clients.len() * MAX_CALLS_IN_FLIGHT;
         let added_count = state.permit_limit.saturating_sub(state.permit_count);
         state.permit_count += added_count;
         self.active_submissions.add_permits(added_count);
         self.chain_check.replace_nodes(&clients);
+        clients.iter_mut().for_each(|client| client.chain_check = Some(self.chain_check.clone()));
         state.pool.replace_nodes(clients);
         Ok(())
+    }
+
+    /// Names the chain of this client and its clones. Without it, the first node to answer decides.
+    pub fn set_chain(&self, identity: ChainIdentity) {
+        self.chain_check.set_chain(identity);
     }
 
     pub fn get_nodes(&self) -> Vec<NodeClient> {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use axum::http::{HeaderValue, Method, Uri, header};
+use axum::http::{HeaderName, HeaderValue, Method, Uri, header};
+use handoff_api::headers;
 use tower_http::cors::{AllowOrigin, Any, CorsLayer};
 
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(3600);
@@ -35,7 +36,11 @@ pub(crate) fn build_cors_layer(origins: &[String]) -> Result<Option<CorsLayer>, 
     let layer = CorsLayer::new()
         .allow_origin(allowed_origins)
         .allow_methods([Method::GET, Method::POST])
-        .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE])
+        .allow_headers([
+            header::AUTHORIZATION,
+            header::CONTENT_TYPE,
+            HeaderName::from_static(headers::GENESIS_HASH),
+        ])
         .expose_headers(Any)
         .max_age(PREFLIGHT_MAX_AGE);
     Ok(Some(layer))

@@ -15,7 +15,7 @@ use handoff_api::{
     DEFAULT_PAGE_SIZE, ErrorCode, MAX_PAGE_SIZE, MAX_WAIT_MS, ParseAccountError, headers,
     parse_account,
 };
-use handoff_types::AccountId;
+use handoff_types::{AccountId, Hash};
 use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -157,6 +157,7 @@ pub(super) async fn handle_request(State(api): ApiState, request: Request, next:
         if !request.uri().path().starts_with("/v1/") {
             return Ok::<_, Error>(next.run(request).await);
         }
+        api.check_genesis_hash(request.headers())?;
         let _permit = api.requests.acquire_permits(1)?;
         if let Some(position) = Query::parse_uri(request.uri())?.min_position {
             api.wait_for_min_position(position).await?;
@@ -166,11 +167,30 @@ pub(super) async fn handle_request(State(api): ApiState, request: Request, next:
     respond.await.into_response()
 }
 
+pub(super) fn encode_hash_header(hash: Hash) -> HeaderValue {
+    hash.to_string().try_into().expect("hex is a valid header value")
+}
+
 impl Api {
+    /// Refuses a request that is meant for another chain.
+    fn check_genesis_hash(&self, map: &HeaderMap) -> Result<()> {
+        let Some(value) = map.get(headers::GENESIS_HASH) else { return Ok(()) };
+        let expected: Hash = String::from_utf8_lossy(value.as_bytes())
+            .parse()
+            .map_err(|cause| describe_invalid_input(headers::GENESIS_HASH, cause))?;
+        let actual = self.node.genesis_hash;
+        if actual != expected {
+            let message = format!("this node has genesis hash {actual}, expected {expected}");
+            return Err(Error::new(ErrorCode::WrongChain, message));
+        }
+        Ok(())
+    }
+
     pub(super) fn insert_headers(&self, map: &mut HeaderMap) {
         let status = self.node.get_replica_status();
         let values = [
             (headers::CHAIN_ID, self.chain_id_header.clone()),
+            (headers::GENESIS_HASH, encode_hash_header(self.node.genesis_hash)),
             (headers::LOCAL_EPOCH, status.view.get_epoch().0.into()),
             (headers::LOG_SIZE, status.log_size.into()),
             (headers::TIMESTAMP_MS, status.head.timestamp_ms.into()),

@@ -9,13 +9,14 @@ use axum::routing::get;
 use axum::{Json, Router};
 use handoff_api::{ErrorCode, Health, headers};
 use handoff_remote_signer::RemoteSigner;
-use handoff_types::ChainId;
+use handoff_types::Genesis;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 
 use super::Limit;
+use super::request::encode_hash_header;
 use super::response::Error;
 
 /// A further connection is closed at once.
@@ -26,11 +27,13 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Serves until it is dropped. Its connections end with the runtime.
 pub(crate) async fn serve_without_keys(
     listener: TcpListener,
-    chain_id: ChainId,
+    genesis: &Genesis,
     signer: &RemoteSigner,
 ) -> io::Result<Infallible> {
     let connections = Limit::new("connections", MAX_CONNECTIONS);
-    let chain_id = HeaderValue::try_from(chain_id.to_string()).map_err(io::Error::other)?;
+    let chain_id = genesis.spec.get_chain_id().to_string();
+    let chain_id = HeaderValue::try_from(chain_id).map_err(io::Error::other)?;
+    let genesis_hash = encode_hash_header(genesis.compute_hash());
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -41,6 +44,7 @@ pub(crate) async fn serve_without_keys(
         let error = Error::new(ErrorCode::Stale, format!("waiting for the signer: {cause}"));
         let headers = [
             (headers::CHAIN_ID, chain_id.clone()),
+            (headers::GENESIS_HASH, genesis_hash.clone()),
             // Every response has these headers, but this node has loaded no state yet.
             (headers::LOCAL_EPOCH, 0.into()),
             (headers::LOG_SIZE, 0.into()),
