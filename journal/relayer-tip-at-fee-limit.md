@@ -14,8 +14,10 @@ Until a replacement is accepted, the tip rises at the limit too.
 
 ## Cost and limits
 
-That tip stops at a tenth of the limit, so a pending transaction with a higher tip stays.
+That tip first stopped at a tenth of the limit. Another model tester showed that a market tip of that size then kept the transaction stuck. The tenth now
+applies only while the base fee is above the limit, when the pending transaction may be at the limit too. Otherwise a provider that keeps refusing can
+raise one call's price to `--max-fee-gwei`.
 
 ## Test
 
-"the tip rises at a base fee of 140 gwei" in `contracts/test/relayer-faults.e2e.ts` failed with the previous relayer.
+"the tip rises at a base fee of 140 gwei" in `contracts/test/relayer-faults.e2e.ts` failed with the first relayer, and the case of 7 gwei with the second.

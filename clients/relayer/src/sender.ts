@@ -17,7 +17,7 @@ const MIN_REPLACEMENT_FEE_PERCENT = 110n;
 const REPLACEMENT_FEE_PERCENT = 125n;
 /** An update stays below the fee limit, so that a report can replace it. */
 const MAX_UPDATE_FEE_PERCENT = 90n;
-/** At the fee limit, refused replacements raise the tip up to this share of the limit. */
+/** While the base fee is above the fee limit, refusals raise the tip only to this share of the limit. */
 const MAX_ESCALATED_TIP_PERCENT = 10n;
 /** A raised offer leaves the rest of the balance for a rollup's data fee. */
 const MAX_BALANCE_PERCENT = 90n;
@@ -58,7 +58,7 @@ export class Sender {
     kind: CallKind,
   ): Promise<void> {
     const request = { account: this.account.address, to: address, data: encodeCall(call) };
-    const [nonce, pendingNonce, marketFees, gasEstimate, chainId, { gasLimit }, balanceWei] =
+    const [nonce, pendingNonce, marketFees, gasEstimate, chainId, block, balanceWei] =
       await Promise.all([
         rpc.getTransactionCount({ address: request.account, blockNumber }),
         rpc.getTransactionCount({ address: request.account, blockTag: "pending" }),
@@ -69,10 +69,10 @@ export class Sender {
         rpc.getBlock({ blockNumber }),
         rpc.getBalance({ address: request.account, blockNumber }),
       ]);
-    const gas = selectMin((gasEstimate * GAS_MARGIN_PERCENT) / 100n, gasLimit);
+    const gas = selectMin((gasEstimate * GAS_MARGIN_PERCENT) / 100n, block.gasLimit);
     const affordableFeeWei = (balanceWei * MAX_BALANCE_PERCENT) / 100n / gas;
     const selectFees = (attempt?: Attempt) =>
-      this.#selectFees(kind, marketFees, affordableFeeWei, attempt);
+      this.#selectFees(kind, marketFees, block.baseFeePerGas ?? 0n, affordableFeeWei, attempt);
     const startTimeMs = performance.now();
     if (this.#attempt?.nonce !== nonce) {
       this.#attempt =
@@ -153,6 +153,7 @@ export class Sender {
   #selectFees(
     kind: CallKind,
     market: FeeValuesEIP1559,
+    baseFeeWei: bigint,
     affordableFeeWei: bigint,
     previous?: Attempt,
   ): FeeValuesEIP1559 {
@@ -175,8 +176,10 @@ export class Sender {
       return applyLimit(limit, selectMax(tip, 2n * market.maxPriorityFeePerGas));
     if (previous.fees.maxFeePerGas * MIN_REPLACEMENT_FEE_PERCENT > limit * 100n) {
       // No tip replaces a transaction at the limit, and the offer matters only if the pool has dropped
-      // the nonce. A transaction with unknown fees may need only a higher tip.
-      const maxTip = previous.isAccepted ? 0n : (limit * MAX_ESCALATED_TIP_PERCENT) / 100n;
+      // the nonce. A transaction with unknown fees may need only a higher tip, and it does if it
+      // stays pending although one at the limit could be mined.
+      const maxTipPercent = baseFeeWei < limit ? 100n : MAX_ESCALATED_TIP_PERCENT;
+      const maxTip = previous.isAccepted ? 0n : (limit * maxTipPercent) / 100n;
       return applyLimit(limit, selectMax(market.maxPriorityFeePerGas, selectMin(tip, maxTip)));
     }
     return applyLimit(raiseFee("maxFeePerGas"), tip);
