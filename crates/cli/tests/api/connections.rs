@@ -7,7 +7,7 @@ use handoff_client::NodeClient;
 use handoff_devnet::{CONFIG_FILE, LocalNode, Process};
 use handoff_node::files::{Config, WriteMode, write_genesis};
 use handoff_types::Epoch;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
@@ -277,11 +277,15 @@ async fn bodies_that_may_fill_receive_windows_are_refused_past_the_budget() -> R
     cluster.commit_transfers(0..200).await.map(drop)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn incomplete_request_heads_count_against_the_memory_budget() -> Result<()> {
+fn raise_descriptor_limit() -> Result<()> {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum.or(Some(8192)), ..limit })?;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: limit.maximum.or(Some(8192)), ..limit })?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn incomplete_request_heads_count_against_the_memory_budget() -> Result<()> {
+    raise_descriptor_limit()?;
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let address = cluster.get_node(0).get_url().trim_start_matches("http://");
     let head = format!("GET /v1/status HTTP/1.1\r\npadding: {}", "x".repeat(62 << 10));
@@ -305,5 +309,47 @@ async fn incomplete_request_heads_count_against_the_memory_budget() -> Result<()
     commit_transfer(cluster.get_node(0), 0).await?;
     drop(connections);
     retry_request(async || cluster.get_node(0).get_transcript(Epoch(0)).await).await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_connections_with_large_request_heads_do_not_block_reads() -> Result<()> {
+    raise_descriptor_limit()?;
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let address = cluster.get_node(0).get_url().trim_start_matches("http://");
+    for terminator in ["\r\n\r\n", ""] {
+        let head =
+            format!("GET /v1/status HTTP/1.1\r\npadding: {}{terminator}", "x".repeat(60_000));
+        let mut streams = Vec::new();
+        for _ in 0..700 {
+            let mut stream = TcpStream::connect(address).await?;
+            stream.write_all(head.as_bytes()).await?;
+            if !terminator.is_empty() {
+                stream.peek(&mut [0]).await?;
+            }
+            streams.push(stream);
+        }
+        // The node reads the last heads during this commit.
+        commit_transfer(cluster.get_node(0), terminator.len() as u64).await?;
+        cluster.get_node(0).get_transcript(Epoch(0)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_request_head_ends_keep_alive_and_a_large_body_does_not() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let address = cluster.get_node(0).get_url().trim_start_matches("http://");
+    let padding = "x".repeat(60_000);
+    let requests = [
+        format!("POST /v1/transactions/batch HTTP/1.1\r\ncontent-length: 60000\r\n\r\n{padding}"),
+        format!("GET /v1/status HTTP/1.1\r\npadding: {padding}\r\n\r\n"),
+    ];
+    let (mut stream, mut responses) = (TcpStream::connect(address).await?, String::new());
+    stream.write_all(requests.concat().as_bytes()).await?;
+    stream.read_to_string(&mut responses).await?;
+    let (first, second) =
+        responses.split_once("HTTP/1.1 200").context("one response is missing")?;
+    assert_eq!([first, second].map(|text| text.contains("connection: close")), [false, true]);
     Ok(())
 }

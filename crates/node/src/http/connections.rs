@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{Request, StatusCode, Version};
+use axum::http::{HeaderValue, Request, StatusCode, Version, header};
 use axum::middleware::{self, Next};
 use axum::response::IntoResponse;
 use handoff_api::MAX_WAIT_MS;
@@ -125,7 +125,8 @@ async fn serve_connection(
     let cors = ServiceBuilder::new().option_layer(api.cors.clone());
     let service = cors.service_fn(admit_request);
     let receive_buffer = ReceiveBuffer::new(&connection.0, RECEIVE_WINDOW_BYTES as usize);
-    let meter = ReadMeter::new(&connection.0);
+    let read_buffer = OpenConnection(api.read_buffers.open_account());
+    let meter = ReadMeter::new(&read_buffer.0);
     let (reader, writer) = stream.into_split();
     let stream = tokio::io::join(MeteredReader { reader, meter: meter.clone() }, writer);
     let (connection_account, request_api) = (connection.0.clone(), api.clone());
@@ -151,7 +152,12 @@ async fn serve_connection(
             if response.status() == StatusCode::TOO_MANY_REQUESTS {
                 api.node.metrics.overloaded_responses.inc();
             }
-            let response = account.charge_response(response).await.into_response();
+            let mut response = account.charge_response(response).await.into_response();
+            if meter.has_large_buffer() {
+                response
+                    .headers_mut()
+                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
             unread_body.discard_bytes().await;
             meter.finish_request();
             Ok::<_, Infallible>(response)
@@ -189,6 +195,9 @@ async fn serve_connection(
         () = wait_until_idle => {}
         () = connection.0.wait_for_eviction() => {
             tracing::debug!("closing the HTTP connection that holds the most memory");
+        }
+        () = read_buffer.0.wait_for_eviction() => {
+            tracing::debug!("closing the HTTP connection that has the largest read buffer");
         }
     }
 }

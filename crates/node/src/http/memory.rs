@@ -1,4 +1,4 @@
-//! One byte budget for the requests and unsent responses of every route.
+//! One byte budget for the requests and unsent responses of every route, and one for read buffers.
 //!
 //! Each connection has an [`Account`]. Past [`REFUSAL_BYTES`], large responses and the requests of
 //! connections that hold more than a reserve get a 429. A client that does not read accumulates
@@ -20,6 +20,8 @@ use super::{Error, Result};
 
 const REFUSAL_BYTES: usize = 64 << 20;
 const MAX_BYTES: usize = 96 << 20;
+/// The read buffers of HTTP/1.1 connections have their own budget, so they cause no 429.
+pub(super) const MAX_READ_BUFFER_BYTES: usize = 32 << 20;
 /// A connection that holds less than this is served although the budget is exhausted.
 const RESERVED_BYTES: usize = 256 << 10;
 /// The state of a stream and its task, which remain until the response is sent.
@@ -28,6 +30,7 @@ const HEADER_OVERHEAD_BYTES: usize = 64;
 
 #[derive(Default)]
 struct State {
+    max_bytes: usize,
     used_bytes: usize,
     next_account_id: u64,
     /// The bytes of each open connection, and the signal that closes it.
@@ -44,8 +47,14 @@ impl State {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct MemoryBudget(Arc<Mutex<State>>);
+
+impl Default for MemoryBudget {
+    fn default() -> Self {
+        Self::new(MAX_BYTES)
+    }
+}
 
 fn describe_overload() -> Error {
     let limit = format!("{REFUSAL_BYTES} bytes of requests and unsent responses");
@@ -53,6 +62,11 @@ fn describe_overload() -> Error {
 }
 
 impl MemoryBudget {
+    /// Past `max_bytes`, the account that holds the most is closed.
+    pub fn new(max_bytes: usize) -> Self {
+        Self(Arc::new(Mutex::new(State { max_bytes, ..State::default() })))
+    }
+
     pub fn open_account(&self) -> Account {
         let (mut state, eviction) = (self.0.lock(), Arc::new(Notify::new()));
         let id = state.next_account_id;
@@ -127,7 +141,7 @@ impl Account {
             *account_bytes += bytes;
             state.used_bytes += bytes;
         }
-        while state.used_bytes > MAX_BYTES
+        while state.used_bytes > state.max_bytes
             && let Some((id, _)) = state.accounts.iter().max_by_key(|(_, (bytes, _))| *bytes)
         {
             state.close_account(*id);

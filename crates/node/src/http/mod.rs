@@ -35,7 +35,7 @@ use tokio::time::Instant;
 use self::activity::ActivityFeed;
 pub(crate) use self::cors::build_cors_layer;
 use self::latency::LatencyWindow;
-use self::memory::MemoryBudget;
+use self::memory::{MAX_READ_BUFFER_BYTES, MemoryBudget};
 use self::response::{Error, Result};
 use self::signatures::SignatureQueue;
 pub(crate) use self::startup::serve_without_keys;
@@ -92,6 +92,7 @@ struct Api {
     heartbeat_streams: Limit,
     incoming_batch_bytes: Limit,
     memory: MemoryBudget,
+    read_buffers: MemoryBudget,
     /// Each HTTP/2 stream holds a reference until its task is first polled.
     unstarted_streams: Arc<()>,
     cors: Option<tower_http::cors::CorsLayer>,
@@ -148,6 +149,7 @@ pub async fn serve(
         heartbeat_streams: Limit::new("heartbeat streams", MAX_HEARTBEAT_STREAMS),
         incoming_batch_bytes: Limit::new("bytes of incoming batches", MAX_INCOMING_BATCH_BYTES),
         memory: MemoryBudget::default(),
+        read_buffers: MemoryBudget::new(MAX_READ_BUFFER_BYTES),
         unstarted_streams: Arc::default(),
         cors: build_cors_layer(cors_origins).map_err(std::io::Error::other)?,
         blocking_jobs: Limit::new("concurrent disk reads and encodings", MAX_BLOCKING_JOBS),

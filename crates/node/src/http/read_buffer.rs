@@ -1,4 +1,4 @@
-//! Keeps the read buffer of an HTTP/1.1 connection small, or else charges it to the memory budget.
+//! Keeps the read buffer of an HTTP/1.1 connection small, or else charges it to a memory budget.
 //!
 //! hyper doubles that buffer after a read that fills it, and grows it for an incomplete request head.
 //! Short reads prevent the former, and the bytes between a response and the next request measure the
@@ -16,6 +16,9 @@ use super::memory::{Account, Charge};
 
 /// Just below hyper's initial buffer size.
 const MAX_READ_BYTES: usize = (8 << 10) - 1;
+/// An idle connection may keep this charge. A small head incurs one too, if it arrives in two reads
+/// and the second includes a body.
+const MAX_IDLE_CHARGE_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 struct State {
@@ -46,6 +49,12 @@ impl ReadMeter {
 
     pub fn finish_request(&self) {
         self.state.lock().has_open_request = false;
+    }
+
+    /// Whether the connection should close after its response, which releases its read buffer.
+    pub fn has_large_buffer(&self) -> bool {
+        let state = self.state.lock();
+        !state.is_http2 && state.charged_bytes > MAX_IDLE_CHARGE_BYTES
     }
 
     fn record_read(&self, read_bytes: usize) {
