@@ -2,6 +2,7 @@
 //!
 //! A task dials only while no connection in either direction reaches its peer. It waits for
 //! each look-up, which cannot be cancelled, so a slow name holds one thread and delays no other.
+//! A seed is also dialed again once its name has moved to another address.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -25,6 +26,10 @@ const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// Further addresses of one name are not tried.
 const MAX_ADDRESSES: usize = 8;
 const MAX_REFUSAL_CHARACTERS: usize = 300;
+const SEED_LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
+/// A name that rotates among several hosts causes a dial only after this many consecutive look-ups
+/// without the connected one.
+const MAX_SEED_LOOKUP_MISSES: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Target {
@@ -41,13 +46,14 @@ async fn resolve_address(mesh: &Mesh, address: &str) -> io::Result<Vec<SocketAdd
     tokio::task::spawn_blocking(move || resolve_name(&address)).await?
 }
 
-/// Tries each address of a name, each with its own timeout. Returns `None` if all of them lead to
-/// a process with this node's keys. Among errors, a refusal takes precedence.
+/// Tries each address of a name, each with its own timeout, and returns the successful one too.
+/// Returns `None` if all of them lead to a process with this node's keys. Among errors, a refusal
+/// takes precedence.
 pub(crate) async fn dial_addresses(
     mesh: &Arc<Mesh>,
     address: &str,
     expected_identity: Option<PublicKey>,
-) -> io::Result<Option<Session>> {
+) -> io::Result<Option<(Session, SocketAddr)>> {
     let addresses = resolve_address(mesh, address).await?;
     let mut failure = addresses.is_empty().then(|| io::Error::other("the name has no address"));
     for address in addresses.into_iter().take(MAX_ADDRESSES) {
@@ -58,7 +64,7 @@ pub(crate) async fn dial_addresses(
             mesh.handshakes.run_handshake(handshake).await
         });
         match dial.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-            Ok(Some(session)) => return Ok(Some(session)),
+            Ok(Some(session)) => return Ok(Some((session, address))),
             Ok(None) => {}
             Err(error) => {
                 let refusal = failure.filter(|it| it.kind() == ErrorKind::PermissionDenied);
@@ -104,14 +110,37 @@ impl Drop for FirstDial<'_> {
     }
 }
 
+/// The process that a seed's dial has reached.
+#[derive(Clone, Copy)]
+struct DialedSeed {
+    socket_address: SocketAddr,
+    instance_id: u128,
+}
+
+/// Returns once `address` has stopped resolving to `seed`, which is `None` for a listed peer. The
+/// process counts as the seed only while the last look-up has returned its address.
+async fn wait_for_seed_move(mesh: &Mesh, address: &str, seed: Option<DialedSeed>) {
+    let Some(seed) = seed else { return std::future::pending().await };
+    let mut miss_count = 0;
+    while miss_count < MAX_SEED_LOOKUP_MISSES {
+        sleep(SEED_LOOKUP_INTERVAL).await;
+        let addresses = resolve_address(mesh, address).await.unwrap_or_default();
+        let is_current = addresses.contains(&seed.socket_address);
+        mesh.set_seed_instance_id(address, is_current.then_some(seed.instance_id));
+        miss_count = if is_current { 0 } else { miss_count + 1 };
+    }
+}
+
 pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
     let Target { address, identity: expected_identity } = target;
-    let (mut identity, mut seed_instance_id) = (expected_identity, None);
+    let (mut identity, mut seed) = (expected_identity, None);
     // A seed that has restarted may be at another address, so only the dialed process counts.
-    let find_connection = |identity: Option<PublicKey>, instance_id: Option<u128>| {
+    let find_connection = |identity: Option<PublicKey>, seed: Option<DialedSeed>| {
         let connection = mesh.find_connection(&identity?)?;
-        instance_id.is_none_or(|id| id == connection.instance_id).then_some(connection)
+        seed.is_none_or(|seed| seed.instance_id == connection.instance_id).then_some(connection)
     };
+    // The connection to a seed's previous host stays open until a dial reaches the next one.
+    let mut previous_host: Option<PublicKey> = None;
     let mut backoff = MIN_BACKOFF;
     let mut last_refusal = String::new();
     let refusal = Refusal { mesh: &mesh, identity: expected_identity };
@@ -120,20 +149,26 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
     timeout(MAX_PROBE_DELAY, mesh.has_probed.cancelled()).await.ok();
     loop {
         let started_at = Instant::now();
-        if mesh.is_enabled() && find_connection(identity, seed_instance_id).is_none() {
+        if mesh.is_enabled() && find_connection(identity, seed).is_none() {
             // The handshake's state is large and short-lived, so it stays out of this task's.
             match Box::pin(dial_addresses(&mesh, &address, expected_identity)).await {
                 // A load balancer or a name may lead to another node the next time.
                 Ok(None) => {}
-                Ok(Some(session)) => {
+                Ok(Some((session, socket_address))) => {
                     if expected_identity.is_none() {
                         identity = session.peer.get_identities().last().copied();
-                        seed_instance_id = Some(session.instance_id);
+                        seed =
+                            Some(DialedSeed { socket_address, instance_id: session.instance_id });
                         identity.inspect(|identity| {
-                            mesh.set_seed_identity(&address, (*identity, session.instance_id))
+                            mesh.set_seed_identity(&address, (*identity, Some(session.instance_id)))
                         });
                     }
                     mesh.add_session(session);
+                    if let Some(previous) = find_connection(previous_host.take(), None)
+                        && previous.is_observer()
+                    {
+                        previous.close("the seed's name has moved to another host");
+                    }
                 }
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => {
                     refusal.set_cause(Some(&error.to_string()));
@@ -152,10 +187,12 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
             }
         }
         drop(first_dial.take());
-        while let Some(connection) = find_connection(identity, seed_instance_id) {
+        while let Some(connection) = find_connection(identity, seed) {
             refusal.set_cause(None);
-            connection.closed.cancelled().await;
-            mesh.remove_connection(&connection);
+            tokio::select! {
+                () = connection.closed.cancelled() => mesh.remove_connection(&connection),
+                () = wait_for_seed_move(&mesh, &address, seed) => previous_host = identity.take(),
+            }
             if started_at.elapsed() > MAX_BACKOFF {
                 backoff = MIN_BACKOFF;
             }

@@ -48,7 +48,7 @@ struct Hello {
     expected_identity: Option<PublicKey>,
     proofs: Proofs,
     software_version: SoftwareVersion,
-    /// The sender's last connection to this peer has timed out.
+    /// The sender's last connection to this peer may have timed out.
     is_padding_requested: bool,
 }
 

@@ -273,7 +273,7 @@ impl Transport for Network {
 
     fn find_seed(&self, address: &str) -> Option<PublicKey> {
         let (identity, instance_id) = *self.mesh.seed_identities.load().get(address)?;
-        (self.mesh.find_connection(&identity)?.instance_id == instance_id).then_some(identity)
+        (self.mesh.find_connection(&identity)?.instance_id == instance_id?).then_some(identity)
     }
 
     fn list_peers(&self) -> Vec<PublicKey> {

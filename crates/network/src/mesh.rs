@@ -51,6 +51,10 @@ pub(crate) struct Routes {
     pub(crate) peers: Vec<PublicKey>,
 }
 
+/// The identity and the instance id of the process that the last dial of a seed reached. The id is
+/// `None` while the seed's name does not resolve to the dialed address.
+type SeedIdentity = (PublicKey, Option<u128>);
+
 struct Slot {
     connection: Arc<Connection>,
     /// The loser of a tie-break. It is read for one more interval, since the other end may still
@@ -63,8 +67,7 @@ pub(crate) struct Table {
     /// Oldest first.
     slots: Vec<Slot>,
     listed_addresses: HashMap<PublicKey, Vec<String>>,
-    /// The identity and the instance id of the process that the last dial of each seed reached.
-    seed_identities: HashMap<String, (PublicKey, u128)>,
+    seed_identities: HashMap<String, SeedIdentity>,
     /// Of listed identities and seeds. A quota outlives its connections.
     quotas: HashMap<PublicKey, Arc<Quota>>,
 }
@@ -95,7 +98,7 @@ pub(crate) struct Mesh {
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) routes: ArcSwap<Routes>,
     /// A copy of the table's, for threads of low priority, which must not take its lock.
-    pub(crate) seed_identities: ArcSwap<HashMap<String, (PublicKey, u128)>>,
+    pub(crate) seed_identities: ArcSwap<HashMap<String, SeedIdentity>>,
     pub(crate) traffic: [Traffic; 3],
     pub(crate) budgets: SharedBudgets,
     pub(crate) read_turns: ReadTurns,
@@ -161,9 +164,13 @@ impl Mesh {
         self.routes.load().by_identity.get(identity).cloned()
     }
 
+    /// `identities` is empty for the dial of a seed, which may reach any identity.
     pub(crate) fn has_timed_out(&self, identities: &[PublicKey]) -> bool {
         let timed_out_identities = self.timed_out_identities.load();
-        identities.iter().any(|identity| timed_out_identities.contains(identity))
+        match identities {
+            [] => !timed_out_identities.is_empty(),
+            _ => identities.iter().any(|identity| timed_out_identities.contains(identity)),
+        }
     }
 
     /// Adds `identities`, and removes those that are unlisted or have a connection.
@@ -278,9 +285,15 @@ impl Mesh {
         }
     }
 
-    pub(crate) fn set_seed_identity(&self, address: &str, identity: (PublicKey, u128)) {
+    pub(crate) fn set_seed_identity(&self, address: &str, identity: SeedIdentity) {
         let identities = &mut self.table.lock().seed_identities;
         identities.insert(address.to_owned(), identity);
+        self.seed_identities.store(Arc::new(identities.clone()));
+    }
+
+    pub(crate) fn set_seed_instance_id(&self, address: &str, instance_id: Option<u128>) {
+        let identities = &mut self.table.lock().seed_identities;
+        identities.entry(address.to_owned()).and_modify(|(_, id)| *id = instance_id);
         self.seed_identities.store(Arc::new(identities.clone()));
     }
 

@@ -15,16 +15,23 @@ const SEND_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Each connection stalls within its first large message, as TCP does behind a dropped packet.
 fn start_proxy(target: SocketAddr) -> SocketAddr {
+    start_limited_proxy(target, [MESSAGE_BYTES as u64; 2])
+}
+
+/// Each connection forwards at most `byte_limits` to `target` and from it.
+fn start_limited_proxy(target: SocketAddr, byte_limits: [u64; 2]) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
         for client in listener.incoming().flatten() {
             let Ok(server) = TcpStream::connect(target) else { return };
-            for streams in [[&client, &server], [&server, &client]] {
+            for (streams, limit) in
+                [[&client, &server], [&server, &client]].into_iter().zip(byte_limits)
+            {
                 let [mut source, mut destination] =
                     streams.map(|stream| stream.try_clone().unwrap());
                 std::thread::spawn(move || {
-                    io::copy(&mut (&source).take(MESSAGE_BYTES as u64), &mut destination)?;
+                    io::copy(&mut (&source).take(limit), &mut destination)?;
                     io::copy(&mut source, &mut io::sink()).ok();
                     destination.shutdown(Shutdown::Both)
                 });
@@ -75,4 +82,30 @@ fn large_messages_take_a_relay_around_a_path_that_drops_them() {
         delivery_count >= 100,
         "the relay is not used: {delivery_count} of 250 messages arrived"
     );
+}
+
+#[test]
+fn a_seed_dial_does_not_restore_a_path_that_drops_large_packets_in_one_direction() {
+    let create_settings = |seed| {
+        let keyring = Keyring::from_seeds(&[[seed; 32]]);
+        let settings =
+            Settings::new(ChainId::from_name("test"), keyring, ([127, 0, 0, 1], 0).into());
+        Settings { max_observers: 8, ..settings }
+    };
+    let mut seed = Network::start(create_settings(0), drop).unwrap();
+    let proxy = start_limited_proxy(seed.get_local_address(), [u64::MAX, MESSAGE_BYTES as u64]);
+    let (sender, events) = mpsc::channel();
+    let settings = Settings { seeds: vec![proxy.to_string()], ..create_settings(1) };
+    let node = Network::start(settings, move |event| drop(sender.send(event))).unwrap();
+    let is_connected = || {
+        std::thread::sleep(SEND_INTERVAL);
+        node.get_peer_count() == 1 && seed.get_peer_count() == 1
+    };
+    assert!((0..600).any(|_| is_connected()));
+    seed.send(&seed.list_peers(), Channel::Consensus, vec![7; MESSAGE_BYTES]);
+    assert!(matches!(events.recv_timeout(600 * SEND_INTERVAL), Ok(Event::Disconnected(_))));
+    for _ in 0..80 {
+        std::thread::sleep(SEND_INTERVAL);
+        assert_eq!(node.get_peer_count(), 0, "the dial has restored the path");
+    }
 }

@@ -504,7 +504,6 @@ fn a_seed_that_restarts_at_another_address_loses_the_old_one() {
 }
 
 #[test]
-#[should_panic(expected = "the previous host still counts as the seed")]
 fn a_seed_loses_its_name_when_the_name_moves_to_another_host() {
     let (previous, next) = (start_node(1, |_| {}), start_node(2, |_| {}));
     let addresses = [&previous, &next].map(|node| node.network.get_local_address());
@@ -521,4 +520,23 @@ fn a_seed_loses_its_name_when_the_name_moves_to_another_host() {
     let deadline = Instant::now() + TIMEOUT / 2;
     wait_until(|| !is_previous_host() || Instant::now() >= deadline);
     assert!(!is_previous_host(), "the previous host still counts as the seed");
+    wait_until(|| node.network.find_seed(name) == Some(next.identity));
+    wait_until(|| previous.network.get_peer_count() == 0);
+}
+
+#[test]
+fn a_seed_keeps_one_connection_while_its_name_rotates_among_hosts() {
+    let hosts = [1, 2].map(|seed| start_node(seed, |_| {}));
+    let addresses = hosts.each_ref().map(|host| host.network.get_local_address());
+    let (name, look_up_count) = ("archive.invalid:1", AtomicUsize::new(0));
+    let node = start_node(3, |settings| {
+        settings.seeds = vec![name.into()];
+        settings.resolve_name =
+            Arc::new(move |_| Ok(vec![addresses[look_up_count.fetch_add(1, Relaxed) % 2]]));
+    });
+    for expected in [Some(hosts[0].identity), None, Some(hosts[0].identity)] {
+        wait_until(|| node.network.find_seed(name) == expected);
+    }
+    assert_eq!(node.network.list_peers(), [hosts[0].identity]);
+    assert!(node.events.try_recv().is_err());
 }
