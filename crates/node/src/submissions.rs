@@ -5,11 +5,10 @@
 //! A request is woken once for all of its transactions that one block resolves.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use handoff_api::MAX_BODY_BYTES;
 use handoff_engine::{Admission, Resolution};
 use handoff_types::TransactionId;
 use parking_lot::Mutex;
@@ -22,17 +21,12 @@ const MAX_WAITERS_PER_TRANSACTION: usize = 64;
 /// How many transactions may wait for their admission, including those of abandoned requests.
 const MAX_UNDECIDED_COUNT: usize = 32_768;
 /// A transaction is refused only after it was parsed and verified. Retries would multiply that work
-/// and slow the commits that make room, so a refusal pauses the intake of batches until this fraction
-/// of the pending transactions has left.
+/// and slow the commits that make room, so a refusal pauses the verification of whole batches until
+/// this fraction of the pending transactions has left. Meanwhile, batches are submitted in parts.
 const DRAINED_SHARE_DIVISOR: usize = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// The pause follows the work that the refused request cost. A single submission causes none.
 const PAUSE_PER_TRANSACTION: Duration = Duration::from_millis(10);
-/// One client's retries must not exclude the others. So during pauses, batches other than those
-/// retries share an allowance of [`MAX_BODY_BYTES`], which takes this long to refill.
-const ALLOWANCE_REFILL_DURATION: Duration = Duration::from_secs(4);
-/// A retry of an older batch uses the allowance like a new one.
-const MAX_REFUSED_BATCHES: usize = 64;
 
 /// What is known of one transaction of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,45 +103,18 @@ pub(crate) struct Submissions {
     undecided: Mutex<UndecidedTransactions>,
     waiters: Mutex<HashMap<TransactionId, Waiters>>,
     pause: Mutex<Option<Pause>>,
-    /// The batches that have caused a pause, each with the time until which it is remembered.
-    refused_batches: Mutex<VecDeque<(Arc<Submission>, Instant)>>,
-    allowance_full_at: Mutex<Option<Instant>>,
-}
-
-/// Returns when the allowance is full again after it gives `bytes`, or `None` if it has fewer.
-fn compute_refill_time(full_at: Option<Instant>, bytes: usize, now: Instant) -> Option<Instant> {
-    let cost = ALLOWANCE_REFILL_DURATION.mul_f64(bytes as f64 / MAX_BODY_BYTES as f64);
-    let full_at = full_at.unwrap_or(now).max(now) + cost;
-    (full_at <= now + ALLOWANCE_REFILL_DURATION).then_some(full_at)
 }
 
 impl Submissions {
-    /// Returns the refusal that a batch gets during a pause, because other transactions got it just now.
+    /// During a pause, returns the refusal that other transactions got just now.
     pub fn find_pause_cause(&self, now: Instant) -> Option<Resolution> {
         self.pause.lock().filter(|pause| now < pause.expires_at).map(|pause| pause.cause)
-    }
-
-    /// Whether `id` is in a batch that has caused a pause lately.
-    pub fn was_refused(&self, id: &TransactionId, now: Instant) -> bool {
-        // The payload actor needs the lock, so the search runs on a copy.
-        let batches = self.refused_batches.lock().clone();
-        batches.iter().rev().any(|(batch, expires_at)| now < *expires_at && batch.ids.contains(id))
-    }
-
-    pub fn has_allowance(&self, bytes: usize, now: Instant) -> bool {
-        compute_refill_time(*self.allowance_full_at.lock(), bytes, now).is_some()
-    }
-
-    /// Returns false, and takes nothing, if the allowance has fewer than `bytes`.
-    pub fn take_allowance(&self, bytes: usize, now: Instant) -> bool {
-        let mut full_at = self.allowance_full_at.lock();
-        compute_refill_time(*full_at, bytes, now).map(|time| *full_at = Some(time)).is_some()
     }
 
     fn record_refusal(
         &self,
         cause: Resolution,
-        submission: &Arc<Submission>,
+        submission: &Submission,
         pending_count: usize,
         now: Instant,
     ) {
@@ -156,16 +123,11 @@ impl Submissions {
         if request_length > 1 && matches!(cause, Resolution::Overloaded | Resolution::Stale) {
             let target_pending_count = pending_count - pending_count / DRAINED_SHARE_DIVISOR;
             let duration = PAUSE_PER_TRANSACTION * (request_length as u32 - 1);
-            let expires_at = now + duration.min(MAX_PAUSE);
-            *self.pause.lock() = Some(Pause { cause, expires_at, target_pending_count });
-            let mut batches = self.refused_batches.lock();
-            if !batches.iter().rev().any(|(batch, _)| Arc::ptr_eq(batch, submission)) {
-                batches.retain(|(_, expires_at)| now < *expires_at);
-                if batches.len() == MAX_REFUSED_BATCHES {
-                    batches.pop_front();
-                }
-                batches.push_back((submission.clone(), now + duration));
-            }
+            let pause = &mut *self.pause.lock();
+            // The refusal of a small batch must not shorten a pause.
+            let expires_at =
+                pause.map_or(now, |pause| pause.expires_at).max(now + duration.min(MAX_PAUSE));
+            *pause = Some(Pause { cause, expires_at, target_pending_count });
         }
     }
 
@@ -347,18 +309,12 @@ mod tests {
     }
 
     #[test]
-    fn a_refused_batch_is_remembered_and_other_batches_share_a_bounded_allowance() {
-        let fixture = Fixture::default();
-        fixture.submit_copies(1000);
-        fixture.decide_range(0..1000, Err(Resolution::Overloaded));
-        let (submissions, now) = (&fixture.submissions, Instant::now());
-        assert!(submissions.was_refused(&ID, now));
-        assert!(!submissions.was_refused(&TransactionId([2; 32]), now));
-        assert!(!submissions.was_refused(&ID, now + 1000 * PAUSE_PER_TRANSACTION));
-        let take_quarters =
-            |count, now| submissions.take_allowance(count * MAX_BODY_BYTES / 4, now);
-        assert_eq!([3, 3, 1, 1].map(|count| take_quarters(count, now)), [true, false, true, false]);
-        assert!(take_quarters(4, now + ALLOWANCE_REFILL_DURATION));
+    fn a_refused_small_batch_does_not_shorten_a_pause() {
+        let (fixture, start) = (Fixture::default(), Instant::now());
+        let _submissions = [1000, 2].map(|count| fixture.submit_copies(count));
+        fixture.decide_range(0..1002, Err(Resolution::Overloaded));
+        let cause = fixture.submissions.find_pause_cause(start + MAX_PAUSE / 2);
+        assert_eq!(cause, Some(Resolution::Overloaded));
     }
 
     #[test]

@@ -242,3 +242,26 @@ async fn retries_of_a_refused_batch_do_not_hide_a_committed_batch() -> Result<()
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changing_and_invalid_batches_do_not_hide_committed_transactions() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let committed = sign_transfers(0..1000);
+    assert!(cluster.client.submit_batch(&committed).await.iter().all(Result::is_ok));
+    wait_for_status(cluster.get_node(0), |status| status.log_size == 1000).await?;
+    cluster.send_signal(&[2, 3], Signal::KILL)?;
+    wait_for_status(cluster.get_node(0), |status| status.chain_stopped_for_ms.is_some()).await?;
+    for batch_index in 1..=12 {
+        let mut refused = sign_transfers(1000 * batch_index..1000 * (batch_index + 1));
+        if batch_index % 2 == 0 {
+            refused[0].signature = refused[1].signature;
+        }
+        let outcomes = submit_unwaited_batch(&cluster, &refused).await?;
+        assert_eq!(outcomes.last().context("the response is empty")?, "stale");
+        assert_eq!(submit_unwaited_batch(&cluster, &committed).await?, ["committed"; 1000]);
+        let mixed = [&refused[1..101], &committed[..100], &refused[101..201]].concat();
+        let expected = [["stale"; 100], ["committed"; 100], ["stale"; 100]].concat();
+        assert_eq!(submit_unwaited_batch(&cluster, &mixed).await?, expected);
+    }
+    Ok(())
+}

@@ -13,7 +13,8 @@ use handoff_api::{
 };
 use handoff_engine::Resolution;
 use handoff_types::{
-    Randomness, Transaction, TransactionError, TransactionId, verify_each_transaction,
+    HashedTransaction, Randomness, Transaction, TransactionError, TransactionId,
+    verify_hashed_transactions,
 };
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -24,12 +25,19 @@ use crate::submissions::{Submission, SubmissionState};
 
 pub const MAX_TRANSACTION_BYTES: usize = 16 << 10;
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS);
+/// During a pause, each part of a batch has this many times the length of the previous one.
+const PART_GROWTH_FACTOR: usize = 4;
+/// No part follows one whose admission is still undecided this long after the batch's first.
+const PART_ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Transactions of a batch, each with its index in the request.
+type IndexedTransactions = Vec<(usize, HashedTransaction)>;
 
 impl Api {
-    /// Returns one result for each transaction of `submission`.
+    /// Returns one result for each transaction of `submissions`, of which there is at least one.
     async fn finish_submission(
         self: &Arc<Self>,
-        submission: &Submission,
+        submissions: &[&Submission],
         should_wait: bool,
     ) -> Vec<Result<TransactionStatus>> {
         let is_sufficient = |state: &SubmissionState| match state {
@@ -37,23 +45,28 @@ impl Api {
             SubmissionState::Admitted => !should_wait,
             SubmissionState::Resolved(_) => true,
         };
-        submission.wait_for_states(COMMIT_TIMEOUT, is_sufficient).await;
+        for submission in submissions {
+            submission.wait_for_states(COMMIT_TIMEOUT, is_sufficient).await;
+        }
+        let submitted_at = submissions[0].submitted_at;
+        let iter_states = || submissions.iter().flat_map(|submission| submission.get_states());
 
         // If the node became stale during that wait, the barrier would wait for the same commit.
         let is_stale =
-            submission.get_states().contains(&SubmissionState::Resolved(Resolution::Stale));
-        let elapsed = if is_stale { submission.submitted_at.elapsed() } else { Duration::ZERO };
+            iter_states().any(|state| state == SubmissionState::Resolved(Resolution::Stale));
+        let elapsed = if is_stale { submitted_at.elapsed() } else { Duration::ZERO };
         let barrier = SharedBarrier::new(elapsed);
         let read_chain_time_ms =
             async || barrier.read_state(self).await.map(|state| state.get_head().timestamp_ms);
         // A node that is behind admits a committed transaction, and resolves it before the barrier.
-        if !should_wait && submission.get_states().contains(&SubmissionState::Admitted) {
+        if !should_wait && iter_states().any(|state| state == SubmissionState::Admitted) {
             read_chain_time_ms().await.ok();
         }
         let (latency, local_time_ms) =
-            (submission.submitted_at.elapsed(), self.node.get_replica_status().head.timestamp_ms);
+            (submitted_at.elapsed(), self.node.get_replica_status().head.timestamp_ms);
         let (mut results, mut commit_count, mut required_log_size) = (Vec::new(), 0, 0);
-        for (&id, state) in submission.ids.iter().zip(submission.get_states()) {
+        let ids = Vec::from_iter(submissions.iter().flat_map(|submission| submission.ids.clone()));
+        for (&id, state) in ids.iter().zip(Vec::from_iter(iter_states())) {
             // The result is `None` if only the log has it. The replica forgets expired ids.
             results.push(match state {
                 SubmissionState::Admitted if !should_wait => match read_chain_time_ms().await {
@@ -94,7 +107,7 @@ impl Api {
             });
         }
         self.latencies.record_commits(self.node.get_time().wall_ms, latency, commit_count);
-        let unanswered = submission.ids.iter().zip(&results).filter(|(_, result)| result.is_none());
+        let unanswered = ids.iter().zip(&results).filter(|(_, result)| result.is_none());
         let unanswered_ids: Vec<_> = unanswered.map(|(id, _)| *id).collect();
         let mut outcomes =
             self.find_outcomes(&unanswered_ids, required_log_size, &barrier).await.into_iter();
@@ -150,40 +163,51 @@ impl Api {
         Error::new(ErrorCode::ExpiryTooFar, message)
     }
 
-    /// During a pause, fails unless the allowance has `body_bytes` left.
-    fn check_batch_size(&self, body_bytes: usize) -> Result<()> {
-        let submissions = &self.node.clients.submissions;
-        self.check_batch_intake().or_else(|error| {
-            submissions.has_allowance(body_bytes, Instant::now()).then_some(()).ok_or(error)
-        })
+    /// Submits `remainder` in growing parts, each after the admission of the previous one. So the
+    /// verification of refused transactions is proportional to that of the batch's other ones, and
+    /// no batch depends on another. An error applies to the transactions that are not in `parts`.
+    async fn submit_remainder(
+        self: &Arc<Self>,
+        parts: &mut Vec<BatchPart>,
+        remainder: IndexedTransactions,
+    ) -> Result<()> {
+        let (mut remainder, mut part_length) = (remainder.into_iter(), 1);
+        let started_at = parts[0].submission.submitted_at;
+        while remainder.len() > 0 {
+            let previous = &parts[parts.len() - 1].submission;
+            let timeout = PART_ADMISSION_TIMEOUT.saturating_sub(previous.submitted_at - started_at);
+            previous.wait_for_states(timeout, |state| *state != SubmissionState::Undecided).await;
+            previous.get_states().into_iter().try_for_each(|state| match state {
+                SubmissionState::Resolved(Resolution::Stale) => {
+                    Err(self.describe_stale_submission())
+                }
+                SubmissionState::Undecided
+                | SubmissionState::Resolved(
+                    Resolution::Overloaded | Resolution::SenderOverloaded,
+                ) => Err(describe_full_queue()),
+                SubmissionState::Admitted | SubmissionState::Resolved(_) => Ok(()),
+            })?;
+            part_length *= PART_GROWTH_FACTOR;
+            let transactions = remainder.by_ref().take(part_length).collect();
+            parts.push(self.run_blocking(|api| submit_part(api, transactions)).await?);
+        }
+        Ok(())
     }
 
-    /// During a pause, fails for a retry of a refused batch, and charges any other to the allowance.
-    fn admit_batch(&self, body: &[u8]) -> Result<()> {
-        let Err(error) = self.check_batch_intake() else { return Ok(()) };
-        let (submissions, now) = (&self.node.clients.submissions, Instant::now());
-        let first_id =
-            parse_first_transaction(body).map(|it| it.body.compute_id(&self.node.chain_id));
-        let is_admitted = first_id.is_some_and(|id| !submissions.was_refused(&id, now))
-            && submissions.take_allowance(body.len(), now);
-        is_admitted.then_some(()).ok_or(error)
-    }
-
-    /// Fails during a pause of the intake.
-    fn check_batch_intake(&self) -> Result<()> {
+    fn is_batch_intake_paused(&self) -> bool {
         match self.node.clients.submissions.find_pause_cause(Instant::now()) {
-            None => Ok(()),
-            Some(Resolution::Stale) if self.node.get_replica_status().is_current => Ok(()),
-            Some(Resolution::Stale) => Err(self.describe_stale_submission()),
-            Some(_) => Err(describe_full_queue()),
+            Some(Resolution::Stale) => !self.node.get_replica_status().is_current,
+            cause => cause.is_some(),
         }
     }
-}
 
-/// The only field of a [`Batch`] is its array.
-fn parse_first_transaction(body: &[u8]) -> Option<Transaction> {
-    let start = body.iter().position(|byte| *byte == b'[')? + 1;
-    serde_json::Deserializer::from_slice(&body[start..]).into_iter().next()?.ok()
+    /// Blocks on the disk.
+    fn is_in_history(&self, id: &TransactionId) -> bool {
+        let (node, parameters) = (&self.node, &self.node.genesis.spec.parameters);
+        let entry =
+            node.storage.history.find_transaction(&node.chain_id, id, parameters.max_expiry_ms);
+        matches!(entry, Ok(Some(_)))
+    }
 }
 
 fn describe_eviction(id: TransactionId) -> Error {
@@ -224,7 +248,7 @@ pub async fn submit_transaction(
     let transaction = parse_json(&read_body(body, MAX_TRANSACTION_BYTES).await?)?;
     let verified = api.signatures.verify_transaction(transaction).await?;
     let submission = api.node.submit_transactions(vec![verified]);
-    let mut results = api.finish_submission(&submission, query.wait != Some(false)).await;
+    let mut results = api.finish_submission(&[&submission], query.wait != Some(false)).await;
     let status = results.pop().expect("there is one transaction")?;
     let is_committed = status.get_commit().is_some();
     Ok((if is_committed { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(status)))
@@ -243,36 +267,49 @@ pub async fn submit_batch(
     query: Query,
     body: Body,
 ) -> Result<Json<BatchResults>> {
-    api.check_batch_size(body.size_hint().lower().min(MAX_BODY_BYTES as u64) as usize)?;
     // The server enforces a declared length. Any other body may be of the largest size.
     let declared_bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES as u64);
     let permit = api.incoming_batch_bytes.acquire_permits(declared_bytes as usize)?;
     let bytes = read_body(body, MAX_BODY_BYTES).await?;
-    let batch = api.run_blocking(move |api| start_batch(api, &bytes)).await?;
+    let (first_part, remainder) = api.run_blocking(move |api| start_batch(api, &bytes)).await?;
+    let count = first_part.errors.len() + remainder.len();
+    let mut parts = vec![first_part];
+    let refusal = api.submit_remainder(&mut parts, remainder).await.err();
     drop(permit);
+    let submissions = Vec::from_iter(parts.iter().map(|part| &*part.submission));
+    // If only one transaction was verified, and refused, the whole request gets its error.
+    if let (Some(refusal), [part]) = (&refusal, &parts[..])
+        && part.errors.len() == 1
+        && matches!(part.submission.get_states()[..], [SubmissionState::Resolved(_)])
+    {
+        return Err(refusal.clone());
+    }
     let should_wait = query.wait != Some(false);
-    let mut results = api.finish_submission(&batch.submission, should_wait).await.into_iter();
-    let results = batch.errors.into_iter().map(|error| {
-        let result = match error {
-            Some(error) => Err(error.into()),
-            None => results.next().expect("each valid transaction was submitted"),
-        };
+    let mut statuses = api.finish_submission(&submissions, should_wait).await.into_iter();
+    let mut results = vec![None; count];
+    for (index, error) in parts.iter().flat_map(|part| &part.errors) {
+        results[*index] = error.clone().map(|error| Err(error.into())).or_else(|| statuses.next());
+    }
+    let results = results.into_iter().map(|result| {
+        let result = result.or_else(|| refusal.clone().map(Err));
+        let result = result.expect("each transaction is invalid, submitted or refused");
         result.map_or_else(|Error(error, ..)| BatchItem::Error { error }, BatchItem::Status)
     });
     Ok(Json(BatchResults { results: results.collect() }))
 }
 
-struct StartedBatch {
+struct BatchPart {
     /// The valid transactions.
     submission: Arc<Submission>,
-    /// One for each transaction of the request.
-    errors: Vec<Option<TransactionError>>,
+    /// One for each transaction of the part, with its index in the request.
+    errors: Vec<(usize, Option<TransactionError>)>,
     /// Each transaction counts as a request in progress.
     _permit: OwnedSemaphorePermit,
 }
 
-fn start_batch(api: &Api, body: &[u8]) -> Result<StartedBatch> {
-    api.admit_batch(body)?;
+/// Submits the first part of a batch, and returns the remainder with it. That part is the whole
+/// batch, except during a pause. It is then the committed transactions and one other.
+fn start_batch(api: &Api, body: &[u8]) -> Result<(BatchPart, IndexedTransactions)> {
     let Batch { transactions } = parse_json(body)?;
     let count = transactions.len();
     if count > MAX_BATCH_SIZE {
@@ -280,12 +317,23 @@ fn start_batch(api: &Api, body: &[u8]) -> Result<StartedBatch> {
             format!("the batch has {count} transactions, above the limit of {MAX_BATCH_SIZE}");
         return Err(Error::new(ErrorCode::TooLarge, message));
     }
-    let permit = api.requests.acquire_permits(count)?;
-    let verdicts =
-        verify_each_transaction(&api.node.chain_id, transactions, &mut Randomness::from_os());
-    let errors = verdicts.iter().map(|verdict| verdict.as_ref().err().cloned()).collect();
+    let hash_transaction = |transaction| HashedTransaction::new(&api.node.chain_id, transaction);
+    let transactions = transactions.into_iter().map(hash_transaction).enumerate();
+    let is_paused = api.is_batch_intake_paused();
+    let (mut first_part, mut remainder): (Vec<_>, Vec<_>) = transactions
+        .partition(|(_, transaction)| !is_paused || api.is_in_history(&transaction.get_id()));
+    first_part.extend(remainder.drain(..remainder.len().min(1)));
+    Ok((submit_part(api, first_part)?, remainder))
+}
+
+fn submit_part(api: &Api, transactions: IndexedTransactions) -> Result<BatchPart> {
+    let permit = api.requests.acquire_permits(transactions.len())?;
+    let (indices, transactions): (Vec<_>, Vec<_>) = transactions.into_iter().unzip();
+    let verdicts = verify_hashed_transactions(transactions, &mut Randomness::from_os());
+    let errors = verdicts.iter().map(|verdict| verdict.as_ref().err().cloned());
+    let errors = indices.into_iter().zip(errors).collect();
     let submission = api.node.submit_transactions(verdicts.into_iter().flatten().collect());
-    Ok(StartedBatch { submission, errors, _permit: permit })
+    Ok(BatchPart { submission, errors, _permit: permit })
 }
 
 /// Returns whether a transaction is committed, rejected, pending or expired.
