@@ -1,7 +1,11 @@
-# The scrubber restarts at position 0
+# The scrubber restarted at position 0
 
 **Symptom.** A model tester saw in the code, and another model reproduced, that an archive that restarts within each cycle never scrubs its newest entries.
 
-**Cause.** `Scrubber::new` starts at position 0.
+**Cause.** The position was only in memory.
 
-**State.** The bug is open, and has no committed test. Storing the position passed the storage tests, but was not tested further or merged.
+**Fix.** `history/scrubber` stores it every 10 steps. No pause follows a cycle that began before the start, so the older entries are verified at once afterwards.
+
+**Cost.** One small file is replaced every 10 s during a cycle. A log that one step covers causes no write.
+
+**Test.** `the_scrubber_reaches_the_newest_entries_although_restarts_interrupt_each_cycle` in `crates/storage/tests/storage/history.rs`.

@@ -30,6 +30,7 @@ pub enum Format {
     Journal,
     Prefix,
     Recovery,
+    Scrubber,
     Snapshot,
     Validator,
 }
@@ -49,6 +50,7 @@ impl Format {
             Self::Journal => b"HOFFjrnl",
             Self::Prefix => b"HOFFprfx",
             Self::Recovery => b"HOFFrcvr",
+            Self::Scrubber => b"HOFFscrb",
             Self::Snapshot => b"HOFFsnap",
             Self::Validator => b"HOFFvali",
         }

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use super::History;
 use super::segment::get_group_end;
+use crate::frame::Format;
 use crate::{ReadError, StorageError};
 
 /// The number of segments whose file length one step checks.
@@ -16,12 +17,19 @@ const GROUPS_PER_STEP: usize = 320;
 const PAUSE_STEP_COUNT: usize = 600;
 /// The number of steps after which whatever failed to read is read again.
 const RETRY_STEP_COUNT: usize = 60;
+/// The number of steps after which the position of the checksum cycle is stored, if it has changed.
+const STORE_STEP_COUNT: usize = 10;
+const POSITION_PATH: &str = "history/scrubber";
 
 pub struct Scrubber {
     history: History,
     /// The positions at which the two cycles continue.
     length_position: u64,
     checksum_position: u64,
+    /// The `checksum_position` at which a restart would continue.
+    stored_position: u64,
+    /// Whether the checksum cycle began before the last restart, in which case no pause follows it.
+    is_resumed_cycle: bool,
     remaining_pause_steps: usize,
     step_count: usize,
     /// The position at which the next retry of damaged groups continues.
@@ -60,10 +68,14 @@ impl History {
 
 impl Scrubber {
     pub fn new(history: History) -> Self {
+        let stored = history.0.volume.read_value(POSITION_PATH, Format::Scrubber);
+        let stored_position = stored.ok().flatten().unwrap_or(0);
         Self {
             history,
             length_position: 0,
-            checksum_position: 0,
+            checksum_position: stored_position,
+            stored_position,
+            is_resumed_cycle: stored_position > 0,
             remaining_pause_steps: 0,
             step_count: 0,
             retry_position: 0,
@@ -79,10 +91,24 @@ impl Scrubber {
             None => self.verify_checksums()?,
         }
         self.step_count += 1;
+        if self.step_count.is_multiple_of(STORE_STEP_COUNT) {
+            self.store_position();
+        }
         if self.has_restored_group || self.step_count.is_multiple_of(RETRY_STEP_COUNT) {
             self.retry_reads()?;
         }
         Ok(())
+    }
+
+    fn store_position(&mut self) {
+        if self.checksum_position == self.stored_position {
+            return;
+        }
+        let volume = self.history.0.volume.isolate_failures();
+        match volume.write_value(POSITION_PATH, Format::Scrubber, &self.checksum_position) {
+            Ok(()) => self.stored_position = self.checksum_position,
+            Err(error) => tracing::warn!(%error, "cannot store the scrubber's position"),
+        }
     }
 
     /// Closes the gaps that transient read errors caused.
@@ -120,7 +146,10 @@ impl Scrubber {
             let positions =
                 self.history.0.state.read().find_stored_positions(self.checksum_position);
             let Some(positions) = positions else {
-                (self.checksum_position, self.remaining_pause_steps) = (0, PAUSE_STEP_COUNT);
+                self.checksum_position = 0;
+                if !std::mem::take(&mut self.is_resumed_cycle) {
+                    self.remaining_pause_steps = PAUSE_STEP_COUNT;
+                }
                 break;
             };
             self.history.verify_group(positions.start)?;

@@ -422,3 +422,25 @@ fn an_unreadable_sector_is_repaired_like_corruption_and_deletes_no_entries_file(
         log.assert_served(&history, (0..2000).step_by(31), 2000);
     }
 }
+
+#[test]
+fn the_scrubber_reaches_the_newest_entries_although_restarts_interrupt_each_cycle() {
+    let (log, disk) = (Log::new(210_000), MemoryDisk::with_segment_bytes(4 << 20));
+    log.build_history(&disk).sync_with_index().unwrap();
+    let paths = list_paths(&disk, ".entries");
+    let corrupt_file = |path| disk.edit_file(path, |bytes| *bytes.last_mut().unwrap() ^= 1);
+    let restart_and_count_gaps = || {
+        disk.crash(0);
+        let history = open_storage(&disk).history;
+        let mut scrubber = Scrubber::new(history.clone());
+        (0..10).for_each(|_| scrubber.run_step().unwrap());
+        history.list_gaps().unwrap().len()
+    };
+    corrupt_file(&paths[paths.len() - 1]);
+    assert_eq!(restart_and_count_gaps(), 0);
+    // No pause precedes the entries that were last verified before the restart.
+    corrupt_file(&paths[0]);
+    assert_eq!(restart_and_count_gaps(), 2);
+    disk.edit_file("history/scrubber", |bytes| bytes[10] ^= 1);
+    assert_eq!(restart_and_count_gaps(), 2);
+}
