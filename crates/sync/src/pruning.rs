@@ -57,7 +57,7 @@ struct Holder {
 struct SentQuery {
     query: ArchiveQuery,
     sent_at: Duration,
-    /// What this node held at that time.
+    /// What this node's files held at that time, including entries that a read error hid.
     held_ranges: Vec<Range<u64>>,
     /// The recipients that have answered neither this query nor a later one.
     pending_recipients: BTreeSet<PublicKey>,
@@ -247,7 +247,7 @@ impl Pruner {
         self.history.list_present().first().map_or(u64::MAX, |held| held.start)
     }
 
-    /// Returns the first unpruned position that is in no permanent gap, or is in an unread file.
+    /// Returns the first unpruned position that is in no permanent gap, or had a read error.
     /// Any other gap needs a confirmation too, because pruning it ends its backfill.
     fn find_first_obtainable(&self, permanent_gaps: &[Range<u64>]) -> u64 {
         let skip_gap = |start, gap: &Range<u64>| if gap.contains(&start) { gap.end } else { start };
@@ -280,7 +280,7 @@ impl Pruner {
         self.sent_queries.push_back(SentQuery {
             query,
             sent_at,
-            held_ranges: self.history.list_present(),
+            held_ranges: self.history.list_stored(),
             pending_recipients: recipients.into_iter().collect(),
         });
     }

@@ -32,7 +32,7 @@ pub use scrubber::Scrubber;
 use crate::volume::Volume;
 use crate::{ReadError, StorageError};
 use reader::{Damage, Reader, State};
-use segment::Record;
+use segment::{GroupError, Record};
 use writer::Writer;
 
 const SCATTERED_BATCH_LENGTH: usize = 64;
@@ -147,9 +147,32 @@ impl History {
         ranges.find(|range| range.end > state.floor.max(range.start)).map(|range| range.start)
     }
 
-    /// Returns the start of the first file that a read error has made a gap.
+    /// Returns the start of the first file or unpruned group that a read error has made a gap.
     pub fn find_first_unread(&self) -> Option<u64> {
-        self.0.state.read().unread_starts.first().copied()
+        let state = self.0.state.read();
+        let mut groups = state.damaged_groups.iter();
+        let group = groups
+            .find(|(_, group)| group.error == GroupError::Unreadable && group.end > state.floor);
+        state.unread_starts.first().into_iter().chain(group.map(|(start, _)| start)).min().copied()
+    }
+
+    /// Lists the maximal ranges of unpruned positions that a file may hold. Unlike
+    /// [`History::list_present`], it includes unreadable, corrupt and withheld entries.
+    pub fn list_stored(&self) -> Vec<Range<u64>> {
+        let state = self.0.state.read();
+        let loaded = state.segments.values().map(|segment| segment.summary.positions.clone());
+        let unread = state.unread_starts.iter().map(|start| *start..state.find_next_start(*start));
+        let unpruned = loaded.chain(unread).map(|range| range.start.max(state.floor)..range.end);
+        let mut ranges: Vec<_> = unpruned.filter(|range| !range.is_empty()).collect();
+        ranges.sort_by_key(|range| range.start);
+        ranges.dedup_by(|next, previous| {
+            let is_adjacent = next.start <= previous.end;
+            if is_adjacent {
+                previous.end = previous.end.max(next.end);
+            }
+            is_adjacent
+        });
+        ranges
     }
 
     /// Stores consecutive executed entries, and compares those that it has. The three slices are

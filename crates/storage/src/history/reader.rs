@@ -7,9 +7,15 @@ use handoff_types::merkle::{Frontier, hash_leaf, hash_node};
 use handoff_types::{ChainId, Hash, LogEntry, Position, TransactionId, decode};
 
 use super::page::{LogPage, list_siblings};
-use super::segment::{GROUP_LEVEL, Group, Segment, get_entries_path, get_id_key};
+use super::segment::{GROUP_LEVEL, Group, GroupError, Segment, get_entries_path, get_id_key};
 use crate::volume::Volume;
 use crate::{ReadError, StorageError};
+
+pub struct DamagedGroup {
+    pub end: u64,
+    /// The result of the last read.
+    pub error: GroupError,
+}
 
 #[derive(Default)]
 pub struct State {
@@ -17,8 +23,8 @@ pub struct State {
     pub segments: BTreeMap<u64, Segment>,
     /// Positions below this one are pruned.
     pub floor: u64,
-    /// The first position and the end of each group whose entries were found corrupt.
-    pub damaged_groups: BTreeMap<u64, u64>,
+    /// The groups whose entries were found corrupt or unreadable, by first position.
+    pub damaged_groups: BTreeMap<u64, DamagedGroup>,
     /// The start of each entries file that a read error keeps out of `segments`, wholly or in part.
     pub unread_starts: BTreeSet<u64>,
     /// If this is set, the entries from this position on are withheld.
@@ -52,7 +58,8 @@ impl State {
 
     /// Returns the end of the damaged group with `position`, or else the next segment's start.
     pub fn find_gap_end(&self, position: u64) -> u64 {
-        let damaged_end = self.damaged_groups.range(..=position).next_back().map(|(_, end)| *end);
+        let damaged_end =
+            self.damaged_groups.range(..=position).next_back().map(|(_, group)| group.end);
         damaged_end.filter(|end| position < *end).unwrap_or_else(|| self.find_next_start(position))
     }
 
@@ -69,7 +76,8 @@ impl State {
     /// Lists the unpruned damaged groups. Adjacent groups of one segment form one range.
     pub fn list_damaged(&self) -> Vec<Range<u64>> {
         let mut ranges = Vec::<Range<u64>>::new();
-        for (&start, &end) in self.damaged_groups.iter().filter(|(_, end)| **end > self.floor) {
+        let groups = self.damaged_groups.iter().map(|(start, group)| (*start, group.end));
+        for (start, end) in groups.filter(|(_, end)| *end > self.floor) {
             match ranges.last_mut() {
                 Some(last) if last.end == start && !self.segments.contains_key(&start) => {
                     last.end = end;
@@ -149,7 +157,7 @@ impl<'a> Reader<'a> {
                 let segment = segment.ok_or_else(|| self.explain_absence(position))?;
                 let group =
                     self.record_damage(segment, segment.read_group(self.volume, position))?;
-                group.ok_or_else(|| {
+                group.map_err(|_| {
                     self.damage =
                         Some(Damage::Group(segment.summary.get_group_positions(position)));
                     self.explain_absence(position)

@@ -314,18 +314,20 @@ impl Segment {
         Some(entries)
     }
 
-    /// Reads the group with `position`. Returns `None` if its entries are corrupt, and an error if
-    /// the index is, or if a sealed file is truncated.
+    /// Reads the group with `position`. The inner error is damage to its entries. The outer one is
+    /// damage to the index, or the truncation of a sealed file.
     pub fn read_group(
         &self,
         volume: &Volume,
         position: u64,
-    ) -> Result<Option<Group>, StorageError> {
+    ) -> Result<Result<Group, GroupError>, StorageError> {
         let (file, range) = self.locate_group(volume, position)?;
         let bytes = match file.read_bytes(range.start.into(), range.len()) {
             // A scan of the last segment would shorten the log under its writer.
-            Err(StorageError::Corrupt { .. }) if self.open.is_some() => return Ok(None),
-            Err(StorageError::Unreadable { .. }) => return Ok(None),
+            Err(StorageError::Corrupt { .. }) if self.open.is_some() => {
+                return Ok(Err(GroupError::Corrupt));
+            }
+            Err(StorageError::Unreadable { .. }) => return Ok(Err(GroupError::Unreadable)),
             result => result?,
         };
         let positions = self.summary.get_group_positions(position);
@@ -337,7 +339,7 @@ impl Segment {
             })
             .collect();
         let is_complete = entries.len() as u64 == positions.end - positions.start;
-        Ok(is_complete.then_some(Group { positions, bytes, entries }))
+        Ok(is_complete.then_some(Group { positions, bytes, entries }).ok_or(GroupError::Corrupt))
     }
 }
 
@@ -359,6 +361,13 @@ fn parse_entries(mut bytes: &[u8], positions: Range<u64>) -> impl Iterator<Item 
         bytes = &bytes[FRAME_OVERHEAD + body.len()..];
         Some(body)
     })
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum GroupError {
+    Corrupt,
+    /// The read failed, so the entries may be intact.
+    Unreadable,
 }
 
 /// Entries whose checksums are verified.

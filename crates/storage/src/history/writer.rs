@@ -10,7 +10,7 @@ use parking_lot::{MutexGuard, RwLock};
 
 use super::index::{INDEX_EXTENSION, IndexFile, encode_index, get_index_path};
 use super::prefix::{PREFIX_PATH, PrefixIndex};
-use super::reader::{Damage, Reader, State};
+use super::reader::{Damage, DamagedGroup, Reader, State};
 use super::segment::{
     DIRECTORY, ENTRIES_EXTENSION, Record, ScanEnd, Segment, Summary, get_entries_path, get_id_key,
 };
@@ -165,10 +165,15 @@ impl Writer<'_> {
     pub fn recheck_group(&mut self, position: u64) -> Result<(), StorageError> {
         let state = self.state.read();
         let Some(segment) = state.find_segment(position) else { return Ok(()) };
-        let group = ignore_damage(segment.read_group(self.volume, position))?.flatten();
+        let result = ignore_damage(segment.read_group(self.volume, position))?;
         drop(state);
-        if group.is_some() {
-            self.clear_damage(&[position]);
+        match result {
+            Some(Ok(_)) => self.clear_damage(&[position]),
+            Some(Err(error)) => {
+                let groups = &mut self.state.write().damaged_groups;
+                groups.entry(position).and_modify(|group| group.error = error);
+            }
+            None => {}
         }
         Ok(())
     }
@@ -429,13 +434,13 @@ impl Writer<'_> {
         let (mut damaged, mut unverified) = (Vec::new(), segment.summary.positions.clone());
         while !unverified.is_empty() {
             let Range { start, end } = segment.summary.get_group_positions(unverified.start);
-            if let Some(None) = ignore_damage(segment.read_group(self.volume, start))? {
-                damaged.push((start, end));
+            if let Some(Err(error)) = ignore_damage(segment.read_group(self.volume, start))? {
+                damaged.push((start, DamagedGroup { end, error }));
             }
             unverified.start = end;
         }
         drop(state);
-        let entry_count: u64 = damaged.iter().map(|(start, end)| end - start).sum();
+        let entry_count: u64 = damaged.iter().map(|(start, group)| group.end - start).sum();
         if entry_count > 0 {
             tracing::warn!(position, entry_count, "log entries are corrupt and require backfill");
         }

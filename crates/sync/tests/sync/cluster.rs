@@ -85,6 +85,8 @@ pub struct Cluster {
     pub fault: Fault,
     /// The indices of the nodes whose messages are all dropped.
     pub silent_nodes: Vec<usize>,
+    /// Limits `verified_end` in each archive report, as the limit on one query does in a long log.
+    pub max_verified_end: u64,
     pub elapsed: Duration,
     /// Added to the chain's time to give the wall clock.
     pub clock_offset_ms: u64,
@@ -113,6 +115,7 @@ impl Cluster {
             identities: (0..5).map(|seed| derive_keys(seed).public.identity_key).collect(),
             fault: Box::new(|_, response| Some(response)),
             silent_nodes: Vec::new(),
+            max_verified_end: u64::MAX,
             elapsed: Duration::ZERO,
             clock_offset_ms: 0,
             installed_count: 0,
@@ -256,6 +259,10 @@ impl Cluster {
                     let is_bytes = matches!(response, Response::Bytes(_));
                     *self.served_counts.entry(sender).or_default() += usize::from(is_bytes);
                     bytes = Message::Response { id, response }.to_bytes();
+                }
+                if let Message::ArchiveReport(mut report) = Message::from_bytes(&bytes).unwrap() {
+                    report.verified_end = report.verified_end.min(self.max_verified_end);
+                    bytes = Message::ArchiveReport(report).to_bytes();
                 }
                 let recipient = self.identities.iter().position(|it| *it == identity).unwrap();
                 let due = self.elapsed + self.round_trip / 2;

@@ -227,6 +227,59 @@ fn a_read_error_permits_no_pruning_without_a_confirmation() {
     assert!(!cluster.nodes[0].synchronizer.get_status().permanent_gaps.is_empty());
 }
 
+/// Returns a cluster in which node 0 can neither read nor backfill the first group of its log.
+fn build_cluster_with_read_errors() -> Cluster {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.fault =
+        Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
+    cluster.run_epochs(3);
+    cluster.nodes[0].disk.fail_pages(&format!("history/{:020}.entries", 0), 0..1);
+    assert!(cluster.nodes[0].storage.history.get_entry(Position(0)).is_err());
+    cluster
+}
+
+#[test]
+fn unreadable_entries_are_pruned_only_as_far_as_the_archive_has_verified_them() {
+    let mut cluster = build_cluster_with_read_errors();
+    cluster.max_verified_end = 20;
+    cluster.enable_pruning(0, Archives::Listed(vec!["3".into()]));
+    cluster.run_for(5000);
+    assert_eq!(get_first_retained(&cluster), 20);
+    cluster.max_verified_end = u64::MAX;
+    cluster.run_until(5000, |cluster| get_first_retained(cluster) == 110);
+}
+
+/// Returns a cluster in which the first group is unreadable on node 0 and corrupt on its peers.
+fn build_cluster_without_readable_copy() -> Cluster {
+    let mut cluster = build_cluster_with_read_errors();
+    cluster.fault = build_mutation_fault(0, 1);
+    for node in &cluster.nodes[1..CLIENT] {
+        node.disk.edit_file(&format!("history/{:020}.entries", 0), |bytes| bytes[500] ^= 1);
+    }
+    cluster.enable_pruning(0, Archives::Listed(vec!["3".into()]));
+    cluster.run_for(30_000);
+    cluster
+}
+
+#[test]
+fn an_unreadable_group_that_no_peer_has_is_not_pruned() {
+    let mut cluster = build_cluster_without_readable_copy();
+    assert_eq!(get_first_retained(&cluster), 0);
+    assert!(cluster.nodes[0].synchronizer.get_status().pruning_error.is_some());
+    cluster.nodes[0].disk.clear_page_failures();
+    cluster.run_until(300_000, |cluster| get_first_retained(cluster) == 110);
+    cluster.nodes[3].storage.history.get_entry(Position(0)).unwrap();
+}
+
+#[test]
+fn pruning_resumes_when_a_retry_finds_the_unreadable_group_corrupt() {
+    let mut cluster = build_cluster_without_readable_copy();
+    let disk = &cluster.nodes[0].disk;
+    disk.clear_page_failures();
+    disk.edit_file(&format!("history/{:020}.entries", 0), |bytes| bytes[500] ^= 1);
+    cluster.run_until(70_000, |cluster| get_first_retained(cluster) == 110);
+}
+
 #[test]
 fn a_new_node_fetches_only_its_retained_entries_until_a_quorum_reports_its_horizons() {
     let mut cluster = Cluster::new(1, 20);
