@@ -1,13 +1,14 @@
-# Intact entries between a handoff and a gap cannot be copied
+# Intact entries between a handoff and a gap could not be copied
 
-**Symptom.** The model that worked on [a related bug](entries-before-gap-not-copied.md) found this remaining case. If the only archive loses
-both files of a segment, other nodes may be unable to copy its intact entries between the previous handoff and that gap.
+**Symptom.** The model that worked on [a related bug](entries-before-gap-not-copied.md) found this remaining case. If the only archive lost
+the entries and the index of a segment, other nodes could not copy its intact entries between the previous handoff and that gap.
 
-**Cause.** Their proof against any root that the requester trusts needs hashes from inside the gap.
+**Cause.** Their proof against any root that the requester trusts needs hashes from inside the gap, which only that index had.
 
-**State.** The bug is open. In the test's state no fix is possible: no node serves a hash that relates those entries to a trusted root, so the
-requester cannot tell them from forged ones. A third file for each sealed segment, with the roots of the largest subtrees that cover it, would keep
-that state from arising when only the two files are lost. That was not attempted.
+**Fix.** The [backup of the index](lost-index-with-damaged-group.md) keeps those hashes.
 
-**Test.** `entries_between_a_handoff_and_a_gap_of_the_only_archive_are_copied` in `crates/sync/tests/sync/backfill.rs` asserts the right
-behavior, and is marked `should_panic`. The requester counts 105 entries as lost, although the archive lacks only 80.
+**Open case.** The archive has no hash of a gap if it has lost the backup too, has lost its open segment, or has skipped the gap by a snapshot. No fix is possible
+in that state: no node serves a hash that relates the earlier entries to a trusted root, so the requester cannot tell them from forged ones.
+
+**Tests.** `entries_before_a_segment_whose_entries_and_index_the_only_archive_lost_are_copied` in `crates/sync/tests/sync/backfill.rs` shows the fix.
+`entries_between_a_handoff_and_a_gap_of_the_only_archive_are_copied` shows the open case, and is marked `should_panic`.

@@ -159,7 +159,7 @@ impl Volume {
     }
 
     /// Replaces `to`, which is in the same directory. A crash may undo the rename.
-    fn rename_file(&self, from: &str, to: &str) -> Result<(), StorageError> {
+    pub fn rename_file(&self, from: &str, to: &str) -> Result<(), StorageError> {
         self.mutate(to, || self.disk.rename_file(from, to))
     }
 

@@ -1,4 +1,5 @@
-//! The index file of a sealed history segment. It can be rebuilt from the entries.
+//! The index file of a sealed history segment. It can be rebuilt only from intact entries, so a
+//! backup file holds the same bytes.
 //!
 //! After the header, four arrays form one byte string, stored in frames of [`PAGE_BYTES`] so that
 //! any part can be read and verified alone: bucket boundaries, group boundaries, Merkle nodes, and
@@ -15,6 +16,7 @@ use crate::frame::{FRAME_OVERHEAD, Format, append_frame, parse_frame};
 use crate::volume::{File, Volume, format_path};
 
 pub const INDEX_EXTENSION: &str = "index";
+pub const BACKUP_EXTENSION: &str = "backup";
 const PAGE_BYTES: usize = 1024;
 const FRAME_BYTES: usize = FRAME_OVERHEAD + PAGE_BYTES;
 const BUCKET_COUNT: usize = 256;
@@ -22,6 +24,31 @@ const GROUPS_OFFSET: usize = 4 * (BUCKET_COUNT + 1);
 
 pub fn get_index_path(start: u64) -> String {
     format_path(DIRECTORY, start, INDEX_EXTENSION)
+}
+
+pub fn get_backup_path(start: u64) -> String {
+    format_path(DIRECTORY, start, BACKUP_EXTENSION)
+}
+
+/// Returns the content of the index or backup file at `path`, after verifying all of its checksums.
+pub fn read_verified_index(
+    volume: &Volume,
+    path: &str,
+    start: u64,
+) -> Result<Vec<u8>, StorageError> {
+    let IndexFile { file, header, pages_offset } = IndexFile::open_path(volume, path, start)?;
+    let entry_count = (header.summary.positions.end - start) as usize;
+    let page_count = (header.pairs_offset as usize + 8 * entry_count).div_ceil(PAGE_BYTES);
+    let bytes = file.read_bytes(0, pages_offset as usize + page_count * FRAME_BYTES)?;
+    let mut frames = bytes[pages_offset as usize..].chunks(FRAME_BYTES).enumerate();
+    match frames
+        .find(|(index, frame)| parse_frame(frame, get_page_seed(&header.summary, *index)).is_none())
+    {
+        Some((index, _)) => {
+            Err(file.report_corruption(pages_offset + (index * FRAME_BYTES) as u64))
+        }
+        None => Ok(bytes),
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -70,17 +97,16 @@ pub struct IndexFile {
 
 impl IndexFile {
     pub fn open(volume: &Volume, start: u64) -> Result<Self, StorageError> {
-        let file = volume.open_file(&get_index_path(start))?;
+        Self::open_path(volume, &get_index_path(start), start)
+    }
+
+    fn open_path(volume: &Volume, path: &str, start: u64) -> Result<Self, StorageError> {
+        let file = volume.open_file(path)?;
         let (header, pages_offset): (Header, _) = file.read_header(Format::Index)?;
         if header.summary.positions.start != start {
             return Err(file.report_corruption(0));
         }
         Ok(Self { file, header, pages_offset })
-    }
-
-    /// Fails if the disk cannot read the whole file.
-    pub fn check_readability(&self) -> Result<(), StorageError> {
-        self.file.read_bytes(0, self.file.get_length()? as usize).map(drop)
     }
 
     pub fn into_summary(self) -> Summary {

@@ -218,12 +218,14 @@ impl History {
         self.lock_writer()?.sync_with_index()
     }
 
-    /// Stores the last segment's index if no such index exists, as after an upgrade.
+    /// Stores the last segment's index if it or its backup is missing, as after an upgrade.
     pub(crate) fn create_missing_prefix(&self) -> Result<(), StorageError> {
-        match self.0.volume.find_file(prefix::PREFIX_PATH)? {
-            Some(_) => Ok(()),
-            None => self.sync_with_index(),
+        for path in prefix::PREFIX_PATHS {
+            if self.0.volume.find_file(path)?.is_none() {
+                return self.sync_with_index();
+            }
         }
+        Ok(())
     }
 
     /// Stops serving and backfilling the entries below `position`, and removes their segments.

@@ -10,7 +10,8 @@ use handoff_types::merkle::Frontier;
 use super::segment::{OpenIndex, Segment, Summary};
 use crate::volume::{File, Volume};
 
-pub const PREFIX_PATH: &str = "history/prefix";
+/// The file and its backup.
+pub const PREFIX_PATHS: [&str; 2] = ["history/prefix", "history/prefix.backup"];
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct PrefixIndex {

@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use super::History;
+use super::index::{get_backup_path, get_index_path, read_verified_index};
 use super::segment::get_group_end;
 use crate::frame::Format;
 use crate::{ReadError, StorageError};
@@ -63,6 +64,22 @@ impl History {
 
     fn verify_group(&self, position: u64) -> Result<(), StorageError> {
         ignore_gap(self.run_query(|reader| reader.read_entry(position).map(drop)))
+    }
+
+    /// Verifies and repairs the index and the backup of the segment with `position`, if it is sealed.
+    fn verify_index(&self, position: u64) -> Result<(), StorageError> {
+        let state = self.0.state.read();
+        let sealed = state.find_segment(position).filter(|segment| segment.open.is_none());
+        let Some(start) = sealed.map(|segment| segment.summary.positions.start) else {
+            return Ok(());
+        };
+        drop(state);
+        let [index, backup] = [get_index_path(start), get_backup_path(start)]
+            .map(|path| read_verified_index(&self.0.volume, &path, start).ok());
+        if index.is_some() && index == backup {
+            return Ok(());
+        }
+        self.lock_writer()?.repair_index(start)
     }
 }
 
@@ -154,6 +171,9 @@ impl Scrubber {
             };
             self.history.verify_group(positions.start)?;
             self.checksum_position = get_group_end(positions.start).min(positions.end);
+            if self.checksum_position == positions.end {
+                self.history.verify_index(positions.start)?;
+            }
             self.compare_adjacent_segments(self.checksum_position)?;
         }
         Ok(())

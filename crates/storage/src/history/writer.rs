@@ -3,13 +3,17 @@
 //! One [`Writer`] exists at a time. It holds the state's write lock only to publish what it has
 //! already written.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use handoff_types::merkle::Frontier;
 use parking_lot::{MutexGuard, RwLock};
 
-use super::index::{INDEX_EXTENSION, IndexFile, encode_index, get_index_path};
-use super::prefix::{PREFIX_PATH, PrefixIndex};
+use super::index::{
+    BACKUP_EXTENSION, INDEX_EXTENSION, IndexFile, encode_index, get_backup_path, get_index_path,
+    read_verified_index,
+};
+use super::prefix::{PREFIX_PATHS, PrefixIndex};
 use super::reader::{Damage, DamagedGroup, Reader, State};
 use super::segment::{
     DIRECTORY, ENTRIES_EXTENSION, Record, ScanEnd, Segment, Summary, get_entries_path, get_id_key,
@@ -52,6 +56,25 @@ fn ignore_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, Storag
     }
 }
 
+/// Calls `read` for the second of `paths` if the first is missing or damaged. If both are, a read
+/// error takes precedence, because that file may be intact.
+fn read_either_copy<'a, T>(
+    [path, backup_path]: [&'a str; 2],
+    read: impl Fn(&'a str) -> Result<T, StorageError>,
+) -> Result<T, StorageError> {
+    match read(path) {
+        Err(error) if error.is_damage() || error.is_not_found() => {
+            read(backup_path).map_err(|backup_error| {
+                match error.is_unreadable() || backup_error.is_not_found() {
+                    true => error,
+                    false => backup_error,
+                }
+            })
+        }
+        result => result,
+    }
+}
+
 impl Writer<'_> {
     pub fn load_segments(&mut self) -> Result<(), StorageError> {
         let floor = ignore_damage(self.volume.read_value(FLOOR_PATH, Format::Floor))?;
@@ -60,14 +83,21 @@ impl Writer<'_> {
         let stored_damage = ignore_damage(self.volume.read_value(DAMAGE_PATH, Format::Damage))?;
         let stored_damage: Vec<u64> = stored_damage.flatten().unwrap_or_default();
         let mut damaged_positions = stored_damage.clone();
-        for start in self.volume.list_numbers(DIRECTORY, INDEX_EXTENSION)? {
+        let mut indexed_starts = BTreeSet::new();
+        for extension in [INDEX_EXTENSION, BACKUP_EXTENSION] {
+            indexed_starts.extend(self.volume.list_numbers(DIRECTORY, extension)?);
+        }
+        for start in indexed_starts {
+            if self.read_summary(start).is_err() {
+                ignore_damage(self.restore_index(start))?;
+            }
             let next_index = starts.partition_point(|other| *other <= start);
             let damaged_position = self.pad_entries_file(start, starts.get(next_index).copied())?;
             damaged_positions.extend(damaged_position);
             match (starts.binary_search(&start), damaged_position) {
                 (Ok(_), _) => {}
                 (Err(index), Some(_)) => starts.insert(index, start),
-                (Err(_), None) => self.volume.remove_file(&get_index_path(start))?,
+                (Err(_), None) => self.remove_index(start)?,
             }
         }
         for start in starts {
@@ -91,7 +121,8 @@ impl Writer<'_> {
     /// unreadable or a crash undid its removal.
     fn load_next_segment(&mut self, start: u64) -> Result<(), StorageError> {
         let previous = self.state.read().find_segment(start).map(|it| it.summary.positions.clone());
-        self.load_segment(start..u64::MAX, self.read_summary(start))?;
+        let summary = self.read_summary(start).or_else(|_| self.read_restored_summary(start));
+        self.load_segment(start..u64::MAX, summary)?;
         let Some(previous) = previous else { return Ok(()) };
         if self.state.read().get_size() > previous.end {
             self.scan_positions(previous.start..start, false)
@@ -151,8 +182,7 @@ impl Writer<'_> {
         if loaded_end.is_some() {
             self.try_scan(start..end, first_unread + 1)?;
         } else {
-            let result = IndexFile::open(self.volume, start).and_then(|it| it.check_readability());
-            self.load_segment(start..end, result.and_then(|()| self.read_summary(start)))?;
+            self.load_segment(start..end, self.read_restored_summary(start))?;
         }
         if self.state.read().find_segment(first_unread).is_some() {
             self.seal_segment(start)?;
@@ -240,6 +270,56 @@ impl Writer<'_> {
         summary.check_length(self.volume).map(|()| summary)
     }
 
+    /// Calls [`Writer::read_summary`] after [`Writer::restore_index`], unless that has a read error.
+    fn read_restored_summary(&self, start: u64) -> Result<Summary, StorageError> {
+        match self.restore_index(start) {
+            Err(error) if error.is_unreadable() => Err(error),
+            result => ignore_damage(result).and_then(|_| self.read_summary(start)),
+        }
+    }
+
+    /// Replaces a missing or damaged index with its backup. Returns the content of the index, and
+    /// fails if neither file is intact.
+    fn restore_index(&self, start: u64) -> Result<Vec<u8>, StorageError> {
+        let (index_path, backup_path) = (get_index_path(start), get_backup_path(start));
+        let (path, index) = read_either_copy([&index_path, &backup_path], |path| {
+            Ok((path, read_verified_index(self.volume, path, start)?))
+        })?;
+        if path == backup_path {
+            tracing::warn!(start, "restoring the index of a history segment from its backup");
+            // A rename requires no free space.
+            self.volume.rename_file(&backup_path, &index_path)?;
+            self.write_backup(&backup_path, &index);
+        }
+        Ok(index)
+    }
+
+    /// Writes both copies of the index of the segment at `start` again, if that is sealed. If neither
+    /// is intact, only a complete scan replaces them.
+    pub fn repair_index(&mut self, start: u64) -> Result<(), StorageError> {
+        let state = self.state.read();
+        let sealed = state.segments.get(&start).filter(|segment| segment.open.is_none());
+        let Some(end) = sealed.map(|segment| segment.summary.positions.end) else { return Ok(()) };
+        let next_start = state.find_next_start(start);
+        drop(state);
+        if let Some(index) = ignore_damage(self.restore_index(start))? {
+            self.write_backup(&get_backup_path(start), &index);
+        } else if self.try_scan(start..next_start, end)? {
+            self.seal_segments(|_, other_start| other_start == next_start)?;
+        }
+        Ok(())
+    }
+
+    /// Omits the file unless it leaves all of the reserved space, since the backups of an upgraded
+    /// history could otherwise fill the disk.
+    fn write_backup(&self, path: &str, bytes: &[u8]) {
+        if self.volume.has_space(bytes.len() as u64, u64::MAX)
+            && let Err(error) = self.volume.isolate_failures().create_file(path, [bytes])
+        {
+            tracing::warn!(%error, "cannot write the backup of a history index");
+        }
+    }
+
     /// The last segment must be open: only its entries give the frontier for the next append.
     fn reopen_last_segment(&mut self) -> Result<(), StorageError> {
         while let Some(start) = self.find_sealed_last_segment() {
@@ -257,6 +337,7 @@ impl Writer<'_> {
 
     /// An open segment may grow, so it must not have an index on disk.
     fn remove_index(&self, start: u64) -> Result<(), StorageError> {
+        self.volume.remove_file(&get_backup_path(start))?;
         self.volume.remove_file_durably(&get_index_path(start))
     }
 
@@ -290,12 +371,13 @@ impl Writer<'_> {
         Range { start, end }: Range<u64>,
         mut min_end: u64,
     ) -> Result<bool, StorageError> {
-        let prefix = self.volume.read_value(PREFIX_PATH, Format::Prefix);
+        let prefix = read_either_copy(PREFIX_PATHS, |path| {
+            Ok(self.volume.open_file(path)?.read_header(Format::Prefix)?.0)
+        });
         if prefix.as_ref().is_err_and(StorageError::is_unreadable) {
             min_end = end;
         }
-        let result = match Segment::scan(self.volume, start, end, ignore_damage(prefix)?.flatten())
-        {
+        let result = match Segment::scan(self.volume, start, end, ignore_damage(prefix)?) {
             Err(error) if error.is_unreadable() || (error.is_damage() && min_end > start) => {
                 return Ok(false);
             }
@@ -336,6 +418,7 @@ impl Writer<'_> {
     fn remove_segment(&mut self, start: u64) -> Result<(), StorageError> {
         self.publish_segment(start, None);
         self.set_unread(start, false);
+        self.volume.remove_file(&get_backup_path(start))?;
         self.volume.remove_file(&get_index_path(start))?;
         self.volume.remove_file(&get_entries_path(start))
     }
@@ -389,13 +472,14 @@ impl Writer<'_> {
         }
         file.sync()?;
         if let Err(error) =
-            self.volume.isolate_failures().create_file(&get_index_path(start), [index])
+            self.volume.isolate_failures().create_file(&get_index_path(start), [&index])
         {
             // The segment stays open, and the creation of a later segment seals it again.
             tracing::warn!(%error, "cannot write a history index, so it stays in memory");
             return self.remove_index(start);
         }
         self.state.write().segments.entry(start).and_modify(|segment| segment.open = None);
+        self.write_backup(&get_backup_path(start), &index);
         Ok(())
     }
 
@@ -412,10 +496,17 @@ impl Writer<'_> {
             Damage::Segment { start, is_unreadable }
                 if self.state.read().segments.contains_key(&start) =>
             {
+                let restored = self.restore_index(start);
+                let is_unreadable =
+                    is_unreadable || restored.as_ref().is_err_and(StorageError::is_unreadable);
+                let is_index_intact = ignore_damage(restored)?.is_some();
                 let next_start = Some(self.state.read().find_next_start(start));
                 let next_start = next_start.filter(|next_start| *next_start < u64::MAX);
                 if let Some(position) = self.pad_entries_file(start, next_start)? {
                     return self.record_damaged_groups(position);
+                }
+                if is_index_intact && ignore_damage(self.read_summary(start))?.is_some() {
+                    return Ok(());
                 }
                 tracing::warn!(start, "rebuilding the index of a history segment");
                 self.scan_segment(start, is_unreadable)?;
@@ -593,7 +684,7 @@ impl Writer<'_> {
             let records = &records[indices.start..indices.end.min(records.len())];
             let is_unreadable = location.as_ref().is_err_and(StorageError::is_unreadable);
             let Some((file, range, mut bytes)) = ignore_damage(location)? else {
-                self.scan_segment(start, is_unreadable)?;
+                self.repair_damage(Damage::Segment { start, is_unreadable })?;
                 continue;
             };
             let offset = range.start - bytes.len() as u64;
@@ -634,12 +725,12 @@ impl Writer<'_> {
         self.sync()?;
         let prefix =
             self.state.read().segments.values().next_back().and_then(PrefixIndex::from_segment);
-        let volume = self.volume.isolate_failures();
-        if let Some(prefix) = prefix
-            && let Err(error) = volume.write_value(PREFIX_PATH, Format::Prefix, &prefix)
-        {
+        let Some(prefix) = prefix else { return Ok(()) };
+        let ([path, backup_path], bytes) = (PREFIX_PATHS, Format::Prefix.encode_header(&prefix));
+        if let Err(error) = self.volume.isolate_failures().create_file(path, [&bytes]) {
             tracing::warn!(%error, "cannot write the index of the last history segment");
         }
+        self.write_backup(backup_path, &bytes);
         Ok(())
     }
 
@@ -668,7 +759,7 @@ impl Writer<'_> {
         }
         drop(state);
         // The stored prefix may cover removed entries.
-        self.volume.remove_file_durably(PREFIX_PATH)?;
+        PREFIX_PATHS.iter().try_for_each(|path| self.volume.remove_file_durably(path))?;
         self.sync_with_index()
     }
 

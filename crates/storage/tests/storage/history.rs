@@ -167,7 +167,9 @@ fn synced_entries_survive_a_crash_at_every_operation() {
             history.sync()?;
             *synced_size = start + 100;
         }
-        fill_gaps(&history, &peer)
+        fill_gaps(&history, &peer)?;
+        // Backfill ends with the backup of an index, whose failure is not an error.
+        Ok::<_, PageError>(history.sync()?)
     };
     let disk = create_disk();
     run_node(&disk, &mut 0).unwrap();
@@ -223,6 +225,8 @@ fn appending_continues_after_corruption_leaves_the_size_below_the_floor() {
 fn corruption_becomes_a_gap_that_backfill_repairs() {
     let (log, original) = (Log::new(700), create_disk());
     let peer = log.build_history(&original);
+    // Without the backups, the history has to rebuild each damaged index.
+    list_paths(&original, ".backup").iter().for_each(|path| original.remove_file(path).unwrap());
     let paths = [list_paths(&original, ".entries"), list_paths(&original, ".index")].concat();
     let mut gap_count = 0;
     for seed in 0..200 {
@@ -351,7 +355,9 @@ fn a_lost_index_is_written_again_so_that_later_damage_costs_one_group() {
     for is_running in [false, true] {
         let (_, _, disk, path, end) = build_sealed_history();
         let running = is_running.then(|| open_storage(&disk).history);
-        disk.remove_file(&path.replace(".entries", ".index")).unwrap();
+        for extension in [".index", ".backup"] {
+            disk.remove_file(&path.replace(".entries", extension)).unwrap();
+        }
         let history = running.unwrap_or_else(|| open_storage(&disk).history);
         history.get_entry(Position(end - 1)).unwrap();
         disk.edit_file(&path, |bytes| bytes[30_000] ^= 1);

@@ -7,5 +7,6 @@ mod damaged_source;
 mod directory;
 mod fixtures;
 mod history;
+mod index_backups;
 mod journal;
 mod read_errors;

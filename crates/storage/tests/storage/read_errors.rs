@@ -63,7 +63,9 @@ fn a_transient_read_error_of_an_index_keeps_the_entries_after_a_corrupt_group() 
         let (log, _, disk, path, end) = build_sealed_history();
         let running = is_running.then(|| open_storage(&disk).history);
         disk.edit_file(&path, |bytes| bytes[30_000] ^= 1);
-        disk.fail_pages(&path.replace(".entries", ".index"), 0..1);
+        for extension in [".index", ".backup"] {
+            disk.fail_pages(&path.replace(".entries", extension), 0..1);
+        }
         let history = running.unwrap_or_else(|| open_storage(&disk).history);
         history.get_entry(Position(end - 1)).unwrap_err();
         disk.clear_page_failures();
@@ -104,10 +106,12 @@ fn backfill_repairs_unreadable_pages_anywhere_in_a_sealed_segment() {
     let (log, peer, original, path, _) = build_sealed_history();
     let page_count = count_pages(&original, &path);
     for pages in [0..1, page_count - 1..page_count, 2..20, 0..page_count] {
-        for index_page_count in [0, 1] {
+        for unreadable_extensions in [&[][..], &[".index"], &[".index", ".backup"]] {
             let disk = original.deep_copy();
             disk.fail_pages(&path, pages.clone());
-            disk.fail_pages(&path.replace(".entries", ".index"), 0..index_page_count);
+            for extension in unreadable_extensions {
+                disk.fail_pages(&path.replace(".entries", extension), 0..1);
+            }
             let history = open_storage(&disk).history;
             Scrubber::new(history.clone()).run_step().unwrap();
             fill_gaps(&history, &peer).unwrap();
@@ -118,7 +122,6 @@ fn backfill_repairs_unreadable_pages_anywhere_in_a_sealed_segment() {
 }
 
 #[test]
-#[should_panic(expected = "an intact entry after the corrupt group is not served")]
 fn a_lost_index_and_a_corrupt_group_in_one_segment_cost_one_group() {
     let (_, _, disk, path, end) = build_sealed_history();
     disk.remove_file(&path.replace(".entries", ".index")).unwrap();

@@ -1,4 +1,5 @@
 use handoff_ledger::testing::{TestChain, build_parameters};
+use handoff_storage::Disk;
 use handoff_sync::{Archives, Message, Request, Response};
 use handoff_types::*;
 
@@ -226,6 +227,28 @@ fn a_blob_that_is_damaged_after_its_scan_is_fetched_again() {
     let has_blob = |cluster: &Cluster| cluster.nodes[0].storage.blobs.contains(key).unwrap();
     assert!(!has_blob(&cluster));
     cluster.run_until(3000, has_blob);
+}
+
+#[test]
+fn entries_before_a_segment_whose_entries_and_index_the_only_archive_lost_are_copied() {
+    let mut cluster = build_cluster_with_gap(1);
+    for node in &cluster.nodes[..3] {
+        node.storage.history.prune_below(Position(8000)).unwrap();
+    }
+    let disk = &cluster.nodes[3].disk;
+    let paths = disk.list_paths();
+    let starts =
+        paths.iter().filter_map(|path| path.strip_prefix("history/")?.strip_suffix(".entries"));
+    let starts: Vec<u64> = starts.map(|start| start.parse().unwrap()).collect();
+    let lost = starts[starts.len() - 3]..starts[starts.len() - 2];
+    for extension in ["entries", "index"] {
+        disk.remove_file(&format!("history/{:020}.{extension}", lost.start)).unwrap();
+    }
+    cluster.run_for(30_000);
+    // A proof within a group requires all of its entries.
+    let gaps = cluster.get_client_status().permanent_gaps;
+    assert_eq!(gaps.len(), 1);
+    assert_eq!(gaps[0], lost.start / 64 * 64..lost.end);
 }
 
 #[test]

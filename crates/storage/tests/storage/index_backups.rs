@@ -1,0 +1,137 @@
+//! A history that loses one copy of an index together with entries that the index covers.
+
+use handoff_storage::{Disk, History, MemoryDisk, Scrubber};
+use handoff_types::Position;
+
+use crate::fixtures::*;
+use crate::history::{build_sealed_history, fill_gaps};
+
+/// The ways in which a file is damaged.
+const FAULTS: [fn(&MemoryDisk, &str); 5] = [
+    |disk, path| disk.remove_file(path).unwrap(),
+    |disk, path| disk.edit_file(path, |bytes| bytes[10] ^= 1),
+    |disk, path| disk.edit_file(path, |bytes| bytes[1200..].fill(0)),
+    |disk, path| disk.edit_file(path, |bytes| bytes.truncate(200)),
+    |disk, path| disk.fail_pages(path, 0..1),
+];
+
+fn count_unserved_entries(history: &History) -> usize {
+    (0..history.get_size())
+        .filter(|position| history.get_entry(Position(*position)).is_err())
+        .count()
+}
+
+#[test]
+fn a_damaged_index_and_a_corrupt_entry_cost_one_group() {
+    let (log, peer, original, path, end) = build_sealed_history();
+    for (fault_index, damage_file) in FAULTS.iter().enumerate() {
+        for is_running in [false, true] {
+            let disk = original.deep_copy();
+            let running = is_running.then(|| open_storage(&disk).history);
+            disk.edit_file(&path, |bytes| bytes[30_000] ^= 1);
+            let history = running.unwrap_or_else(|| {
+                damage_file(&disk, &path.replace(".entries", ".index"));
+                open_storage(&disk).history
+            });
+            // The second fault requires that the first repair has written the backup again.
+            for _ in 0..2 {
+                assert_eq!(count_unserved_entries(&history), 64, "fault {fault_index}");
+                damage_file(&disk, &path.replace(".entries", ".index"));
+            }
+            log.assert_served(&history, [0, end as usize - 1].into_iter(), 2000);
+            fill_gaps(&history, &peer).unwrap();
+            disk.crash(0);
+            log.assert_served(&open_storage(&disk).history, (0..2000).step_by(13), 2000);
+        }
+    }
+}
+
+#[test]
+fn the_scrubber_repairs_each_copy_of_an_index_before_the_other_is_lost() {
+    let (_, _, original, path, _) = build_sealed_history();
+    let [index, backup] =
+        [".index", ".backup"].map(|extension| path.replace(".entries", extension));
+    for (fault_index, damage_file) in FAULTS.iter().enumerate() {
+        for (damaged_paths, lost_path) in
+            [(&[&index][..], &backup), (&[&backup], &index), (&[&index, &backup], &index)]
+        {
+            let disk = original.deep_copy();
+            let history = open_storage(&disk).history;
+            damaged_paths.iter().for_each(|path| damage_file(&disk, path));
+            Scrubber::new(history).run_step().unwrap();
+            disk.remove_file(lost_path).unwrap();
+            disk.edit_file(&path, |bytes| bytes[30_000] ^= 1);
+            let unserved_count = count_unserved_entries(&open_storage(&disk).history);
+            assert_eq!(unserved_count, 64, "fault {fault_index} of {damaged_paths:?}");
+        }
+    }
+}
+
+#[test]
+fn a_transient_read_error_of_the_only_copy_of_an_index_truncates_nothing() {
+    let (_, _, original, path, _) = build_sealed_history();
+    for is_running in [false, true] {
+        let disk = original.deep_copy();
+        let running = is_running.then(|| open_storage(&disk).history);
+        disk.edit_file(&path, |bytes| bytes[30_000] ^= 1);
+        disk.remove_file(&path.replace(".entries", ".index")).unwrap();
+        disk.fail_pages(&path.replace(".entries", ".backup"), 0..1);
+        let history = running.unwrap_or_else(|| open_storage(&disk).history);
+        assert!(count_unserved_entries(&history) > 64);
+        disk.clear_page_failures();
+        let mut scrubber = Scrubber::new(history.clone());
+        (0..60).for_each(|_| scrubber.run_step().unwrap());
+        assert_eq!(count_unserved_entries(&history), 64);
+    }
+}
+
+#[test]
+fn entries_before_a_segment_without_its_entries_and_index_stay_provable() {
+    let (log, peer, original, path, _) = build_sealed_history();
+    for is_running in [false, true] {
+        let disk = original.deep_copy();
+        let running = is_running.then(|| open_storage(&disk).history);
+        disk.remove_file(&path).unwrap();
+        disk.remove_file(&path.replace(".entries", ".index")).unwrap();
+        let history = running.unwrap_or_else(|| open_storage(&disk).history);
+        log.assert_served(&history, 0..64, 2000);
+        fill_gaps(&history, &peer).unwrap();
+        log.assert_served(&history, (0..2000).step_by(13), 2000);
+    }
+}
+
+#[test]
+fn a_damaged_prefix_and_a_corrupt_entry_in_the_open_segment_cost_one_group() {
+    for (fault_index, damage_file) in FAULTS.iter().enumerate() {
+        let disk = MemoryDisk::new();
+        Log::new(500).build_history(&disk).sync_with_index().unwrap();
+        disk.edit_file(&list_paths(&disk, ".entries")[0], |bytes| bytes[1000] ^= 1);
+        damage_file(&disk, "history/prefix");
+        let history = open_storage(&disk).history;
+        let actual = (history.get_size(), count_unserved_entries(&history));
+        assert_eq!(actual, (500, 64), "fault {fault_index}");
+    }
+}
+
+#[test]
+fn pruned_and_discarded_segments_leave_no_backup() {
+    let (_, _, disk, _, end) = build_sealed_history();
+    let storage = open_storage(&disk);
+    storage.history.sync_with_index().unwrap();
+    storage.discard_log_from(end - 100).unwrap();
+    storage.history.prune_below(Position(end - 200)).unwrap();
+    disk.remove_file("history/prefix").unwrap();
+    assert_eq!(open_storage(&disk).history.get_size(), end - 100);
+    assert_eq!(list_paths(&disk, ".backup"), ["history/prefix.backup"]);
+}
+
+#[test]
+fn backups_leave_free_space_for_the_log() {
+    let (log, disk) = (Log::new(700), MemoryDisk::with_segment_bytes(50_000));
+    disk.set_available_bytes(1 << 29);
+    let history = log.build_history(&disk);
+    assert_eq!(list_paths(&disk, ".backup").len(), 0);
+    disk.set_available_bytes(1 << 31);
+    Scrubber::new(history).run_step().unwrap();
+    assert_eq!(list_paths(&disk, ".backup").len(), list_paths(&disk, ".index").len());
+}
