@@ -1,4 +1,4 @@
-# An inactive member of a small full set can block joins
+# An inactive member of a small full set could block joins in every epoch
 
 ## How it showed
 
@@ -11,11 +11,17 @@ The accepted change keeps the member beside the joiner for one epoch, and the st
 
 ## Fix
 
-It is open. Displacing the member at once would void an accepted change, which breaks P4. Skipping the limit would let an absent joiner stall the
-handoff. Rejecting the changes of an inactive member would prevent the replacement of a lost node. Each is worse than the rejection, which
-loses nothing and which a `remove` or `admit` vote ends. The options were compared by reasoning.
+Once the change is accepted, no answer to that join is better than its rejection. Displacing the member at once would void the change, which
+breaks P4. Accepting both would leave 1/3 or more of the stake unproven, so an absent joiner would stall the handoff. Rejecting every change of
+an inactive member would prevent the replacement of a lost node. The options were compared by reasoning.
+
+So the ledger rejects only the repetition. If a freeze includes a change of an inactive member, that member's changes are rejected until the
+next freeze, while it is the inactive smallest member of a full set and the smallest join would not fit beside it. A join therefore waits for one freeze.
+
+The cost is that the second attempt to replace such a member's node can wait for one epoch. A change of owner, at most once in 7 days, and an
+owner with a second validator that leaves and joins around the change can still delay a join further.
 
 ## Test
 
-`change_of_an_inactive_member_does_not_block_its_displacement` in `crates/ledger/tests/ledger/displacement.rs` is an expected failure.
-`removal_or_admission_permits_a_join_that_an_inactive_member_blocks` covers both votes.
+`changes_of_an_inactive_member_block_its_displacement_only_until_the_next_freeze` in `crates/ledger/tests/ledger/displacement.rs`. It replaces an
+expected failure that required both the change and the join to succeed for the same epoch, which the limit on unproven stake forbids.

@@ -4,12 +4,15 @@
 //! joiner in the set that the next freeze copies, and leaves the pending set right after that
 //! freeze. Until then it is *departing*, and counts toward neither `min_validators` nor
 //! `max_validators`.
+//!
+//! An inactive member that stays beside a joiner can take the set past the limit on unproven stake.
+//! Such a member cannot make changes for two consecutive epochs, so a join waits for one freeze at most.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
-use handoff_types::{AccountId, Epoch, EpochState, RulesVersion, Validator};
+use handoff_types::{AccountId, Epoch, EpochState, Rejection, RulesVersion, Stake, Validator};
 
 use crate::Ledger;
 use crate::owners::EpochSet;
@@ -22,6 +25,8 @@ pub struct PendingChanges {
     effective_epoch: Option<Epoch>,
     changed_accounts: BTreeSet<AccountId>,
     departing_accounts: BTreeSet<AccountId>,
+    /// The inactive members of which the latest freeze included a change.
+    throttled_accounts: BTreeSet<AccountId>,
 }
 
 impl PendingChanges {
@@ -62,6 +67,37 @@ impl Staking {
             || extension.owners.find_member(EpochSet::get_latest(state), &member.account)
                 != Some(member)
     }
+
+    fn is_inactive_owner(&self, state: &EpochState, owner: &AccountId) -> bool {
+        let member = self.get_owners().find_member(EpochSet::get_current(state), owner);
+        member.is_some_and(|member| self.is_inactive(state, member))
+    }
+
+    /// Checks that a change which results in `member` does not block every join for a second epoch.
+    pub fn check_repeated_change(
+        &self,
+        context: &ExecutionContext,
+        member: &Validator,
+    ) -> Result<(), Rejection> {
+        let account = member.account;
+        if !self.value.pending_changes.throttled_accounts.contains(&account)
+            || !self.is_inactive_owner(context.epoch_state, &account)
+        {
+            return Ok(());
+        }
+        let parameters = self.value.governance.get_stake_parameters(context);
+        let others = self.iter_remaining_members().filter(|other| other.account != account);
+        let members: Vec<_> = others.chain([member]).collect();
+        if members.len() < parameters.max_validators.into()
+            || members.iter().any(|other| other.stake < member.stake)
+        {
+            return Ok(());
+        }
+        // The smallest join that displaces `member`. All stake of an inactive owner is unproven too.
+        let joiner = Validator { stake: Stake(member.stake.0.saturating_add(1)), ..member.clone() };
+        let members = members.into_iter().map(|member| (member.account, member));
+        self.check_unproven_stake(context, parameters, members, None, Some((account, &joiner)))
+    }
 }
 
 impl Ledger {
@@ -76,6 +112,16 @@ impl Ledger {
             context.rules_version = RulesVersion::Revision4;
             for account in changes.departing_accounts {
                 self.remove_member(&context, account);
+            }
+            let mut throttled_accounts = changes.changed_accounts;
+            throttled_accounts
+                .retain(|owner| self.staking.is_inactive_owner(context.epoch_state, owner));
+            if !throttled_accounts.is_empty() {
+                Hashed::make_mut(&mut self.staking.value).pending_changes = PendingChanges {
+                    effective_epoch: Some(effective_epoch),
+                    throttled_accounts,
+                    ..PendingChanges::default()
+                };
             }
         }
     }

@@ -205,7 +205,10 @@ impl Ledger {
         };
         let effective_epoch = context.epoch_state.get_effective_epoch();
         match member {
-            Some(member) => self.insert_member(context, member),
+            Some(member) => {
+                self.staking.check_repeated_change(context, &member)?;
+                self.insert_member(context, member);
+            }
             None => self.remove_member(context, *sender),
         }
         Ok(Outcome::StakeChanged { effective_epoch })
@@ -239,6 +242,7 @@ impl Ledger {
             if is_deferred {
                 self.staking.check_pending_change(context, None, Some(&member))?;
             }
+            self.staking.check_repeated_change(context, &member)?;
         }
         self.check_keys(context, &account, keys)?;
 

@@ -109,10 +109,40 @@ fn start_chain_with_inactive_member() -> TestChain {
 }
 
 #[test]
-#[should_panic(expected = "Rejected(TooMuchUnprovenStake)")]
-fn change_of_an_inactive_member_does_not_block_its_displacement() {
+fn changes_of_an_inactive_member_block_its_displacement_only_until_the_next_freeze() {
+    let rejection = Outcome::Rejected(Rejection::TooMuchUnprovenStake);
+    let relocation = Action::SetAddress { address: "moved.invalid:1".into() };
+    let rotation = Action::RotateKeys { keys: TestChain::prove_keys(0, 9) };
+    for change in [set_stake(90), set_stake(80), relocation, rotation] {
+        for phase_count in 1..=2 {
+            let mut chain = start_chain_with_inactive_member();
+            assert_eq!(chain.commit_action(5, build_join(5, 5, 91)), rejection);
+            (0..phase_count).for_each(|_| _ = chain.advance_phase());
+            // This also restores the state from its snapshot.
+            commit_vote(&mut chain, 1, &propose_removal(2));
+            assert_eq!(chain.commit_action(0, change.clone()), rejection);
+            assert_eq!(chain.commit_action(5, build_join(5, 5, 91)), expect_displacement(2, 0));
+        }
+    }
+}
+
+#[test]
+fn inactive_member_cannot_repeat_its_change_by_a_leave_and_a_join() {
     let mut chain = start_chain_with_inactive_member();
-    assert_eq!(chain.commit_action(5, build_join(5, 5, 91)), expect_displacement(1, 0));
+    chain.finish_epoch();
+    assert_eq!(chain.commit_action(0, Action::Leave {}), expect_change(2));
+    let outcome = chain.commit_action(0, build_join(0, 0, 90));
+    assert_eq!(outcome, Outcome::Rejected(Rejection::TooMuchUnprovenStake));
+}
+
+#[test]
+fn inactive_member_can_change_again_after_one_freeze_or_if_that_blocks_no_join() {
+    let mut chain = start_chain_with_inactive_member();
+    (0..2).for_each(|_| chain.finish_epoch());
+    assert_eq!(chain.commit_action(0, set_stake(90)), expect_change(3));
+    chain.finish_epoch();
+    assert_eq!(chain.commit_action(0, set_stake(74)), expect_change(4));
+    assert_eq!(chain.commit_action(5, build_join(5, 5, 75)), expect_displacement(4, 0));
 }
 
 #[test]
