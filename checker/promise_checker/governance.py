@@ -52,6 +52,10 @@ class Governance:
         self.owner_lock_ends_ms[new_owner] = timestamp_ms + VOTE_LIFETIME_MS
         self.votes = [vote for vote in self.votes if vote[0] != old_owner]
 
+    def advance_owner_changes(self, epoch: int) -> None:
+        """Records that the set of `epoch` names each member by its present owner."""
+        self.owner_changes = [(min(start, epoch), old, new) for start, old, new in self.owner_changes]
+
     def remove_vote(self, owner: str, proposal: Json) -> bool:
         """Returns whether `owner` had voted for `proposal`."""
         old_count = len(self.votes)

@@ -318,11 +318,32 @@ class Replay:
         message = f"dropped {accounts} from epoch {epoch} outside a late handoff with those members"
         if self.findings.require("P4", is_late and is_open and dropped, message):
             self.superseded_sets[epoch].append((self.sets[epoch], position))
-            self.sets[epoch] = [member for member in self.sets[epoch] if member["account"] not in dropped]
+            remaining = [member for member in self.sets[epoch] if member["account"] not in dropped]
+            replacement = [] if remaining else self.select_replacement(epoch)
+            self.sets[epoch] = remaining or replacement
+            kept_owners = {member["account"] for member in replacement}
+            dropped = [account for account in dropped if self.governance.get_owner(epoch, account) not in kept_owners]
             owners = [self.governance.get_owner(epoch, account) for account in dropped]
+            if replacement:
+                self.governance.advance_owner_changes(epoch)
             self.remove_members(owners, epoch + 1, position)
             for account in {*dropped, *owners}:
                 self.unbondings[account] = [(amount, min(start, epoch)) for amount, start in self.unbondings[account]]
+
+    def select_replacement(self, epoch: int) -> list[Json]:
+        """Returns the current validators whose pending node is not in the frozen set of `epoch`."""
+        frozen, current = (
+            {self.governance.get_owner(number, member["account"]): member for member in self.sets[number]}
+            for number in (epoch, epoch - 1)
+        )
+        owners = [
+            owner
+            for owner in sorted((self.pending.keys() & current.keys()) - self.departing_accounts)
+            if any(frozen.get(owner, {}).get(name) != self.pending[owner][name] for name in ("keys", "address"))
+        ]
+        stake, total_stake = (sum(int(current[owner]["stake"]) for owner in group) for group in (owners, current))
+        self.findings.require("P4", 3 * stake > 2 * total_stake, f"replaced epoch {epoch}'s set without a quorum")
+        return [self.pending[owner] for owner in owners]
 
     def select_displaced(self, entry: Json) -> str | None:
         """Returns the member that `entry` displaces, if it is a join into a full set."""

@@ -71,6 +71,17 @@ def test_drop_is_valid_only_in_a_late_handoff_before_its_transcript() -> None:
             assert "outside a late handoff" in replay_log(steps, timestamp_ms, log_size).findings.messages[0]
 
 
+def test_drop_of_every_member_needs_a_quorum_that_has_changed_its_nodes() -> None:
+    drop = {"type": "vote", "proposal": {"type": "drop", "epoch": 1, "accounts": sorted(ACCOUNTS)}}
+    votes = [(0, drop, RECORDED), (1, drop, RECORDED), (2, drop, PASSED)]
+    relocation: Json = {"type": "set_address", "address": "moved.invalid:1"}
+    changes: list[tuple[int, Json, Json]] = [(sender, relocation, {"effective_epoch": 2}) for sender in range(3)]
+    replay = replay_log(changes + votes, LATE_MS, 6)
+    assert replay.findings.messages == []
+    assert [member["account"] for member in replay.sets[1]] == sorted(replay.pending) == sorted(ACCOUNTS[:3])
+    assert "without a quorum" in replay_log(changes[1:] + votes, LATE_MS, 5).findings.messages[0]
+
+
 def test_proposal_must_pass_exactly_at_the_deciding_vote() -> None:
     for last_vote in ((1, DROP, PASSED), (2, DROP, RECORDED)):
         replay = replay_log([(0, DROP, RECORDED), (1, DROP, RECORDED), last_vote], LATE_MS, 3)

@@ -97,9 +97,16 @@ pub trait Application: Any + Send + Sync {
     }
 
     /// Returns the members that this block's transactions dropped from the frozen set, whose DKG
-    /// then restarts. A member must remain. It is ignored in any phase but `Frozen`.
+    /// then restarts. A member must remain, unless there is a replacement set. It is ignored in any
+    /// phase but `Frozen`.
     fn take_dropped_validators(&mut self) -> Vec<AccountId> {
         Vec::new()
+    }
+
+    /// Returns the new frozen set, if this block's transactions dropped all members of the old one.
+    /// Its keys must meet the condition of [`Application::select_next_validators`].
+    fn take_replacement_set(&mut self) -> Option<ValidatorSet> {
+        None
     }
 
     /// Returns the parameters of `epoch` if they differ from its predecessor's. They must be valid,

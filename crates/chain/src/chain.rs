@@ -187,6 +187,10 @@ impl BlockExecutor for Executor<'_> {
         self.application.take_dropped_validators()
     }
 
+    fn take_replacement_set(&mut self) -> Option<ValidatorSet> {
+        self.application.take_replacement_set()
+    }
+
     fn execute_transactions(
         &mut self,
         epoch_state: &Arc<EpochState>,

@@ -4,7 +4,6 @@
 //! after a restart. Only [`Participant::handle_timeout`] does expensive cryptography, one item per
 //! call, so that a newer view overtakes the work of a phase that has passed.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,8 +60,8 @@ pub struct Participant {
     deadline: Option<Duration>,
 }
 
-/// Orders the views of a chain. Each restart of a session has fewer recipients.
-fn get_stage(view: &EpochState) -> (Epoch, u8, Reverse<usize>) {
+/// Orders the views of a chain, except for the sessions of one handoff.
+fn get_stage(view: &EpochState) -> (Epoch, u8) {
     let phase_index = match view.phase {
         Phase::Active => 0,
         Phase::Frozen { .. } => 1,
@@ -70,8 +69,14 @@ fn get_stage(view: &EpochState) -> (Epoch, u8, Reverse<usize>) {
         Phase::KeyCommitted { readiness: Some(_), .. } => 3,
         Phase::Switching { .. } => 4,
     };
-    let recipient_count = view.get_next_validators().map_or(0, |set| set.get_members().len());
-    (view.get_epoch(), phase_index, Reverse(recipient_count))
+    (view.get_epoch(), phase_index)
+}
+
+/// Whether `view` has a later stage than `previous`, or restarts its session.
+fn is_newer_view(view: &EpochState, previous: &EpochState) -> bool {
+    let [session_id, previous_id] =
+        [view, previous].map(|view| view.phase.get_session().map(|session| session.session_id));
+    (get_stage(view), session_id != previous_id) > (get_stage(previous), false)
 }
 
 /// The phase whose messages `view` needs.
@@ -111,9 +116,9 @@ impl Participant {
     }
 
     /// Moves to a committed view. Views may be skipped, and one that is not newer is ignored.
-    /// Entering an epoch erases the shares of the last.
+    /// The sessions of one handoff must arrive in order. Entering an epoch erases the shares of the last.
     pub fn update_view(&mut self, view: Arc<EpochState>, now: Time, transport: &mut dyn Transport) {
-        if self.state.as_ref().is_some_and(|state| get_stage(&view) <= get_stage(&state.view)) {
+        if self.state.as_ref().is_some_and(|state| !is_newer_view(&view, &state.view)) {
             return;
         }
         debug!(epoch = view.get_epoch().0, phase = view.phase.get_name(), "entered a phase");

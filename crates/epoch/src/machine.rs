@@ -36,9 +36,14 @@ pub trait BlockExecutor {
     );
 
     /// Returns the members that this block's transactions dropped from the frozen set. They must
-    /// not be all of its members.
+    /// not be all of its members, unless there is a replacement set.
     fn take_dropped_validators(&mut self) -> Vec<AccountId> {
         Vec::new()
+    }
+
+    /// Returns the set with which this block's transactions replaced the frozen set.
+    fn take_replacement_set(&mut self) -> Option<ValidatorSet> {
+        None
     }
 }
 
@@ -99,7 +104,7 @@ impl EpochMachine {
         let is_requested = matches!(payload.command, Some(ReconfigurationCommand::Freeze));
         let freeze = self.freeze_if_due(is_requested, parameters, executor);
         executor.execute_transactions(&self.state, timestamp_ms, &payload.transactions);
-        let restart = self.restart_session(&executor.take_dropped_validators());
+        let restart = self.restart_session(executor);
         let applied = payload.command.as_ref().and_then(|command| match command {
             ReconfigurationCommand::Placement(placement) => {
                 self.apply_placement(placement, block.get_rules_version())
@@ -149,13 +154,16 @@ impl EpochMachine {
     }
 
     /// Only `Frozen` allows this: after the transcript's commit, the old key may endorse the set.
-    fn restart_session(&mut self, dropped: &[AccountId]) -> Option<EpochTransition> {
-        let (Phase::Frozen { session }, [_, ..]) = (&self.state.phase, dropped) else {
+    fn restart_session(&mut self, executor: &mut impl BlockExecutor) -> Option<EpochTransition> {
+        let (dropped, replacement) =
+            (executor.take_dropped_validators(), executor.take_replacement_set());
+        let (Phase::Frozen { session }, [_, ..]) = (&self.state.phase, &dropped[..]) else {
             return None;
         };
         let mut members = session.recipients.get_members().to_vec();
         members.retain(|member| !dropped.contains(&member.account));
-        self.start_session(ValidatorSet::new(members).expect("a member remains"));
+        let build_set = || ValidatorSet::new(members).expect("a member remains");
+        self.start_session(replacement.unwrap_or_else(build_set));
         Some(EpochTransition::SessionRestarted)
     }
 

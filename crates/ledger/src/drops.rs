@@ -3,10 +3,15 @@
 //! Either restarts the DKG. A withdrawal needs nobody's consent, so each restart doubles the time
 //! that the next session gets before another one. Members therefore cannot take turns to keep a
 //! handoff from completing, however long its DKG takes.
+//!
+//! A vote to drop every member replaces the frozen set, by validators that form a quorum of the
+//! current set. So no vote gives the next key to a minority or to unknown joiners by mistake.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
-use handoff_types::{AccountId, Epoch, Outcome, Phase, Rejection, RulesVersion};
+use handoff_types::{
+    AccountId, Epoch, Outcome, Phase, Rejection, RulesVersion, Threshold, Validator,
+};
 
 use crate::Ledger;
 use crate::owners::EpochSet;
@@ -23,6 +28,13 @@ pub struct SessionRestart {
     timestamp_ms: u64,
     /// No member can withdraw for this long after the restart.
     backoff_ms: u64,
+}
+
+/// The members that take the place of the whole frozen set of `epoch`.
+#[derive(Clone)]
+pub struct Replacement {
+    pub epoch: Epoch,
+    pub members: Vec<Validator>,
 }
 
 fn get_late_age_ms(context: &ExecutionContext) -> u64 {
@@ -126,7 +138,48 @@ impl Ledger {
         Ok(selected)
     }
 
-    /// The epoch machine restarts the DKG after this block's transactions.
+    /// If `accounts` name all that is left of the late set of `epoch`, returns those accounts and
+    /// the set's replacement. That has the current validators that have joined again since the
+    /// freeze, or changed their keys or their address, and needs more than 2/3 of the current stake.
+    pub(crate) fn select_replacement(
+        &self,
+        context: &ExecutionContext,
+        epoch: Epoch,
+        accounts: &[AccountId],
+    ) -> Option<(Vec<AccountId>, Replacement)> {
+        let frozen_set = get_late_set(context, epoch, get_late_time_ms(context)).ok()?;
+        let is_remaining = |member: &&Validator| !self.dropped_accounts.contains(&member.account);
+        let remaining = frozen_set.validators.get_members().iter().filter(is_remaining);
+        let remaining_accounts: Vec<_> = remaining.map(|member| member.account).collect();
+        if context.rules_version < RulesVersion::Revision4
+            || remaining_accounts.is_empty()
+            || !remaining_accounts.iter().all(|account| accounts.contains(account))
+        {
+            return None;
+        }
+        let (owners, current_set) =
+            (self.staking.get_owners(), EpochSet::get_current(context.epoch_state));
+        let (mut members, mut current_stake) = (Vec::new(), 0);
+        for member in self.staking.iter_remaining_members() {
+            let is_unchanged = (owners.find_member(frozen_set, &member.account))
+                .filter(is_remaining)
+                .is_some_and(|old| old.keys == member.keys && old.address == member.address);
+            if !is_unchanged && let Some(current) = owners.find_member(current_set, &member.account)
+            {
+                members.push(member.clone());
+                current_stake += u128::from(current.stake.0);
+            }
+        }
+        (current_stake >= current_set.validators.get_required_stake(Threshold::TwoThirds))
+            .then_some((remaining_accounts, Replacement { epoch, members }))
+    }
+
+    pub(crate) fn iter_replacement_members(&self) -> impl Iterator<Item = &Validator> {
+        self.replacement.iter().flat_map(|replacement| &replacement.members)
+    }
+
+    /// The epoch machine restarts the DKG after this block's transactions. A member of the
+    /// replacement stays in the pending set.
     pub(crate) fn drop_members(&mut self, context: &ExecutionContext, accounts: Vec<AccountId>) {
         let frozen_set = EpochSet::get_frozen(context.epoch_state).expect("the handoff is late");
         if context.rules_version >= RulesVersion::Revision3 && self.dropped_accounts.is_empty() {
@@ -139,11 +192,14 @@ impl Ledger {
             Hashed::make_mut(&mut self.staking.value).extension.session_restart = Some(restart);
         }
         let get_owner = |account: &_| self.staking.get_owners().get_owner(frozen_set, *account);
-        let owners: Vec<_> = accounts.iter().map(get_owner).collect();
+        let (removed_accounts, owners): (Vec<_>, Vec<_>) = (accounts.iter())
+            .map(|account| (*account, get_owner(account)))
+            .filter(|(_, owner)| self.iter_replacement_members().all(|kept| kept.account != *owner))
+            .unzip();
         owners.iter().for_each(|owner| self.remove_member(context, *owner));
         if context.rules_version >= RulesVersion::Revision4 {
             // A release that precedes a change of owner belongs to the account in the frozen set.
-            let accounts = accounts.iter().copied().chain(owners).collect();
+            let accounts = removed_accounts.into_iter().chain(owners).collect();
             self.staking.advance_releases(&accounts, frozen_set.epoch);
         }
         self.dropped_accounts.extend(accounts);

@@ -13,6 +13,7 @@ use handoff_types::{
 };
 
 use crate::Ledger;
+use crate::drops::Replacement;
 use crate::owners::EpochSet;
 use crate::staking::{StakingValue, require};
 
@@ -177,9 +178,14 @@ impl Ledger {
         match proposal {
             // `min_validators` must not block this exit, since it changes only at a handoff.
             Proposal::Drop { epoch, accounts } => {
+                if let Some((accounts, replacement)) =
+                    self.select_replacement(context, *epoch, accounts)
+                {
+                    return Ok(Effect::Drop(accounts, Some(replacement)));
+                }
                 let accounts = self.select_dropped(context, *epoch, accounts, [1, 1])?;
                 require(!accounts.is_empty(), Rejection::NoEffect)?;
-                Ok(Effect::Drop(accounts))
+                Ok(Effect::Drop(accounts, None))
             }
             Proposal::Remove { accounts } => {
                 let owners = self.select_removed(context, accounts);
@@ -228,7 +234,8 @@ impl Ledger {
                 extension.requested_freeze_epoch = Some(epoch);
                 epoch.next()
             }
-            Effect::Drop(accounts) => {
+            Effect::Drop(accounts, replacement) => {
+                self.replacement = replacement;
                 self.drop_members(context, accounts);
                 epoch.next()
             }
@@ -252,7 +259,7 @@ impl Ledger {
 
 /// A proposal that has been checked against the current state.
 enum Effect {
-    Drop(Vec<AccountId>),
+    Drop(Vec<AccountId>, Option<Replacement>),
     Remove(Vec<AccountId>),
     Admit(AccountId, Stake),
     SetParameters(Parameters),

@@ -14,6 +14,7 @@ use handoff_types::{
 };
 
 use crate::accounts::{Accounts, Balances};
+use crate::drops::Replacement;
 use crate::staking::{Releases, Staking, StakingValue};
 
 /// Why a genesis file and its balances do not give a ledger.
@@ -36,6 +37,8 @@ pub struct Ledger {
     pub(crate) staking: Staking,
     /// The members that the current block has dropped from the frozen set. Empty between blocks.
     pub(crate) dropped_accounts: Vec<AccountId>,
+    /// The frozen set that follows the current block. `None` between blocks.
+    pub(crate) replacement: Option<Replacement>,
 }
 
 impl Application for Ledger {
@@ -62,7 +65,7 @@ impl Application for Ledger {
         let pending_set = members.map(|member| (member.account, member.clone())).collect();
         let value = Hashed::new(StakingValue { pending_set, ..StakingValue::default() });
         let staking = Staking::new(value, Releases::default(), 0);
-        Ok(Self { accounts, staking, dropped_accounts: Vec::new() })
+        Ok(Self { accounts, staking, dropped_accounts: Vec::new(), replacement: None })
     }
 
     fn check_transaction(
@@ -143,6 +146,14 @@ impl Application for Ledger {
         std::mem::take(&mut self.dropped_accounts)
     }
 
+    fn take_replacement_set(&mut self) -> Option<ValidatorSet> {
+        let Replacement { epoch, members } = self.replacement.take()?;
+        // The new set names each member by its present owner.
+        let owners = &mut Hashed::make_mut(&mut self.staking.value).extension.owners;
+        owners.changed_owners.retain(|(set_epoch, _), _| *set_epoch != epoch);
+        Some(ValidatorSet::new(members).expect("the members are a part of a valid pending set"))
+    }
+
     fn get_changed_parameters(&self, epoch: Epoch) -> Option<&Parameters> {
         self.staking.value.governance.scheduled_parameters.get(&epoch)
     }
@@ -189,6 +200,7 @@ impl Application for Ledger {
             accounts: Accounts::from_balances(Balances::from_chunks(table)?, earlier_accounts),
             staking: Staking::new(value.into_value()?, Releases::from_chunks(queue)?, queue_offset),
             dropped_accounts: Vec::new(),
+            replacement: None,
         })
     }
 }

@@ -163,8 +163,8 @@ impl Staking {
         )
     }
 
-    /// Checks that `removed_owners` do not have all proven stake of the pending set. A drop cannot
-    /// end a handoff to a set in which no member runs.
+    /// Checks that `removed_owners` do not have all proven stake of the pending set. Only the
+    /// replacement of the whole frozen set ends a handoff to a set in which no member runs.
     pub fn check_proven_member_remains(
         &self,
         context: &ExecutionContext,

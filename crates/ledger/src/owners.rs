@@ -152,6 +152,10 @@ impl Ledger {
         if value.pending_changes.remove_account(old_owner) {
             value.pending_changes.record_departure(context, new_owner);
         }
+        let mut members = self.replacement.iter_mut().flat_map(|set| &mut set.members);
+        if let Some(member) = members.find(|member| member.account == *old_owner) {
+            member.account = new_owner;
+        }
         Ok(self.move_pending_member(context, old_owner, new_owner))
     }
 

@@ -292,6 +292,7 @@ impl Ledger {
         let is_duplicate = EpochSet::iter_sets(view)
             .flat_map(|set| self.staking.get_owners().iter_members(set))
             .chain(pending)
+            .chain(self.iter_replacement_members().map(|member| (member.account, member)))
             .filter(|(owner, _)| owner != account)
             .any(|(_, other)| {
                 other.keys.identity_key == keys.identity_key

@@ -8,10 +8,12 @@
 use stateright::{Model, Property};
 
 pub const ENDORSED_SET_STARTS: &str = "P1, P3: the old key endorses only the set that starts";
-pub const CHANGES_KEEP_EPOCHS: &str = "P4: the next set is the frozen set without the logged drops";
+pub const CHANGES_KEEP_EPOCHS: &str =
+    "P4: the next set is the frozen or replaced set without the logged drops";
 pub const DROPS_AUTHORIZED: &str = "a drop needs its member's owner or more than 2/3 of stake";
 pub const STAKE_CONSERVED: &str = "each stake is free, bonded or unbonding exactly once";
 pub const EXIT_EXISTS: &str = "three owners can end a stalled handoff that has a running member";
+pub const REPLACEMENT_EXISTS: &str = "three owners can end every stalled handoff";
 
 const OWNER_COUNT: u8 = 5;
 const CURRENT_SET: Members = 0b1111;
@@ -40,6 +42,8 @@ pub enum Rule {
     AlwaysUnbond,
     /// A vote cannot take the frozen set below `min_validators`, which is 3.
     VoteKeepsMinValidators,
+    /// No vote replaces the frozen set.
+    NoReplacement,
 }
 
 pub struct GovernanceModel {
@@ -60,6 +64,8 @@ pub enum Step {
         owner: u8,
         proposal_index: usize,
     },
+    /// The running owners join again, or change their address, and pass a vote to drop every member.
+    Replace,
     /// More than 2/3 of the current session's recipients sign `Ready`.
     Certify,
     /// Commits the transcript that was certified for these recipients.
@@ -72,7 +78,9 @@ pub struct State {
     pending: Members,
     has_joined: bool,
     unbonding_count: u32,
-    /// The pending set at the freeze.
+    /// The number of stakes that owners have bonded for a replacement. A run has one replacement.
+    rejoin_count: Option<u32>,
+    /// The pending set at the freeze, or its replacement.
     frozen: Option<Members>,
     /// The recipients of the current session, which also identify it.
     recipients: Members,
@@ -124,6 +132,18 @@ impl GovernanceModel {
         Some(())
     }
 
+    fn replace_frozen_set(&self, state: &mut State) -> Option<()> {
+        let is_open = state.committed.is_none() || self.rule == Rule::DropAfterTranscript;
+        let is_allowed = state.rejoin_count.is_none() && self.rule != Rule::NoReplacement;
+        (state.frozen.is_some() && is_open && is_allowed).then_some(())?;
+        let running = CURRENT_SET & !ABSENT;
+        state.rejoin_count = Some((running & !state.pending).count_ones());
+        state.pending |= running;
+        self.drop_members(state, !running);
+        (state.frozen, state.recipients, state.dropped) = (Some(running), running, 0);
+        Some(())
+    }
+
     /// Whether the votes of the running owners to drop the absent members lead to an endorsement.
     fn has_exit(&self, state: &State) -> bool {
         let try_step = |state: State, step| self.next_state(&state, step).unwrap_or(state);
@@ -143,7 +163,7 @@ impl Model for GovernanceModel {
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
-        steps.extend([Step::Join, Step::Freeze, Step::Certify, Step::Endorse]);
+        steps.extend([Step::Join, Step::Freeze, Step::Replace, Step::Certify, Step::Endorse]);
         steps
             .extend((0..OWNER_COUNT).flat_map(|owner| [Step::Leave(owner), Step::Withdraw(owner)]));
         steps.extend((1..1 << OWNER_COUNT).map(Step::CommitTranscript));
@@ -177,6 +197,7 @@ impl Model for GovernanceModel {
             Step::RetractVote { owner, proposal_index } => {
                 state.voters[proposal_index] &= !(1 << owner)
             }
+            Step::Replace => self.replace_frozen_set(&mut state)?,
             Step::Certify if has_ready_quorum(state.recipients) => {
                 state.certified |= 1 << state.recipients
             }
@@ -205,10 +226,14 @@ impl Model for GovernanceModel {
             Property::<Self>::always(STAKE_CONSERVED, |_, state| {
                 let free_count = u32::from(!state.has_joined);
                 free_count + state.pending.count_ones() + state.unbonding_count
-                    == u32::from(OWNER_COUNT)
+                    == u32::from(OWNER_COUNT) + state.rejoin_count.unwrap_or(0)
             }),
             Property::<Self>::always(EXIT_EXISTS, |model, state| {
                 state.recipients & state.pending & !ABSENT == 0 || model.has_exit(state)
+            }),
+            Property::<Self>::always(REPLACEMENT_EXISTS, |model, state| {
+                let replaced = model.next_state(state, Step::Replace);
+                state.frozen.is_none() || model.has_exit(replaced.as_ref().unwrap_or(state))
             }),
             Property::<Self>::sometimes("a drop discards a certified transcript", |_, state| {
                 state.endorsed.is_some() && state.certified.count_ones() > 1

@@ -8,6 +8,7 @@ use handoff_types::{
     Rejection, Stake, Term, TransactionError, ValidatorSet, decode, encode,
 };
 
+use crate::owners::{build_acceptance, build_offer, change_owner};
 use crate::staking::build_join;
 
 const WITHDRAWAL: Action = Action::Withdraw { epoch: Epoch(1) };
@@ -305,7 +306,6 @@ fn a_removal_of_all_proven_stake_is_rejected_from_revision_4() {
 }
 
 #[test]
-#[should_panic(expected = "the frozen set still has only the absent joiner")]
 fn the_owners_can_end_a_handoff_after_dropping_every_running_member() {
     let mut chain = start_chain(Parameters { min_validators: 1, ..build_parameters() });
     assert_eq!(chain.commit_action(5, build_join(5, 5, 100)), expect_change(1));
@@ -321,4 +321,85 @@ fn the_owners_can_end_a_handoff_after_dropping_every_running_member() {
     }
     let frozen_seeds = chain.ledger.get_view().get_next_validators().map(|set| list_seeds(set));
     assert_ne!(frozen_seeds, Some(vec![5]), "the frozen set still has only the absent joiner");
+}
+
+/// The handoff is late, and its frozen set has only the absent joiner 5.
+fn start_chain_with_absent_frozen_set() -> TestChain {
+    let parameters =
+        Parameters { min_validators: 1, has_stake_limits: false, ..build_parameters() };
+    let mut chain = start_chain(parameters);
+    assert_eq!(chain.commit_action(5, build_join(5, 5, 100)), expect_change(1));
+    chain.advance_phase();
+    chain.time_ms += 5000;
+    assert_eq!(pass_proposal(&mut chain, propose_drop(&[0, 1, 2, 3])), expect_pass(1));
+    chain
+}
+
+#[test]
+fn only_a_quorum_of_current_validators_replaces_a_frozen_set() {
+    let mut chain = start_chain_with_absent_frozen_set();
+    let supply = chain.ledger.compute_supply();
+    for seed in [6, 0, 1, 2] {
+        let outcome = commit_vote(&mut chain, 0, &propose_drop(&[5]));
+        assert_eq!(outcome, Outcome::Rejected(Rejection::TooFewValidators));
+        assert_eq!(chain.commit_action(seed, build_join(seed, seed, 100)), expect_change(2));
+    }
+    chain.rules_version = handoff_types::RulesVersion::Revision3;
+    let outcome = commit_vote(&mut chain, 0, &propose_drop(&[5]));
+    assert_eq!(outcome, Outcome::Rejected(Rejection::TooFewValidators));
+    chain.rules_version = Default::default();
+    assert_eq!(pass_proposal(&mut chain, propose_drop(&[5])), expect_pass(1));
+    for expected in [&[0, 1, 2][..], &[0, 1, 2, 6]] {
+        chain.finish_epoch();
+        assert_eq!(list_seeds(chain.ledger.get_view().get_validators()), expected);
+    }
+    assert_eq!(chain.ledger.compute_supply(), supply);
+}
+
+#[test]
+fn validator_that_restored_its_keys_stays_when_its_frozen_set_is_replaced() {
+    let mut chain = start_chain(Parameters { min_validators: 1, ..build_parameters() });
+    let rotate_keys = |chain: &mut TestChain, seed, key_seed| {
+        chain
+            .commit_action(seed, Action::RotateKeys { keys: TestChain::prove_keys(seed, key_seed) })
+    };
+    (0..4).for_each(|seed| assert_eq!(rotate_keys(&mut chain, seed, seed + 8), expect_change(1)));
+    chain.advance_phase();
+    chain.time_ms += 5000;
+    change_owner(&mut chain, 0, 7);
+    for (owner, key_seed) in [(7, 0), (1, 1), (2, 2)] {
+        assert_eq!(rotate_keys(&mut chain, owner, key_seed), expect_change(2));
+    }
+    assert_eq!(pass_proposal(&mut chain, propose_drop(&[0, 1, 2, 3])), expect_pass(1));
+    chain.finish_epoch();
+    let validators = chain.ledger.get_view().get_validators().clone();
+    assert_eq!(list_seeds(&validators), [1, 2, 7]);
+    assert!(chain.ledger.iter_pending_set().all(|it| validators.get_members().contains(it)));
+    let unbondings: Vec<_> = chain.ledger.iter_unbonding_stake().collect();
+    assert_eq!(unbondings, [(derive_account(3), Amount(100))]);
+    assert_eq!(commit_vote(&mut chain, 7, &propose_removal(1)), Outcome::VoteRecorded);
+}
+
+#[test]
+fn changes_in_the_block_of_a_replacement_follow_it() {
+    let mut chain = start_chain_with_absent_frozen_set();
+    for (seed, key_seed) in [(0, 0), (1, 9), (2, 2)] {
+        chain.commit_action(seed, build_join(seed, key_seed, 100));
+    }
+    let vote = Action::Vote { proposal: propose_drop(&[5]).into() };
+    let actions = [
+        (0, vote.clone()),
+        (1, vote.clone()),
+        (2, vote),
+        (0, build_offer(8)),
+        (8, build_acceptance(0)),
+        (1, Action::Leave {}),
+        (6, build_join(6, 9, 100)),
+    ];
+    let transactions = actions.map(|(sender, action)| chain.build_transaction(sender, action));
+    let entries = chain.commit_block(transactions.into(), None).entries;
+    assert_eq!(entries[6].outcome, Outcome::Rejected(Rejection::DuplicateKey));
+    chain.finish_epoch();
+    assert_eq!(list_seeds(chain.ledger.get_view().get_validators()), [1, 2, 8]);
+    assert_eq!(commit_vote(&mut chain, 8, &propose_removal(2)), Outcome::VoteRecorded);
 }

@@ -7,7 +7,8 @@ use handoff_simulator::{
     Config, Content, NodeIndex, Simulation, Stage, StakeChange, Verdict, Violation,
 };
 use handoff_types::{
-    Epoch, Outcome as EntryOutcome, ParameterChanges, Proposal, Rejection, Stake, TransactionId,
+    Action, Epoch, Outcome as EntryOutcome, ParameterChanges, Proposal, Rejection, Stake,
+    TransactionId,
 };
 
 use crate::{
@@ -92,6 +93,36 @@ fn vote_drops_a_validator_that_died_just_before_another_left() -> Outcome {
     simulation.request_drop(0, false);
     wait_for_phase(&mut simulation, 1, Stage::Active)?;
     assert_eq!(count_validators(&simulation), 2);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn vote_replaces_a_frozen_set_whose_running_members_were_all_dropped() -> Outcome {
+    let mut simulation = start_network(8, 3000)?;
+    let (account, epoch) = (simulation.get_next_account(), Epoch(1));
+    let ids = simulation.submit_votes(&Proposal::Admit { account, stake: Stake(490) });
+    wait_for_commits(&mut simulation, ids)?;
+    join_offline(&mut simulation, 490)?;
+    simulation.run_for(10 * SECOND)?;
+    let members = simulation.get_model().get_current().validators.get_members().to_vec();
+    let accounts = members.iter().map(|member| member.account).collect();
+    let ids = simulation.submit_votes(&Proposal::Drop { epoch, accounts });
+    wait_for_commits(&mut simulation, ids)?;
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!(get_phase(&simulation), (0, Stage::Frozen));
+    for owner in 0..4 {
+        let account = simulation.get_account(owner);
+        let member = members.iter().find(|member| member.account == account).unwrap();
+        let (keys, address) = (simulation.prove_keys(owner, 0), member.address.clone());
+        let id = simulation.submit_action(owner, Action::Join { stake: Stake(100), keys, address });
+        let expected = EntryOutcome::StakeChanged { effective_epoch: Epoch(2) };
+        assert_eq!(wait_for_outcomes(&mut simulation, vec![id])?, [expected]);
+    }
+    let ids = simulation.request_drop(JOINER, false);
+    let expected = EntryOutcome::ProposalPassed { effective_epoch: epoch };
+    assert!(wait_for_outcomes(&mut simulation, ids)?.contains(&expected));
+    wait_for_phase(&mut simulation, 2, Stage::Active)?;
+    assert_eq!(count_validators(&simulation), 4);
     simulation.finish().map(drop)
 }
 
