@@ -1,11 +1,30 @@
-# One account grows every node's memory at no cost
+# One account grew every node's memory at no cost
 
-**Symptom.** A model tester found this at `6d5550b`. With the default fee of 0, one account can grow every node's memory without limit by
+**Symptom.** A model tester found this at `6d5550b`. With the default fee of 0, one account could grow every node's memory without limit by
 paying new recipients.
 
-**Cause.** Any credit creates an account, and an empty account is never removed.
+**Cause.** Any credit created an account, and no account is ever removed.
 
-**State.** The bug is open.
+**Fix.** From revision 4, and while the fee is 0, a new account beyond the first 1.1 million needs a first transfer whose minimum doubles with every
+100,000 accounts. The options were compared by reasoning.
 
-**Test.** `an_account_cannot_grow_the_state_at_no_cost_with_the_default_parameters` in `crates/ledger/tests/ledger/transfers.rs` asserts the
-right behavior, and is marked `should_panic`.
+| Option | Verdict |
+| --- | --- |
+| A default fee, or a charge for each account | It changes the balances that programs expect, helps no existing chain, and no amount suits every supply |
+| Remove empty accounts | One unit in each account defeats it, and a balance of 0 would lose its proof |
+| A fixed minimum | The same funds can pass through any number of accounts |
+| A fixed number of accounts | The holder of one unit could stop every new account |
+| Accounts on disk | It needs no rule, but the index, the snapshots and the start would still grow |
+| **A minimum that doubles** | Chosen. The number is bounded, and a sender excludes only transfers below twice its own funds |
+
+Such a transfer gets no entry, so the log needs no new rejection, which released clients could not parse. The count starts at the upgrade, so a
+large chain keeps working.
+
+**Cost.** A chain without a fee that gains more than 1.1 million accounts refuses small first transfers until its owners vote for a fee. With a fee, only the
+supply limits the accounts.
+
+**The same mistake.** A validator could add one permanent queue item for each unit of stake that it unbonded. An account now has at most 16
+for each effective epoch.
+
+**Test.** `an_account_cannot_grow_the_state_without_limit_with_the_default_parameters` in `crates/ledger/tests/ledger/transfers.rs`. It replaces an expected
+failure that required a cost within 1,000 accounts. `decreases_of_one_account_for_one_epoch_take_at_most_16_queue_items` in `revision_4.rs` covers the queue.

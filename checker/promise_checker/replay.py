@@ -27,6 +27,7 @@ from .record import Findings, Run
 FULLY_VERIFIED_ENTRY_COUNT = 20_000
 SIGNATURE_SAMPLE_INTERVAL = 97
 LATE_HANDOFF_AGE_MS = 5000
+MAX_UNBONDINGS_PER_EPOCH = 16
 FEE_ACCOUNT = "00" * 32
 MAX_VALIDATORS = 1024
 
@@ -440,7 +441,10 @@ class Replay:
         if increase >= 0:
             self.balances[sender] -= increase
         else:
-            self.unbondings[sender].append((-increase, effective_epoch))
+            unbondings = self.unbondings[sender]
+            if sum(epoch == effective_epoch for _, epoch in unbondings) >= MAX_UNBONDINGS_PER_EPOCH:
+                increase -= unbondings.pop()[0]
+            unbondings.append((-increase, effective_epoch))
         self.stake_change_count += 1
         self.superseded_at[self.pending_hash] = position
         self.pending_hash = compute_set_hash(self.get_pending_set())

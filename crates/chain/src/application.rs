@@ -159,6 +159,11 @@ pub enum Refusal {
          entry at chain time {retry_at_ms}"
     )]
     FreeEntryLimit { retry_at_ms: u64 },
+    #[error(
+        "recipient {recipient} does not exist, and while transaction_fee is 0 a transfer must have \
+         an amount of at least {min_amount} to create another account"
+    )]
+    UnknownRecipient { recipient: AccountId, min_amount: Amount },
 }
 
 /// The sizes of the parts of an application's state.

@@ -73,7 +73,8 @@ impl Application for Ledger {
         context: &ExecutionContext,
         body: &TransactionBody,
     ) -> Result<(), Refusal> {
-        self.check_payment(context, body)
+        self.check_payment(context, body)?;
+        self.check_account_creation(context, &body.action)
     }
 
     /// Covers only transfers. Other actions may be free, and their number in a block is limited.
@@ -96,7 +97,9 @@ impl Application for Ledger {
             self.record_fee(context);
         }
         if context.rules_version >= RulesVersion::Revision4 {
+            self.migrate_remaining_owners(context.epoch_state);
             self.staking.clear_former_inactivity(context.epoch_state);
+            self.update_initial_account_count(context);
         }
         self.remove_departing_members(context);
         self.release_unbonded_stake(context);

@@ -27,11 +27,14 @@ impl BorshSerialize for StakingValue {
             extension,
             pending_changes,
             paid_entries,
+            has_migrated_owners,
+            initial_account_count,
         } = self;
         pending_set.serialize(writer)?;
-        if *pending_changes != Default::default() || *paid_entries != Default::default() {
-            (governance, owner_lock_ends_ms, extension, pending_changes, paid_entries)
-                .serialize(writer)
+        let revision_4_fields =
+            (pending_changes, paid_entries, *has_migrated_owners, *initial_account_count);
+        if revision_4_fields != (&Default::default(), &Default::default(), false, None) {
+            (governance, owner_lock_ends_ms, extension, revision_4_fields).serialize(writer)
         } else if *extension != Default::default() {
             (governance, owner_lock_ends_ms, extension).serialize(writer)
         } else if !owner_lock_ends_ms.is_empty() {
@@ -54,6 +57,8 @@ impl BorshDeserialize for StakingValue {
             extension: read_unless_ended(reader)?,
             pending_changes: read_unless_ended(reader)?,
             paid_entries: read_unless_ended(reader)?,
+            has_migrated_owners: read_unless_ended(reader)?,
+            initial_account_count: read_unless_ended(reader)?,
         })
     }
 }
@@ -144,12 +149,10 @@ fn migrate_rotated_owners(staking: &mut Staking, state: &EpochState, set: EpochS
     }
     let transferred: Vec<_> = (owners.iter_members(set))
         .filter(|(owner, member)| {
-            let pending_stake = match value.pending_set.get(owner) {
-                // The new owner is known, and the old account may have unbonded a part of the stake.
-                Some(_) if *owner != member.account => return false,
-                pending => pending.map_or(0, |pending| u128::from(pending.stake.0)),
-            };
-            pending_stake + unbonded_stakes.get(owner).unwrap_or(&0) < member.stake.0.into()
+            let pending_stake = value.pending_set.get(owner).map_or(0, |pending| pending.stake.0);
+            let held_stake = u128::from(pending_stake) + unbonded_stakes.get(owner).unwrap_or(&0);
+            // If the new owner is known, the old account may have unbonded a part of the stake.
+            *owner == member.account && held_stake < member.stake.0.into()
         })
         .map(|(_, member)| member.account)
         .collect();
@@ -204,10 +207,15 @@ impl Ledger {
             let value = Hashed::make_mut(&mut self.staking.value);
             value.extension.fees = fees;
             migrate_owners(value, context.epoch_state);
-            if context.rules_version >= RulesVersion::Revision4 {
-                for set in EpochSet::iter_sets(context.epoch_state) {
-                    migrate_rotated_owners(&mut self.staking, context.epoch_state, set);
-                }
+        }
+    }
+
+    /// It runs before each block of revision 4, and changes the state only before the first.
+    pub(crate) fn migrate_remaining_owners(&mut self, state: &EpochState) {
+        if !self.staking.value.has_migrated_owners {
+            Hashed::make_mut(&mut self.staking.value).has_migrated_owners = true;
+            for set in EpochSet::iter_sets(state) {
+                migrate_rotated_owners(&mut self.staking, state, set);
             }
         }
     }

@@ -5,6 +5,7 @@ mod displacement;
 mod drops;
 mod fees;
 mod governance;
+mod growth;
 mod history;
 mod ledger;
 mod legacy;

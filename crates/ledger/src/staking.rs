@@ -28,6 +28,9 @@ use crate::paid_entries::PaidEntries;
 /// Bounds the work of one block. The rest is released by the following blocks.
 const MAX_RELEASES_PER_BLOCK: usize = 256;
 
+/// Further decreases of an account with the same effective epoch add to its last release.
+const MAX_RELEASES_PER_ACCOUNT_AND_EPOCH: usize = 16;
+
 pub const RELEASES_PER_PAGE: usize = 32;
 pub type Releases = MerkleVector<Release, RELEASES_PER_PAGE>;
 
@@ -41,6 +44,10 @@ pub struct StakingValue {
     pub extension: StakingExtension,
     pub pending_changes: PendingChanges,
     pub paid_entries: PaidEntries,
+    /// Whether a block of revision 4 has completed the migration of the owners.
+    pub has_migrated_owners: bool,
+    /// The number of accounts at the first block of revision 4 since the fee is 0.
+    pub initial_account_count: Option<u64>,
 }
 
 /// The fields that release 0.4.0 lacks. Its blocks leave them at their defaults.
@@ -133,6 +140,26 @@ impl Staking {
         releases.sort_by_key(|release| release.effective_epoch);
         for (index, release) in (start_index..).zip(releases) {
             *self.releases.get_item_mut(index) = release;
+        }
+    }
+
+    /// `release` has the latest effective epoch.
+    fn add_release(&mut self, context: &ExecutionContext, release: Release) {
+        let own_releases: Vec<_> = (self.released_count..self.releases.get_length())
+            .rev()
+            .filter_map(|index| Some((index, self.releases.get_item(index)?)))
+            .take_while(|(_, other)| other.effective_epoch == release.effective_epoch)
+            .filter(|(_, other)| other.account == release.account)
+            .take(MAX_RELEASES_PER_ACCOUNT_AND_EPOCH)
+            .collect();
+        if context.rules_version >= RulesVersion::Revision4
+            && own_releases.len() == MAX_RELEASES_PER_ACCOUNT_AND_EPOCH
+            && let (index, last) = own_releases[0]
+            && let Some(sum) = last.stake.0.checked_add(release.stake.0)
+        {
+            self.releases.get_item_mut(index).stake = Stake(sum);
+        } else {
+            self.releases.push_item(release);
         }
     }
 
@@ -332,7 +359,7 @@ impl Ledger {
 
     fn unbond_stake(&mut self, context: &ExecutionContext, account: AccountId, stake: Stake) {
         let effective_epoch = context.epoch_state.get_effective_epoch();
-        self.staking.releases.push_item(Release { account, stake, effective_epoch });
+        self.staking.add_release(context, Release { account, stake, effective_epoch });
         if !self.accounts.has_account(&account) {
             Arc::make_mut(&mut self.staking.unbonding_owners).insert(account);
         }

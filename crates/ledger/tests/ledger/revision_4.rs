@@ -2,7 +2,8 @@
 
 use std::fmt::Debug;
 
-use handoff_ledger::testing::{TestChain, build_parameters, derive_account};
+use handoff_chain::ChunkId;
+use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
 use handoff_ledger::{FEE_ACCOUNT, LedgerQueries};
 use handoff_types::Outcome::{Rejected, VoteRecorded};
 use handoff_types::{
@@ -383,7 +384,6 @@ fn migration_ends_the_vote_of_a_replaced_owner_that_has_unbonded_as_much_as_its_
 }
 
 #[test]
-#[should_panic(expected = "the replaced owner key votes")]
 fn upgrade_ends_the_vote_of_a_replaced_owner_that_revision_3_has_migrated() {
     let mut chain = start_legacy_chain(build_parameters());
     chain.commit_action(0, build_offer(6));
@@ -393,6 +393,69 @@ fn upgrade_ends_the_vote_of_a_replaced_owner_that_revision_3_has_migrated() {
     chain.rules_version = RulesVersion::Revision4;
     let outcome = commit_vote(&mut chain, 0, &propose_removal(1));
     assert_ne!(outcome, VoteRecorded, "the replaced owner key votes");
+    assert_eq!(commit_vote(&mut chain, 6, &propose_removal(1)), VoteRecorded);
+}
+
+#[test]
+fn upgrade_keeps_the_vote_of_an_owner_that_revision_3_has_recorded() {
+    let mut chain = start_chain(build_parameters());
+    chain.rules_version = RulesVersion::Revision3;
+    chain.commit_action(0, set_stake(90));
+    change_owner(&mut chain, 0, 6);
+    assert_eq!(chain.commit_action(6, Action::Leave {}), expect_change(1));
+    chain.rules_version = RulesVersion::Revision4;
+    assert_eq!(commit_vote(&mut chain, 6, &Proposal::FreezeNow { epoch: Epoch(0) }), VoteRecorded);
+}
+
+/// Returns the ledger's chunks after one block of release 0.4.0 that accepts all `actions`.
+fn encode_legacy_state(actions: Vec<(u64, Action)>) -> Vec<Option<Vec<u8>>> {
+    let mut chain =
+        start_legacy_chain(Parameters { has_stake_limits: false, ..build_parameters() });
+    let transactions = actions.into_iter().map(|(seed, it)| chain.build_transaction(seed, it));
+    let transactions = transactions.collect();
+    for entry in chain.commit_block(transactions, None).entries {
+        assert!(!matches!(entry.outcome, Rejected(_)), "{entry:?}");
+    }
+    [ChunkId::ApplicationValue, ChunkId::ApplicationQueue(0), ChunkId::ApplicationTable(0)]
+        .map(|id| chain.ledger.encode_chunk(id))
+        .into()
+}
+
+/// Each pair of histories gives the vote of member 0 to different keys. No migration can therefore
+/// pass the expected failures above.
+#[test]
+fn release_0_4_0_has_one_state_for_histories_with_different_owners() {
+    let build_changes = |old_owner, owner| {
+        let rotation = Action::RotateKeys { keys: TestChain::prove_keys(owner, owner) };
+        let relocation = Action::SetAddress { address: format!("host-{owner}.invalid:1") };
+        vec![(old_owner, build_offer(owner)), (owner, rotation), (owner, relocation)]
+    };
+    let (join, leave) = (vec![(5, build_join(5, 5, 100))], vec![(0, Action::Leave {})]);
+    let (rejoin, payment) = (vec![(0, build_join(0, 9, 100))], vec![(0, build_transfer(5, 100))]);
+    for histories in [
+        [
+            [build_changes(0, 6), join.clone(), build_changes(5, 8)].concat(),
+            [build_changes(0, 8), join.clone(), build_changes(5, 6)].concat(),
+        ],
+        [
+            [build_changes(0, 6), rejoin, leave.clone()].concat(),
+            [payment, join, build_changes(5, 6), leave].concat(),
+        ],
+    ] {
+        let [first_state, second_state] = histories.map(encode_legacy_state);
+        assert_eq!(first_state, second_state);
+    }
+}
+
+#[test]
+fn decreases_of_one_account_for_one_epoch_take_at_most_16_queue_items() {
+    compare_revisions(build_parameters(), [(41, 41), (17, 41)], |chain| {
+        (60..100).rev().for_each(|stake| _ = chain.commit_action(0, set_stake(stake)));
+        chain.advance_phase();
+        assert_eq!(chain.commit_action(0, set_stake(59)), expect_change(2));
+        let unbondings = chain.ledger.get_account(&derive_account(0)).unbondings;
+        (unbondings.len(), unbondings.iter().map(|unbonding| unbonding.amount.0).sum::<u128>())
+    });
 }
 
 #[test]

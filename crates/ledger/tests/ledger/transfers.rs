@@ -5,6 +5,8 @@ use handoff_ledger::{Ledger, LedgerError};
 use handoff_types::merkle::Frontier;
 use handoff_types::*;
 
+use crate::governance::pass_proposal;
+
 #[test]
 fn transfers_move_balances_or_are_rejected() {
     let mut chain = TestChain::with_current_rules(10, build_parameters());
@@ -146,19 +148,45 @@ fn genesis_rejects_invalid_balances() {
     assert_eq!(load_balances(&[(7, u128::MAX - 400)]).unwrap(), Amount(u128::MAX));
 }
 
-/// One unit passes through 1,000 new accounts, and returns to its owner.
-#[test]
-#[should_panic(expected = "empty accounts remain at no cost")]
-fn an_account_cannot_grow_the_state_at_no_cost_with_the_default_parameters() {
-    let mut chain = TestChain::with_current_rules(10, Parameters::default());
-    let initial_count = chain.ledger.get_account_count();
-    for recipient in 100..1100 {
-        for (sender, recipient) in [(5, recipient), (recipient, 5)] {
-            let transfer = chain.build_transaction(sender, build_transfer(recipient, 1));
-            chain.commit_block(vec![transfer], None);
-        }
+/// Passes `amount` through `count` new accounts and back to account 5. It keeps no history.
+fn create_empty_accounts(chain: &mut TestChain, amount: u128, count: u64) {
+    let first_seed = 100 + chain.ledger.get_account_count() as u64;
+    for start in (0..count).step_by(5000) {
+        let transfers = (start..count.min(start + 5000))
+            .flat_map(|index| [(5, first_seed + index), (first_seed + index, 5)])
+            .map(|(sender, to)| chain.build_transaction(sender, build_transfer(to, amount)))
+            .collect();
+        let block = chain.build_block(transfers, None);
+        chain.ledger.execute_block(&block);
+        chain.time_ms += 10_000;
     }
-    let added_count = chain.ledger.get_account_count() - initial_count;
-    let has_paid = chain.ledger.get_balance(&derive_account(5)) < GENESIS_BALANCE;
-    assert!(has_paid || added_count < 1000, "{added_count} empty accounts remain at no cost");
+}
+
+#[test]
+fn an_account_cannot_grow_the_state_without_limit_with_the_default_parameters() {
+    let mut chain = TestChain::with_current_rules(10, Parameters::default());
+    for (amount, count, expected_count) in
+        [(1, 1_150_000, 1_100_010), (3, 150_000, 1_200_010), (4, 10, 1_200_020)]
+    {
+        create_empty_accounts(&mut chain, amount, count);
+        assert_eq!(chain.ledger.get_account_count(), expected_count, "amount {amount}");
+    }
+    assert_eq!(chain.commit_action(5, build_transfer(6, 1)), Outcome::Transferred);
+    // The limit is part of the snapshot, and does not apply to a block of revision 3.
+    let changes = ParameterChanges { transaction_fee: Some(Amount(1)), ..Default::default() };
+    pass_proposal(&mut chain, Proposal::SetParameters { changes });
+    let transfer = chain.build_transaction(5, build_transfer(99, 3));
+    let refusal = chain.ledger.check_transaction(&transfer).unwrap_err().to_string();
+    assert!(refusal.contains("at least 4"), "{refusal}");
+    chain.rules_version = RulesVersion::Revision3;
+    assert_eq!(chain.commit_action(5, build_transfer(98, 1)), Outcome::Transferred);
+    chain.rules_version = RulesVersion::default();
+
+    // A fee lifts the limit, and the count restarts when the fee is 0 again.
+    chain.finish_epoch();
+    assert_eq!(chain.commit_action(5, build_transfer(97, 1)), Outcome::Transferred);
+    let changes = ParameterChanges { transaction_fee: Some(Amount(0)), ..Default::default() };
+    pass_proposal(&mut chain, Proposal::SetParameters { changes });
+    chain.finish_epoch();
+    assert_eq!(chain.commit_action(5, build_transfer(96, 1)), Outcome::Transferred);
 }
