@@ -91,6 +91,11 @@ impl Archive {
         self.new_snapshot = None;
     }
 
+    /// Reports this state of a checkpoint in place of the unreported one, as a running node would.
+    pub fn replace_snapshot(&mut self, snapshot: Snapshot) {
+        self.new_snapshot = Some(snapshot);
+    }
+
     /// Continues from a state that the history may not have reached.
     pub fn skip_to_state(&mut self, snapshot: Snapshot) -> Result<(), StorageError> {
         self.storage.history.skip_to(snapshot.get_frontier())?;

@@ -74,6 +74,13 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     })?;
     tracing::info!(height = %ledger.get_head().height, "replayed the journal");
     archive.skip_to_state(ledger.take_snapshot())?;
+    // A balance proof needs the state of a checkpoint, and a stopped chain has no further one.
+    let signed_state = checkpoints.signed.as_ref().map(|(snapshot, _)| snapshot);
+    if let Some(snapshot) = checkpoints.unsigned.as_ref().or(signed_state)
+        && snapshot.get_view().get_epoch() == ledger.get_view().get_epoch()
+    {
+        archive.replace_snapshot(snapshot.clone());
+    }
 
     let Setup { genesis, keyring, options, mut randomness, .. } = setup;
     let snapshot_height = offer.as_ref().map(|(snapshot, _)| snapshot.get_head().height);

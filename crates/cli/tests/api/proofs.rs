@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use handoff_client::api::EpochPhase;
 use handoff_client::verifier::TrustedState;
 use handoff_client::{LightClient, audit_chain};
+use handoff_devnet::Signal;
 use handoff_types::*;
 
 use crate::cluster::*;
@@ -68,5 +69,26 @@ async fn a_stake_change_appears_in_the_subscription_the_epoch_and_the_audit() ->
     let status = node.get_status().await?;
     let changed = node.wait_for_status_change(status.change_token, Duration::from_secs(30)).await?;
     assert_ne!(changed.change_token, status.change_token);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_restarts_without_a_quorum_proves_balances() -> Result<()> {
+    // With this interval, the chain stops above its last checkpoint.
+    let parameters = Parameters { checkpoint_interval_ms: 10_000, ..Default::default() };
+    let cluster = Cluster::start_with_parameters(parameters).await?;
+    let (node, account) = (cluster.get_node(0), KEYS.derive_load_key(0).get_public_key());
+    let position = cluster.commit_transfers(0..1).await?[0].position;
+    let fetch_proof = async || node.get_balance_proof(&account, Some(position)).await;
+    retry_request(fetch_proof).await?;
+    cluster.commit_transfers(1..2).await?;
+    cluster.send_signal(&[1, 2, 3], Signal::STOP)?;
+    wait_until(async || node.check_readiness().await.is_err()).await?;
+    let expected = fetch_proof().await?.decode()?;
+
+    cluster.nodes[0].take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    cluster.nodes[0].start_process().await?;
+    retry_request(async || node.get_receipt(position).await).await?;
+    assert_eq!(fetch_proof().await?.decode()?, expected);
     Ok(())
 }
