@@ -435,3 +435,36 @@ async fn a_transaction_that_is_retried_until_the_timeout_does_not_block_later_ba
         assert_eq!(result.map(|commit| commit.position), Ok(Position(index as u64)));
     }
 }
+
+#[tokio::test]
+async fn an_idle_node_is_asked_before_an_overloaded_one_is_asked_again() {
+    let overloaded = Behavior::Refuse(ErrorCode::Overloaded);
+    let (nodes, client) = start_nodes([overloaded, overloaded, overloaded, COMMIT]).await;
+    let client = client.with_timeout(Duration::from_secs(20));
+    for _ in 0..2 * nodes.len() {
+        let mut failed_urls = std::collections::BTreeSet::new();
+        let transaction = build_transaction(0);
+        let result = client.submit_with_observer(&transaction, |attempt| {
+            if let AttemptResult::Failed(_) = attempt.result {
+                assert!(failed_urls.insert(attempt.node_url.to_owned()), "{attempt:?}");
+            }
+        });
+        result.await.expect("the idle node commits");
+    }
+}
+
+#[tokio::test]
+async fn the_replacement_of_a_silent_node_is_retried_with_a_backoff() {
+    let (nodes, client) =
+        start_nodes([Behavior::Hang, Behavior::Refuse(ErrorCode::Overloaded)]).await;
+    let (client, transaction) = (client.with_timeout(Duration::from_secs(4)), build_transaction(0));
+    let pause_node = async {
+        let mut heartbeat_count = nodes[0].heartbeat_count.subscribe();
+        assert!(heartbeat_count.wait_for(|count| *count >= 5).await.is_ok());
+        nodes[0].behavior.send_replace(Behavior::Pause);
+    };
+    assert!(tokio::join!(client.submit_transaction(&transaction), pause_node).0.is_err());
+    // Ten backoffs take at least 4.5 s.
+    let count = nodes[1].get_submission_count();
+    assert!(count <= 10, "{count} requests to the overloaded node");
+}

@@ -184,10 +184,11 @@ impl Client {
         let started_at = Instant::now();
         let _monitor = self.state.lock().pool.start_monitor(node);
         let excluded = slots[0].refusals.get_refusing_nodes().iter().chain([node]).collect();
+        let failed_nodes = slots[0].refusals.get_failed_nodes();
         let result = tokio::select! {
             biased;
             result = send_attempt(node, transactions, *timeout) => result,
-            other = wait_for_replacement(&self.state, node, excluded, slots.len()) => {
+            other = wait_for_replacement(&self.state, node, excluded, failed_nodes, slots.len()) => {
                 return NextAttempt::Replacement(other);
             }
         };

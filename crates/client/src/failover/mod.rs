@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::OptionFuture;
+use futures_util::future::{FutureExt, OptionFuture};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use handoff_api::{ApiError, Commit, ErrorCode};
 use handoff_types::{Randomness, Transaction};
@@ -119,11 +119,12 @@ async fn wait_for_replacement(
     state: &Mutex<State>,
     node: &Node,
     excluded: Vec<&Arc<Node>>,
+    failed_nodes: &[Arc<Node>],
     transaction_count: usize,
 ) -> Arc<Node> {
     let select_replacement = || {
         let State { pool, hedging, .. } = &mut *state.lock();
-        let other = pool.select_responsive(&excluded)?;
+        let other = pool.select_responsive(&excluded, failed_nodes)?;
         let is_overdue =
             other.get_last_heartbeat().is_some_and(|time| time.elapsed() > detector::INTERVAL);
         (!is_overdue && hedging.acquire_budget(transaction_count)).then_some(other)
@@ -245,6 +246,7 @@ impl Client {
             failed_node: None,
             refusals: Refusals::default(),
             backoff: Backoff::default(),
+            backoff_end: None,
             was_overtaken: false,
             wake_at: Instant::now(),
         };
@@ -317,6 +319,8 @@ struct Submission<'a, Observer> {
     failed_node: Option<Arc<Node>>,
     refusals: Refusals,
     backoff: Backoff,
+    /// The last error delays the replacement of a silent node until this time.
+    backoff_end: Option<Instant>,
     /// Whether the newest request was already overtaken at the previous wake-up.
     was_overtaken: bool,
     wake_at: Instant,
@@ -342,7 +346,10 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
             let failover = OptionFuture::from(newest.map(|Request { node, .. }| {
                 let busy_nodes = self.in_flight.iter().map(|request| &request.node);
                 let excluded = busy_nodes.chain(self.refusals.get_refusing_nodes()).collect();
-                wait_for_replacement(self.state, node, excluded, 1)
+                let failed_nodes = self.refusals.get_failed_nodes();
+                let replacement = wait_for_replacement(self.state, node, excluded, failed_nodes, 1);
+                let backoff = OptionFuture::from(self.backoff_end.map(sleep_until));
+                backoff.then(|_| replacement)
             }));
             tokio::select! {
                 biased;
@@ -369,10 +376,13 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
         self.wake_at = now + delay / 4;
         let busy_nodes = self.in_flight.iter().map(|request| &request.node);
         let refusing_nodes = self.refusals.get_refusing_nodes();
+        let failed_nodes = self.refusals.get_failed_nodes();
         let excluded: Vec<_> = busy_nodes.chain(&self.failed_node).chain(refusing_nodes).collect();
         let node = match self.in_flight.last() {
             None if excluded.is_empty() => pool.select_any(&[]),
-            None => pool.select_responsive(&excluded).or_else(|| pool.select_any(refusing_nodes)),
+            None => pool
+                .select_responsive(&excluded, failed_nodes)
+                .or_else(|| pool.select_any(refusing_nodes)),
             Some(Request { node, started_at }) => {
                 // After a stall all answers arrive together, so a request must stay overtaken
                 // from one wake-up to the next.
@@ -386,7 +396,7 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
                     node.suspect_if_unresponsive(now - delay / 2);
                 }
                 let is_allowed = hedging.acquire_hedge(was_overtaken, now);
-                is_allowed.then(|| pool.select_responsive(&excluded))?
+                is_allowed.then(|| pool.select_responsive(&excluded, failed_nodes))?
             }
         }?;
         self.wake_at = now + delay * 3 / 4;
@@ -422,6 +432,7 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
         self.wake_at = Instant::now();
         if self.refusals.should_back_off(pool, &request.node, is_overloaded) {
             self.wake_at += self.backoff.sample_delay(randomness);
+            self.backoff_end = Some(self.wake_at);
         }
         self.failed_node = Some(request.node);
         Ok(())

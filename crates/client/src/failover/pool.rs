@@ -81,16 +81,24 @@ impl Pool {
 
     /// Selects an available node that is not `excluded`, for a retry or a hedge. Nodes fail
     /// together, so a recent message counts for more than the absence of suspicion.
-    pub fn select_responsive(&mut self, excluded: &[&Arc<Node>]) -> Option<Arc<Node>> {
-        let is_candidate = |node: &Arc<Node>| {
+    ///
+    /// An overloaded node is responsive too, so `failed_nodes` come last, and in turn.
+    pub fn select_responsive(
+        &mut self,
+        excluded: &[&Arc<Node>],
+        failed_nodes: &[Arc<Node>],
+    ) -> Option<Arc<Node>> {
+        let is_allowed = |node: &Arc<Node>| {
             node.is_available() && !excluded.iter().any(|other| Arc::ptr_eq(node, other))
         };
+        let is_candidate =
+            |node: &Arc<Node>| is_allowed(node) && !contains_node(failed_nodes, node);
         let first_index = self.next_index;
         let candidates = (0..RETRY_CANDIDATE_COUNT).map_while(|_| self.select_next(is_candidate));
         let node = candidates
             .max_by_key(|node| node.get_last_acknowledgement().max(node.get_last_heartbeat()));
         // Scanning the candidates must not take their turns at first attempts.
         self.next_index = first_index;
-        node
+        node.or_else(|| self.select_next(is_allowed))
     }
 }

@@ -31,6 +31,10 @@ impl Refusals {
         &self.refusing_nodes
     }
 
+    pub fn get_failed_nodes(&self) -> &[Arc<Node>] {
+        &self.failed_nodes
+    }
+
     /// Returns the last refusal, which explains more than the last retryable error.
     pub fn get_last_error(&self) -> Option<ClientError> {
         self.last_refusal.as_ref().or(self.last_retryable_error.as_ref()).cloned()
