@@ -9,7 +9,7 @@ use handoff_client::api::{Handoff, MAX_PAGE_SIZE, ReceiptInfo};
 use handoff_client::verifier::{TrustedState, VerifyError};
 use handoff_client::{
     AuditError, AuditedEpoch, ClientError, LightClient, LightClientError, NodeClient, audit_chain,
-    get_unix_time_ms,
+    audit_to_epoch, get_unix_time_ms,
 };
 use handoff_node::files::{self, FileError, WriteMode};
 use handoff_types::{Epoch, Hash, Position};
@@ -339,14 +339,27 @@ impl Audit {
             ));
         };
         // Only a failed request moves the audit to the next node. A failed verification is its result.
-        let audit_node =
-            async |node: &NodeClient| match audit_chain(&genesis, node, report_progress).await {
-                Err(AuditError::Request(error)) => Err(error),
-                result => Ok(result),
-            };
+        let extract_request_error = |result| match result {
+            Err(AuditError::Request(error)) => Err(error),
+            result => Ok(result),
+        };
+        let audit_node = async |node: &NodeClient| {
+            extract_request_error(audit_chain(&genesis, node, report_progress).await)
+        };
+        let audit_stale_node = async |node: &NodeClient| {
+            let epoch = node.get_checkpoint().await?.epoch;
+            extract_request_error(audit_to_epoch(&genesis, node, epoch, report_progress).await)
+        };
         let get_rank = |result: &Result<AuditedEpoch, AuditError>| {
             (result.is_err(), result.as_ref().ok().map(|audited| audited.epoch))
         };
-        output.print_result(&self.nodes.query_ready_node(audit_node, get_rank).await??)
+        let result = match self.nodes.query_ready_node(audit_node, get_rank).await {
+            Err(error) if error.is_retryable() => {
+                print_progress(format_args!("later epochs may have started: {error}"));
+                self.nodes.query_ready_node(audit_stale_node, get_rank).await
+            }
+            result => result,
+        };
+        output.print_result(&result??)
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt, TryStreamExt};
-use handoff_api::{EpochTranscript, MAX_PAGE_SIZE};
+use handoff_api::{EpochStart, EpochTranscript, ErrorCode, MAX_PAGE_SIZE};
 use handoff_crypto::CryptoError;
 use handoff_types::{
     Amount, ChainId, DecodeError, Epoch, Genesis, GenesisError, GroupKey, Hash, KeySession,
@@ -70,6 +70,17 @@ fn require_equal<T: PartialEq + ToString>(
 pub async fn audit_chain(
     genesis: &Genesis,
     provider: &NodeClient,
+    report_progress: impl FnMut(&AuditedEpoch),
+) -> Result<AuditedEpoch, AuditError> {
+    let current_epoch = provider.get_current_epoch().await?.epoch;
+    audit_to_epoch(genesis, provider, current_epoch, report_progress).await
+}
+
+/// Like [`audit_chain`], at least up to `current_epoch`. It works while the chain is stopped.
+pub async fn audit_to_epoch(
+    genesis: &Genesis,
+    provider: &NodeClient,
+    current_epoch: Epoch,
     mut report_progress: impl FnMut(&AuditedEpoch),
 ) -> Result<AuditedEpoch, AuditError> {
     let mut state = TrustedState::from_genesis(genesis)?;
@@ -79,7 +90,6 @@ pub async fn audit_chain(
     let verify = move || verify_transcript(&spec.verify()?, &transcript, &trusted);
     let mut last = run_blocking(verify).await?;
     report_progress(&last);
-    let current_epoch = provider.get_current_epoch().await?.epoch;
     let mut dealers = genesis.spec.build_session()?.recipients;
     while last.epoch < current_epoch {
         let from = last.epoch.next();
@@ -118,8 +128,16 @@ async fn fetch_epoch(
     handoff: SignedHandoff,
 ) -> Result<(SignedHandoff, Arc<ValidatorSet>, EpochTranscript), AuditError> {
     let epoch = handoff.statement.epoch;
-    let (info, transcript) =
-        tokio::try_join!(provider.get_epoch(epoch), provider.get_transcript(epoch))?;
+    let fetch_start = async {
+        match provider.get_epoch(epoch).await {
+            // This route needs no read barrier, but releases before 0.5.0 lack it.
+            Err(error) if error.get_code() == Some(ErrorCode::Stale) => {
+                provider.get_json(&format!("/v1/epochs/{epoch}/start")).await
+            }
+            result => result.map(EpochStart::from),
+        }
+    };
+    let (info, transcript) = tokio::try_join!(fetch_start, provider.get_transcript(epoch))?;
     let set = ValidatorSet::new(info.validators);
     let set = set.map_err(|cause| AuditError::ValidatorSet { epoch, cause })?;
     Ok((handoff, Arc::new(set), transcript))

@@ -16,7 +16,7 @@ mod light;
 mod node;
 mod signing;
 
-pub use audit::{AuditError, AuditedEpoch, audit_chain};
+pub use audit::{AuditError, AuditedEpoch, audit_chain, audit_to_epoch};
 pub use error::ClientError;
 pub use failover::{Attempt, AttemptResult, ChainIdentity, Client, SubmitError};
 pub use handoff_api as api;

@@ -425,3 +425,17 @@ async fn a_read_without_a_genesis_fails_if_only_nodes_of_another_chain_answer() 
     let output = read_from_unknown_chain().await.expect("the set-up succeeds");
     assert!(!output.status.success(), "the command prints the entries of another chain");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopped_chain_can_be_audited() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let node = cluster.get_node(0);
+    wait_until(async || node.get_checkpoint().await.is_ok_and(|newest| newest.epoch > Epoch(0)))
+        .await?;
+    cluster.send_signal(&[1, 2, 3], Signal::STOP)?;
+    wait_until(async || node.check_readiness().await.is_err()).await?;
+    let arguments = format!("audit --genesis genesis.json --node {}", node.get_url());
+    let result = run_command(cluster.directory.path(), &arguments, 0).await?;
+    assert!(result["epoch"].as_u64() >= Some(node.get_checkpoint().await?.epoch.0), "{result}");
+    Ok(())
+}
