@@ -111,8 +111,9 @@ impl Session {
         }
         let (direct, relayed) = self.stake_order.split_at(self.direct_count);
         let reachable = context.select_reachable(dealers, direct.iter().copied(), usize::MAX);
-        let relayed_stake =
-            (stake - dealers.sum_stake(reachable)) * 100 / SUMMED_MEMBERS_PERCENT as u128;
+        // More dealers may have connected since `select_prefix`.
+        let relayed_stake = stake.saturating_sub(dealers.sum_stake(reachable)) * 100
+            / SUMMED_MEMBERS_PERCENT as u128;
         let relayed_count = context.select_prefix(dealers, relayed, relayed_stake).len();
         let max_count = relayed.partition_point(|index| !is_small(dealers, *index));
         let relayed_count = relayed_count.next_multiple_of(context.local.profile.group_size);

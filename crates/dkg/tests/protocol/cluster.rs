@@ -49,6 +49,8 @@ struct Outbox {
     peers: Vec<PublicKey>,
     round_trip: Duration,
     sent: Vec<(PublicKey, Vec<u8>)>,
+    /// If set, it decides for each query whether a peer is connected.
+    link_randomness: Option<std::cell::RefCell<Randomness>>,
 }
 
 impl Transport for Outbox {
@@ -59,7 +61,8 @@ impl Transport for Outbox {
     }
 
     fn get_round_trip(&self, peer: &PublicKey) -> Option<Duration> {
-        self.peers.contains(peer).then_some(self.round_trip)
+        let is_up = self.link_randomness.iter().all(|it| it.borrow_mut().sample_index(2) == 0);
+        (is_up && self.peers.contains(peer)).then_some(self.round_trip)
     }
 
     fn list_peers(&self) -> Vec<PublicKey> {
@@ -75,6 +78,8 @@ pub struct Cluster {
     pub link_delay: Duration,
     /// Pairs of nodes without a connection.
     pub missing_links: Vec<[usize; 2]>,
+    /// While true, connections open and close during a call, as those of a real transport can.
+    pub has_unstable_links: bool,
     /// Every packet that a participant has sent, before the filter.
     pub history: Vec<Packet>,
     /// While false, steps are verified and dropped.
@@ -117,6 +122,7 @@ impl Cluster {
             filter: Box::new(|_| true),
             link_delay: Duration::from_millis(5),
             missing_links: Vec::new(),
+            has_unstable_links: false,
             history: Vec::new(),
             is_committing: true,
             is_tail_extended: false,
@@ -233,7 +239,9 @@ impl Cluster {
             *peer != node && self.nodes[*peer].participant.is_some() && !is_cut
         });
         let peers = peers.map(|peer| self.get_identity(peer)).collect();
-        let mut outbox = Outbox { peers, round_trip: 2 * self.link_delay, sent: Vec::new() };
+        let link_randomness = self.has_unstable_links.then(|| self.randomness.fork().into());
+        let mut outbox =
+            Outbox { peers, round_trip: 2 * self.link_delay, sent: Vec::new(), link_randomness };
         let Some(participant) = &mut self.nodes[node].participant else { return };
         let now = Time { monotonic: self.now, wall_ms: 0 };
         let ((), work) = measure_verification_work(|| call(participant, now, &mut outbox));

@@ -147,3 +147,17 @@ fn only_its_group_verifies_the_candidates_of_a_relay_and_only_four() {
         assert_eq!(attested_count, if node < PROFILE.group_size { 4 } else { 0 }, "node {node}");
     }
 }
+
+#[test]
+fn peers_that_connect_during_the_selection_of_dealers_cause_no_panic() {
+    for direct_bytes in [140_000, 210_000, 280_000, 350_000] {
+        let profile = DkgProfile { direct_bytes, first_dealers_percent: 51, ..PROFILE };
+        let mut cluster = Cluster::new(profile, 1, &STAKES, STAKES.len());
+        cluster.run_until_signed();
+        cluster.has_unstable_links = true;
+        cluster.freeze(&STAKES);
+        cluster.run_for(Duration::from_millis(200));
+        cluster.has_unstable_links = false;
+        run_until_certified(&mut cluster);
+    }
+}
