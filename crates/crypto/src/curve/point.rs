@@ -18,6 +18,11 @@ const G1_EFFECTIVE_COFACTOR: u64 = 0xd201_0000_0001_0001;
 const G2_COFACTOR_HEX: &str = "05d543a95414e7f1091d50792876a202cd91de4547085abaa68a205b2e5a7ddf\
                                a628f1cb4d9e82ef21537e293a6691ae1616ec6e786f0c70cf1c38e31c7238e5";
 
+/// blst's decoders report the two points with x = 0, which are on the curve, as outside the group.
+fn is_curve_point(status: BLST_ERROR) -> bool {
+    matches!(status, BLST_ERROR::BLST_SUCCESS | BLST_ERROR::BLST_POINT_NOT_IN_GROUP)
+}
+
 macro_rules! define_group {
     (
         $projective:ident($raw:ident), $affine:ident($raw_affine:ident), $size:literal, $cofactor:expr,
@@ -176,8 +181,7 @@ macro_rules! define_group {
                 let mut point = Self::default();
                 // SAFETY: `bytes` has the size of a compressed point.
                 let status = unsafe { $decompress(&mut point.0, bytes.as_ptr()) };
-                // blst reports the two points with x = 0, which are on the curve, as outside the group.
-                matches!(status, BLST_ERROR::BLST_SUCCESS | BLST_ERROR::BLST_POINT_NOT_IN_GROUP).then_some(point)
+                is_curve_point(status).then_some(point)
             }
 
             /// Decodes an uncompressed curve point without a subgroup check.
@@ -188,7 +192,7 @@ macro_rules! define_group {
                 let mut point = Self::default();
                 // SAFETY: `bytes` has the size of an uncompressed point.
                 let status = unsafe { $deserialize(&mut point.0, bytes.as_ptr()) };
-                (status == BLST_ERROR::BLST_SUCCESS).then_some(point)
+                is_curve_point(status).then_some(point)
             }
 
             /// Decodes a compressed subgroup element other than the identity.

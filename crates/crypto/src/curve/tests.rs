@@ -239,3 +239,13 @@ fn pairing_equation_treats_the_identity_as_one() {
     assert!(!check_pairing_equation(first, &[(first, G2Affine::default())]));
     assert!(!check_pairing_equation(G1::default(), &[(first, second)]));
 }
+
+/// A relay sends sums uncompressed, and two dealers can make one of their points have x = 0.
+#[test]
+fn both_encodings_accept_the_points_with_x_equal_to_zero() {
+    let point = get_point_of_order_three();
+    for point in [point, (-G1::from(point)).to_affine()] {
+        assert!(G1Affine::decompress(&point.compress()) == Some(point));
+        assert!(G1Affine::deserialize(&point.serialize()) == Some(point));
+    }
+}
