@@ -8,7 +8,7 @@ and keys both change while its node is stopped, a start without the new keys rep
 **Fix.** `journal/validator` also has the validator's address in the pending set. If no pending member has the recorded owner or keys, the member at
 that address is the validator. Any member can copy an address, so the node records none once it sees its validator leave or share the address.
 
-**Cost.** If a validator leaves and another joins at its address while the node is stopped, the node retires only once that joiner is connected.
+**Cost.** A [joiner at the same address](displaced-node-never-retires.md) was taken for the validator until a later fix.
 A change of the owner, the keys and the address together is a move, and the node retires.
 
 **Test.** `a_node_misses_its_keys_although_the_owner_and_the_keys_changed_while_it_was_stopped`.

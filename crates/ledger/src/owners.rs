@@ -112,6 +112,11 @@ pub fn move_value<T>(
 }
 
 impl Ledger {
+    /// Whether the validator of `owner` has had another owner. Its lock stays after it has ended.
+    pub fn has_changed_owner(&self, owner: &AccountId) -> bool {
+        self.staking.value.owner_lock_ends_ms.contains_key(owner)
+    }
+
     /// Nothing moves until `new_owner` accepts, so a mistyped account loses no stake.
     pub(crate) fn offer_ownership(
         &mut self,

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use handoff_api::{AbsenceReason, DiskUsage};
 use handoff_engine::{MemberIdentity, ReplicaStatus};
+use handoff_ledger::Ledger;
 use handoff_network::DuplicateProcess;
 use handoff_storage::{StorageError, ValidatorRecord};
 use handoff_types::{AccountId, ClockFault, PublicKey, Transport, Validator, ValidatorIndex};
@@ -73,12 +74,15 @@ fn is_recorded_validator(member: &MemberIdentity, record: &ValidatorRecord) -> b
 }
 
 /// Returns the accounts that the current, the frozen or the pending set names with `record.address`.
+/// One that registered its validator itself is a joiner that copied the address, and is omitted.
 fn list_accounts_at_address(replica: &ReplicaStatus, record: &ValidatorRecord) -> Vec<AccountId> {
     let sets =
         [replica.view.get_validators()].into_iter().chain(replica.view.get_next_validators());
+    let ledger = replica.head_state.get_application::<Ledger>();
     (sets.flat_map(|set| set.get_members()).chain(replica.head_state.list_pending_validators()))
         .filter(|member| record.address.as_ref() == Some(&member.address))
         .map(|member| member.account)
+        .filter(|account| ledger.is_none_or(|ledger| ledger.has_changed_owner(account)))
         .collect()
 }
 

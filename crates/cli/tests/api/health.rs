@@ -242,3 +242,26 @@ async fn a_validator_whose_syncs_take_seconds_is_not_ready() -> Result<()> {
     std::fs::remove_file(&flag)?;
     wait_for_status(node, |status| status.is_ready).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_displaced_validator_retires_although_the_absent_joiner_names_its_address() -> Result<()>
+{
+    let parameters = Parameters {
+        epoch_duration_ms: SHORT_EPOCH_MS,
+        max_validators: 4,
+        ..Parameters::default()
+    };
+    let cluster = Cluster::start_with_parameters(parameters).await?;
+    let epoch = cluster.get_node(1).get_status().await?.local_epoch.next().next();
+    commit_action(&cluster, 0, Action::SetStake { stake: Stake(500) }).await?;
+    cluster.wait_for_epoch(epoch.next()).await?;
+    let (chain_id, key) = (&cluster.local.network.chain_id, KEYS.derive_load_key(0));
+    let randomness = &mut Randomness::from_seed(1);
+    let keys = KEYS.derive_online_keys(9).prove_keys(chain_id, &key.get_public_key(), randomness);
+    let address = cluster.nodes[0].node.peer_address.clone();
+    let action = Action::Join { stake: Stake(600), keys: Box::new(keys), address };
+    let join = handoff_client::sign_action(chain_id, &key, action, randomness);
+    let commit = cluster.client.submit_transaction(&join).await?;
+    cluster.wait_for_epoch(commit.effective_epoch.context("the join was rejected")?).await?;
+    wait_for_status(cluster.get_node(0), |status| status.has_retired).await.map(drop)
+}
