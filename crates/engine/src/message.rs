@@ -93,9 +93,12 @@ pub enum Message {
     },
     /// Tells a subscriber where to send its transactions.
     Proposers(Vec<PublicKey>),
-    /// Precedes the [`Message::Progress`] of a stalled node that has verified a later history. It is a
-    /// checkpoint of the sender's epoch, or the next handoff and a statement that its key has signed.
+    /// Precedes the [`Message::Progress`] of a node that has verified a later history. It is a
+    /// checkpoint of the recipient's epoch, or the next handoff and a statement that its key has signed.
     FloorProof(Vec<ProgressEvidence>),
+    /// Precedes the [`Message::Probe`] of a node that has not recovered, and names its epoch. A peer in
+    /// an earlier epoch may have the [`Message::FloorProof`] for that one.
+    FloorQuery(Epoch),
 }
 
 /// Returns what a leader signs for [`Message::SignedProposal`]. The header covers an inline payload.

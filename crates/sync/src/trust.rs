@@ -77,8 +77,7 @@ impl TrustChain {
         Epoch(self.state.get_latest().epoch.0 + self.unverified.len() as u64)
     }
 
-    /// Returns what was verified since the last call: the first two handoffs and the last handoff of
-    /// each page, and the checkpoint.
+    /// Returns what was verified since the last call: each handoff, and the checkpoint.
     pub fn take_evidence(&mut self) -> Vec<ProgressEvidence> {
         std::mem::take(&mut self.evidence)
     }
@@ -110,11 +109,10 @@ impl TrustChain {
         // The verifier may skip a handoff of a known epoch, so only those in sequence count.
         let epochs = first_epoch.0..;
         let verified = handoffs.iter().zip(epochs);
-        let mut verified = verified
+        let verified = verified
             .take_while(|(handoff, epoch)| handoff.statement.epoch.0 == *epoch)
             .map(|(handoff, _)| handoff);
-        let ends = [verified.next(), verified.next(), verified.last()].into_iter().flatten();
-        self.evidence.extend(ends.cloned().map(ProgressEvidence::Handoff));
+        self.evidence.extend(verified.cloned().map(ProgressEvidence::Handoff));
         Ok(())
     }
 

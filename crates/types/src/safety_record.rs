@@ -107,6 +107,6 @@ pub struct ResumeFloor {
     pub epoch: Epoch,
     /// The height of the highest signed checkpoint.
     pub height: Height,
-    /// The signed statements that raise the floor of a peer in this node's epoch. It may be empty.
+    /// The signed statements from this node's epoch up to the floor. Only the journal's copy has them.
     pub encoded_proof: Vec<u8>,
 }

@@ -10,11 +10,14 @@ use handoff_types::{Epoch, Height, ResumeFloor, SignedCheckpoint, decode, encode
 use super::Replica;
 use super::recovery::has_reached_floor;
 use crate::penalties::Sender;
-use crate::{ArchiveInput, ExecutionResult, Host, SyncInput};
+use crate::{ArchiveInput, ExecutionResult, Host, Message, SyncInput};
 
 const MAX_PROOF_LENGTH: usize = 2;
-/// Beyond this, the evidence of the highest epoch is dropped.
-const MAX_PENDING_EVIDENCE_COUNT: usize = 16;
+/// About 2 MB, or 11 months of two-hour epochs.
+const MAX_PENDING_EVIDENCE_COUNT: usize = 4096;
+/// Beyond the limit, the element at this index is dropped. Restored peers are most likely in this
+/// node's epoch or in a recent one, so the oldest and the newest evidence stay.
+const EVICTION_INDEX: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum EvidenceKind {
@@ -22,20 +25,28 @@ enum EvidenceKind {
     Handoff,
 }
 
-/// Verified evidence that is ahead of the executed state, by signing epoch.
+/// Verified evidence by signing epoch.
 #[derive(Default)]
 pub(super) struct PendingEvidence(BTreeMap<(Epoch, EvidenceKind), ProgressEvidence>);
 
 impl PendingEvidence {
-    fn add_evidence(&mut self, evidence: &ProgressEvidence) {
+    /// Returns whether `evidence` is new. Each epoch keeps its highest checkpoint.
+    fn add_evidence(&mut self, evidence: &ProgressEvidence) -> bool {
         let kind = match evidence {
             ProgressEvidence::Checkpoint(_) => EvidenceKind::Checkpoint,
             ProgressEvidence::Handoff(_) => EvidenceKind::Handoff,
         };
-        self.0.insert((evidence.get_signing_epoch(), kind), evidence.clone());
-        if self.0.len() > MAX_PENDING_EVIDENCE_COUNT {
-            self.0.pop_last();
+        let key = (evidence.get_signing_epoch(), kind);
+        let get_height = |it: &ProgressEvidence| it.raise_floor(ResumeFloor::default()).height;
+        if self.0.get(&key).is_some_and(|known| get_height(known) >= get_height(evidence)) {
+            return false;
         }
+        self.0.insert(key, evidence.clone());
+        if self.0.len() > MAX_PENDING_EVIDENCE_COUNT {
+            let evicted_key = *self.0.keys().nth(EVICTION_INDEX).expect("the limit is higher");
+            self.0.remove(&evicted_key);
+        }
+        true
     }
 
     pub fn remove_reached(&mut self, state: &Snapshot) {
@@ -49,7 +60,7 @@ impl PendingEvidence {
         })
     }
 
-    /// Returns the content of a [`crate::Message::FloorProof`] for a peer in `epoch`.
+    /// Returns the content of a [`Message::FloorProof`] for a peer in `epoch`.
     fn build_proof(&self, epoch: Epoch) -> Option<Vec<ProgressEvidence>> {
         let find_evidence = |epoch, kind| self.0.get(&(epoch, kind)).cloned();
         let next_evidence = find_evidence(epoch.next(), EvidenceKind::Handoff)
@@ -58,6 +69,30 @@ impl PendingEvidence {
             Some((handoff, next_evidence)) => Some(vec![handoff, next_evidence]),
             None => Some(vec![find_evidence(epoch, EvidenceKind::Checkpoint)?]),
         }
+    }
+}
+
+/// The evidence that has raised the resume floor, from this node's epoch on. The journal keeps it.
+#[derive(Default)]
+pub(super) struct FloorEvidence {
+    evidence: PendingEvidence,
+    is_journal_outdated: bool,
+}
+
+impl FloorEvidence {
+    pub fn remove_before(&mut self, epoch: Epoch) {
+        while self.evidence.0.first_key_value().is_some_and(|((first, _), _)| *first < epoch) {
+            self.evidence.0.pop_first();
+            self.is_journal_outdated = true;
+        }
+    }
+
+    /// Returns the record of `floor` with this evidence, if that has changed since the last call.
+    pub fn take_record(&mut self, floor: &ResumeFloor) -> Option<JournalRecord> {
+        std::mem::take(&mut self.is_journal_outdated).then(|| {
+            let encoded_proof = encode(&Vec::from_iter(self.evidence.0.values()));
+            JournalRecord::ResumeFloor(ResumeFloor { encoded_proof, ..*floor })
+        })
     }
 }
 
@@ -73,7 +108,11 @@ fn find_conflict(evidence: &ProgressEvidence, state: &Snapshot) -> Option<Confli
 
 impl Replica {
     /// Restores the journal's floor.
-    pub fn set_resume_floor(&mut self, floor: ResumeFloor) {
+    pub fn set_resume_floor(&mut self, mut floor: ResumeFloor) {
+        let encoded_proof = std::mem::take(&mut floor.encoded_proof);
+        for evidence in decode::<Vec<_>>(&encoded_proof).unwrap_or_default() {
+            self.floor_evidence.evidence.add_evidence(&evidence);
+        }
         self.recovery.floor = floor;
     }
 
@@ -82,12 +121,17 @@ impl Replica {
         self.recovery.record_journaled_height(height);
     }
 
-    /// Returns the proof of a later history from this run's evidence, or else from the journal.
-    pub(super) fn find_floor_proof(&self) -> Option<Vec<ProgressEvidence>> {
-        let floor = &self.recovery.floor;
-        match self.pending_evidence.build_proof(self.get_state().get_epoch()) {
-            None if !has_reached_floor(&self.epochs, floor) => decode(&floor.encoded_proof).ok(),
-            proof => proof,
+    /// Sends the proof of a later history for a peer in `epoch`, if there is one. Below its floor, this
+    /// node does so even while it executes blocks, because those may come from peers with old records.
+    pub(super) fn send_floor_proof(&mut self, sender: &Sender, epoch: Epoch, host: &mut dyn Host) {
+        let stall = self.recovery.measure_stall(&self.epochs.current, host.get_time().monotonic);
+        let proof = match has_reached_floor(&self.epochs, &self.recovery.floor) {
+            true => stall.and_then(|_| self.pending_evidence.build_proof(epoch)),
+            false => self.floor_evidence.evidence.build_proof(epoch),
+        };
+        if let Some(proof) = proof {
+            self.limits.record_answer(sender.source, 0);
+            Message::FloorProof(proof).send(&[sender.identity], host);
         }
     }
 
@@ -119,7 +163,7 @@ impl Replica {
         }
     }
 
-    /// Verifies only a proof that would prevent a resumption, so a valid one is not verified again.
+    /// Verifies only a proof that raises the floor above this node, so a valid one is not verified again.
     pub(super) fn receive_floor_proof(
         &mut self,
         sender: &Sender,
@@ -134,7 +178,7 @@ impl Replica {
             && proof.first().is_some_and(|evidence| evidence.get_signing_epoch() == key.epoch)
             && key.epoch >= self.commands.first_trusted_epoch
             && !self.has_trust_expired(now)
-            && has_reached_floor(&self.epochs, floor)
+            && claimed_floor != *floor
             && !has_reached_floor(&self.epochs, &claimed_floor);
         if !is_relevant || !(sender.is_validator() || self.limits.take_probe(&sender.peer)) {
             return;
@@ -167,16 +211,51 @@ impl Replica {
         } else if evidence.is_ahead_of(&self.chain) {
             self.pending_evidence.add_evidence(evidence);
         }
-        if self.safety.has_recovered_all_keys() {
+        // A node that follows the chain need not journal each checkpoint of its epoch.
+        if matches!(evidence, ProgressEvidence::Checkpoint(_))
+            && evidence.get_signing_epoch() <= self.get_state().get_epoch()
+            && self.safety.has_recovered_all_keys()
+            && has_reached_floor(&self.epochs, &self.recovery.floor)
+        {
             return;
         }
-        let mut floor = evidence.raise_floor(self.recovery.floor.clone());
-        if let Some(proof) = self.pending_evidence.build_proof(self.get_state().get_epoch()) {
-            floor.encoded_proof = encode(&proof);
+        self.recovery.floor = evidence.raise_floor(self.recovery.floor.clone());
+        self.floor_evidence.is_journal_outdated |=
+            self.floor_evidence.evidence.add_evidence(evidence);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_ledger::testing::{TestChain, build_parameters};
+    use handoff_types::Checkpoint;
+
+    use super::*;
+
+    fn build_evidence(template: &Checkpoint, epoch: u64, height: u64) -> ProgressEvidence {
+        let checkpoint =
+            Checkpoint { epoch: Epoch(epoch), height: Height(height), ..template.clone() };
+        ProgressEvidence::Checkpoint(SignedCheckpoint { checkpoint, signature: Default::default() })
+    }
+
+    #[test]
+    fn a_lower_checkpoint_does_not_replace_a_higher_one() {
+        let template = TestChain::new(4, build_parameters()).ledger.compute_checkpoint();
+        let mut pending = PendingEvidence::default();
+        for (height, expected_height) in [(20, 20), (10, 20), (30, 30)] {
+            pending.add_evidence(&build_evidence(&template, 0, height));
+            assert_eq!(pending.find_checkpoint_height(), Some(Height(expected_height)));
         }
-        if floor != self.recovery.floor {
-            self.recovery.floor = floor.clone();
-            self.unposted_records.push(JournalRecord::ResumeFloor(floor));
+    }
+
+    #[test]
+    fn the_oldest_and_the_newest_evidence_stay_at_the_limit() {
+        let template = TestChain::new(4, build_parameters()).ledger.compute_checkpoint();
+        let mut pending = PendingEvidence::default();
+        for epoch in 0..5000 {
+            pending.add_evidence(&build_evidence(&template, epoch, epoch));
         }
+        let epochs = (0..5000).filter(|epoch| pending.build_proof(Epoch(*epoch)).is_some());
+        assert!(epochs.eq((0..16).chain(920..5000)));
     }
 }

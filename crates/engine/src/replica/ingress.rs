@@ -107,11 +107,16 @@ impl Replica {
                 self.apply_assembler_events(host);
             }
             Message::Consensus(message) => self.receive_consensus_message(sender, message, host)?,
-            Message::FetchBlocks { .. } | Message::Probe { .. }
+            Message::FetchBlocks { .. } | Message::Probe { .. } | Message::FloorQuery(_)
                 if !self.limits.can_answer(source) => {}
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
             Message::Blocks(blocks) => self.receive_fetched_blocks(blocks, now)?,
             Message::Probe { challenge } => self.answer_probe(sender, challenge, host),
+            Message::FloorQuery(epoch) => {
+                if epoch > self.get_state().get_epoch() {
+                    self.send_floor_proof(sender, epoch, host);
+                }
+            }
             Message::FloorProof(proof) => self.receive_floor_proof(sender, &proof, host),
             Message::Progress {
                 height,

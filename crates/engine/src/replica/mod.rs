@@ -61,7 +61,9 @@ pub(crate) struct Replica {
     commands: commands::CommandPool,
     execution: execution::ExecutionQueue,
     payloads: payloads::PayloadLink,
+    /// The evidence of this run that is ahead of the executed state.
     pending_evidence: evidence::PendingEvidence,
+    floor_evidence: evidence::FloorEvidence,
     limits: peer_limits::PeerLimits,
     observers: observers::Observers,
     penalties: Penalties,
@@ -121,6 +123,7 @@ impl Replica {
             execution: Default::default(),
             payloads: Default::default(),
             pending_evidence: Default::default(),
+            floor_evidence: Default::default(),
             pending_count: Arc::default(),
             journaled_commit: None,
             limits: Default::default(),
@@ -206,7 +209,14 @@ impl Replica {
     }
 
     /// Commit records of empty blocks wait for the next vote's post or tick, to save a wake-up.
-    fn post_records(&mut self, sync_id: Option<u64>, host: &mut dyn Host) {
+    fn post_records(&mut self, mut sync_id: Option<u64>, host: &mut dyn Host) {
+        if let Some(record) = self.floor_evidence.take_record(&self.recovery.floor) {
+            self.unposted_records.push(record);
+            // Below the floor, no vote may follow to sync the record. No vote waits for id 0.
+            if !recovery::has_reached_floor(&self.epochs, &self.recovery.floor) {
+                sync_id.get_or_insert(0);
+            }
+        }
         if !self.unposted_records.is_empty() {
             let records = std::mem::take(&mut self.unposted_records);
             host.post(JournalInput::Append { records, sync_id });
@@ -264,6 +274,7 @@ impl Actor for Replica {
                     self.finish_execution(*result, host);
                     self.transfer_trust(previous_epoch, host);
                     self.pending_evidence.remove_reached(&self.chain);
+                    self.floor_evidence.remove_before(self.get_state().get_epoch());
                 }
             }
             ReplicaInput::Blocks(page) => self.execution.add_page(*page, Origin::Synchronizer),

@@ -164,6 +164,10 @@ impl Replica {
                     .filter_map(|_| sample_peer(validators, &mut self.randomness, host)),
             );
             self.limits.record_probes(&peers, host);
+            let epoch = self.get_state().get_epoch();
+            if epoch > Epoch(0) && !self.safety.has_recovered_all_keys() {
+                Message::FloorQuery(epoch).send(&peers, host);
+            }
             Message::Probe { challenge: self.recovery.challenge }.send(&peers, host);
         }
     }
@@ -174,11 +178,9 @@ impl Replica {
         challenge: Barrier,
         host: &mut dyn Host,
     ) {
+        self.send_floor_proof(sender, self.get_state().get_epoch(), host);
         let (current, now) = (&self.epochs.current, host.get_time().monotonic);
         let is_stalled = self.recovery.measure_stall(current, now).is_some();
-        if is_stalled && let Some(proof) = self.find_floor_proof() {
-            Message::FloorProof(proof).send(&[sender.identity], host);
-        }
         let can_resume =
             is_stalled && super::recovery::has_reached_floor(&self.epochs, &self.recovery.floor);
         let mut certificates = Box::new(current.consensus.core.get_certificates().clone());

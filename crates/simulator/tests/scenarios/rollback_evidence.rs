@@ -117,6 +117,70 @@ fn no_validator_resumes_beside_a_restarted_peer_with_a_higher_floor() {
     assert_no_validator_resumes(&mut simulation).unwrap();
 }
 
+/// Restores node 0 to epoch 0, and the others to `epoch`. Only node 0 verifies the three later handoffs.
+fn roll_back_to_different_epochs(epoch: u64) -> Result<Simulation, Violation> {
+    let mut simulation = start_observed_network()?;
+    simulation.take_backup(0);
+    (0..epoch).try_for_each(|_| wait_for_handoffs(&mut simulation, 1))?;
+    simulation.run_for(SECOND)?;
+    VALIDATORS[1..].iter().for_each(|node| simulation.take_backup(*node));
+    wait_for_handoffs(&mut simulation, 3)?;
+    simulation.run_for(SECOND)?;
+    simulation.inject_fault(&VALIDATORS, Fault::RollbackDisk { is_declared: false }, DOWNTIME)?;
+    drop_chunks(&mut simulation);
+    for node in &VALIDATORS[1..] {
+        simulation.inject_fault(&[*node], DISCONNECT, 20 * SECOND)?;
+    }
+    simulation.run_for(10 * SECOND)?;
+    simulation.inject_fault(&[OBSERVER], Fault::Kill, INDEFINITELY)?;
+    Ok(simulation)
+}
+
+#[test]
+fn no_validator_resumes_beside_a_peer_that_verified_its_floor_in_an_earlier_epoch() -> Outcome {
+    for epoch in [1, 20] {
+        let mut simulation = roll_back_to_different_epochs(epoch)?;
+        simulation.set_filter(|_| drop_if(false));
+        assert_no_validator_resumes(&mut simulation)?;
+        assert_eq!(simulation.get_status(0).unwrap().view.get_epoch(), Epoch(epoch));
+    }
+    Ok(())
+}
+
+#[test]
+fn no_validator_resumes_beside_a_peer_that_stays_in_an_earlier_epoch_with_its_floor() -> Outcome {
+    let mut simulation = roll_back_to_different_epochs(2)?;
+    assert_no_validator_resumes(&mut simulation)?;
+    assert_eq!(simulation.get_status(0).unwrap().view.get_epoch(), Epoch(0));
+    Ok(())
+}
+
+#[test]
+fn the_floor_and_its_proof_for_a_later_epoch_survive_a_power_loss() -> Outcome {
+    let mut simulation = roll_back_to_different_epochs(1)?;
+    simulation.inject_fault(&[0], Fault::PowerLoss, DOWNTIME)?;
+    assert_no_validator_resumes(&mut simulation)
+}
+
+/// Node 0 has recovered before it verifies the later history, and restarts only afterwards.
+#[test]
+fn a_running_validator_journals_the_later_history_that_it_verifies() -> Outcome {
+    let mut simulation = start_observed_network()?;
+    simulation.inject_fault(&[0], DISCONNECT, 20 * SECOND)?;
+    wait_for_blocks(&mut simulation, 10)?;
+    VALIDATORS[1..].iter().for_each(|node| simulation.take_backup(*node));
+    drop_chunks(&mut simulation);
+    simulation.run_for(30 * SECOND)?;
+    simulation.inject_fault(&[OBSERVER], Fault::Kill, INDEFINITELY)?;
+    simulation.inject_fault(
+        &VALIDATORS[1..],
+        Fault::RollbackDisk { is_declared: false },
+        SECOND,
+    )?;
+    simulation.inject_fault(&[0], Fault::Kill, SECOND)?;
+    assert_no_validator_resumes(&mut simulation)
+}
+
 /// Only node 0 verifies the later history, and its messages are lost until the others have forked.
 /// Returns the error with which a node stops.
 fn run_until_conflict(restarts_node: bool) -> Result<String, Violation> {
