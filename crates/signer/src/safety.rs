@@ -89,6 +89,8 @@ pub struct SafetyRules {
     is_record_changed: bool,
     requested_sync_id: u64,
     completed_sync_id: u64,
+    /// The sync after which the durable record covers the keys that a nonce has recovered.
+    coverage_sync_id: u64,
 }
 
 impl SafetyRules {
@@ -101,6 +103,7 @@ impl SafetyRules {
             is_record_changed: true,
             requested_sync_id: 0,
             completed_sync_id: 0,
+            coverage_sync_id: 0,
         };
         rules.set_keys(identities);
         rules
@@ -130,6 +133,11 @@ impl SafetyRules {
     /// Whether every key may sign in every epoch.
     pub fn has_recovered_all_keys(&self) -> bool {
         self.keys.values().all(|last_epoch| *last_epoch == Some(ALL_EPOCHS))
+    }
+
+    /// Whether a power loss would leave the record covering the keys that have recovered.
+    pub fn is_coverage_durable(&self) -> bool {
+        self.coverage_sync_id <= self.completed_sync_id
     }
 
     pub fn has_recovered_any_key(&self) -> bool {
@@ -176,6 +184,9 @@ impl SafetyRules {
         self.keys.values_mut().for_each(|known| *known = recovered.max(*known));
         if !follows_switch {
             self.record.forget_epochs_before(epoch);
+            if !self.keys.keys().all(|identity| self.is_covered(identity)) {
+                self.coverage_sync_id = self.requested_sync_id + 1;
+            }
             *self.get_covered_keys_mut() = self.keys.keys().copied().collect();
         }
     }

@@ -37,7 +37,7 @@ struct AdvertisedHeight {
 pub(super) struct Progress {
     /// Whether this node has recovered and is committing.
     pub is_current: bool,
-    /// Whether it is current and every key has recovered, so that it can vote in the next epoch.
+    /// Whether it is current and every key has recovered durably, so that it can vote in the next epoch.
     is_ready: bool,
     /// The last commit of any kind, and the last that did not come from a page of old blocks.
     pub last_commit_at: Option<Duration>,
@@ -218,7 +218,8 @@ impl Replica {
             tracing::info!(is_current, height = %self.chain.get_head().height, "the sync status changed");
             self.post_update(host);
         }
-        let is_ready = is_current && self.safety.has_recovered_all_keys();
+        let is_ready =
+            is_current && self.safety.has_recovered_all_keys() && self.safety.is_coverage_durable();
         if std::mem::replace(&mut self.progress.is_ready, is_ready) != is_ready {
             host.post(KeysInput::Ready(is_ready));
         }

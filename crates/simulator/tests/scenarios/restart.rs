@@ -203,3 +203,24 @@ fn an_intact_validator_that_the_quorum_needs_resumes_within_seconds_of_its_resta
     wait_for_blocks(&mut simulation, 10).unwrap();
     assert!(!has_timed_out, "the restarted validator has not resumed after 15 s");
 }
+
+/// The next quorum needs the joiner, so no nonce commits after the switch.
+#[test]
+fn a_joiner_with_a_slow_journal_resumes_after_a_power_loss_at_the_switch() -> Outcome {
+    let mut simulation = start_unlimited_network(1, vec![1; 4])?;
+    wait_for_handoffs(&mut simulation, 1)?;
+    simulation.change_stake(StakeChange::Join { stake: 3 })?;
+    let joiner = simulation.get_node_count() - 1;
+    simulation.inject_fault(&[joiner], Fault::WipeDisk, INDEFINITELY)?;
+    simulation.start_node(joiner)?;
+    let fault =
+        Fault::SlowActor { actor_id: handoff_engine::ActorId::Journal, max_delay: 10 * SECOND };
+    simulation.inject_fault(&[joiner], fault, INDEFINITELY)?;
+    simulation.run_until(4 * TIMEOUT, |simulation| {
+        let next_epoch = simulation.get_status(0).and_then(|status| status.view.get_next_epoch());
+        next_epoch.is_some_and(|(next, _)| next.get_validators().get_members().len() == 5)
+    })?;
+    simulation.inject_fault(&[joiner], Fault::PowerLoss, SECOND)?;
+    simulation.heal_faults()?;
+    wait_for_handoffs(&mut simulation, 2)
+}
