@@ -18,14 +18,21 @@ in two later epochs, still erased.
 ## Cost and limits
 
 A claim under any checkpoint but the highest stored one writes three new storage slots, and a step fetches up to eight more consistency proofs from
-each node. A new relayer needs one step for every four checkpoints after the lost one. The contract accepts both histories until the report is
-mined. Preventing that needs a consistency proof in each claim, which would change every bridge's calls. Deployed contracts keep one checkpoint, so
-the relayer can only log the conflict there.
+each node. A new relayer needs one step for every four checkpoints after the lost one.
 
 In `npm run gas`, the first checkpoint takes 347,025 gas instead of 279,675, a handoff 239,105 instead of 238,735, and deployment 3,109,393 instead
 of 3,036,962.
+
+## What remains
+
+The contract accepts both histories until the report is mined. A claim carries a signed root and one inclusion path. If the restored log is the longer
+one, they do not in general show whether it extends the stored log, so a contract that refuses it must refuse honest claims too. Only a consistency proof in
+each claim would tell them apart. That would break the calls of every released bridge, and any other claim that is mined first would invalidate the proof.
+
+A contract from before 0.5.0 keeps one checkpoint, and has no upgrade path. Once a claim replaces that checkpoint, the relayer can only log the conflict.
 
 ## Test
 
 "a lost log is reported after a claim in the same epoch", "… in the next epoch" and "a new relayer reports a lost log in claim … of 20" in
 `contracts/test/relayer-restore.e2e.ts` show it.
+Two tests in `contracts/test/conflicts.test.ts` show the remaining cases as expected failures.
