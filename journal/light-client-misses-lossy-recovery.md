@@ -21,8 +21,8 @@ Exiting after any persistent verification error was rejected on paper, because p
 ## Cost and limits
 
 A provider that lags by an epoch costs one more request in each update. A retired key can now stop a client for one trusting period after
-its last handoff. The history has at most 1,000 handoffs and begins with the first update by this version, or at a trusted hash. The loss of
-an earlier handoff still yields no evidence. The TypeScript client does not save its history. Earlier versions do not accept evidence of two
+its last handoff. The history has at most 1,000 handoffs, and [later fixes](lost-handoff-without-evidence.md) save and complete it.
+Earlier versions do not accept evidence of two
 epochs' checkpoints without a consistency proof.
 
 ## Test

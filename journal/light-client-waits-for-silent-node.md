@@ -23,6 +23,11 @@ follows the start of the call. A partitioned node or a replayed proof cannot do 
 The wait is about 5 s, not 1 s. Beside a fork that still signs checkpoints, one call misses a provider that is silent for 5 to 15 s. So a running
 `light-client` uses the full timeout once a minute. `--once` does not.
 
+No rule removes both faults. Until it answers, a provider that is paused for 14 s sends the same as one that is dead: nothing. A call that leaves the dead
+one before its timeout therefore misses the paused one's conflict. The full timeout would bring back this bug, also for `verify-balance`, which
+has always left a silent node, and would still miss a pause of 16 s.
+
 ## Test
 
 `the_light_client_leaves_a_paused_node_before_the_request_timeout` in `crates/cli/tests/api/static_provider/tests.rs` shows it.
+`a_linked_provider_that_is_silent_for_less_than_the_request_timeout_is_compared` in `crates/client/tests/light_client.rs` is an expected failure.

@@ -8,12 +8,21 @@ import { parseAccount } from "./account.js";
 import { type ProvenBalance, verifyBalance } from "./balance.js";
 import type { Client, NodeClient } from "./client.js";
 import { ApiError, VerificationError, hasApiErrorCode } from "./errors.js";
-import { appendHandoffs, findConflictingEpoch, listRecords } from "./history.js";
+import { type Genesis, createTrustedState } from "./genesis.js";
+import {
+  MAX_RECORD_COUNT,
+  appendHandoffs,
+  findConflictingEpoch,
+  findMissingHandoff,
+  listRecords,
+  prependHandoffs,
+} from "./history.js";
 import type { LogEntry } from "./log.js";
 import { type SignedMessage, decodeCheckpoint, decodeHandoffStatement } from "./statement.js";
 import {
   type Receipt,
   type TrustedState,
+  describeEpoch,
   getLatestEpoch,
   getTrustedCheckpoint,
   verifyCheckpoint,
@@ -135,8 +144,36 @@ async function checkLog(node: NodeClient, trusted: TrustedState, signed: SignedM
   }
 }
 
+/** Adds the handoffs that precede a trusted hash or a state of an earlier release to the history. */
+async function fetchOlderHistory(
+  node: NodeClient,
+  state: TrustedState,
+  nowMs: number,
+): Promise<TrustedState> {
+  const missing = findMissingHandoff(state);
+  if (missing === undefined) return state;
+  const isExpired = ({ message }: SignedMessage) =>
+    nowMs >= decodeHandoffStatement(message).timestamp_ms + state.trusting_period_ms;
+  const [newest] = await node.getHandoffs(missing.epoch, 1);
+  if (newest && isExpired(newest) && describeEpoch(newest.message).statement_hash === missing.hash)
+    return state;
+  const count = Math.min(missing.epoch, MAX_RECORD_COUNT);
+  const page = (await node.getHandoffs(missing.epoch - count + 1, count)).slice(0, count);
+  const signerIndex = Math.max(page.findLastIndex(isExpired), count < missing.epoch ? 0 : -1);
+  const signerHandoff = page[signerIndex];
+  const signer = signerHandoff
+    ? describeEpoch(signerHandoff.message)
+    : createTrustedState(await node.requestJson<Genesis>("/v1/genesis")).current;
+  return {
+    ...state,
+    history: prependHandoffs(state, signer, page.slice(signerIndex + 1), missing.hash),
+  };
+}
+
 export class LightClient {
   #state: TrustedState;
+  /** Whether the history is known to cover the trusting period, as far as its limit allows. */
+  #isHistoryComplete = false;
   #conflict: VerificationError | undefined;
   #queue: Promise<unknown> = Promise.resolve();
 
@@ -230,13 +267,28 @@ export class LightClient {
     );
   }
 
+  /** A failure leaves the update valid, and the next call tries again. */
+  async #completeHistory(nodes: Iterable<NodeClient>): Promise<void> {
+    for (const node of nodes) {
+      if (this.#isHistoryComplete) return;
+      const state = await fetchOlderHistory(node, this.#state, this.getTimeMs()).catch(
+        () => undefined,
+      );
+      if (state) [this.#state, this.#isHistoryComplete] = [state, true];
+    }
+  }
+
   #applyUpdate<T extends Update>(fetchUpdate: (node: NodeClient) => Promise<T>): Promise<T> {
     const outdatedUpdates: T[] = [];
+    const validNodes = new Set<NodeClient>();
     const runAttempt = async (node: NodeClient) => {
       try {
-        return await fetchUpdate(node);
+        const update = await fetchUpdate(node);
+        validNodes.add(node);
+        return update;
       } catch (error) {
         if (error instanceof OutdatedUpdateError) {
+          validNodes.add(node);
           outdatedUpdates.push(error.update as T);
         } else if (isConflict(error)) {
           this.#conflict ??= error;
@@ -274,6 +326,7 @@ export class LightClient {
       checkConflict();
       const history = appendHandoffs(this.#state, update.handoffs);
       this.#state = { ...update.state, ...(history && { history }) };
+      await this.#completeHistory(validNodes);
       return { ...update, state: this.#state };
     });
     this.#queue = Promise.allSettled([result]);

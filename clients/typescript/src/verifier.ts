@@ -58,7 +58,7 @@ export interface TrustedState {
 /** Consecutive handoffs, oldest first. `handoff` is a message without its tag, and the signature. */
 export interface HandoffHistory {
   format_version: 1;
-  records: { signer_key: Hex; handoff: Hex }[];
+  records: { signer_key: Hex; handoff: Hex; min_conflict_timestamp_ms?: number }[];
 }
 
 /** The authenticated fields of a `GET /v1/receipts/{position}` response. */
@@ -302,7 +302,7 @@ export function restoreTrust(
     );
   }
   const restored = { ...state, trusted_at_ms: nowMs, current: getLatestEpoch(state), next: null };
-  // The trusted hash selects one history, so a fork before it is no longer a conflict.
+  // The trusted hash selects one history, so a fork that precedes it in time is no conflict.
   delete restored.history;
   return restored;
 }

@@ -18,7 +18,9 @@ import {
   type SignedMessage,
   UnknownOutcomeError,
   decodeCheckpoint,
+  describeEpoch,
   parseTrustedState,
+  restoreTrust,
 } from "../src/index.js";
 import {
   NOW_MS,
@@ -27,6 +29,7 @@ import {
   getItem,
   getReceipt,
   lightClientVectors,
+  readVectorFile,
   transactionVectors,
 } from "./fixtures.js";
 
@@ -259,6 +262,7 @@ async function startLightClient(
   state = lightClientVectors.initial_state,
 ): Promise<LightClient> {
   const url = await startServer(context, ({ pathname, searchParams }) => {
+    if (pathname === "/v1/genesis") return [200, JSON.parse(readVectorFile("genesis.json"))];
     const handoffs = proofs.handoffs.slice(Number(searchParams.get("from")) - 1);
     return [200, pathname === "/v1/checkpoint" ? proofs.checkpoint : { handoffs }];
   });
@@ -610,4 +614,44 @@ test("genesisHash is compared with a node that replaces another after the status
   );
   const client = new Client([url], { genesisHash: "aa".repeat(32) });
   await assert.rejects(client.getLog(0), { code: "chain_mismatch" });
+});
+
+/** Returns a client that has updated once from the hash of `epoch`, and the proofs of its provider. */
+async function startAtTrustedHash(context: TestContext, epoch: number, firstHandoff = "epoch_1") {
+  const handoffs = ["epoch_1", "epoch_2"].map(getHandoff);
+  const { statement_hash } = describeEpoch(getItem(handoffs, epoch - 1).message);
+  const state = restoreTrust(lightClientVectors.initial_state, handoffs, statement_hash, NOW_MS);
+  const proofs = {
+    checkpoint: getCheckpoint("epoch_2"),
+    handoffs: [firstHandoff, "epoch_2"].map(getHandoff),
+  };
+  const light = await startLightClient(context, proofs, state);
+  await light.updateState();
+  return { light, proofs };
+}
+
+const FORK_AT_EPOCH_1 = {
+  checkpoint: getCheckpoint("epoch_1"),
+  handoffs: [getHandoff("other_key")],
+};
+
+test("the replacement of the handoff of a trusted hash is a conflict", async (context) => {
+  const { light } = await startAtTrustedHash(context, 1);
+  const saved = parseTrustedState(JSON.stringify(light.getState()));
+  const restarted = await startLightClient(context, FORK_AT_EPOCH_1, saved);
+  await assert.rejects(restarted.updateState(), { code: "conflicting_handoff" });
+});
+
+test("a fork that is older than the trusted hash is no conflict", async (context) => {
+  const { light, proofs } = await startAtTrustedHash(context, 2);
+  assert.equal(light.getState().history?.records.length, 2);
+  Object.assign(proofs, FORK_AT_EPOCH_1);
+  await assert.rejects(light.updateState(), { code: "stale" });
+});
+
+test("only the ancestors of a trusted hash enter the history", async (context) => {
+  const { light, proofs } = await startAtTrustedHash(context, 2, "other_key");
+  assert.equal(light.getState().history, undefined);
+  proofs.handoffs[0] = getHandoff("epoch_1");
+  assert.equal((await light.updateState()).state.history?.records.length, 2);
 });

@@ -18,7 +18,8 @@ use handoff_types::{
     SignedHandoff,
 };
 use handoff_verifier::{
-    Evidence, HandoffHistory, TrustedState, VerifyError, get_consistency_sizes, verify_consistency,
+    Evidence, HandoffHistory, TrustedEpoch, TrustedState, VerifyError, get_consistency_sizes,
+    verify_consistency,
 };
 
 use crate::{ClientError, NodeClient, get_unix_time_ms};
@@ -112,6 +113,8 @@ pub struct LightClient {
     state: TrustedState,
     /// Each successful call copies it into `state`.
     history: HandoffHistory,
+    /// Whether `history` is known to cover the trusting period, as far as its limit allows.
+    is_history_complete: bool,
     /// Once it is set, every call fails with it.
     conflict: Option<Evidence>,
     providers: Vec<NodeClient>,
@@ -199,7 +202,13 @@ fn find_conflict(first: &Update, second: &Update) -> Option<Evidence> {
 
 impl LightClient {
     pub fn new(state: TrustedState, providers: Vec<NodeClient>) -> Self {
-        Self { history: state.history.clone(), state, conflict: None, providers }
+        Self {
+            history: state.history.clone(),
+            is_history_complete: false,
+            state,
+            conflict: None,
+            providers,
+        }
     }
 
     /// Replaces the providers of later calls.
@@ -211,7 +220,7 @@ impl LightClient {
     #[must_use]
     pub fn with_history(self, mut history: HandoffHistory) -> Self {
         history.retain_trusted(&self.state, get_unix_time_ms());
-        if history.is_empty() { self } else { Self { history, ..self } }
+        if history.is_empty() { self } else { Self { history, is_history_complete: false, ..self } }
     }
 
     /// Returns the handoffs that prove a fork before the state's epoch. The state includes them, so
@@ -284,7 +293,10 @@ impl LightClient {
         self.history.retain_trusted(&self.state, get_unix_time_ms());
         let unlinked_providers: Vec<_> =
             self.providers.iter().map(|provider| provider.with_alternatives(&[])).collect();
-        let results = self.fetch_updates(&unlinked_providers, &fetch_proof).await;
+        let mut results = self.fetch_updates(&unlinked_providers, &fetch_proof).await;
+        if !self.is_history_complete {
+            self.complete_history(&mut results).await;
+        }
         match self.select_update(results).await {
             Ok((Update { handoffs, state, .. }, proof)) => {
                 self.history.append_handoffs(&self.state, &handoffs);
@@ -298,6 +310,58 @@ impl LightClient {
                 Err(error)
             }
         }
+    }
+
+    /// Fetches the handoffs before a trusted hash or a state of an earlier release, and compares
+    /// the providers whose proofs were refused with them. After a failure, the next call tries again.
+    async fn complete_history<T>(&mut self, results: &mut [(Update<'_>, Result<T>)]) {
+        let old_range = self.history.get_epoch_range();
+        for (update, _) in results.iter().filter(|(update, _)| update.checkpoint.is_some()) {
+            if let Some(history) = self.fetch_older_history(update.provider).await {
+                (self.history, self.is_history_complete) = (history, true);
+                break;
+            }
+        }
+        if self.history.get_epoch_range() == old_range {
+            return;
+        }
+        let comparisons = results.iter_mut().map(async |(update, result)| {
+            let is_refused = match result {
+                Err(LightClientError::Request(error)) => error.get_code().is_some(),
+                Err(LightClientError::Verify(_)) => true,
+                _ => false,
+            };
+            if is_refused && let Some(evidence) = self.fetch_handoff_conflict(update.provider).await
+            {
+                *result = Err(LightClientError::Conflict(evidence));
+            }
+        });
+        join_all(comparisons).await;
+    }
+
+    async fn fetch_older_history(&self, provider: &NodeClient) -> Option<HandoffHistory> {
+        let (state, mut history) = (self.state.clone(), self.history.clone());
+        let Some((last, hash)) = history.find_missing_handoff(&state) else { return Some(history) };
+        let min_timestamp_ms = get_unix_time_ms().saturating_sub(state.trusting_period_ms);
+        let is_expired =
+            |handoff: &SignedHandoff| handoff.statement.timestamp_ms <= min_timestamp_ms;
+        let newest = fetch_page(provider, last, last).await.ok()?.pop()?;
+        if is_expired(&newest) {
+            return (newest.statement.compute_hash() == hash).then_some(history);
+        }
+        let first = Epoch(last.0.saturating_sub(MAX_PAGE_SIZE as u64) + 1);
+        let mut page = fetch_page(provider, first, last).await.ok()?;
+        let signer = match page.iter().rposition(is_expired) {
+            None if first == Epoch(1) => {
+                TrustedState::from_genesis(&provider.get_genesis().await.ok()?).ok()?.current
+            }
+            index => TrustedEpoch::from(&page.drain(..=index.unwrap_or(0)).next_back()?.statement),
+        };
+        let verify = move || {
+            history.prepend_handoffs(&state, signer, &page, get_thread_count()).ok()?;
+            Some(history)
+        };
+        run_blocking(verify).await
     }
 
     /// Waits for every provider, since a slow one may have a conflict or the only progress. Silent
@@ -519,17 +583,23 @@ impl LightClient {
     /// Starts a new trusting period: see [`TrustedState::restore_trust`].
     pub async fn restore_trust(&mut self, trusted_hash: Hash) -> Result<()> {
         self.check_conflict()?;
-        let mut result = Err(LightClientError::NoProviders);
-        let mut providers = VecDeque::from(self.providers.clone());
-        while result.is_err()
-            && let Some(provider) = providers.pop_front()
-        {
-            result = self.find_trusted_statement(&provider, trusted_hash).await;
-            if is_silent(&result) {
-                providers.push_back(provider.with_alternatives(&[]));
+        let (mut providers, mut errors) = (VecDeque::from(self.providers.clone()), Vec::new());
+        while let Some(provider) = providers.pop_front() {
+            match self.find_trusted_statement(&provider, trusted_hash).await {
+                Ok(state) => {
+                    (self.state, self.history) = (state, HandoffHistory::default());
+                    self.is_history_complete = false;
+                    return Ok(());
+                }
+                result if is_silent(&result) => {
+                    providers.push_back(provider.with_alternatives(&[]))
+                }
+                Err(error) => errors.push(error),
             }
         }
-        result.map(|state| (self.state, self.history) = (state, HandoffHistory::default()))
+        // An unavailable provider may have the statement that a lagging one lacks.
+        let is_retryable = |error: &LightClientError| matches!(error, LightClientError::Request(error) if error.is_retryable());
+        Err(errors.into_iter().max_by_key(is_retryable).unwrap_or(LightClientError::NoProviders))
     }
 
     async fn find_trusted_statement(

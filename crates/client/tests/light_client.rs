@@ -1,6 +1,7 @@
 //! The light client against mock providers that serve real signatures.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{StatusCode, Uri};
@@ -29,6 +30,7 @@ struct Proofs {
     lacks_account: bool,
     /// It is served for every pair of sizes.
     consistency_proof: Vec<Hash>,
+    genesis: Genesis,
 }
 
 /// Returns a chain in epoch 2, its genesis state and its proofs.
@@ -47,10 +49,19 @@ fn build_chain() -> (TestChain, TrustedState, Proofs) {
     let (balance, path) = prove_balance(&chain.ledger, &account).expect("the account exists");
     let balance = BalanceProof { account, balance, path, checkpoint: checkpoint.clone() }.into();
     let (first_page, lacks_account, consistency_proof) = Default::default();
+    let genesis = chain.genesis.clone();
     (
         chain,
         state,
-        Proofs { handoffs, first_page, checkpoint, balance, lacks_account, consistency_proof },
+        Proofs {
+            handoffs,
+            first_page,
+            checkpoint,
+            balance,
+            lacks_account,
+            consistency_proof,
+            genesis,
+        },
     )
 }
 
@@ -73,6 +84,11 @@ async fn serve_handoffs(State(proofs): State<SharedProofs>, uri: Uri) -> Json<Ha
 
 /// The provider serves the present content of the returned [`SharedProofs`].
 async fn start_provider(proofs: &Proofs) -> (NodeClient, SharedProofs) {
+    start_silent_provider(proofs, Duration::ZERO).await
+}
+
+/// The provider ignores its connections for `silence`.
+async fn start_silent_provider(proofs: &Proofs, silence: Duration) -> (NodeClient, SharedProofs) {
     let proofs = Arc::new(Mutex::new(proofs.clone()));
     let serve_balance = async |proofs: State<SharedProofs>| {
         let (proofs, error) =
@@ -85,7 +101,10 @@ async fn start_provider(proofs: &Proofs) -> (NodeClient, SharedProofs) {
     };
     let serve_checkpoint =
         async |proofs: State<SharedProofs>| Json(CheckpointInfo::from(&proofs.lock().checkpoint));
+    let serve_genesis = async |proofs: State<SharedProofs>| Json(proofs.lock().genesis.clone());
     let router = Router::new()
+        .route("/health/live", get(async || ()))
+        .route("/v1/genesis", get(serve_genesis))
         .route("/v1/handoffs", get(serve_handoffs))
         .route("/v1/accounts/{id}/proof", get(serve_balance))
         .route("/v1/consistency-proof", get(serve_consistency_proof))
@@ -93,7 +112,10 @@ async fn start_provider(proofs: &Proofs) -> (NodeClient, SharedProofs) {
         .with_state(proofs.clone());
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
     let url = format!("http://{}", listener.local_addr().expect("the socket is bound"));
-    tokio::spawn(axum::serve(listener, router).into_future());
+    tokio::spawn(async move {
+        tokio::time::sleep(silence).await;
+        axum::serve(listener, router).await
+    });
     (NodeClient::new(&url).expect("the URL is valid"), proofs)
 }
 
@@ -452,8 +474,178 @@ async fn an_update_fails_if_the_provider_of_a_trusted_fork_withholds_the_consist
 
     let result = start_client(client.get_state(), &[&honest, &fork]).await.update_state().await;
     assert!(result.is_err(), "a withheld consistency proof hides the fork");
+}
 
-    let replayed = fork_checkpoint(&chain, &honest, |old| old.timestamp_ms -= 3_600_000);
-    let result = start_client(client.get_state(), &[&replayed, &fork]).await.update_state().await;
-    result.expect("the provider may have pruned the log of an old checkpoint");
+/// A client trusts a log of two entries, whose provider proves nothing. Another provider has an
+/// hour-old checkpoint of one entry, which is a prefix of that log unless `is_fork`.
+async fn update_beside_old_checkpoint(is_fork: bool) -> Result<(), LightClientError> {
+    let (chain, state, base) = build_chain();
+    let [first, other_first, second] = [1, 2, 3].map(|byte| merkle::hash_leaf(&[byte]));
+    let old_root = if is_fork { other_first } else { first };
+    let logs = [(1, old_root, 3_600_000), (2, merkle::hash_node(&first, &second), 0)];
+    let [old, trusted] = logs.map(|(log_size, log_root, age_ms)| {
+        fork_checkpoint(&chain, &base, |checkpoint| {
+            checkpoint.height = Height(log_size);
+            (checkpoint.log_size, checkpoint.log_root) = (log_size, log_root);
+            checkpoint.timestamp_ms -= age_ms;
+        })
+    });
+    let mut client = start_client(&state, &[&trusted]).await;
+    client.update_state().await.expect("no provider contradicts the log");
+    start_client(client.get_state(), &[&old, &trusted]).await.update_state().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider() {
+    update_beside_old_checkpoint(false).await.expect("the provider may have pruned that log");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a withheld consistency proof hides the fork")]
+async fn an_update_fails_if_a_trusted_fork_withholds_the_proof_from_an_old_checkpoint() {
+    let result = update_beside_old_checkpoint(true).await;
+    assert!(result.is_err(), "a withheld consistency proof hides the fork");
+}
+
+/// Returns the proofs of a chain that was restored to the genesis of `chain` after its last block.
+fn build_recovered_chain(chain: &TestChain, lost: &Proofs) -> Proofs {
+    let (mut recovered_chain, mut recovered) =
+        (TestChain::new(4, build_parameters()), lost.clone());
+    recovered_chain.time_ms = chain.time_ms + 1;
+    // Other dealers give the recovered chain another group key.
+    recovered_chain.commit_action(3, Action::Leave {});
+    append_epochs(&mut recovered_chain, &mut recovered, 2);
+    recovered
+}
+
+/// Returns the state that a release before 0.5.0 saves after an update from `proofs`.
+async fn build_state_without_history(
+    genesis_state: &TrustedState,
+    proofs: &Proofs,
+) -> TrustedState {
+    let mut client = start_client(genesis_state, &[proofs]).await;
+    client.update_state().await.expect("the proofs are valid");
+    TrustedState { history: HandoffHistory::default(), ..client.get_state().clone() }
+}
+
+fn restore_at_last_handoff(genesis_state: &TrustedState, proofs: &Proofs) -> TrustedState {
+    let hash = proofs.handoffs.last().expect("there is a handoff").statement.compute_hash();
+    let result = genesis_state.restore_trust(&proofs.handoffs, hash, get_unix_time_ms());
+    result.expect("the handoffs lead to the hash")
+}
+
+#[tokio::test]
+async fn a_lost_handoff_before_an_upgrade_or_a_trusted_hash_yields_evidence() {
+    let (chain, genesis_state, lost) = build_chain();
+    let recovered = build_recovered_chain(&chain, &lost);
+    for state in [
+        build_state_without_history(&genesis_state, &lost).await,
+        restore_at_last_handoff(&genesis_state, &lost),
+    ] {
+        expect_conflict(&mut start_client(&state, &[&recovered, &lost]).await).await;
+
+        let mut client = start_client(&state, &[&lost]).await;
+        client.update_state().await.expect("the proofs are valid");
+        let json = serde_json::to_string(client.get_state()).expect("a state is serializable");
+        let saved_state = serde_json::from_str(&json).expect("the JSON is valid");
+        let evidence = expect_conflict(&mut start_client(&saved_state, &[&recovered]).await).await;
+        assert_eq!(evidence.verify(&genesis_state, &[]), Ok(()));
+    }
+}
+
+#[tokio::test]
+async fn a_history_that_ended_before_the_trusted_hash_is_no_conflict() {
+    let (chain, genesis_state, lost) = build_chain();
+    let recovered = build_recovered_chain(&chain, &lost);
+    let lost_checkpoint = fork_checkpoint(&chain, &lost, |checkpoint| {
+        (checkpoint.epoch, checkpoint.height) = (Epoch(0), Height(1000));
+    });
+    let state = restore_at_last_handoff(&genesis_state, &recovered);
+    let mut client = start_client(&state, &[&lost, &lost_checkpoint, &recovered]).await;
+    for _ in 0..2 {
+        client.update_state().await.expect("the trusted hash has selected the recovered chain");
+    }
+    assert_eq!(client.get_history().get_epoch_range(), Some(Epoch(1)..=Epoch(2)));
+}
+
+#[tokio::test]
+async fn only_the_signed_ancestors_of_the_state_enter_its_history() {
+    let (chain, genesis_state, honest) = build_chain();
+    let state = build_state_without_history(&genesis_state, &honest).await;
+    let (mut unsigned, mut other_genesis) = (honest.clone(), honest.clone());
+    unsigned.handoffs[0].signature = honest.handoffs[1].signature;
+    other_genesis.genesis.spec.created_at_ms += 1;
+    let forks = [0, 1].map(|index| fork_handoff(&chain, &honest, index));
+    for forged in [unsigned, other_genesis].iter().chain(&forks) {
+        let mut client = start_client(&state, &[forged]).await;
+        client.update_state().await.expect("the checkpoint is valid");
+        assert!(client.get_history().is_empty());
+
+        let mut client = start_client(&state, &[forged, &honest]).await;
+        client.update_state().await.expect("the checkpoint is valid");
+        assert_eq!(client.get_history().get_epoch_range(), Some(Epoch(1)..=Epoch(2)));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the lost handoff yields no evidence")]
+async fn a_handoff_that_is_lost_before_the_first_update_of_this_release_yields_evidence() {
+    let (chain, genesis_state, lost) = build_chain();
+    let state = build_state_without_history(&genesis_state, &lost).await;
+    let mut client = start_client(&state, &[&build_recovered_chain(&chain, &lost)]).await;
+    let error = client.update_state().await.expect_err("the recovered chain has another key");
+    assert!(matches!(error, LightClientError::Conflict(_)), "the lost handoff yields no evidence");
+}
+
+#[tokio::test]
+async fn an_unavailable_provider_may_have_the_trusted_hash_that_a_lagging_one_lacks() {
+    let (mut chain, state, lagging) = build_chain();
+    let mut current = lagging.clone();
+    append_epochs(&mut chain, &mut current, 1);
+    // A bound socket that does not listen refuses connections.
+    let socket = tokio::net::TcpSocket::new_v4().expect("a socket is available");
+    socket.bind(([127, 0, 0, 1], 0).into()).expect("a port is free");
+    let url = format!("http://{}", socket.local_addr().expect("the socket is bound"));
+    let mut providers =
+        vec![NodeClient::new(&url).expect("the URL is valid"), start_provider(&lagging).await.0];
+    for _ in 0..2 {
+        let mut client = LightClient::new(state.clone(), providers.clone());
+        let result = client.restore_trust(current.handoffs[2].statement.compute_hash()).await;
+        assert!(
+            matches!(&result, Err(LightClientError::Request(error)) if error.is_retryable()),
+            "{result:?}"
+        );
+        providers.reverse();
+    }
+}
+
+/// `light-client --once` and `verify-balance` link their providers like this.
+#[tokio::test]
+#[should_panic(expected = "the conflict of the silent provider was missed")]
+async fn a_linked_provider_that_is_silent_for_less_than_the_request_timeout_is_compared() {
+    let (chain, state, honest) = build_chain();
+    let fork = fork_handoff(&chain, &honest, 1);
+    let (fork_provider, proofs) = start_provider(&fork).await;
+    let providers =
+        [fork_provider, start_silent_provider(&honest, Duration::from_secs(14)).await.0];
+    let linked_providers = providers.iter().map(|provider| provider.with_alternatives(&providers));
+    let mut client = LightClient::new(state, linked_providers.collect());
+    let sign_checkpoints = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            let mut proofs = proofs.lock();
+            *proofs = fork_checkpoint(&chain, &proofs, |checkpoint| {
+                (checkpoint.height, checkpoint.timestamp_ms) =
+                    (checkpoint.height.next(), get_unix_time_ms());
+            });
+        }
+    };
+    let result = tokio::select! {
+        result = client.update_state() => result,
+        never = sign_checkpoints => never,
+    };
+    if !matches!(result, Err(LightClientError::Conflict(_))) {
+        result.expect("the fork's proofs are valid");
+        panic!("the conflict of the silent provider was missed");
+    }
 }

@@ -3,12 +3,15 @@
 //! The verifier uses no retired key, so it cannot distinguish a fork before its epoch from
 //! unsigned data. These records can. They only prove conflicts, and never make a proof acceptable.
 
+use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 
-use handoff_types::{Epoch, EpochKey, GroupKey, SignedCheckpoint, SignedHandoff, hex_encoded};
+use handoff_types::{
+    Epoch, EpochKey, GroupKey, Hash, SignedCheckpoint, SignedHandoff, hex_encoded,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Evidence, FormatVersion, TrustedState};
+use crate::{Evidence, FormatVersion, TrustedEpoch, TrustedState, VerifyError};
 
 const MAX_RECORD_COUNT: usize = 1000;
 
@@ -18,6 +21,9 @@ struct HandoffRecord {
     signer_key: GroupKey,
     #[serde(with = "hex_encoded")]
     handoff: SignedHandoff,
+    /// An earlier message is no conflict. See [`HandoffHistory::prepend_handoffs`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    min_conflict_timestamp_ms: Option<u64>,
 }
 
 impl HandoffRecord {
@@ -25,6 +31,10 @@ impl HandoffRecord {
         let statement = &self.handoff.statement;
         let epoch = Epoch(statement.epoch.0.saturating_sub(1));
         EpochKey { chain_id: statement.chain_id, epoch, group_key: self.signer_key }
+    }
+
+    fn can_conflict_at(&self, timestamp_ms: u64) -> bool {
+        self.min_conflict_timestamp_ms.is_none_or(|min| timestamp_ms >= min)
     }
 }
 
@@ -45,10 +55,61 @@ impl HandoffHistory {
     pub fn append_handoffs(&mut self, state: &TrustedState, handoffs: &[SignedHandoff]) {
         let mut signer_key = state.get_latest().group_key;
         for handoff in handoffs {
-            self.records.push(HandoffRecord { signer_key, handoff: handoff.clone() });
+            self.records.push(HandoffRecord {
+                signer_key,
+                handoff: handoff.clone(),
+                min_conflict_timestamp_ms: None,
+            });
             signer_key = handoff.statement.group_key;
         }
         self.records.drain(..self.records.len().saturating_sub(MAX_RECORD_COUNT));
+    }
+
+    /// Returns the epoch and the statement hash of the newest handoff that leads to `state` and is
+    /// missing, unless the history is full or begins at genesis.
+    pub fn find_missing_handoff(&self, state: &TrustedState) -> Option<(Epoch, Hash)> {
+        let latest = state.get_latest();
+        let (epoch, hash) =
+            self.records.first().map_or((latest.epoch, latest.statement_hash), |first| {
+                (first.get_signer().epoch, first.handoff.statement.previous_hash)
+            });
+        (epoch > Epoch(0) && self.records.len() < MAX_RECORD_COUNT).then_some((epoch, hash))
+    }
+
+    /// Verifies and prepends the consecutive `handoffs` after `signer`, which must end at the
+    /// [missing handoff](HandoffHistory::find_missing_handoff). Its hash authenticates them and `signer`.
+    ///
+    /// A trusted hash may have selected this history over another. So only a message that is no older
+    /// than the last of `handoffs` conflicts with them, as that of a later recovery is.
+    pub fn prepend_handoffs(
+        &mut self,
+        state: &TrustedState,
+        signer: TrustedEpoch,
+        handoffs: &[SignedHandoff],
+        thread_count: NonZeroUsize,
+    ) -> Result<(), VerifyError> {
+        let Some((_, hash)) = self.find_missing_handoff(state) else { return Ok(()) };
+        let start = TrustedState { current: signer, next: None, ..state.clone() };
+        // The verifier skips a known epoch without verifying it.
+        for (handoff, offset) in handoffs.iter().zip(1..) {
+            let (expected, actual) =
+                (Epoch(signer.epoch.0.saturating_add(offset)), handoff.statement.epoch);
+            if actual != expected {
+                return Err(VerifyError::EpochGap { expected, actual });
+            }
+        }
+        if start.verify_handoff_signatures(handoffs, thread_count)?.get_latest().statement_hash
+            != hash
+        {
+            return Err(VerifyError::UnknownTrustedHash(hash));
+        }
+        let mut older = Self::default();
+        older.append_handoffs(&start, handoffs);
+        let timestamp_ms = handoffs.last().map(|last| last.statement.timestamp_ms);
+        older.records.iter_mut().for_each(|record| record.min_conflict_timestamp_ms = timestamp_ms);
+        self.records.splice(..0, older.records);
+        self.records.drain(..self.records.len().saturating_sub(MAX_RECORD_COUNT));
+        Ok(())
     }
 
     /// Keeps the handoffs that lead to `state` and are younger than its trusting period. The holders
@@ -74,8 +135,9 @@ impl HandoffHistory {
     /// `handoffs` are unverified, and begin at the start of [`HandoffHistory::get_epoch_range`].
     pub fn find_handoff_conflict(&self, handoffs: &[SignedHandoff]) -> Option<Evidence> {
         let mut pairs = self.records.iter().zip(handoffs);
-        let (record, other) =
-            pairs.find(|(record, other)| record.handoff.statement != other.statement)?;
+        let (record, other) = pairs
+            .find(|(record, other)| record.handoff.statement != other.statement)
+            .filter(|(record, other)| record.can_conflict_at(other.statement.timestamp_ms))?;
         record.get_signer().verify(&other.statement.encode_message(), &other.signature).ok()?;
         Evidence::from_handoffs(&record.handoff, other)
     }
@@ -87,7 +149,9 @@ impl HandoffHistory {
         other: &SignedCheckpoint,
     ) -> Option<Evidence> {
         let evidence = Evidence::from_checkpoints(trusted, other)?;
-        let mut signers = self.records.iter().map(HandoffRecord::get_signer);
+        let timestamp_ms = other.checkpoint.timestamp_ms;
+        let records = self.records.iter().filter(|record| record.can_conflict_at(timestamp_ms));
+        let mut signers = records.map(HandoffRecord::get_signer);
         let signer = signers.find(|signer| signer.epoch == other.checkpoint.epoch)?;
         signer.verify(&other.checkpoint.encode_message(), &other.signature).ok()?;
         Some(evidence)

@@ -210,7 +210,7 @@ impl TrustedState {
                 statement.ok_or(VerifyError::UnknownTrustedHash(trusted_hash))?,
             )?;
         }
-        // The trusted hash selects one history, so a fork before it is no longer a conflict.
+        // The trusted hash selects one history, so a fork that precedes it in time is no conflict.
         state.history = HandoffHistory::default();
         Ok(Self { current: *state.get_latest(), next: None, trusted_at_ms: now_ms, ..state })
     }
