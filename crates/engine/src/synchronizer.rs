@@ -83,6 +83,12 @@ impl Actor for SyncActor {
 
     fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
         let deadline = self.synchronizer.handle_timeout(host.get_time(), host)?;
+        // The status comes first, so that a node is never ready before it reports a snapshot's gap.
+        let status = self.synchronizer.get_status();
+        if self.reported_status.as_ref() != Some(&status) {
+            self.reported_status = Some(status.clone());
+            host.notify(Notification::SyncStatus(status));
+        }
         for event in self.synchronizer.take_events() {
             match event {
                 SyncEvent::Blocks(page) => host.post(ReplicaInput::Blocks(page)),
@@ -92,11 +98,6 @@ impl Actor for SyncActor {
                 }
                 SyncEvent::Evidence(evidence) => host.post(ReplicaInput::Evidence(evidence)),
             }
-        }
-        let status = self.synchronizer.get_status();
-        if self.reported_status.as_ref() != Some(&status) {
-            self.reported_status = Some(status.clone());
-            host.notify(Notification::SyncStatus(status));
         }
         Ok(Some(deadline))
     }

@@ -172,6 +172,12 @@ pub fn run_application_node<A: Application>(
         clock,
         signer,
     });
+    // On a slow disk, the node may be ready before the sync actor's first status.
+    let gaps = node.storage.history.list_gaps()?;
+    node.latest.sync_status.send_modify(|status| {
+        status.missing_entry_count =
+            gaps.iter().map(|gap| gap.positions.end - gap.positions.start).sum();
+    });
     if let Some(signer) = &node.signer {
         signer.attach_node(SignerHost {
             replica: mailboxes.replica.clone(),

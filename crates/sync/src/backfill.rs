@@ -30,8 +30,12 @@ const MAX_BLOB_REQUESTS: usize = 32;
 
 pub struct Backfill {
     storage: Storage,
-    /// The entries below this position are neither requested nor counted as missing.
+    /// The entries below this position are not requested.
     pub min_position: u64,
+    /// The log size of the newest downloaded snapshot, which the history may not have reached yet.
+    snapshot_log_size: u64,
+    /// As of the last pass, including the entries below `min_position`.
+    missing_entry_count: u64,
     gaps: Vec<Gap>,
     /// The gap of the last request, which names the root that verifies its page.
     requested_gap: Option<Gap>,
@@ -70,6 +74,8 @@ impl Backfill {
             blob_attempt_count: 0,
             storage,
             min_position: 0,
+            snapshot_log_size: 0,
+            missing_entry_count: 0,
             gaps: Vec::new(),
             requested_gap: None,
             page_request_count: 0,
@@ -81,8 +87,13 @@ impl Backfill {
         }
     }
 
+    /// Makes the next pass due, and lets it count what the snapshot of `log_size` entries skips.
+    pub fn record_download(&mut self, log_size: u64) {
+        (self.snapshot_log_size, self.next_pass_at) = (log_size, Duration::ZERO);
+    }
+
     pub fn count_missing_entries(&self) -> u64 {
-        self.gaps.iter().map(|gap| gap.positions.end - gap.positions.start).sum()
+        self.missing_entry_count
     }
 
     pub fn count_missing_blobs(&self) -> usize {
@@ -138,7 +149,12 @@ impl Backfill {
             self.next_scrub_at = now + SCAN_INTERVAL;
             self.scrubber.run_step()?;
         }
+        // The installation of a snapshot may add a gap at any time, so the size comes first.
+        let stored_size = self.storage.history.get_stored_size();
         self.gaps = self.storage.history.list_gaps()?;
+        let earlier_gaps = self.gaps.iter().filter(|gap| gap.positions.start < stored_size);
+        self.missing_entry_count = self.snapshot_log_size.saturating_sub(stored_size)
+            + earlier_gaps.map(|gap| gap.positions.end - gap.positions.start).sum::<u64>();
         self.gaps.retain_mut(|Gap { positions, .. }| {
             positions.start = positions.start.max(self.min_position);
             positions.start < positions.end

@@ -12,24 +12,31 @@ use handoff_types::PublicKey;
 pub type BudgetKey = Option<PublicKey>;
 
 /// Each budget refills by one second in each second.
-pub struct Budgets {
+pub struct Budgets<K = BudgetKey> {
     max_burst: Duration,
     /// When each budget is full again.
-    refill_times: BTreeMap<BudgetKey, Duration>,
+    refill_times: BTreeMap<K, Duration>,
 }
 
-impl Budgets {
+impl<K: Ord> Budgets<K> {
     pub fn new(max_burst: Duration) -> Self {
         Self { max_burst, refill_times: BTreeMap::new() }
     }
 
-    pub fn is_exhausted(&self, key: BudgetKey, now: Duration) -> bool {
+    pub fn is_exhausted(&self, key: K, now: Duration) -> bool {
         self.refill_times.get(&key).is_some_and(|refill_time| *refill_time > now + self.max_burst)
     }
 
-    pub fn charge_cost(&mut self, key: BudgetKey, cost: Duration, now: Duration) {
+    pub fn charge_cost(&mut self, key: K, cost: Duration, now: Duration) {
         let refill_time = self.refill_times.entry(key).or_default();
         *refill_time = now.max(*refill_time) + cost;
+    }
+
+    /// Makes the budget of `key` full again at `deadline` at the latest.
+    pub fn limit_refill_time(&mut self, key: K, deadline: Duration) {
+        self.refill_times
+            .entry(key)
+            .and_modify(|refill_time| *refill_time = deadline.min(*refill_time));
     }
 
     /// Counts the budgets that are not full.
@@ -37,7 +44,7 @@ impl Budgets {
         self.refill_times.len()
     }
 
-    pub fn refill_budget(&mut self, key: BudgetKey) {
+    pub fn refill_budget(&mut self, key: K) {
         self.refill_times.remove(&key);
     }
 

@@ -1,7 +1,8 @@
 //! Answering the requests of peers.
 //!
 //! Each request reads a bounded amount. The validators that are being served get equal shares of
-//! one byte rate, and all peers outside the validator sets count as one of them.
+//! one byte rate, and all peers outside the validator sets count as one of them. Among those, an
+//! address that stays within its part may exceed the common burst, so no other address can exclude it.
 //! A request past a limit gets [`Response::Busy`].
 
 use std::time::Duration;
@@ -25,6 +26,10 @@ pub const HANDOFF_PAGE_LENGTH: usize = 256;
 const TIME_PER_BYTE: Duration = Duration::from_nanos(8);
 /// About 16 MB.
 const MAX_BURST: Duration = Duration::from_millis(128);
+/// The burst of one address's part of the budget that the peers outside the validator sets share.
+const MAX_SOURCE_BURST: Duration = Duration::from_millis(32);
+/// How long an address that has exceeded its part stays without precedence after its last request.
+const MAX_SOURCE_REFILL_DELAY: Duration = Duration::from_secs(1);
 /// What a request costs besides its response.
 const REQUEST_COST_BYTES: usize = 16 << 10;
 
@@ -37,6 +42,7 @@ pub struct Server {
     pub storage: Storage,
     pub retention: Retention,
     budgets: Budgets,
+    source_budgets: Budgets<Option<PeerSource>>,
 }
 
 /// A page of blocks never spans two epochs, so each missed epoch costs a round trip.
@@ -50,29 +56,58 @@ fn is_far_behind(request: &CatchUpRequest, snapshot: &Snapshot) -> bool {
 
 impl Server {
     pub fn new(storage: Storage) -> Self {
-        Self { storage, retention: Retention::default(), budgets: Budgets::new(MAX_BURST) }
+        Self {
+            storage,
+            retention: Retention::default(),
+            budgets: Budgets::new(MAX_BURST),
+            source_budgets: Budgets::new(MAX_SOURCE_BURST),
+        }
     }
 
     pub fn release_resources(&mut self, now: Duration) {
         self.retention.release_pins(now);
         self.budgets.remove_full_budgets(now);
+        self.source_budgets.remove_full_budgets(now);
     }
 
     /// Charges the fixed cost of one request. Returns `false` if `peer` is over its limit.
-    pub fn admit_request(&mut self, peer: &Peer, local: &LocalState, now: Duration) -> bool {
-        let key = local.find_budget_key(peer.get_identities());
-        let is_admitted = !self.budgets.is_exhausted(key, now);
+    pub fn admit_request(&mut self, peer: &Peer, local: &LocalState, context: &Context) -> bool {
+        let (key, now) = (local.find_budget_key(peer.get_identities()), context.now.monotonic);
+        let has_precedence = key.is_none()
+            && !self
+                .source_budgets
+                .is_exhausted(context.transport.get_source(&peer.get_identity()), now);
+        let extra_burst = if has_precedence { MAX_BURST } else { Duration::ZERO };
+        let is_admitted = !self.budgets.is_exhausted(key, now + extra_burst);
         if is_admitted {
-            self.budgets.charge_cost(key, TIME_PER_BYTE * REQUEST_COST_BYTES as u32, now);
+            self.charge_cost(peer, TIME_PER_BYTE * REQUEST_COST_BYTES as u32, local, context);
         }
         is_admitted
     }
 
-    fn charge_bytes(&mut self, peer: &Peer, byte_count: usize, local: &LocalState, now: Duration) {
+    fn charge_cost(&mut self, peer: &Peer, cost: Duration, local: &LocalState, context: &Context) {
+        let (key, now) = (local.find_budget_key(peer.get_identities()), context.now.monotonic);
+        self.budgets.charge_cost(key, cost, now);
+        if key.is_none() {
+            // The parts sum to less than the shared budget, so they cannot exhaust the extra burst.
+            let part_count = self.source_budgets.count_active_budgets() as u32 + 1;
+            let source = context.transport.get_source(&peer.get_identity());
+            self.source_budgets.charge_cost(source, cost * part_count, now);
+            self.source_budgets.limit_refill_time(source, now + MAX_SOURCE_REFILL_DELAY);
+        }
+    }
+
+    fn charge_bytes(
+        &mut self,
+        peer: &Peer,
+        byte_count: usize,
+        local: &LocalState,
+        context: &Context,
+    ) {
         // A single peer gets the whole rate. Many leave half of it to the commit path.
         let share_count = 2 * self.budgets.count_active_budgets() as u32 - 1;
         let cost = TIME_PER_BYTE * byte_count as u32 * share_count;
-        self.budgets.charge_cost(local.find_budget_key(peer.get_identities()), cost, now);
+        self.charge_cost(peer, cost, local, context);
     }
 
     /// Charges an admitted query for the `entry_count` entries that it read.
@@ -81,9 +116,9 @@ impl Server {
         peer: &Peer,
         entry_count: u64,
         local: &LocalState,
-        now: Duration,
+        context: &Context,
     ) {
-        self.charge_bytes(peer, (entry_count * TRANSACTION_BYTES) as usize, local, now);
+        self.charge_bytes(peer, (entry_count * TRANSACTION_BYTES) as usize, local, context);
     }
 
     pub fn answer_request(
@@ -95,7 +130,7 @@ impl Server {
     ) -> Result<(), StorageError> {
         let now = context.now.monotonic;
         let is_validator = local.find_budget_key(peer.get_identities()).is_some();
-        let is_admitted = self.admit_request(peer, local, now);
+        let is_admitted = self.admit_request(peer, local, context);
         let response = match is_admitted {
             true => {
                 let response = self.build_response(request, is_validator, local, now)?;
@@ -107,7 +142,7 @@ impl Server {
         if is_admitted {
             // The search for a log page may read a whole page and return nothing.
             let read_bytes = if let Request::LogPage { .. } = request { LOG_PAGE_BYTES } else { 0 };
-            self.charge_bytes(peer, message.len().max(read_bytes), local, now);
+            self.charge_bytes(peer, message.len().max(read_bytes), local, context);
         }
         context.transport.send(&[peer.get_identity()], Channel::Sync, message);
         Ok(())

@@ -242,7 +242,7 @@ impl Synchronizer {
                 self.server.answer_request(peer, (id, request), local, context)?;
             }
             Ok(Message::HistoryQuery { .. } | Message::ArchiveQuery(_))
-                if !self.server.admit_request(peer, local, now.monotonic) => {}
+                if !self.server.admit_request(peer, local, context) => {}
             Ok(Message::HistoryQuery { sent_at_ms }) => {
                 let mut report = self.backfill.build_report(local, sent_at_ms)?;
                 if let LogRole::Pruning(_) = self.log_role {
@@ -260,7 +260,7 @@ impl Synchronizer {
             Ok(Message::ArchiveQuery(query)) => {
                 if let LogRole::Archive(durable) = &mut self.log_role {
                     let (report, read_entry_count) = durable.confirm_positions(query, context)?;
-                    self.server.charge_entries(peer, read_entry_count, local, now.monotonic);
+                    self.server.charge_entries(peer, read_entry_count, local, context);
                     let bytes = Message::ArchiveReport(report).to_bytes();
                     transport.send(&[peer.get_identity()], Channel::Sync, bytes);
                 }
@@ -284,14 +284,17 @@ impl Synchronizer {
         now: Time,
         transport: &mut dyn Transport,
     ) -> Result<Duration, StorageError> {
+        let view = self.local.view.clone();
+        let context = &mut Context { now, transport, validators: view.get_validators() };
         let Self { local, requests, .. } = self;
-        let context = &mut Context { now, transport, validators: local.view.get_validators() };
         self.server.release_resources(now.monotonic);
         requests.take_timeouts(context).iter().for_each(|sent| self.catch_up.handle_timeout(sent));
         if let Some(page) = self.local_blocks.read_page(local.head.height)? {
             self.catch_up.events.push(SyncEvent::Blocks(Box::new(page)));
         }
         let catch_up_deadline = self.catch_up.advance_state(local, requests, context);
+        self.retain_downloaded_snapshots();
+        let Self { local, requests, .. } = self;
         let mut is_paused = self.catch_up.is_fetching_snapshot();
         match &mut self.log_role {
             LogRole::Archive(durable) => _ = durable.schedule_sync(now.monotonic),
@@ -311,15 +314,21 @@ impl Synchronizer {
         Ok(deadlines.fold(backfill_deadline, Duration::min))
     }
 
-    pub fn take_events(&mut self) -> Vec<SyncEvent> {
-        let events = std::mem::take(&mut self.catch_up.events);
+    /// The status then counts the history that a snapshot skips before the replica installs it.
+    fn retain_downloaded_snapshots(&mut self) {
+        let events = self.take_events();
         for event in &events {
             if let SyncEvent::Chain(ledger, checkpoint) = event {
+                self.backfill.record_download(ledger.get_log_size());
                 self.retain_snapshot(ledger.take_snapshot());
                 self.update_checkpoint(SignedCheckpoint::clone(checkpoint));
             }
         }
-        events
+        self.catch_up.events = events;
+    }
+
+    pub fn take_events(&mut self) -> Vec<SyncEvent> {
+        std::mem::take(&mut self.catch_up.events)
     }
 
     pub fn get_status(&self) -> SyncStatus {

@@ -21,6 +21,24 @@ fn is_backfilled(cluster: &Cluster) -> bool {
 }
 
 #[test]
+fn the_history_before_a_snapshot_counts_as_missing_before_its_installation() {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.fault =
+        Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
+    cluster.run_epochs(3);
+    let mut previous_status = cluster.get_client_status();
+    while cluster.installed_count == 0 {
+        previous_status = cluster.get_client_status();
+        cluster.run_for(5);
+    }
+    for status in [previous_status, cluster.get_client_status()] {
+        assert!(status.missing_entry_count == 120 && status.missing_blob_count > 0, "{status:?}");
+    }
+    cluster.run_for(2000);
+    assert_eq!(cluster.get_client_status().missing_entry_count, 120);
+}
+
+#[test]
 fn backfill_restores_entries_and_blobs_despite_lying_peers() {
     for seed in 0..4 {
         let mut cluster = build_cluster_with_gap(seed);

@@ -24,6 +24,8 @@ pub type Fault = Box<dyn FnMut(usize, Response) -> Option<Response>>;
 pub struct MockTransport {
     pub peers: Vec<PublicKey>,
     round_trip: Duration,
+    /// Whether the peers' addresses are known.
+    pub has_sources: bool,
     pub sent: Vec<(PublicKey, Vec<u8>)>,
 }
 
@@ -39,6 +41,11 @@ impl Transport for MockTransport {
     /// A node's address is its index.
     fn find_seed(&self, address: &str) -> Option<PublicKey> {
         Some(derive_keys(address.parse().ok()?).public.identity_key)
+    }
+
+    /// Identities with the same first byte share an address.
+    fn get_source(&self, peer: &PublicKey) -> Option<PeerSource> {
+        self.has_sources.then(|| std::net::IpAddr::from([10, 0, 0, peer.0[0]]).into())
     }
 
     fn list_peers(&self) -> Vec<PublicKey> {
@@ -146,7 +153,12 @@ impl Cluster {
         );
         let mut peers = self.identities.clone();
         peers.remove(index);
-        let transport = MockTransport { peers, round_trip: self.round_trip, sent: Vec::new() };
+        let transport = MockTransport {
+            peers,
+            round_trip: self.round_trip,
+            has_sources: false,
+            sent: Vec::new(),
+        };
         Node { synchronizer, storage, disk, ledger, transport }
     }
 

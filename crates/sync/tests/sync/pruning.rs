@@ -292,6 +292,7 @@ fn a_new_node_fetches_only_its_retained_entries_until_a_quorum_reports_its_horiz
         cluster.run_for(60_000);
         let present = cluster.nodes[CLIENT].storage.history.list_present();
         assert_eq!(present.first(), Some(&(expected_start..120)));
+        assert_eq!(cluster.get_client_status().missing_entry_count, expected_start);
         // No validator has pruned, so the node must then hold what its archive has not confirmed.
         cluster.silent_nodes.clear();
     }

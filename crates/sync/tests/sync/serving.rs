@@ -36,6 +36,27 @@ fn observers_share_a_rate_limit_that_spares_validators() {
 }
 
 #[test]
+fn observers_at_one_address_cannot_exhaust_the_rate_limit_for_another() {
+    let mut cluster = Cluster::new(1, 10);
+    cluster.nodes[0].transport.has_sources = true;
+    let (mut greedy_identity, mut served_counts) = (PublicKey([1; 32]), [0; 2]);
+    let is_served = |cluster: &mut Cluster, sender| {
+        matches!(request_chunk(cluster, sender, Height(0)), Response::Bytes(_))
+    };
+    for _ in 0..100 {
+        while is_served(&mut cluster, greedy_identity) {
+            greedy_identity.0[1] = greedy_identity.0[1].wrapping_add(1);
+            served_counts[0] += 1;
+        }
+        served_counts[1] += usize::from(is_served(&mut cluster, PublicKey([2; 32])));
+        cluster.run_for(10);
+    }
+    assert_eq!(served_counts[1], 100);
+    // A chunk costs about 1.5 ms, and both addresses together have 1 s and two bursts of 128 ms.
+    assert!((500..900).contains(&(served_counts[0] + served_counts[1])), "{served_counts:?}");
+}
+
+#[test]
 fn pins_are_bounded_and_expire() {
     let mut cluster = Cluster::new(1, 10);
     let observer = cluster.identities[CLIENT];
