@@ -10,7 +10,6 @@ a start no longer begins a new journal segment.
 
 **Cost.** A crash during pruning can leave a gap instead of pruned positions, which the next round prunes.
 
-**Limit.** A node that cannot run cannot collect the archives' confirmations, and deleting without them could lose entries.
-So the operator checks the archives and sets `archives = []` for one start.
+A node with archives [collects their confirmations before it starts](full-disk-pruned-without-confirmation.md).
 
 **Tests.** `a_start_prunes_the_log_only_if_no_archive_has_to_confirm_it`.

@@ -4,6 +4,7 @@ mod clock;
 mod diagnosis;
 mod disk_usage;
 pub mod files;
+mod full_disk;
 pub mod handle;
 mod health;
 mod host;
@@ -24,6 +25,7 @@ mod submissions;
 mod votes;
 
 pub use clock::GetClockOffset;
+pub use full_disk::prune_full_disk;
 pub use handle::NodeHandle;
 pub use key_source::list_identities;
 pub use preflight::check_start;

@@ -22,7 +22,7 @@ use handoff_engine::{
 use handoff_ledger::Ledger;
 use handoff_network::{Network, Settings, bind_listener};
 use handoff_signer::Keyring;
-use handoff_storage::{AccountIndex, DEFAULT_RUN_LENGTH, OsDisk, Storage, StorageError};
+use handoff_storage::{AccountIndex, DEFAULT_RUN_LENGTH, Disk, OsDisk, Storage, StorageError};
 use handoff_sync::Archives;
 use handoff_types::{Epoch, Genesis, Hash, Randomness, Round};
 use tokio::runtime::{Builder, Runtime};
@@ -346,8 +346,10 @@ fn load_engine<A: Application>(
     };
     let own_cores = std::thread::available_parallelism().ok().filter(|_| !config.shared_cores);
     let own_core_count = own_cores.map_or(1, usize::from);
+    let disk: Arc<dyn Disk> = Arc::new(OsDisk::open(&config.data_directory)?);
+    crate::prune_full_disk::<A>(&disk, config, genesis, keyring)?;
     let result = open_engine::<A>(Setup {
-        disk: Arc::new(OsDisk::open(&config.data_directory)?),
+        disk,
         genesis,
         load_balances: &load_balances,
         keyring: keyring.clone(),
@@ -361,15 +363,19 @@ fn load_engine<A: Application>(
             dkg_profile: handoff_dkg::DkgProfile::for_host(config.shared_cores),
             max_pending_transactions: config.limits.max_pending_transactions,
             retained_log_entries: config.retained_log_entries,
-            archives: match &config.archives {
-                Some(addresses) => Archives::Listed(addresses.clone()),
-                None => Archives::SeedsOrValidators(config.seeds.clone()),
-            },
+            archives: select_archives(config),
             snapshot_interval: config.limits.snapshot_interval,
         },
         randomness: Randomness::from_os(),
     });
     result.map_err(|error| balances_error.take().map_or(error.into(), NodeError::File))
+}
+
+pub(crate) fn select_archives(config: &Config) -> Archives {
+    match &config.archives {
+        Some(addresses) => Archives::Listed(addresses.clone()),
+        None => Archives::SeedsOrValidators(config.seeds.clone()),
+    }
 }
 
 /// Whether so many nodes share this machine that background work delays their rounds.
@@ -378,15 +384,14 @@ fn is_cpu_bound_network(config: &Config, genesis: &Genesis) -> bool {
     config.shared_cores && genesis.spec.validators.len() >= MIN_CPU_BOUND_VALIDATOR_COUNT
 }
 
-fn start_network(
+pub(crate) fn build_network_settings(
     config: &Config,
     genesis: &Genesis,
     keyring: &Keyring,
-    mailboxes: Mailboxes,
-) -> Result<Network, NodeError> {
+) -> Settings {
     let archives =
         config.archives.iter().flatten().filter(|address| !config.seeds.contains(address));
-    let settings = Settings {
+    Settings {
         genesis_hash: Some(genesis.compute_hash()),
         seeds: config.seeds.iter().chain(archives).cloned().collect(),
         max_observers: config.limits.max_observers,
@@ -394,7 +399,16 @@ fn start_network(
         lower_thread_priority: process::lower_thread_priority,
         max_descriptors: process::get_socket_limit(),
         ..Settings::new(genesis.spec.get_chain_id(), keyring.clone(), config.listen_address)
-    };
+    }
+}
+
+fn start_network(
+    config: &Config,
+    genesis: &Genesis,
+    keyring: &Keyring,
+    mailboxes: Mailboxes,
+) -> Result<Network, NodeError> {
+    let settings = build_network_settings(config, genesis, keyring);
     let network = Network::start(settings, move |event| mailboxes.deliver_event(event));
     network.map_err(describe_listen("listen_address", config.listen_address))
 }

@@ -3,7 +3,7 @@
 //! A file is a header with the height, one frame for each chunk, and an end frame. Writing and
 //! reading hold one chunk in memory.
 
-use handoff_types::Height;
+use handoff_types::{Height, SignedCheckpoint, decode};
 
 use crate::StorageError;
 use crate::frame::{FRAME_OVERHEAD, Format, append_frame};
@@ -47,6 +47,14 @@ impl Snapshots {
         others.try_for_each(|other| {
             self.volume.remove_file(&format_path(DIRECTORY, other, EXTENSION))
         })
+    }
+
+    /// Returns the log size of the checkpoint in the newest snapshot's first chunk, or 0 if that is
+    /// absent or damaged.
+    pub fn read_log_size(&self) -> Result<u64, StorageError> {
+        let checkpoint: Option<SignedCheckpoint> =
+            self.read_newest()?.and_then(|(_, mut chunks)| decode(&chunks.next()?.ok()?).ok());
+        Ok(checkpoint.map_or(0, |signed| signed.checkpoint.log_size))
     }
 
     /// Returns the height and the chunks of the newest snapshot. Only the chunks report corruption.

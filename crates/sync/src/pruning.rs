@@ -107,6 +107,11 @@ impl Pruner {
         self.target_position = log_size.saturating_sub(self.policy.retained_log_entries);
     }
 
+    /// Whether entries are due for deletion, and pruning is not suspended.
+    pub fn is_in_progress(&self) -> bool {
+        self.history.get_first_retained().0 < self.target_position && self.error.is_none()
+    }
+
     pub fn record_report(
         &mut self,
         peer: &Peer,

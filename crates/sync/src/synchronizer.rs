@@ -314,6 +314,23 @@ impl Synchronizer {
         Ok(deadlines.fold(backfill_deadline, Duration::min))
     }
 
+    /// Replaces [`Synchronizer::handle_timeout`] while the disk is too full to store what that would
+    /// fetch. Returns whether pruning is still in progress.
+    pub fn run_pruning_round(
+        &mut self,
+        now: Time,
+        transport: &mut dyn Transport,
+    ) -> Result<bool, StorageError> {
+        let LogRole::Pruning(pruner) = &mut self.log_role else { return Ok(false) };
+        self.server.release_resources(now.monotonic);
+        // Without backfill, every gap is permanent.
+        let gaps = self.server.storage.history.list_gaps()?;
+        let gaps: Vec<_> = gaps.into_iter().map(|gap| gap.positions).collect();
+        let context = &mut Context { now, transport, validators: self.local.view.get_validators() };
+        pruner.run_round(&gaps, Position(0), context)?;
+        Ok(pruner.is_in_progress())
+    }
+
     /// The status then counts the history that a snapshot skips before the replica installs it.
     fn retain_downloaded_snapshots(&mut self) {
         let events = self.take_events();

@@ -1,11 +1,15 @@
 //! When a node deletes data, permits the deletion of its disk, or cannot write a file.
 
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use handoff_client::api::ErrorCode;
 use handoff_devnet::{CONFIG_FILE, LocalNode};
-use handoff_node::files::{Config, WriteMode};
+use handoff_ledger::Ledger;
+use handoff_node::files::{Config, KeyFile, WriteMode, read_genesis};
+use handoff_storage::{Disk, DiskFile, OsDisk, Storage};
 use handoff_types::{Action, Epoch, Position};
 
 use crate::cluster::{Cluster, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, wait_until};
@@ -150,4 +154,83 @@ async fn a_node_that_stops_pruning_backfills_its_log() -> Result<()> {
     archive_config.write(&path, WriteMode::Replace)?;
     local.start_process().await?;
     wait_until(async || node.get_entry(Position(0)).await.is_ok()).await
+}
+
+/// A data directory that reports no free space.
+struct FullDisk(OsDisk);
+
+impl Disk for FullDisk {
+    fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.open_file(path)
+    }
+
+    fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.create_file(path)
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename_file(from, to)
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        self.0.remove_file(path)
+    }
+
+    fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.0.list_files(directory)
+    }
+
+    fn sync_directory(&self, directory: &str) -> io::Result<()> {
+        self.0.sync_directory(directory)
+    }
+
+    fn get_available_bytes(&self) -> Option<u64> {
+        Some(0)
+    }
+
+    fn get_segment_bytes(&self) -> u64 {
+        self.0.get_segment_bytes()
+    }
+
+    fn sample_salt(&self) -> u32 {
+        self.0.sample_salt()
+    }
+}
+
+/// Returns the first retained position of the stopped `local` after it has pruned as on a full disk.
+fn prune_as_on_full_disk(local: &LocalNode, archives: Option<Vec<String>>) -> Result<Position> {
+    enable_pruning(local, archives)?;
+    let config = Config::read(&local.directory.join(CONFIG_FILE))?;
+    let disk: Arc<dyn Disk> = Arc::new(FullDisk(OsDisk::open(&config.data_directory)?));
+    let (genesis, keys) = (read_genesis(&config.genesis_file)?, KeyFile::read(&config.key_file)?);
+    tokio::task::block_in_place(|| {
+        handoff_node::prune_full_disk::<Ledger>(&disk, &config, &genesis, &keys.derive_keyring())
+    })?;
+    Ok(Storage::open(disk)?.0.history.get_first_retained())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_disk_is_pruned_only_after_the_archives_confirm() -> Result<()> {
+    let set_interval = |config: &mut Config| config.limits.snapshot_interval = 100;
+    let cluster = Cluster::start_with_config(LONG_EPOCH_MS, set_interval).await?;
+    cluster.commit_transfers(0..300).await?;
+    let (local, archive) = (&cluster.nodes[0], &cluster.nodes[3]);
+    let height = cluster.get_node(0).get_status().await?.height;
+    wait_until(async || {
+        let files = local.data_directory.join("snapshots").read_dir().into_iter().flatten();
+        let parse_height = |name: &str| name.strip_suffix(".snapshot")?.parse().ok();
+        files
+            .flatten()
+            .any(|file| file.file_name().to_str().and_then(parse_height) > Some(height.0))
+    })
+    .await?;
+    stop_node(local).await?;
+    stop_node(archive).await?;
+    let archives = vec![archive.node.peer_address.clone()];
+    assert_eq!(prune_as_on_full_disk(local, Some(archives))?, Position(0));
+    // By default, the two running validators suffice.
+    assert_eq!(prune_as_on_full_disk(local, None)?, Position(290));
+    local.start_process().await?;
+    archive.start_process().await?;
+    cluster.commit_transfers(300..310).await.map(drop)
 }

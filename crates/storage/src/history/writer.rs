@@ -774,11 +774,15 @@ impl Writer<'_> {
         if floor > self.state.read().floor {
             // Otherwise a crash could leave the floor above the size.
             self.sync()?;
-            // The removal comes first, because a full disk has no space for the new floor. A crash in
-            // between leaves a gap.
+            // The removal comes first, because a full disk has no space for the new floor. Without
+            // that file, a start finds a gap or entries that are due for pruning.
             self.state.write().floor = floor;
             self.remove_pruned()?;
-            return self.write_floor(floor);
+            let volume = self.volume.isolate_failures();
+            if let Err(error) = volume.write_value(FLOOR_PATH, Format::Floor, &floor) {
+                tracing::warn!(%error, floor, "cannot store the first position that is not pruned");
+            }
+            return Ok(());
         }
         self.remove_pruned()
     }

@@ -450,3 +450,16 @@ fn the_scrubber_reaches_the_newest_entries_although_restarts_interrupt_each_cycl
     disk.edit_file("history/scrubber", |bytes| bytes[10] ^= 1);
     assert_eq!(restart_and_count_gaps(), 2);
 }
+
+#[test]
+fn pruning_continues_although_the_floor_cannot_be_stored() {
+    let disk = create_disk();
+    let history = Log::new(1000).build_history(&disk);
+    // The sync of the entries precedes the creation of the file.
+    disk.fail_once_after(1);
+    history.prune_below(Position(10)).unwrap();
+    assert_eq!(list_paths(&disk, "floor").len(), 0);
+    history.prune_below(Position(700)).unwrap();
+    disk.crash(0);
+    assert_eq!(open_storage(&disk).history.get_first_retained(), Position(700));
+}
