@@ -35,4 +35,5 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 - `a_leader_that_pauses_in_any_phase` once took 721 ms against its limit of 700, and `a_leader_cannot_take_the_next_term_as_the_standby_of_an_uninformed_successor` failed once. Both
   are deterministic, failed on trees that were not merged, and pass without a change. In the second, the faulty validator may have been the scheduled standby.
-- The simulator's campaign has no fault of these kinds: a leader that hands over to itself, an altered nonce, a crash loop during a late handoff, and a slow disk or clock that the quorum needs.
+- `--reference --validators 20 --fault cpu-shortage` had one timeout in 2 of 64 seeds, so a changed message size can fail
+  `honest_leaders_keep_their_terms_while_every_node_lacks_cpu_time`. In that study, the test build and the `memoize` build gave different trace hashes.
