@@ -135,3 +135,24 @@ fn backups_leave_free_space_for_the_log() {
     Scrubber::new(history).run_step().unwrap();
     assert_eq!(list_paths(&disk, ".backup").len(), list_paths(&disk, ".index").len());
 }
+
+#[test]
+fn a_failure_at_any_operation_of_a_restoration_costs_no_further_entry() {
+    let (_, _, original, path, _) = build_sealed_history();
+    original.edit_file(&path, |bytes| bytes[30_000] ^= 1);
+    let repair_history = |disk: &MemoryDisk| Scrubber::new(try_open(disk)?.0.history).run_step();
+    for (fault_index, damage_file) in FAULTS.iter().enumerate() {
+        let damaged = original.deep_copy();
+        damage_file(&damaged, &path.replace(".entries", ".index"));
+        let repaired = damaged.deep_copy();
+        repair_history(&repaired).unwrap();
+        for seed in 0..3 * (repaired.get_operation_count() - damaged.get_operation_count()) {
+            let disk = damaged.deep_copy();
+            disk.fail_after(seed / 3);
+            repair_history(&disk).ok();
+            disk.crash(seed);
+            let unserved_count = count_unserved_entries(&open_storage(&disk).history);
+            assert_eq!(unserved_count, 64, "fault {fault_index}, seed {seed}");
+        }
+    }
+}
