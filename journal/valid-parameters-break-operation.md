@@ -13,4 +13,7 @@ because existing chains may have them.
 **Tests.** `reads_are_answered_with_any_valid_block_interval`, `a_full_restart_takes_seconds_with_any_valid_round_timeout` and
 `a_stop_is_noticed_with_any_valid_round_timeout` in `crates/simulator/tests/scenarios/long_timeouts.rs` fail without the fix.
 
-**What remains.** The plan's limit is open. `a_plan_accepts_a_vote_counter_that_short_terms_have_advanced` in `crates/recovery/src/tests.rs` is marked `should_panic`.
+**The plan's limit.** A report now says how many terms fit into its epoch, and the plan accepts that many beyond the 100,000. The lowest count among the reports
+of the newest epoch applies, or that of the genesis for reports of earlier releases. The nodes still time out each abandoned term in turn, so such a recovery is slow.
+Skipping the terms would need a timeout without a certificate that leads into its term, which Theorem 2 of `docs/safety.md` excludes.
+`a_plan_accepts_a_vote_counter_that_short_terms_have_advanced` in `crates/recovery/src/tests.rs` failed before.

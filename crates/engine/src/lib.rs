@@ -21,6 +21,7 @@ mod synchronizer;
 mod verifier;
 
 pub use executor::{BlockOutcome, ExecutionResult};
+pub use handoff_consensus::TuningProfile;
 pub use handoff_mempool::{Admission, Resolution, Segment};
 pub use inputs::{
     ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, PayloadInput,

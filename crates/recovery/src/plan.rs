@@ -15,13 +15,16 @@ use handoff_types::{
 };
 use serde::Serialize;
 
-use crate::report::{REPORT_FORMAT_VERSION, list_uncovered_ranges};
+use crate::report::{REPORT_FORMAT_VERSION, compute_epoch_term_count, list_uncovered_ranges};
 use crate::{RecoveryError, Report};
 
 /// A certificate of term t moves a validator to t + 1 at most, and it votes one term beyond that.
 const TERM_MARGIN: u64 = 2;
-/// The nodes time out each abandoned term in turn, so a higher distance would stall them for hours.
-const MAX_TERM_DISTANCE: u64 = 100_000;
+/// The nodes time out each abandoned term in turn, so a false distance would stall them for hours. A
+/// report may be this far beyond the terms that fit into an epoch.
+const MAX_EXCESS_TERM_COUNT: u64 = 100_000;
+/// A round has 32 bits for its term, and the chain needs further terms after the recovery.
+const MAX_TERM: u64 = 1 << 31;
 /// How far the clocks of two operators may differ without making a report count as premature.
 const CLOCK_MARGIN_MS: u64 = 1000;
 
@@ -88,6 +91,8 @@ struct Evidence<'a> {
     chain_id: ChainId,
     reports: &'a [NamedReport],
     blocks: BTreeMap<Hash, &'a Block>,
+    /// How many terms a report may be above the lock.
+    max_term_distance: u64,
 }
 
 impl Plan {
@@ -117,7 +122,7 @@ impl Plan {
             .max_by_key(|(_, it)| (it.state.epoch, it.state.head.height))
             .expect("there is at least one report");
         newest.verify_validators(genesis).map_err(|cause| describe_invalid(file, cause))?;
-        let evidence = Evidence::new(genesis.spec.get_chain_id(), &reports)?;
+        let evidence = Evidence::new(genesis, newest.epoch, &reports)?;
 
         let epoch = newest.epoch;
         let (record, mut blocks) = evidence.build_record(epoch, Some(&newest.validators))?;
@@ -368,7 +373,12 @@ fn check_consistency(expected: Hash, reports: &[NamedReport]) -> Result<(), Reco
 }
 
 impl<'a> Evidence<'a> {
-    fn new(chain_id: ChainId, reports: &'a [NamedReport]) -> Result<Self, RecoveryError> {
+    /// `epoch` is the newest in `reports`.
+    fn new(
+        genesis: &Genesis,
+        epoch: Epoch,
+        reports: &'a [NamedReport],
+    ) -> Result<Self, RecoveryError> {
         let mut blocks = BTreeMap::new();
         for (file, report) in reports {
             for block in &report.state.blocks {
@@ -382,7 +392,12 @@ impl<'a> Evidence<'a> {
                 blocks.insert(hash, block);
             }
         }
-        Ok(Self { chain_id, reports, blocks })
+        // The lowest count applies, so that one false report cannot raise its own limit.
+        let newest_reports = reports.iter().filter(|(_, report)| report.state.epoch == epoch);
+        let term_count = (newest_reports.filter_map(|(_, report)| report.epoch_term_count).min())
+            .unwrap_or_else(|| compute_epoch_term_count(&genesis.spec.parameters));
+        let max_term_distance = term_count.saturating_add(MAX_EXCESS_TERM_COUNT);
+        Ok(Self { chain_id: genesis.spec.get_chain_id(), reports, blocks, max_term_distance })
     }
 
     fn list_transactions<'b>(
@@ -414,7 +429,14 @@ impl<'a> Evidence<'a> {
                 }
             }
         }
-        let max = Term(record.get_lock_round().get_term().0 + MAX_TERM_DISTANCE);
+        let max = Term(
+            record
+                .get_lock_round()
+                .get_term()
+                .0
+                .saturating_add(self.max_term_distance)
+                .min(MAX_TERM),
+        );
         for (file, report) in self.reports {
             let actual = report.state.get_highest_term(epoch);
             if actual > max {

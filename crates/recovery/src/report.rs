@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::hash_parts;
+use handoff_engine::TuningProfile;
 use handoff_types::{
-    Block, Certificate, ChainHead, Epoch, EpochKey, Genesis, Hash, Height, PublicKey, Round,
-    SafetyRecord, SignedHandoff, Term, ValidatorSet, encode, hex_encoded,
+    Block, Certificate, ChainHead, Epoch, EpochKey, Genesis, Hash, Height, Parameters, PublicKey,
+    Round, SafetyRecord, SignedHandoff, Term, ValidatorSet, encode, hex_encoded,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,8 @@ pub struct Report {
     /// Unix times by the node's clock.
     pub(crate) written_at_ms: Option<u64>,
     pub(crate) last_vote_at_ms: Option<u64>,
+    /// How many terms the epoch's parameters let it have. Earlier releases omit it.
+    pub(crate) epoch_term_count: Option<u64>,
     #[serde(with = "hex_encoded")]
     pub(crate) state: DiskState,
 }
@@ -158,6 +161,13 @@ impl Report {
     }
 }
 
+/// Returns how many terms fit into an epoch if none ends early.
+pub(crate) fn compute_epoch_term_count(parameters: &Parameters) -> u64 {
+    let tuning = TuningProfile::new(parameters, 1, false);
+    let full_term = tuning.block_interval.saturating_mul(tuning.term_rounds as u32);
+    parameters.epoch_duration_ms / (full_term.min(tuning.term_duration).as_millis() as u64).max(1)
+}
+
 /// Lists the parts of `positions` that are in none of `ranges`.
 pub(crate) fn list_uncovered_ranges<'a>(
     positions: Range<u64>,
@@ -208,6 +218,7 @@ mod tests {
             has_committed_key: false,
             written_at_ms: None,
             last_vote_at_ms: None,
+            epoch_term_count: None,
             state: state.clone(),
         };
         report.state.record.bind_keys(report.identity_keys.clone());

@@ -20,7 +20,9 @@ use handoff_types::{
     ChainHead, Hash, Phase, PublicKey, Randomness, SafetyRecord, SignedCheckpoint, decode,
 };
 
-use crate::report::{DiskState, REPORT_FORMAT_VERSION, list_uncovered_ranges};
+use crate::report::{
+    DiskState, REPORT_FORMAT_VERSION, compute_epoch_term_count, list_uncovered_ranges,
+};
 use crate::{Plan, RecoveryError, Report};
 
 /// The file in the data directory that holds [`Report::nonce`].
@@ -149,6 +151,7 @@ impl StoppedNode {
             written_at_ms,
             // A time in the future is from a wrong clock, and would outdate every report.
             last_vote_at_ms: last_vote_at_ms.filter(|_| last_vote_at_ms <= written_at_ms),
+            epoch_term_count: Some(compute_epoch_term_count(self.chain.get_parameters())),
             state: DiskState {
                 epoch: state.get_epoch(),
                 head: ChainHead { block_hash: state.get_expected_parent_hash(&head), ..head },

@@ -11,7 +11,7 @@ use handoff_types::{
 };
 
 use crate::export::{describe_outdated_reports, get_last_parameters, partition_stake};
-use crate::report::{DiskState, REPORT_FORMAT_VERSION};
+use crate::report::{DiskState, REPORT_FORMAT_VERSION, compute_epoch_term_count};
 use crate::{Plan, RecoveryError, Report};
 
 /// Four intact disks at genesis, which have voted for two uncommitted blocks with one transfer each.
@@ -44,6 +44,7 @@ impl Fixture {
             has_committed_key: false,
             written_at_ms: None,
             last_vote_at_ms: None,
+            epoch_term_count: None,
             state: DiskState {
                 epoch: Epoch(0),
                 head: chain.ledger.get_head(),
@@ -168,7 +169,7 @@ fn the_record_abandons_two_terms_beyond_every_record_and_counter() -> Result<(),
     );
 
     fixture.reports[1].state.record.epochs[0].abandoned_term = Term(u64::MAX);
-    fixture.assert_refusal("expected at most 100000");
+    fixture.assert_refusal("expected at most 100005");
     Ok(())
 }
 
@@ -365,13 +366,9 @@ fn an_export_lists_the_stake_of_a_departing_member_as_unbonding() {
 
 /// With `leader_term_rounds` of 1, a chain passes this many terms within minutes of a backup.
 #[test]
-#[should_panic(expected = "the plan refuses a true vote counter")]
 fn a_plan_accepts_a_vote_counter_that_short_terms_have_advanced() {
     let parameters =
         Parameters { leader_term_rounds: 1, block_interval_ms: 1, ..build_parameters() };
-    if parameters.validate().is_err() {
-        return;
-    }
     let mut fixture = Fixture::with_parameters(Term(3), parameters);
     for report in &mut fixture.reports {
         report.is_intact = false;
@@ -383,4 +380,18 @@ fn a_plan_accepts_a_vote_counter_that_short_terms_have_advanced() {
         "the plan refuses a true vote counter"
     );
     result.expect("the reports are valid");
+}
+
+#[test]
+fn the_limit_of_a_term_follows_the_lowest_count_of_the_newest_reports() {
+    let parameters = Parameters { leader_term_rounds: 1, ..Parameters::default() };
+    let term_count = compute_epoch_term_count(&parameters);
+    assert_eq!((compute_epoch_term_count(&Parameters::default()), term_count), (720, 288_000));
+    let mut fixture = Fixture::new();
+    fixture.reports.iter_mut().for_each(|report| report.epoch_term_count = Some(term_count));
+    fixture.reports[0].state.vote_counter = (Epoch(0), Term(388_000).get_first_round());
+    assert!(fixture.compute_plan().is_ok());
+    fixture.reports[0].state.vote_counter = (Epoch(0), Term(388_001).get_first_round());
+    fixture.reports[0].epoch_term_count = Some(u64::MAX);
+    fixture.assert_refusal("expected at most 388000");
 }
