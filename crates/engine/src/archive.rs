@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use handoff_chain::{ExecutedBlock, Snapshot};
 use handoff_storage::{JournalRecord, Storage, StorageError};
+use handoff_sync::push_unmatched;
 use handoff_types::{Epoch, Hash, Height, Randomness, SignedCheckpoint, encode};
 
 use crate::{Actor, ArchiveInput, EngineError, Host, JournalInput, Notification, SignedSnapshot};
@@ -23,9 +24,6 @@ const BLOCK_COST: usize = 20;
 /// one transaction, which bounds its share of the disk writes at any rate.
 const SMALL_WINDOW_ID_COUNT: usize = 2_000_000;
 const IDS_PER_DELAYED_TRANSACTION: usize = 4;
-
-/// How many checkpoint intervals a state and its signed checkpoint may arrive apart.
-const MAX_UNMATCHED: usize = 4;
 
 pub(crate) struct Archive {
     storage: Storage,
@@ -112,14 +110,19 @@ impl Archive {
             blobs.put(summary.transcript_hash, &encode(&epoch_state.transcript))?;
         }
         if self.remaining_before_snapshot == 0 {
-            push_bounded(&mut self.candidates, snapshot.clone());
+            let signed_height = self.checkpoints.iter().map(|it| it.checkpoint.height).max();
+            push_unmatched(&mut self.candidates, snapshot.clone(), |it| {
+                Some(it.get_head().height) < signed_height
+            });
         }
         self.new_snapshot = Some(snapshot);
         Ok(())
     }
 
     pub fn add_checkpoint(&mut self, signed: SignedCheckpoint) {
-        push_bounded(&mut self.checkpoints, signed);
+        push_unmatched(&mut self.checkpoints, signed, |it| {
+            it.checkpoint.height < self.executed_height
+        });
     }
 
     fn publish_checkpoint(&mut self, host: &mut dyn Host) {
@@ -141,11 +144,6 @@ impl Archive {
             Some(SignedSnapshot { snapshot: snapshot.clone(), checkpoint: signed.clone() })
         })
     }
-}
-
-fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {
-    queue.drain(..queue.len().saturating_sub(MAX_UNMATCHED - 1));
-    queue.push_back(item);
 }
 
 impl Actor for Archive {

@@ -221,6 +221,12 @@ impl Simulation {
         self.nodes[node].process.as_ref()?.checkpoint.as_ref()
     }
 
+    /// Returns the height of the newest snapshot on the disk of a running node.
+    pub fn get_snapshot_height(&self, node: NodeIndex) -> Option<handoff_types::Height> {
+        let snapshots = &self.nodes[node].process.as_ref()?.storage.snapshots;
+        snapshots.read_newest().ok()?.map(|(height, _)| height)
+    }
+
     /// Does nothing if the node is running.
     pub fn start_node(&mut self, node: NodeIndex) -> Result<(), Violation> {
         let state = &mut self.nodes[node];

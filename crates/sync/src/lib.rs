@@ -28,5 +28,6 @@ pub use message::{
     CatchUpRequest, HistoryExtent, HistoryReport, Message, Offer, Request, Response,
 };
 pub use pruning::{Archives, PruningPolicy};
+pub use retention::push_unmatched;
 pub use status::{SyncStage, SyncStatus};
 pub use synchronizer::{SyncEvent, Synchronizer};

@@ -32,16 +32,24 @@ pub struct Retention {
     pins: BTreeMap<Height, Pin>,
 }
 
-fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {
+/// Adds a state or a signed checkpoint to those that wait for their counterpart, oldest first.
+///
+/// A full `queue` keeps its oldest element until the counterparts have reached it, which
+/// `is_passed` tells. So some pairs match however far apart their two halves arrive.
+pub fn push_unmatched<T>(queue: &mut VecDeque<T>, item: T, is_passed: impl Fn(&T) -> bool) {
     if queue.len() == RECENT_COUNT {
-        queue.pop_front();
+        queue.remove(usize::from(!is_passed(&queue[0])));
     }
     queue.push_back(item);
 }
 
 impl Retention {
     pub fn add_snapshot(&mut self, snapshot: Snapshot) {
-        push_bounded(&mut self.recent, snapshot);
+        let checkpoints = self.signed.iter().map(|(signed, _)| signed).chain(&self.unmatched);
+        let signed_height = checkpoints.map(|signed| signed.checkpoint.height).max();
+        push_unmatched(&mut self.recent, snapshot, |it| {
+            Some(it.get_head().height) <= signed_height
+        });
         std::mem::take(&mut self.unmatched).into_iter().for_each(|it| self.add_checkpoint(it));
     }
 
@@ -50,9 +58,12 @@ impl Retention {
         if self.signed.as_ref().is_some_and(|(newest, _)| newest.checkpoint.height >= height) {
             return;
         }
+        let state_height = self.recent.back().map(|snapshot| snapshot.get_head().height);
         match self.find_snapshot(height) {
             Some(snapshot) => self.signed = Some((signed, snapshot.clone())),
-            None => push_bounded(&mut self.unmatched, signed),
+            None => push_unmatched(&mut self.unmatched, signed, |it| {
+                Some(it.checkpoint.height) <= state_height
+            }),
         }
     }
 
@@ -92,5 +103,32 @@ impl Retention {
         self.pins.retain(|_, pin| {
             now < pin.used_at + PIN_IDLE_TIMEOUT && now < pin.created_at + MAX_PIN_AGE
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_ledger::testing::{TestChain, build_parameters, build_transfer};
+
+    use super::*;
+
+    #[test]
+    fn a_state_is_offered_although_it_and_its_checkpoint_arrive_six_intervals_apart() {
+        let mut chain = TestChain::new(4, build_parameters());
+        let snapshots = Vec::from_iter((0..30).map(|_| {
+            chain.commit_action(0, build_transfer(1, 5));
+            chain.ledger.take_snapshot()
+        }));
+        for (state_offset, checkpoint_offset) in [(6, 0), (0, 6)] {
+            let mut retention = Retention::default();
+            for index in 0..24 {
+                retention.add_snapshot(snapshots[index + state_offset].clone());
+                let checkpoint = snapshots[index + checkpoint_offset].compute_checkpoint();
+                retention
+                    .add_checkpoint(SignedCheckpoint { checkpoint, signature: Default::default() });
+            }
+            let height = retention.get_signed().map(|(signed, _)| signed.checkpoint.height);
+            assert!(height > Some(snapshots[12].get_head().height), "{height:?}");
+        }
     }
 }

@@ -251,3 +251,34 @@ fn a_node_that_downloads_a_snapshot_does_not_fetch_blocks_faster_than_they_commi
         "block fetches compete with the snapshot: {fetched_count} blocks for {committed_count} commits"
     );
 }
+
+#[test]
+fn snapshots_are_written_although_a_signature_takes_six_checkpoint_intervals() -> Outcome {
+    use handoff_dkg::Message::CheckpointPart;
+    let config =
+        Config { snapshot_interval: 400, ..Config::with_default_parameters(1, vec![1; 4]) };
+    let mut simulation = start_configured_network(config)?;
+    simulation.set_filter(|packet| match packet.content {
+        Content::Keys(CheckpointPart { .. }) => Verdict::Delay(6 * SECOND),
+        _ => Verdict::Deliver,
+    });
+    simulation.run_for(10 * SECOND)?;
+    let height = simulation.get_model().get_height();
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_snapshot_height(0) > Some(height))
+}
+
+#[test]
+fn a_node_that_is_six_checkpoint_intervals_behind_publishes_checkpoints() -> Outcome {
+    let mut simulation = start_default_network(1, vec![1; 4])?;
+    simulation.set_filter(|packet| match packet.content {
+        Content::Consensus(_) | Content::Sync(_) if packet.recipient == 3 => {
+            Verdict::Delay(6 * SECOND)
+        }
+        _ => Verdict::Deliver,
+    });
+    simulation.run_for(10 * SECOND)?;
+    let height = simulation.get_model().get_height();
+    simulation.run_until(TIMEOUT, |simulation| {
+        simulation.get_checkpoint(3).is_some_and(|checkpoint| checkpoint.height > height)
+    })
+}
