@@ -11,8 +11,11 @@ disconnected together, cannot move it. The age at which a node is stale includes
 A second model tester found three cases that the pings miss: the failed validator stays connected, the slow one has too little stake to be pinged often, or a handoff clears the answers.
 So a term also keeps as much backoff as the recent commits have needed. Only timeouts raise it, since a leader could otherwise extend its own deadline step by step.
 
+A third model tester found that a slow validator with exactly 1/3 of the stake did not count, although no quorum forms without it. It now does.
+
 **Cost.** After a general shortage in a large set, timeouts can stay extended for up to 10 s, the lifetime of an answer.
 
 **Result.** In the tester's script, the longest time without a commit was 2.5 s.
 
-**Tests.** `the_timeouts_adapt_to_one_slow_disk_that_the_quorum_needs` and `the_backoff_covers_a_slow_disk_that_no_ping_reveals` in `crates/simulator/tests/scenarios/leaders.rs`.
+**Tests.** `the_timeouts_adapt_to_one_slow_disk_that_the_quorum_needs` and `the_backoff_covers_a_slow_disk_that_no_ping_reveals` in `crates/simulator/tests/scenarios/leaders.rs`,
+and the two tests beside them that begin with `the_timeouts_adapt_to_a_slow_disk`.

@@ -22,9 +22,10 @@ struct Delays {
     sync: Duration,
 }
 
-/// Returns the highest delay that more than 1/3 of stake reaches. A quorum waits at least that long.
+/// Returns the highest delay that validators with `required_stake` reach.
 fn find_confirmed_delay(
     validators: &ValidatorSet,
+    required_stake: u128,
     get_delay: impl Fn(ValidatorIndex) -> Duration,
 ) -> Duration {
     let indices = 0..validators.get_members().len() as ValidatorIndex;
@@ -33,7 +34,7 @@ fn find_confirmed_delay(
     let mut stake = 0;
     let confirmed = delays.into_iter().find(|(_, index)| {
         stake += validators.sum_stake([*index]);
-        stake >= validators.get_required_stake(Threshold::OneThird)
+        stake >= required_stake
     });
     confirmed.unwrap_or_default().0
 }
@@ -103,8 +104,9 @@ impl NetworkCondition {
 
     /// Limits the next median. `own_sync` is how long this node's votes wait.
     pub fn confirm_delays(&mut self, validators: &ValidatorSet, own_sync: Duration) {
+        let required_stake = validators.get_required_stake(Threshold::OneThird);
         let find_confirmed = |select_delay: fn(&Delays) -> Duration| {
-            find_confirmed_delay(validators, |index| {
+            find_confirmed_delay(validators, required_stake, |index| {
                 select_delay(self.reports.get(&index).unwrap_or(&self.initial_report))
             })
         };
@@ -130,7 +132,10 @@ impl NetworkCondition {
             }
             _ => Duration::ZERO,
         };
-        let sync = find_confirmed_delay(validators, get_sync);
+        // No quorum remains without this much stake, which may be exactly 1/3.
+        let quorum_stake = validators.get_required_stake(Threshold::TwoThirds);
+        let required_stake = validators.get_total_stake() - quorum_stake + 1;
+        let sync = find_confirmed_delay(validators, required_stake, get_sync);
         self.quorum_sync = if sync == Duration::MAX { Duration::ZERO } else { sync };
     }
 

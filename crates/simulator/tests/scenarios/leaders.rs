@@ -263,3 +263,27 @@ fn the_backoff_covers_a_slow_disk_that_no_ping_reveals() -> Outcome {
     }
     Ok(())
 }
+
+fn assert_no_refusal_beside_slow_disk(stakes: Vec<u64>, failure: Option<Fault>) -> Outcome {
+    let mut simulation = start_default_network(1, stakes)?;
+    let max_delay = 3 * SECOND;
+    let slow_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay };
+    simulation.inject_fault(&[1], slow_disk, INDEFINITELY)?;
+    failure.into_iter().try_for_each(|fault| simulation.inject_fault(&[3], fault, INDEFINITELY))?;
+    simulation.run_for(40 * SECOND)?;
+    let summary = simulation.check_latency(&[0, 2], 60 * SECOND, 6 * max_delay)?;
+    assert_eq!(summary.refusal_count, 0, "{summary}");
+    Ok(())
+}
+
+#[test]
+fn the_timeouts_adapt_to_a_slow_disk_with_exactly_a_third_of_the_stake() -> Outcome {
+    assert_no_refusal_beside_slow_disk(vec![1; 3], None)
+}
+
+#[test]
+#[should_panic(expected = "refusals")]
+fn the_timeouts_adapt_to_a_slow_disk_beside_a_connected_validator_with_a_hung_disk() {
+    let hung_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: INDEFINITELY };
+    assert_no_refusal_beside_slow_disk(vec![1; 4], Some(hung_disk)).unwrap();
+}
