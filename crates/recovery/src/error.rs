@@ -34,7 +34,8 @@ pub enum RecoveryError {
     InsufficientStake { epoch: Epoch, required: u128, actual: u128, missing: String },
     #[error(
         "{file} has commits that no certified chain in the reports reaches; start the nodes, let \
-         them catch up with each other, stop them and write all reports again, or omit that report"
+         them catch up with each other, stop them and write all reports again, add the report \
+         of the node from which it caught up, or omit that report"
     )]
     UnreachableCommit { file: String },
     #[error(

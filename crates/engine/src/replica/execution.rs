@@ -10,7 +10,9 @@ use std::sync::Arc;
 use handoff_chain::Chain;
 use handoff_consensus::ConsensusError;
 use handoff_storage::{Conflict, JournalRecord};
-use handoff_types::{Block, CommittedBlocks, PublicKey, Time, encode, get_encoded_size};
+use handoff_types::{
+    Block, ChainHead, CommitProof, CommittedBlocks, PublicKey, Time, encode, get_encoded_size,
+};
 
 use super::Replica;
 use super::epochs::Environment;
@@ -36,6 +38,8 @@ pub(super) struct ExecutionQueue {
     running: Option<(Origin, Vec<Block>)>,
     /// The job's record. It is journaled with the result, so a start replays only what has executed.
     commit_record: Option<JournalRecord>,
+    /// Whether the head came from a snapshot, and the journal has no certificate of its commit.
+    pub lacks_commit_record: bool,
     /// The pages that wait for the executor or the storage, each with its size in bytes.
     pages: VecDeque<(CommittedBlocks, Origin, usize)>,
     pub fetched_chain: Option<Box<Chain>>,
@@ -185,6 +189,7 @@ impl Replica {
         host: &mut dyn Host,
     ) {
         let (origin, blocks) = self.execution.running.take().expect("each result answers a job");
+        self.execution.lacks_commit_record = self.execution.commit_record.is_none();
         self.unposted_records.extend(self.execution.commit_record.take());
         self.chain = chain;
         self.progress.record_commit(origin != Origin::Synchronizer, host.get_time().monotonic);
@@ -202,6 +207,21 @@ impl Replica {
         if origin == Origin::Synchronizer {
             self.post_records(None, host);
             self.report_progress(host);
+        }
+    }
+
+    /// Journals the commit of a snapshot's head once a peer has sent its certificate. If the chain has
+    /// stopped there, no other record gives a recovery plan a lock at that head.
+    pub(super) fn journal_snapshot_commit(&mut self) {
+        let ChainHead { height, block_hash, .. } = self.chain.get_head();
+        if self.execution.lacks_commit_record
+            && let Some(commit) = &self.epochs.current.consensus.core.get_certificates().commit
+            && commit.get_target().block_hash == block_hash
+            && !commit.get_round().is_legacy()
+        {
+            let proof = CommitProof { descendants: Vec::new(), certificate: commit.quorum.clone() };
+            self.unposted_records.push(JournalRecord::Commit { height, block_hash, proof });
+            self.execution.lacks_commit_record = false;
         }
     }
 

@@ -224,6 +224,7 @@ impl Replica {
     }
 
     fn run_tick(&mut self, now: Duration, host: &mut dyn Host) {
+        self.journal_snapshot_commit();
         self.post_records(None, host);
         self.update_sync_status(host);
         self.recovery.detect_stall(&self.epochs.current, now);
@@ -296,6 +297,7 @@ impl Actor for Replica {
         if self.next_tick_at.is_none() {
             let head_height = self.chain.get_head().height;
             self.recovery.record_start(head_height, self.spec.created_at_ms, host.get_time());
+            self.execution.lacks_commit_record = self.journaled_commit.is_none();
             host.post(KeysInput::EpochState(self.get_state().clone()));
             self.publish_peers(host);
             self.report_progress(host);

@@ -380,3 +380,32 @@ fn no_validator_resumes_after_a_rollback_that_no_running_node_witnessed() {
     simulation.inject_fault(&[OBSERVER], Fault::Kill, INDEFINITELY).unwrap();
     assert_no_validator_resumes(&mut simulation).unwrap();
 }
+
+/// A report has only what the journal has, and a recovery plan needs a certificate of the head.
+#[test]
+fn a_validator_journals_the_commit_certificate_of_an_installed_snapshot() -> Outcome {
+    let mut simulation = start_observed_network()?;
+    VALIDATORS.into_iter().for_each(|node| simulation.take_backup(node));
+    wait_for_handoffs(&mut simulation, 3)?;
+    simulation.run_for(SECOND)?;
+    simulation.run_until(TIMEOUT, |simulation| {
+        let height = simulation.get_checkpoint(OBSERVER).map(|checkpoint| checkpoint.height);
+        height == Some(simulation.get_model().get_height())
+    })?;
+    simulation.inject_fault(&VALIDATORS, Fault::RollbackDisk { is_declared: true }, SECOND)?;
+    simulation.run_for(10 * SECOND)?;
+    let head = simulation.get_status(OBSERVER).unwrap().head;
+    assert_eq!(simulation.get_checkpoint(0).unwrap().height, head.height);
+    simulation.inject_fault(&[1, 2, 3, OBSERVER], Fault::Kill, INDEFINITELY)?;
+    simulation.inject_fault(&[0], Fault::Kill, DOWNTIME)?;
+    let committed_hash = filter_with_state(&mut simulation, |hash: &mut Option<_>, packet| {
+        if let Content::Consensus(ReplicaMessage::Progress { certificates, .. }) = &packet.content {
+            *hash = certificates.commit.as_ref().map(|commit| commit.get_target().block_hash);
+        }
+        drop_if(false)
+    });
+    simulation.start_node(1)?;
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!(committed_hash.take(), Some(head.block_hash));
+    Ok(())
+}
