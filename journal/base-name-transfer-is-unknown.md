@@ -7,7 +7,8 @@
 **Fix.** Every command that signs and submits first compares its chain with a node's status, and names both chains in the error. That request also
 compares the nodes with `./genesis.json`, as a read does.
 
-**Cost and limits.** `--chain-name` costs one more request. If no status arrives within 5 s, the command submits without it, so that it still
+**Cost and limits.** `--chain-name` costs one status request to each node and one more, and about a second if any node is silent. Asking the nodes
+in turn doubled the time beside three silent ones, to 8 s. If no status arrives within 5 s, the command submits without it, so that it still
 outlasts a restart of its nodes. A wrong name can then exit with 6.
 
 **Test.** `a_transfer_for_another_chain_name_is_invalid_input` in `crates/cli/tests/api/node_selection.rs` failed before the fix.

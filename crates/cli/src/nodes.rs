@@ -91,10 +91,18 @@ impl Nodes {
         if self.genesis_hash.is_some() {
             self.query(async |_| Ok(())).await?;
         }
-        let request = self.query(async |node| node.get_status().await);
+        // The identities are requested concurrently, so the delays of silent nodes do not add up.
+        let request = async {
+            let identities = self.fetch_identities().await?;
+            let has_responded =
+                |node: &NodeClient| identities.iter().any(|(url, _)| url == node.get_url());
+            let node = self.create_linked_clients()?.into_iter().find(has_responded);
+            let Some(node) = node else { return Ok(None) };
+            self.run_with_chain_check(&node, node.get_status()).await.map(Some)
+        };
         match tokio::time::timeout(OPTIONAL_STATUS_TIMEOUT, request).await {
-            Ok(Err(error @ ClientError::ChainMismatch { .. })) => Err(error),
-            result => Ok(result.ok().and_then(Result::ok)),
+            Ok(result @ (Ok(_) | Err(ClientError::ChainMismatch { .. }))) => result,
+            _ => Ok(None),
         }
     }
 
