@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -147,6 +147,35 @@ async fn fetch_page(provider: &NodeClient, from: Epoch, last: Epoch) -> Result<V
     Ok(page)
 }
 
+/// Fetches consecutive pages. Short pages share the time of a full one, so that a provider cannot
+/// take a request timeout for each handoff.
+struct PageReader<'a> {
+    provider: &'a NodeClient,
+    handoff_count: usize,
+    /// It excludes the verification.
+    elapsed: Duration,
+}
+
+impl<'a> PageReader<'a> {
+    fn new(provider: &'a NodeClient) -> Self {
+        Self { provider, handoff_count: 0, elapsed: Duration::ZERO }
+    }
+
+    async fn fetch_page(&mut self, from: Epoch, last: Epoch) -> Result<Vec<SignedHandoff>> {
+        let full_page_count = (self.handoff_count / MAX_PAGE_SIZE) as u32;
+        let timeout = self.provider.timeout.saturating_mul(full_page_count + 1);
+        if self.elapsed > timeout {
+            let url = format!("{}/v1/handoffs", self.provider.get_url());
+            return Err(ClientError::Timeout { url, timeout }.into());
+        }
+        let started_at = Instant::now();
+        let page = fetch_page(self.provider, from, last).await?;
+        self.handoff_count += page.len();
+        self.elapsed += started_at.elapsed();
+        Ok(page)
+    }
+}
+
 /// An honest provider may be behind, so this error is retryable and is no failed verification.
 fn create_stale_error(provider: &NodeClient, cause: String) -> LightClientError {
     let message = format!("{} {cause}", provider.get_url());
@@ -156,10 +185,9 @@ fn create_stale_error(provider: &NodeClient, cause: String) -> LightClientError 
 impl Update<'_> {
     /// Verifies each page before it requests the next, so a provider cannot send an endless chain.
     async fn advance_to_checkpoint(&mut self, signed: &SignedCheckpoint) -> Result<()> {
-        let epoch = signed.checkpoint.epoch;
+        let (epoch, mut reader) = (signed.checkpoint.epoch, PageReader::new(self.provider));
         while self.state.get_latest().epoch < epoch {
-            let page =
-                fetch_page(self.provider, self.state.get_latest().epoch.next(), epoch).await?;
+            let page = reader.fetch_page(self.state.get_latest().epoch.next(), epoch).await?;
             let (state, handoffs) = (self.state.clone(), page.clone());
             let verify =
                 move || state.verify_handoffs(&handoffs, get_unix_time_ms(), get_thread_count());
@@ -609,6 +637,7 @@ impl LightClient {
     ) -> Result<TrustedState> {
         let last_epoch = provider.get_checkpoint().await?.epoch;
         let (mut state, mut page) = (self.state.clone(), Vec::new());
+        let mut reader = PageReader::new(provider);
         loop {
             let error = match state.restore_trust(&page, hash, get_unix_time_ms()) {
                 Ok(restored) => return Ok(restored),
@@ -619,7 +648,7 @@ impl LightClient {
             if state.get_latest().epoch >= last_epoch {
                 return Err(error.into());
             }
-            page = fetch_page(provider, state.get_latest().epoch.next(), last_epoch).await?;
+            page = reader.fetch_page(state.get_latest().epoch.next(), last_epoch).await?;
         }
     }
 }

@@ -59,7 +59,7 @@ pub struct NodeClient {
     endpoint: Arc<Endpoint>,
     http: Client<HttpsConnector<Connector>, Full<Bytes>>,
     calls: Arc<Semaphore>,
-    timeout: Duration,
+    pub(crate) timeout: Duration,
     /// The transactions in all requests so far. The nodes of a [`crate::Client`] share it.
     pub(crate) submission_count: Arc<AtomicU64>,
     pub(crate) alternatives: Arc<[NodeClient]>,

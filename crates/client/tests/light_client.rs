@@ -10,7 +10,7 @@ use axum::{Json, Router};
 use handoff_api::{
     ApiError, BalanceProofInfo, CheckpointInfo, ConsistencyProof, ErrorCode, Handoff, HandoffPage,
 };
-use handoff_client::{LightClient, LightClientError, NodeClient, get_unix_time_ms};
+use handoff_client::{ClientError, LightClient, LightClientError, NodeClient, get_unix_time_ms};
 use handoff_ledger::prove_balance;
 use handoff_ledger::testing::{TestChain, build_parameters, derive_account};
 use handoff_types::*;
@@ -31,6 +31,8 @@ struct Proofs {
     /// It is served for every pair of sizes.
     consistency_proof: Vec<Hash>,
     genesis: Genesis,
+    /// If it is set, each page has one handoff and takes this long.
+    page_delay: Option<Duration>,
 }
 
 /// Returns a chain in epoch 2, its genesis state and its proofs.
@@ -61,6 +63,7 @@ fn build_chain() -> (TestChain, TrustedState, Proofs) {
             lacks_account,
             consistency_proof,
             genesis,
+            page_delay: None,
         },
     )
 }
@@ -77,9 +80,12 @@ type SharedProofs = Arc<Mutex<Proofs>>;
 async fn serve_handoffs(State(proofs): State<SharedProofs>, uri: Uri) -> Json<HandoffPage> {
     let from = uri.query().and_then(|query| query.strip_prefix("from=")?.split('&').next());
     let from: usize = from.and_then(|text| text.parse().ok()).expect("the query has `from`");
+    let page_delay = proofs.lock().page_delay;
+    tokio::time::sleep(page_delay.unwrap_or_default()).await;
     let proofs = proofs.lock();
     let handoffs = proofs.first_page.as_ref().filter(|_| from == 1).unwrap_or(&proofs.handoffs);
-    Json(HandoffPage { handoffs: handoffs.iter().skip(from - 1).map(Handoff::from).collect() })
+    let page = handoffs.iter().skip(from - 1).take(page_delay.map_or(usize::MAX, |_| 1));
+    Json(HandoffPage { handoffs: page.map(Handoff::from).collect() })
 }
 
 /// The provider serves the present content of the returned [`SharedProofs`].
@@ -647,5 +653,20 @@ async fn a_linked_provider_that_is_silent_for_less_than_the_request_timeout_is_c
     if !matches!(result, Err(LightClientError::Conflict(_))) {
         result.expect("the fork's proofs are valid");
         panic!("the conflict of the silent provider was missed");
+    }
+}
+
+#[tokio::test]
+async fn a_provider_cannot_extend_its_timeout_with_short_pages() {
+    let (mut chain, state, mut slow) = build_chain();
+    append_epochs(&mut chain, &mut slow, 8);
+    slow.page_delay = Some(Duration::from_millis(700));
+    let provider = start_provider(&slow).await.0.with_timeout(Duration::from_secs(1));
+    let mut client = LightClient::new(state, vec![provider]);
+    let hash = slow.handoffs[9].statement.compute_hash();
+    for result in [client.update_state().await.map(drop), client.restore_trust(hash).await] {
+        let is_timeout =
+            matches!(result, Err(LightClientError::Request(ClientError::Timeout { .. })));
+        assert!(is_timeout, "{result:?}");
     }
 }
