@@ -103,6 +103,8 @@ pub struct Conditions<'a> {
     /// The part of `max_expiry_ms` that allows for a clock that is ahead of this node's.
     pub max_clock_drift_ms: u64,
     pub validator_count: usize,
+    /// Whether this node is in a validator set, so that its peers treat it as staked.
+    pub is_staked: bool,
     /// An acknowledgement adds to the credit for this long.
     pub commit_timeout: Duration,
     pub now: Duration,
@@ -111,6 +113,12 @@ pub struct Conditions<'a> {
 impl Conditions<'_> {
     fn get_base_credit(&self, tuning: &FlowTuning) -> usize {
         tuning.total_credit_bytes / self.validator_count
+    }
+
+    /// Returns the base credit of this node's stream.
+    fn get_own_base_credit(&self, tuning: &FlowTuning) -> usize {
+        let max_bytes = if self.is_staked { usize::MAX } else { tuning.max_unstaked_credit_bytes };
+        self.get_base_credit(tuning).min(max_bytes)
     }
 }
 

@@ -70,7 +70,7 @@ struct ClassQueue {
 impl ClassQueue {
     fn has_credit(&mut self, tuning: &FlowTuning, conditions: Conditions) -> bool {
         let since = conditions.now.saturating_sub(conditions.commit_timeout);
-        self.window.has_credit(conditions.get_base_credit(tuning), since)
+        self.window.has_credit(conditions.get_own_base_credit(tuning), since)
     }
 
     /// Whether a new item would wait too long for credit. The oldest item's delay shows that only
@@ -397,7 +397,7 @@ impl Stream {
         &mut self,
         mut bound: InclusionBound,
         arrivals: BlockArrivals,
-        Conditions { state, validator_count, now, .. }: Conditions,
+        Conditions { state, validator_count, is_staked, now, .. }: Conditions,
     ) -> InclusionReport {
         self.evict_invalid(state, now);
         let block_gap = arrivals.mean_gap.min(bound.timeout).max(bound.block_interval);
@@ -416,12 +416,18 @@ impl Stream {
             let Some((_, timer, eligible_at)) = window.find_oldest() else { continue };
             let (is_resend_due, lateness) = timer.assess_delay(eligible_at, bound, arrivals);
             if is_resend_due {
-                let ids = window.start_resend(self.tuning.max_job_length, now);
+                // The quota may exceed an unstaked node's link, and only a validator's complaint
+                // requires that the leader has every eligible item.
+                let min_count = match is_staked {
+                    true => self.tuning.max_job_length,
+                    false => self.tuning.unstaked_resend_length,
+                };
+                let ids = window.start_resend(min_count, is_staked, now);
                 let entries = ids.iter().map(|id| &self.entries[id]);
                 report.resent_items.extend(entries.map(|entry| (entry.class, entry.item.clone())));
             }
             if is_resend_due || lateness > Lateness::Timely {
-                let length = match index == Class::Transfer as usize {
+                let length = match is_staked && index == Class::Transfer as usize {
                     true => self.tuning.count_appealed_transfers(validator_count),
                     false => self.tuning.appeal_length,
                 };

@@ -15,6 +15,11 @@ pub struct FlowTuning {
     /// The sum of the validators' base credits. It covers one wide-area round trip at 100,000
     /// transfers/s, so an even load never waits for credit.
     pub total_credit_bytes: usize,
+    /// The limit of an unstaked node's base credit. Its link may be slow, and its barriers and
+    /// subscriptions wait there behind a copy of its window for each proposer.
+    pub max_unstaked_credit_bytes: usize,
+    /// An unstaked node resends this many of its oldest items before any is known to be lost.
+    pub unstaked_resend_length: usize,
     /// The limit of the unverified items, and separately of the verified ones. It covers two copies
     /// of all credits at 100,000 transfers/s. Each lane may still hold one base credit.
     pub max_queue_bytes: usize,
@@ -86,6 +91,8 @@ impl FlowTuning {
         min_block_bytes: 128 << 10,
         total_quota_bytes: 32 << 10,
         total_credit_bytes: 4 << 20,
+        max_unstaked_credit_bytes: 64 << 10,
+        unstaked_resend_length: 32,
         max_queue_bytes: 32 << 20,
         max_lane_bytes: 4 << 20,
         unstaked_share_divisor: 4,

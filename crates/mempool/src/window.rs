@@ -64,19 +64,24 @@ impl CreditWindow {
         }
     }
 
-    /// Records a resend, and returns its items: the oldest `min_count`, those that the quota covers,
-    /// those that a later item has overtaken, and the newest.
+    /// Records a resend, and returns its items: the oldest `min_count`, those that the quota covers
+    /// if `includes_eligible`, those that a later item has overtaken, and the newest.
     ///
     /// The others may be waiting in a slow link, where their copies would cause the next resend. If
     /// they were lost instead, the copy of the newest item overtakes them.
-    pub fn start_resend(&mut self, min_count: usize, now: Duration) -> Vec<ItemId> {
+    pub fn start_resend(
+        &mut self,
+        min_count: usize,
+        includes_eligible: bool,
+        now: Duration,
+    ) -> Vec<ItemId> {
         let (item_count, mut eligible_at, mut ids) =
             (self.in_flight.len(), self.quota_clock, Vec::new());
         for (index, (sequence, item)) in self.in_flight.iter_mut().enumerate() {
             eligible_at =
                 eligible_at.max(item.first_sent_at) + self.quota_byte_time * item.weight as u32;
             if index < min_count
-                || eligible_at <= now
+                || (includes_eligible && eligible_at <= now)
                 || *sequence < self.highest_acknowledged_sequence
                 || index + 1 == item_count
             {

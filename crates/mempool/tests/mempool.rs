@@ -34,6 +34,7 @@ const FUNDED: Conditions = Conditions {
     max_expiry_ms: 100_000,
     max_clock_drift_ms: 2000,
     validator_count: VALIDATOR_COUNT,
+    is_staked: true,
     commit_timeout: Duration::from_millis(500),
     now: Duration::ZERO,
 };

@@ -88,7 +88,10 @@ impl Requests {
         let round_trip = context.transport.get_round_trip(&peer).unwrap_or_default();
         // Other requests are sent one at a time, so their timeout delays everything.
         let max_exponent = if let Request::Chunk { .. } = request { MAX_FAILURE_COUNT } else { 2 };
-        let exponent = self.get_failure_count(&peer).min(max_exponent);
+        // On a slow link, other peers' responses to the earlier attempts may still be arriving.
+        let attempts = self.sent.values().filter(|sent| sent.request == request);
+        let timeout_count = attempts.filter(|sent| sent.has_timed_out).count() as u32;
+        let exponent = self.get_failure_count(&peer).max(timeout_count).min(max_exponent);
         let timeout = BASE_TIMEOUT * (1 << exponent) + round_trip * TIMEOUT_ROUND_TRIPS;
         // A random id cannot match a response to a request from before a restart.
         let (id, deadline) = (self.randomness.sample_u64(), context.now.monotonic + timeout);

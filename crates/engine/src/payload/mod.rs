@@ -102,12 +102,15 @@ impl PayloadActor {
         // The head may be older than it seems: the process may just have been resumed.
         let latest_time_ms =
             self.chain.get_head().timestamp_ms.max(now.wall_ms) + MAX_CLOCK_DRIFT_MS;
+        let state = self.chain.get_view();
+        let is_staked = |key| state.iter_sets().any(|set| set.find_identity(key).is_some());
         let conditions = Conditions {
             state: &ChainState(&self.chain),
             is_current: self.view.is_current,
             max_expiry_ms: latest_time_ms + self.chain.get_parameters().max_expiry_ms,
             max_clock_drift_ms: MAX_CLOCK_DRIFT_MS,
-            validator_count: self.chain.get_view().get_validators().get_members().len(),
+            validator_count: state.get_validators().get_members().len(),
+            is_staked: self.view.own_identities.iter().any(is_staked),
             commit_timeout: self.view.commit_timeout,
             now: now.monotonic,
         };

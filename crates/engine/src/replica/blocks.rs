@@ -256,6 +256,9 @@ impl Replica {
     /// Returns when to try again.
     pub(super) fn fetch_missing_blocks(&mut self, host: &mut dyn Host) -> Option<Duration> {
         let now = host.get_time().monotonic;
+        if let Some(deadline) = self.observers.find_fetch_deadline(now) {
+            return Some(deadline);
+        }
         let list_missing = self.epochs.iter().flat_map(|live| {
             live.consensus.list_missing_blocks().into_iter().map(move |it| (live, it))
         });
@@ -281,6 +284,7 @@ impl Replica {
                 live.consensus.get_leader().filter(|_| asks_leader).map(|it| live.get_identity(it));
             let recipients: Vec<_> =
                 peer.into_iter().chain(leader.filter(|it| Some(*it) != peer)).collect();
+            peer.inspect(|peer| self.observers.record_fetch(*peer, now));
             tracing::debug!(%hash, attempt_count, "fetching a block");
             let above = (!block.has_header).then_some(live.consensus.core.get_head().height);
             Message::FetchBlocks { hash, above }.send(&recipients, host);

@@ -110,7 +110,10 @@ impl Replica {
             Message::FetchBlocks { .. } | Message::Probe { .. } | Message::FloorQuery(_)
                 if !self.limits.can_answer(source) => {}
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
-            Message::Blocks(blocks) => self.receive_fetched_blocks(blocks, now)?,
+            Message::Blocks(blocks) => {
+                self.observers.record_fetch_answer(&sender.peer);
+                self.receive_fetched_blocks(blocks, now)?
+            }
             Message::Probe { challenge } => self.answer_probe(sender, challenge, host),
             Message::FloorQuery(epoch) => {
                 if epoch > self.get_state().get_epoch() {

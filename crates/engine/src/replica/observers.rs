@@ -24,6 +24,9 @@ const UPSTREAM_SAMPLE_COUNT: usize = 16;
 const IMPROVEMENT_DELAY: Duration = Duration::from_secs(1);
 const MIN_IMPROVEMENT: Duration = Duration::from_millis(15);
 const MAX_ANNOUNCED_PROPOSERS: usize = 8;
+/// An answer may have megabytes and the link may be slow, so an observer sends no further request
+/// for blocks within this time of an unanswered one. The synchronizer covers a lost request.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Upstream {
     identity: PublicKey,
@@ -44,9 +47,25 @@ pub(super) struct Observers {
     upstream: Option<Upstream>,
     /// The number of nearer upstreams that failed, each of which doubles the wait for the next.
     failed_improvement_count: u32,
+    /// The peer that has yet to answer the last request for blocks, and the deadline of that request.
+    outstanding_fetch: Option<(PublicKey, Duration)>,
 }
 
 impl Observers {
+    /// Returns the time until which this node must request no blocks.
+    pub fn find_fetch_deadline(&self, now: Duration) -> Option<Duration> {
+        let (_, deadline) = self.outstanding_fetch?;
+        (self.upstream.is_some() && now < deadline).then_some(deadline)
+    }
+
+    pub fn record_fetch(&mut self, peer: PublicKey, now: Duration) {
+        self.outstanding_fetch = Some((peer, now + FETCH_TIMEOUT));
+    }
+
+    pub fn record_fetch_answer(&mut self, sender: &Peer) {
+        self.outstanding_fetch.take_if(|(peer, _)| sender.get_identities().contains(peer));
+    }
+
     /// When all slots are taken, `peer` gets one from a source address that has more than its own.
     pub fn add_subscriber(&mut self, peer: PublicKey, now: Duration, transport: &dyn Transport) {
         let subscribers = &mut self.subscribed_until;

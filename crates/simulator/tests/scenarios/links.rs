@@ -2,9 +2,10 @@
 
 use handoff_engine::Message;
 
+use crate::admission::create_lan_config;
 use crate::{
-    Config, Content, Fault, INDEFINITELY, Outcome, Regions, SECOND, Study, StudyFault, Verdict,
-    run_study, start_configured_network, wait_for_handoffs,
+    Config, Content, Fault, Hardware, INDEFINITELY, Outcome, Regions, SECOND, Study, StudyFault,
+    Verdict, run_study, start_configured_network, wait_for_commits, wait_for_handoffs,
 };
 
 /// Cuts the leader from one node and stops a third. The fourth connects the remaining 3/4 of stake.
@@ -73,4 +74,46 @@ fn an_observer_leaves_an_upstream_that_passes_on_the_commits_at_half_speed() -> 
         if slow_nodes.contains(&packet.sender) { Verdict::Delay(age) } else { Verdict::Deliver }
     });
     simulation.check_latency(&[observer], 6 * SECOND, SECOND * 3 / 2).map(drop)
+}
+
+const SLOW_OBSERVER: usize = 4;
+
+/// Submits 3 MB of transfers to `origin`, and a read to an observer on a link of 10 Mbit/s in each of
+/// the next 30 s. Returns the last of those seconds in which a read had waited for 3 s, or 0.
+fn measure_read_outage_s(origin: usize) -> usize {
+    let mut config = create_lan_config(4);
+    (config.hardware, config.chain.epoch_duration_ms) = (Some(Hardware::default()), 10_000);
+    let mut simulation = start_configured_network(config).unwrap();
+    assert_eq!(simulation.add_observer().unwrap(), SLOW_OBSERVER);
+    simulation.get_hardware_mut(SLOW_OBSERVER).link_mbit_s = 10.0;
+    simulation.run_for(3 * SECOND).unwrap();
+    let (ids, mut outage_s) = (simulation.submit_transfers(origin, 18_000), 0);
+    for elapsed_s in 1..=30 {
+        simulation.send_read(SLOW_OBSERVER);
+        simulation.run_for(SECOND).unwrap();
+        if simulation.count_answered_reads(SLOW_OBSERVER) + 2 < elapsed_s {
+            outage_s = elapsed_s;
+        }
+    }
+    wait_for_commits(&mut simulation, ids).unwrap();
+    outage_s
+}
+
+#[test]
+fn a_burst_of_submissions_does_not_stall_the_reads_of_an_observer_on_a_slow_link() {
+    assert_eq!(measure_read_outage_s(SLOW_OBSERVER), 0);
+}
+
+#[test]
+fn an_observer_on_a_slow_link_recovers_from_a_burst_of_blocks() {
+    let outage_s = measure_read_outage_s(0);
+    assert!(outage_s <= 25, "reads have failed for {outage_s} s");
+}
+
+/// This is an open bug: `journal/resends-fill-slow-link.md` describes it.
+#[test]
+#[should_panic(expected = "reads have failed for")]
+fn a_burst_of_blocks_delays_an_observer_by_at_most_twice_its_transmission_time() {
+    let outage_s = measure_read_outage_s(0);
+    assert!(outage_s <= 5, "reads have failed for {outage_s} s");
 }
