@@ -97,7 +97,7 @@ impl Application for Ledger {
             self.record_fee(context);
         }
         if context.rules_version >= RulesVersion::Revision4 {
-            self.migrate_remaining_owners(context.epoch_state);
+            self.migrate_to_revision_4(context.epoch_state);
             self.staking.clear_former_inactivity(context.epoch_state);
             self.update_initial_account_count(context);
         }

@@ -211,11 +211,16 @@ impl Ledger {
     }
 
     /// It runs before each block of revision 4, and changes the state only before the first.
-    pub(crate) fn migrate_remaining_owners(&mut self, state: &EpochState) {
+    pub(crate) fn migrate_to_revision_4(&mut self, state: &EpochState) {
         if !self.staking.value.has_migrated_owners {
             Hashed::make_mut(&mut self.staking.value).has_migrated_owners = true;
             for set in EpochSet::iter_sets(state) {
                 migrate_rotated_owners(&mut self.staking, state, set);
+            }
+            // A validator that a placement could not reach is not a preferred leader until it returns
+            // to the set. So these counts predate a return, and no placement is due to correct them.
+            if state.get_preferred_leaders().len() == state.get_validators().get_members().len() {
+                Hashed::make_mut(&mut self.staking.value).governance.unreachable_counts.clear();
             }
         }
     }

@@ -459,7 +459,6 @@ fn decreases_of_one_account_for_one_epoch_take_at_most_16_queue_items() {
 }
 
 #[test]
-#[should_panic(expected = "the returned validator is inactive")]
 fn upgrade_clears_the_inactivity_of_a_validator_that_returned_under_revision_3() {
     let chain = &mut start_chain(build_parameters());
     chain.rules_version = RulesVersion::Revision3;
@@ -472,4 +471,17 @@ fn upgrade_clears_the_inactivity_of_a_validator_that_returned_under_revision_3()
     chain.finish_epoch();
     let inactive_validators = chain.ledger.summarize_governance().inactive_validators;
     assert_eq!(inactive_validators, [], "the returned validator is inactive");
+}
+
+#[test]
+fn upgrade_keeps_the_inactivity_of_a_validator_that_has_stayed_in_the_set() {
+    for epoch_count in 0..3 {
+        let chain = &mut start_chain(build_parameters());
+        chain.rules_version = RulesVersion::Revision3;
+        (0..2).for_each(|_| commit_placement(chain, [UNKNOWN_ROUND_TRIP_MS, 1, 1, 1]));
+        (0..epoch_count).for_each(|_| chain.finish_epoch());
+        chain.rules_version = RulesVersion::Revision4;
+        chain.finish_epoch();
+        assert_eq!(chain.ledger.summarize_governance().inactive_validators, [derive_account(0)]);
+    }
 }
