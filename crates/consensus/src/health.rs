@@ -5,6 +5,13 @@ use std::time::Duration;
 
 use handoff_types::ValidatorIndex;
 
+/// A validator is silent once this many pings, of which the first is `SILENCE_TIMEOUT` old, have had
+/// no answer that it can sign.
+const SILENT_PING_COUNT: u8 = 3;
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A ping without such an answer is repeated after this time.
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// What this node has observed of one validator. Each time is that of the latest such event.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PeerRecord {
@@ -12,6 +19,8 @@ pub(crate) struct PeerRecord {
     pub active_at: Option<Duration>,
     /// It answered a ping, and was able to lead.
     pub answered_at: Option<Duration>,
+    /// The time of the first ping since it last answered that it can sign, and the number of those pings.
+    pub unanswered_pings: Option<(Duration, u8)>,
     /// This node replaced it as an aggregator.
     pub failed_at: Option<Duration>,
     /// It complained to this node, or sent it a vote past its aggregators.
@@ -27,6 +36,21 @@ pub(crate) struct PeerRecord {
 impl PeerRecord {
     pub fn is_faulty(&self) -> bool {
         self.is_distrusted || self.has_invalid_signature
+    }
+
+    pub fn record_ping(&mut self, now: Duration) {
+        let (_, count) = self.unanswered_pings.get_or_insert((now, 0));
+        *count = count.saturating_add(1);
+    }
+
+    pub fn has_overdue_ping(&self, now: Duration) -> bool {
+        self.unanswered_pings.is_some_and(|(since, _)| now >= since + PING_TIMEOUT)
+    }
+
+    pub fn is_silent(&self, now: Duration) -> bool {
+        (self.unanswered_pings).is_some_and(|(since, count)| {
+            count >= SILENT_PING_COUNT && now >= since + SILENCE_TIMEOUT
+        })
     }
 }
 

@@ -111,6 +111,8 @@ pub enum ConsensusMessage {
         sync_delay_ms: u16,
         /// Whether the sender has recovered, so that it could lead the next term.
         can_lead: bool,
+        /// Whether the sender has recovered, and its disk and its signer complete its votes.
+        can_sign: bool,
     },
     /// To the leader of `term`, from a validator that abandoned it to recover and so cannot vote.
     Abstention {

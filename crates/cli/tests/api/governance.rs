@@ -1,13 +1,15 @@
 //! The exits from a stalled handoff and the other votes, through the command line.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use handoff_devnet::{OWNER_KEY_FILE, Signal};
 use handoff_types::{
     Action, Amount, Epoch, ParameterChanges, Parameters, Proposal, Randomness, Stake,
 };
 use serde_json::Value;
 
-use crate::cluster::{Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, retry_request, wait_until};
+use crate::cluster::{
+    Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, retry_request, wait_until,
+};
 use crate::command::{assert_failure, run_command};
 use crate::fees::sign_action;
 
@@ -112,6 +114,24 @@ async fn dead_validator_blocks_a_leave_until_the_owners_remove_it() -> Result<()
     let epoch = serde_json::from_value(leave["effective_epoch"].take())?;
     assert_eq!(wait_for_validator_count(&cluster, epoch).await?, 2);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn validator_is_inactive_while_its_signer_is_down() -> Result<()> {
+    let cluster = Cluster::create(4000, |_| {})?;
+    let signer = cluster.local.add_signer(&cluster.nodes[0])?;
+    cluster.local.start_nodes(TIMEOUT).await?;
+    let wait_for_inactive = async |expected: &[_]| {
+        let node = cluster.get_node(1);
+        wait_until(async || {
+            node.get_governance().await.is_ok_and(|it| it.inactive_validators == expected)
+        })
+        .await
+    };
+    signer.take_process().context("the signer is stopped")?.terminate(TIMEOUT).await?;
+    wait_for_inactive(&[cluster.nodes[0].node.account]).await?;
+    signer.start_process().await?;
+    wait_for_inactive(&[]).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -68,12 +68,16 @@ impl Consensus {
                 }
             }
             (ConsensusMessage::Ping { id, .. }, Some(sender)) => {
-                let pong = self.create_pong(id, safety);
+                let pong = self.create_pong(id, safety, now);
                 self.outbox.send_message([sender], pong);
             }
-            (ConsensusMessage::Pong { id, sync_delay_ms, can_lead, .. }, Some(sender)) => {
+            (
+                ConsensusMessage::Pong { id, sync_delay_ms, can_lead, can_sign, .. },
+                Some(sender),
+            ) => {
                 let sync_delay = Duration::from_millis(sync_delay_ms.into()).min(MAX_SYNC_DELAY);
                 self.condition.record_pong((id, sender), sync_delay, now);
+                self.health[sender].unanswered_pings.take_if(|_| can_sign);
                 if can_lead {
                     self.health[sender].answered_at = Some(now);
                     self.succession.record_presence(&self.condition, sender, now);
@@ -83,12 +87,19 @@ impl Consensus {
         Ok(())
     }
 
-    pub(super) fn create_pong(&self, id: u64, safety: &SafetyRules) -> ConsensusMessage {
+    pub(super) fn create_pong(
+        &self,
+        id: u64,
+        safety: &SafetyRules,
+        now: Duration,
+    ) -> ConsensusMessage {
+        let can_lead = self.find_voting_record(safety).is_some();
         ConsensusMessage::Pong {
             epoch: self.context.epoch,
             id,
             sync_delay_ms: self.own_votes.sync_delay.as_millis().try_into().unwrap_or(u16::MAX),
-            can_lead: self.find_voting_record(safety).is_some(),
+            can_lead,
+            can_sign: can_lead && self.own_votes.can_sign(now),
         }
     }
 

@@ -9,7 +9,31 @@ use super::Consensus;
 use crate::leaders::LeaderFault;
 use crate::{Certificates, ConsensusMessage, Effect, Recipients, RoundTrips};
 
+/// One ping in this many also goes to a validator whose answer is overdue.
+const PING_RETRY_PERIOD: u64 = 10;
+
 impl Consensus {
+    /// Whether the validator has long left this node's pings unanswered, or says that it cannot sign.
+    pub fn is_silent(&self, index: ValidatorIndex, now: Duration) -> bool {
+        self.health[index].is_silent(now)
+    }
+
+    /// Selects the connected validators with an overdue answer in turn, since the rotation seldom
+    /// reaches one with little stake.
+    fn select_retried_peer(
+        &self,
+        get_round_trip: RoundTrips,
+        now: Duration,
+    ) -> Option<ValidatorIndex> {
+        let ping_count = self.condition.ping_count;
+        ping_count.is_multiple_of(PING_RETRY_PERIOD).then_some(())?;
+        let peers: Vec<_> = (self.context.iter_indices())
+            .filter(|index| self.health[*index].has_overdue_ping(now))
+            .filter(|index| get_round_trip(*index).is_some())
+            .collect();
+        Some(peers[((ping_count / PING_RETRY_PERIOD) as usize).checked_rem(peers.len())?])
+    }
+
     /// Reports whether something that this node forwarded to the leader is overdue.
     pub fn set_overdue(&mut self, is_overdue: bool) {
         self.monitor.is_overdue = is_overdue;
@@ -116,9 +140,14 @@ impl Consensus {
             self.condition.record_ping(peer, now + round_trip, now);
         }
         let mut peers = self.succession.list_probed(&self.leadership, now);
-        peers.extend((!peers.contains(&peer)).then_some(peer));
+        for peer in self.select_retried_peer(get_round_trip, now).into_iter().chain([peer]) {
+            peers.extend((!peers.contains(&peer)).then_some(peer));
+            if get_round_trip(peer).is_some() {
+                self.health[peer].record_ping(now);
+            }
+        }
         if peers.contains(&own_index) {
-            self.handle_own_message(self.create_pong(id, safety), safety, now);
+            self.handle_own_message(self.create_pong(id, safety, now), safety, now);
         }
         self.outbox.send_message(peers, ConsensusMessage::Ping { epoch, id });
         if self.find_voting_record(safety).is_some_and(|record| record.abandoned_term >= term)

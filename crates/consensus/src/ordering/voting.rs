@@ -19,6 +19,11 @@ pub const MAX_CLOCK_DRIFT_MS: u64 = 2000;
 pub(crate) const MAX_SYNC_DELAY: Duration = Duration::from_secs(5);
 const WAIT_SAMPLE_COUNT: usize = 8;
 
+/// After this long without a completed vote, a vote that a certificate has overtaken is completed anyway.
+const SIGNER_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A disk or a signer that takes longer for that vote counts as failed.
+const SIGNER_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// A validator that has several blocks to vote for signs the newest, and every third one. So
 /// validators that lag by different amounts still sign some blocks in common.
 fn is_common_vote(round: Round) -> bool {
@@ -43,12 +48,25 @@ pub(crate) struct OwnVotes {
     recent_waits: [Duration; WAIT_SAMPLE_COUNT],
     /// The end of the last of those waits. Votes that began waiting earlier are not measured.
     measured_at: Duration,
+    /// An overtaken vote, and since when it is kept. It tells a slow disk or signer from a failed
+    /// one, and is never sent.
+    probe: Option<(Reservation, Duration)>,
+    /// When the last vote or probe was completed.
+    completed_at: Duration,
+    /// Whether it got no signature.
+    has_failed: bool,
 }
 
 impl OwnVotes {
     /// Returns the measurements for the next epoch, without this epoch's votes.
     pub fn carry_over(&self) -> Self {
-        Self { reserved: Vec::new(), ..*self }
+        Self { reserved: Vec::new(), probe: None, ..*self }
+    }
+
+    /// Whether the last completed vote got a signature, and no probe is overdue.
+    pub fn can_sign(&self, now: Duration) -> bool {
+        !self.has_failed
+            && self.probe.as_ref().is_none_or(|(_, since)| now < *since + SIGNER_PROBE_TIMEOUT)
     }
 
     /// Discards the votes up to `term`.
@@ -160,17 +178,27 @@ impl OwnVotes {
                 let mut waits = self.recent_waits;
                 self.sync_delay = *waits.select_nth_unstable(WAIT_SAMPLE_COUNT - 2).1;
             }
-            if !core.store.is_new(kind, target.round) {
-                return false;
-            }
-            if waiting_since.is_some() || (kind == VoteKind::Prepare && !core.is_verified(&target))
+            if !core.store.is_new(kind, target.round)
+                || waiting_since.is_some()
+                || (kind == VoteKind::Prepare && !core.is_verified(&target))
             {
                 return true;
             }
             let signature = safety.sign_reservation(reservation);
+            (self.completed_at, self.has_failed, self.probe) = (now, signature.is_none(), None);
             votes.extend(signature.map(|signature| Vote { kind, target, signature }));
             false
         });
+        let is_overtaken =
+            |vote: &mut ReservedVote| !core.store.is_new(vote.kind, vote.target.round);
+        for ReservedVote { reservation, .. } in self.reserved.extract_if(.., is_overtaken) {
+            self.probe.get_or_insert((reservation, now));
+        }
+        if now >= self.completed_at + SIGNER_PROBE_INTERVAL
+            && let Some((probe, _)) = self.probe.take_if(|(probe, _)| safety.is_releasable(probe))
+        {
+            (self.completed_at, self.has_failed) = (now, safety.sign_reservation(&probe).is_none());
+        }
         votes
     }
 }

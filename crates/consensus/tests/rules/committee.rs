@@ -206,7 +206,13 @@ impl Committee {
                 continue;
             };
             for peer in peers {
-                let pong = ConsensusMessage::Pong { epoch, id, sync_delay_ms: 0, can_lead: false };
+                let pong = ConsensusMessage::Pong {
+                    epoch,
+                    id,
+                    sync_delay_ms: 0,
+                    can_lead: false,
+                    can_sign: false,
+                };
                 self.deliver_message(peer, pong).expect("the pong is valid");
             }
         }

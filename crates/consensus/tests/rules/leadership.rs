@@ -272,7 +272,13 @@ fn a_leader_out_of_turn_cannot_evade_the_complaints_by_handing_over_again() {
         let [first, handover] = build_short_term(None, Term(1), (0, leader));
         assert!(committee.request_vote(&first, None) && committee.request_vote(&handover, None));
         committee.deliver_certificate(VoteKind::Prepare, &handover);
-        let pong = ConsensusMessage::Pong { epoch: EPOCH, id: 0, sync_delay_ms: 0, can_lead: true };
+        let pong = ConsensusMessage::Pong {
+            epoch: EPOCH,
+            id: 0,
+            sync_delay_ms: 0,
+            can_lead: true,
+            can_sign: true,
+        };
         committee.deliver_message(candidates[0], pong).unwrap();
 
         let [first, handover] = build_short_term(Some(&handover), Term(2), (leader, leader));
@@ -333,7 +339,13 @@ fn measure_max_allowance(stakes: &[u64], slow_count: ValidatorIndex) -> Duration
             ) = effect
             {
                 let sync_delay_ms = if peers[0] < slow_count { 10_000 } else { 0 };
-                let pong = ConsensusMessage::Pong { epoch, id, sync_delay_ms, can_lead: false };
+                let pong = ConsensusMessage::Pong {
+                    epoch,
+                    id,
+                    sync_delay_ms,
+                    can_lead: false,
+                    can_sign: false,
+                };
                 committee.deliver_message(peers[0], pong).expect("the pong is valid");
             }
         }

@@ -44,6 +44,11 @@ impl Replica {
             });
         }
 
+        // A validator that signs nothing is reported like an unreachable one.
+        let consensus = &self.epochs.current.consensus;
+        let round_trips: Vec<_> = (round_trips.iter().zip(0..))
+            .map(|(round_trip, index)| round_trip.filter(|_| !consensus.is_silent(index, now)))
+            .collect();
         let by_identity =
             connected.iter().map(|(it, index)| (validators[*index].keys.identity_key, *it));
         let max_round_trip = self.epochs.current.consensus.get_tuning().max_near_round_trip;
@@ -51,7 +56,7 @@ impl Replica {
             self.localities.update_own_anchor(by_identity, max_round_trip, host.list_peers(), now)
         else {
             // In one locality, a placement serves only to show which validators are inactive.
-            let has_absent = connected.len() < round_trips.len();
+            let has_absent = round_trips.contains(&None);
             if self.commands.is_absence_reportable(&state, has_absent, now) {
                 let presence: Vec<_> =
                     round_trips.iter().map(|it| it.and(Some(Duration::ZERO))).collect();

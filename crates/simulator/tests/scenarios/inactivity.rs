@@ -1,5 +1,6 @@
 //! Which validators the stake limits count as inactive.
 
+use handoff_engine::ActorId;
 use handoff_ledger::LedgerQueries;
 
 use crate::{
@@ -28,10 +29,20 @@ fn a_stopped_validator_becomes_inactive() {
 }
 
 #[test]
-#[should_panic(expected = "a validator that signs nothing counts as active")]
 fn a_connected_validator_that_signs_nothing_becomes_inactive() {
     let is_inactive = detect_inactivity(|simulation| {
         simulation.set_filter(|packet| drop_if(packet.sender == FAULTY_NODE))
     });
     assert!(is_inactive, "a validator that signs nothing counts as active");
+}
+
+#[test]
+fn a_stalled_disk_makes_a_validator_inactive_and_a_slow_one_does_not() {
+    for (max_delay, expected) in [(INDEFINITELY, true), (SECOND, false)] {
+        let is_inactive = detect_inactivity(|simulation| {
+            let fault = Fault::SlowActor { actor_id: ActorId::Journal, max_delay };
+            simulation.inject_fault(&[FAULTY_NODE], fault, INDEFINITELY).unwrap()
+        });
+        assert_eq!(is_inactive, expected, "max_delay {max_delay:?}");
+    }
 }
