@@ -9,3 +9,5 @@ loses a handoff, an absent validator's remote signer refuses every epoch until i
 `not_ready_reason`. The operator must still replace the record: a signer that followed other handoffs on its node's word would sign for a fork.
 
 **Test.** `a_signer_with_a_lost_handoff_follows_the_recovered_chain_or_names_its_record`.
+`a_signer_with_a_lost_handoff_follows_the_recovered_chain` asserts that no such step is needed, and is expected to fail. A recovered chain and a fork by leaked keys both
+reach the signer as validly signed handoffs from an earlier epoch, and a plan has no signature. So only an input from the signer's operator can separate them.

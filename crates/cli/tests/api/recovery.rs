@@ -444,7 +444,13 @@ async fn the_highest_export_after_a_kill_under_load_has_every_acknowledged_trans
         kill_nodes(&cluster.nodes).await?;
         let mut log_size = None;
         for local in &cluster.nodes {
-            let summary = run_command(&local.directory, EXPORT_COMMAND, 0).await?;
+            // A commit vote needs only the certificate, so a node that lags may lack its lock's blocks.
+            let output =
+                build_command(&local.directory, EXPORT_COMMAND).arg("--json").output().await?;
+            let summary: Value = serde_json::from_slice(&output.stdout)?;
+            let lacks_blocks = output.status.code() == Some(3)
+                && summary.to_string().contains("a certificate whose blocks no report holds");
+            assert!(output.status.success() || lacks_blocks, "{output:?}");
             log_size = log_size.max(summary["log_size"].as_u64());
         }
         let last_position = load.list_commits().iter().map(|commit| commit.position.0).max();

@@ -231,9 +231,8 @@ fn an_older_key_that_is_removed_during_a_rotation_back_to_it_signs_in_the_next_e
     assert!(has_signed_after_removal, "the signer has dropped the pending key");
 }
 
-/// The signer cannot tell a recovery from a fork, so it may refuse, but must then name the remedy.
-#[test]
-fn a_signer_with_a_lost_handoff_follows_the_recovered_chain_or_names_its_record() {
+/// Returns the signer's answer to two handoffs that replace one in its record.
+fn follow_recovered_chain() -> Response {
     let fixture = Fixture::new();
     let service = fixture.start_service();
     let response = request_timeout_after_handoff(&fixture, &service, fixture.validators.clone());
@@ -246,8 +245,20 @@ fn a_signer_with_a_lost_handoff_follows_the_recovered_chain_or_names_its_record(
         fixture.sign_handoff(&keys[0], second),
     ];
     let epochs = vec![fixture.build_start(2, Hash([2; 32]))];
-    let response = send_request(&service, ConsensusRequest::Follow { handoffs, epochs });
-    if let Response::Refused(cause) = response {
+    send_request(&service, ConsensusRequest::Follow { handoffs, epochs })
+}
+
+#[test]
+#[should_panic(expected = "the signer refuses the recovered chain")]
+fn a_signer_with_a_lost_handoff_follows_the_recovered_chain() {
+    let is_refused = matches!(follow_recovered_chain(), Response::Refused(_));
+    assert!(!is_refused, "the signer refuses the recovered chain");
+}
+
+/// The signer cannot tell a recovery from a fork, so it may refuse, but must then name the remedy.
+#[test]
+fn a_signer_with_a_lost_handoff_follows_the_recovered_chain_or_names_its_record() {
+    if let Response::Refused(cause) = follow_recovered_chain() {
         assert!(
             cause.contains("record"),
             "the refusal after a lost handoff does not name the record: {cause}"
