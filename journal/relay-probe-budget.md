@@ -21,7 +21,7 @@ Each origin now has its own budget for messages on a link. Signatures are first 
 | 8,192 signatures/s | 19% and 100% in two runs |
 | 16,384 signatures/s, chosen | 98% in one run and 100% in four, with 0 to 9 timed-out terms |
 
-One member can now cause 16,384 more verifications a second, which is a third of the router's thread at the [measured](ed25519-batch-verification.md) 19.6 µs.
+One member can now cause 16,384 more verifications a second, which can occupy most of the router's thread. The script [failed again](relay-backlog.md) on a loaded host.
 Verifying only the signatures of members was rejected: two honest nodes can briefly disagree on the members, so an origin could get an honest relay penalized.
 
 `one_link_carries_a_vote_of_each_validator_for_each_block` and `one_link_carries_each_block_of_a_leader_to_each_validator` show the fix.

@@ -16,7 +16,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - At 100,000 transfers/s offered, a node took 769 MiB and 30,567 transfers got no answer. That was not measured again.
 - Many validators that return together stopped commits for 5 to 10 s ([mass restarts](mass-restarts.md)).
 - A remote signer signs false checkpoints for a compromised node, and an application that omits `ProvenKeys::verify` exposes the group secret ([review](dkg-proof-review.md)).
-- A validator can exhaust shared relay and sync budgets, one unstaked peer can use all observers' sync budget, and a double-signer can evade evidence.
+- A validator can exhaust shared sync budgets, one unstaked peer can use all observers' sync budget, and a double-signer can evade evidence.
 
 ## From the code
 

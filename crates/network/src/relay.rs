@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use handoff_relay::{Output, Router};
+use handoff_relay::{FairQueue, Flow, Output, Router};
 use handoff_signer::Keyring;
 use handoff_types::{Channel, Peer, PublicKey, Randomness};
 
@@ -32,6 +32,16 @@ pub(crate) enum RelayInput {
     Keyring(Keyring),
     LinksChanged,
     Stop,
+}
+
+impl RelayInput {
+    fn find_flow(&self, router: &Router) -> Flow {
+        match self {
+            Self::Packet { peer, bytes, .. } => router.classify_packet(peer, bytes),
+            Self::Send { channel, .. } => Flow::Outbound(*channel),
+            Self::Members(_) | Self::Keyring(_) | Self::LinksChanged | Self::Stop => Flow::Control,
+        }
+    }
 }
 
 pub(crate) struct RelayHandle {
@@ -94,12 +104,19 @@ impl Mesh {
         let keyring = Keyring::clone(&self.keyring.load());
         let mut router = Router::new(genesis_hash, keyring, Randomness::from_os());
         let (started_at, mut poll_at) = (Instant::now(), None::<Duration>);
+        let mut queue = FairQueue::default();
         loop {
-            let input = match poll_at {
+            let first_input = match poll_at {
+                _ if !queue.is_empty() => None,
                 None => inputs.recv().ok(),
                 Some(time) => inputs.recv_timeout(time.saturating_sub(started_at.elapsed())).ok(),
             };
+            // Queued packets and messages keep their permits, so this loop ends.
+            for input in first_input.into_iter().chain(inputs.try_iter()) {
+                queue.push_input(input.find_flow(&router), input, started_at.elapsed());
+            }
             let (now, mut packet_permit) = (started_at.elapsed(), None);
+            let input = queue.pop_input(now);
             let is_change =
                 !matches!(input, Some(RelayInput::Packet { .. } | RelayInput::Send { .. }));
             match input {

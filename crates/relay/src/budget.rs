@@ -2,9 +2,11 @@
 //!
 //! An origin has a budget for each path by which its packets arrive. Every honest member checks the
 //! hop before it, so nobody else can spend the budget of a path of honest members. A Byzantine
-//! member can invent longer paths, so an origin's messages on all routes with several relays also
-//! share one budget for each link. It can make any member sign an acknowledgement on such a route,
-//! so the probes and acknowledgements of all origins share one.
+//! member can invent longer paths, so an origin's packets on all routes with several relays also
+//! share one budget for each link.
+//!
+//! A probe makes its destination sign an acknowledgement, so acknowledgements are not charged to
+//! these budgets. Instead each pair of members may exchange only a few probes and acknowledgements.
 //!
 //! A leader sends each block to many destinations. So the signatures of messages are first charged
 //! to a common budget, and to the origin's only while that is exhausted.
@@ -21,12 +23,15 @@ const BURST_DURATION: Duration = Duration::from_millis(500);
 const SIGNATURE_COST_BYTES: u64 = 8 << 10;
 /// The cost in the common budget, which covers 16,384 verifications a second.
 const COMMON_SIGNATURE_COST_BYTES: u64 = 1 << 10;
+/// The cost in the budget of a pair, which covers 32 packets a second. An honest member sends up to
+/// six probes a second to each of a peer's identities, and has up to three that are members.
+const PAIR_PACKET_COST_BYTES: usize = 512 << 10;
 /// Past this, packets on further paths are dropped until a budget is repaid.
 const MAX_BUDGET_COUNT: usize = 1 << 16;
 
 /// Returns the interval at which each of `member_count` members may send probes with
 /// `signature_count` signatures in all. Even if all cross one link, they and their acknowledgements
-/// then take at most a quarter of its budget in each direction, given keyrings of equal size.
+/// then need at most 512 verifications a second in each direction, given keyrings of equal size.
 pub(crate) fn compute_probe_interval(member_count: usize, signature_count: usize) -> Duration {
     let cost_bytes = (member_count * signature_count) as u64 * SIGNATURE_COST_BYTES;
     Duration::from_millis(cost_bytes * 1000 / (BYTES_PER_SECOND / 4))
@@ -36,8 +41,15 @@ pub(crate) fn compute_probe_interval(member_count: usize, signature_count: usize
 pub(crate) enum BudgetOwner {
     /// The origin and the relays before this node.
     Path(Vec<PublicKey>),
-    /// A neighbor, and the origin if the packet is a message.
-    Link(PublicKey, Option<PublicKey>),
+    /// A neighbor and the origin.
+    Link(PublicKey, PublicKey),
+    /// `destination` is `None` if it is no member. Without several relays, the fields fix the path.
+    Pair {
+        link: PublicKey,
+        origin: PublicKey,
+        destination: Option<PublicKey>,
+        has_several_relays: bool,
+    },
 }
 
 /// Token buckets, each stored as the time at which it is full again. Each channel has its own, so a
@@ -78,6 +90,11 @@ impl Budgets {
         }
         let cost_bytes = packet_bytes as u64 + signature_count as u64 * SIGNATURE_COST_BYTES;
         charge_bucket(self.repaid_at.entry(key).or_default(), cost_bytes, now)
+    }
+
+    /// Returns whether a probe or an acknowledgement is admitted.
+    pub fn charge_pair(&mut self, pair: BudgetOwner, now: Duration) -> bool {
+        self.charge_packet((pair, None), PAIR_PACKET_COST_BYTES, 0, now)
     }
 
     /// Returns whether the common budget covers `signature_count` verifications.

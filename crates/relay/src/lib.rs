@@ -1,7 +1,7 @@
 //! Carries messages between members that have no direct link, through other members.
 //!
 //! A [`Router`] does no I/O. Its host reports the members and the direct links, passes it packets,
-//! and acts on its [`Output`]s.
+//! and acts on its [`Output`]s. Inputs that have to wait do so in a [`FairQueue`].
 //!
 //! 1. **Discovery.** While a member is unreachable, the router asks one reachable member at a time
 //!    which of the unlinked members it has a link to. The answers are claims that may be false.
@@ -18,9 +18,11 @@
 mod budget;
 mod discovery;
 mod packet;
+mod queue;
 mod replay;
 mod route;
 mod router;
 
 pub use crate::packet::{MAX_PACKET_BYTES, MAX_RELAYS};
+pub use crate::queue::{FairQueue, Flow};
 pub use crate::router::{Output, Router};

@@ -5,10 +5,12 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_crypto::{Signature, hash_parts};
+use handoff_crypto::{Signature, hash_parts, verify_batch};
 use handoff_signer::Keyring;
 use handoff_types::limits::{MAX_KEYRING_KEYS, MAX_MESSAGE_BYTES};
-use handoff_types::{Channel, DecodeError, Domain, Hash, PublicKey, decode, encode, encode_into};
+use handoff_types::{
+    Channel, DecodeError, Domain, Hash, PublicKey, Randomness, decode, encode, encode_into,
+};
 
 /// The most members between an origin and a destination.
 pub const MAX_RELAYS: usize = 8;
@@ -26,8 +28,8 @@ pub(crate) enum PacketError {
     TooMany { name: &'static str, max_count: usize, count: usize },
     #[error("expected a signature for each of {identity_count} identities, got {signature_count}")]
     SignatureCount { identity_count: usize, signature_count: usize },
-    #[error("the signature of identity {0} is invalid")]
-    InvalidSignature(PublicKey),
+    #[error("a signature of the origin is invalid")]
+    InvalidSignature,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -79,6 +81,11 @@ impl Packet {
         }
     }
 
+    /// Returns `None` for a probe or an acknowledgement.
+    pub fn get_message_channel(&self) -> Option<Channel> {
+        matches!(self.body, Body::Message { .. }).then_some(self.get_channel())
+    }
+
     pub fn encode_signed(&self, genesis_hash: &Hash, keyring: &Keyring) -> Vec<u8> {
         let content = encode(self);
         let envelope = encode(&build_envelope(genesis_hash, &content));
@@ -123,12 +130,25 @@ impl<'a> UnverifiedPacket<'a> {
         }
     }
 
-    pub fn verify_signatures(self, genesis_hash: &Hash) -> Result<Packet, PacketError> {
+    pub fn verify_signatures(
+        self,
+        genesis_hash: &Hash,
+        randomness: &mut Randomness,
+    ) -> Result<Packet, PacketError> {
         let statement = Domain::Relay.encode(&build_envelope(genesis_hash, self.content));
-        for (identity, signature) in self.packet.origin.iter().zip(&self.signatures) {
-            let result = identity.validate().and_then(|()| identity.verify(&statement, signature));
-            result.map_err(|_| PacketError::InvalidSignature(*identity))?;
-        }
-        Ok(self.packet)
+        let identities = &self.packet.origin;
+        let is_valid = match (&identities[..], &self.signatures[..]) {
+            _ if identities.iter().any(PublicKey::has_small_order) => false,
+            ([identity], [signature]) => identity.verify(&statement, signature).is_ok(),
+            // A batch of a whole keyring costs about as much as one signature.
+            (_, signatures) => {
+                let pairs = identities.iter().zip(signatures);
+                verify_batch(
+                    pairs.map(|(key, signature)| (key, &statement[..], signature)),
+                    randomness,
+                )
+            }
+        };
+        is_valid.then_some(self.packet).ok_or(PacketError::InvalidSignature)
     }
 }

@@ -12,6 +12,7 @@ use crate::discovery::{Discovery, sample_members, select_path};
 use crate::packet::{
     Acknowledgement, Body, MAX_TARGETS, Packet, PacketError, Probe, UnverifiedPacket,
 };
+use crate::queue::Flow;
 use crate::replay::ReplayWindow;
 use crate::route::Destination;
 
@@ -200,6 +201,16 @@ impl Router {
         identities.iter().find(|identity| self.members.contains(identity)).copied()
     }
 
+    /// Returns the flow of a packet from `sender`, without verifying its signatures.
+    pub fn classify_packet(&self, sender: &Peer, bytes: &[u8]) -> Flow {
+        let flow = self.find_member(sender.get_identities()).and_then(|link| {
+            let packet = UnverifiedPacket::decode(bytes).ok()?.packet;
+            let origin = self.find_member(&packet.origin)?;
+            Some(Flow::Inbound { link, origin, channel: packet.get_message_channel() })
+        });
+        flow.unwrap_or(Flow::Unattributed)
+    }
+
     /// Forwards or consumes a packet that arrived on the direct link from `sender`.
     pub fn handle_packet(&mut self, sender: &Peer, bytes: &Bytes, now: Duration) {
         let Some(link) = self.find_member(sender.get_identities()) else { return };
@@ -235,20 +246,26 @@ impl Router {
             return Ok(());
         }
         let channel = packet.get_channel();
-        let message_channel = matches!(packet.body, Body::Message { .. }).then_some(channel);
+        let message_channel = packet.get_message_channel();
         let is_covered = message_channel.is_some()
             && self.budgets.charge_common_budget(packet.origin.len(), now);
         let signature_count = if is_covered { 0 } else { packet.origin.len() };
-        let link_owner = BudgetOwner::Link(link, message_channel.map(|_| origin));
+        let has_several_relays = packet.relays.len() > 1;
         let mut charge_packet = |owner| {
             self.budgets.charge_packet((owner, message_channel), bytes.len(), signature_count, now)
         };
-        if (packet.relays.len() > 1 && !charge_packet(link_owner))
-            || !charge_packet(BudgetOwner::Path(path[..index].to_vec()))
+        if !matches!(packet.body, Body::Acknowledgement(_))
+            && ((has_several_relays && !charge_packet(BudgetOwner::Link(link, origin)))
+                || !charge_packet(BudgetOwner::Path(path[..index].to_vec())))
         {
             return Ok(());
         }
-        let packet = unverified.verify_signatures(&self.genesis_hash)?;
+        let destination = self.find_member(&[packet.destination]);
+        let pair = BudgetOwner::Pair { link, origin, destination, has_several_relays };
+        if message_channel.is_none() && !self.budgets.charge_pair(pair, now) {
+            return Ok(());
+        }
+        let packet = unverified.verify_signatures(&self.genesis_hash, &mut self.randomness)?;
         match next_hop {
             Some(next_hop) => {
                 self.outputs.push(Output::Packet { next_hop, channel, bytes: bytes.clone() });

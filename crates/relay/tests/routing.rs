@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use handoff_relay::{MAX_RELAYS, Output, Router};
+use handoff_relay::{FairQueue, MAX_RELAYS, Output, Router};
 use handoff_signer::Keyring;
 use handoff_types::{Channel, Hash, Peer, PublicKey, Randomness};
 
@@ -24,6 +24,10 @@ struct Graph {
     links: BTreeSet<(usize, usize)>,
     is_dropped: Box<dyn Fn(&Packet) -> bool>,
     in_flight: VecDeque<Packet>,
+    /// The packets that have arrived at each router.
+    queues: Vec<FairQueue<Packet>>,
+    /// Without this limit, a router has no backlog, and so handles packets in arrival order.
+    max_packets_per_step: Option<usize>,
     sent_packets: Vec<Packet>,
     /// The outputs other than packets, with the index of their router.
     events: Vec<(usize, Output)>,
@@ -52,6 +56,8 @@ impl Graph {
             links: links.flat_map(|(low, high)| [(low, high), (high, low)]).collect(),
             is_dropped: Box::new(|_| false),
             in_flight: VecDeque::new(),
+            queues: (0..node_count).map(|_| FairQueue::default()).collect(),
+            max_packets_per_step: None,
             sent_packets: Vec::new(),
             events: Vec::new(),
             now: Duration::ZERO,
@@ -76,9 +82,21 @@ impl Graph {
 
     fn run_step(&mut self) {
         self.now += STEP;
-        for (sender, recipient, bytes) in std::mem::take(&mut self.in_flight) {
-            let peer = Peer::new([self.identities[sender]]);
-            self.routers[recipient].handle_packet(&peer, &bytes, self.now);
+        let create_peer = |index: usize| Peer::new([self.identities[index]]);
+        for packet in std::mem::take(&mut self.in_flight) {
+            let (peer, router) = (create_peer(packet.0), &mut self.routers[packet.1]);
+            if self.max_packets_per_step.is_some() {
+                let flow = router.classify_packet(&peer, &packet.2);
+                self.queues[packet.1].push_input(flow, packet, self.now);
+            } else {
+                router.handle_packet(&peer, &packet.2, self.now);
+            }
+        }
+        for (router, queue) in self.routers.iter_mut().zip(&mut self.queues) {
+            let packets = std::iter::from_fn(|| queue.pop_input(self.now));
+            for (sender, _, bytes) in packets.take(self.max_packets_per_step.unwrap_or(0)) {
+                router.handle_packet(&create_peer(sender), &bytes, self.now);
+            }
         }
         let find_index = |key: &PublicKey| self.identities.iter().position(|it| it == key).unwrap();
         for (index, router) in self.routers.iter_mut().enumerate() {
@@ -267,13 +285,27 @@ fn message_proves_every_identity_of_its_origin() {
     assert_eq!(graph.events, [(2, expected)]);
 }
 
+#[test]
+fn packet_with_one_invalid_signature_among_several_is_dropped() {
+    let mut graph = Graph::start_triple();
+    add_keys(&mut graph);
+    graph.is_dropped = Box::new(|packet| packet.0 == 1 && has_message(packet));
+    graph.send_messages(0, 2, 1);
+    let bytes = graph.find_last_message(1).2;
+    for signature_index in 0..8 {
+        let mut altered = bytes.to_vec();
+        altered[4 + 64 * signature_index + 32] ^= 1;
+        assert_eq!(graph.inject_packet((1, 2, altered.into())), 0, "signature {signature_index}");
+        // The penalty for the packet ends.
+        graph.run_for(Duration::from_secs(5));
+    }
+    assert_eq!(graph.inject_packet((1, 2, bytes)), 1);
+}
+
 /// Two halves of ten nodes with one link between them. Eight keys multiply the cost of each packet.
 fn start_halves() -> Graph {
     let mut graph = Graph::new(0, 20, |low, high| low / 10 == high / 10 || (low, high) == (0, 10));
-    for (index, router) in graph.routers.iter_mut().enumerate() {
-        let seeds: Vec<_> = (0..8).map(|key_index| [index as u8 + 20 * key_index; 32]).collect();
-        router.set_keyring(Keyring::from_seeds(&seeds));
-    }
+    add_keys(&mut graph);
     graph.run_for(Duration::from_secs(10));
     graph
 }
@@ -344,4 +376,138 @@ fn a_single_distant_node_notices_a_failed_relay_promptly() {
     graph.is_dropped = Box::new(|packet| packet.0 == 2);
     graph.run_for(Duration::from_secs(3));
     assert_eq!(graph.routers[0].iter_routes().count(), 0);
+}
+
+/// Two halves of four nodes with one link between nodes 0 and 4. Each router handles 400 packets a
+/// second, and the probes across that link take up to 120 of them.
+fn start_slow_halves() -> Graph {
+    let mut graph = Graph::new(0, 8, |low, high| low / 4 == high / 4 || (low, high) == (0, 4));
+    graph.max_packets_per_step = Some(8);
+    graph.run_for(Duration::from_secs(10));
+    graph.events.clear();
+    graph
+}
+
+/// For 10 s, each `(origin, count_per_step)` of `origins` sends messages to node 5.
+fn send_bursts(graph: &mut Graph, origins: &[(usize, usize)]) {
+    for _ in 0..500 {
+        for &(origin, count_per_step) in origins {
+            for _ in 0..count_per_step {
+                let router = &mut graph.routers[origin];
+                router.send_message(&graph.identities[5], Channel::Consensus, MESSAGE);
+            }
+        }
+        graph.run_step();
+    }
+}
+
+fn count_lost_routes(graph: &Graph) -> usize {
+    graph.events.iter().filter(|(_, event)| matches!(event, Output::Unreachable(_))).count()
+}
+
+#[test]
+fn overloaded_relays_keep_their_routes_and_have_no_backlog_afterwards() {
+    let mut graph = start_slow_halves();
+    send_bursts(&mut graph, &[(1, 5), (2, 5), (3, 5)]);
+    graph.run_for(Duration::from_millis(2500));
+    assert_eq!(count_lost_routes(&graph), 0);
+    graph.events.clear();
+    graph.run_for(Duration::from_secs(1));
+    assert_eq!(graph.events.len(), 0, "messages arrived 2.5 s after the last one was sent");
+}
+
+#[test]
+fn an_origin_that_overloads_a_relay_displaces_no_other_origin() {
+    let mut graph = start_slow_halves();
+    send_bursts(&mut graph, &[(1, 20), (2, 1)]);
+    graph.run_for(Duration::from_millis(500));
+    let peer = Peer::new([graph.identities[2]]);
+    let expected = Output::Message { peer, channel: Channel::Consensus, bytes: MESSAGE.into() };
+    assert_eq!(graph.events.iter().filter(|(_, event)| *event == expected).count(), 500);
+}
+
+#[test]
+fn late_messages_on_keys_and_sync_are_delivered() {
+    let mut graph = start_slow_halves();
+    for channel in [Channel::Keys, Channel::Sync].repeat(400) {
+        graph.routers[1].send_message(&graph.identities[5], channel, MESSAGE);
+    }
+    graph.run_for(Duration::from_secs(5));
+    assert_eq!((graph.events.len(), count_lost_routes(&graph)), (800, 0));
+}
+
+/// Gives each router eight keys, which multiply the cost of each packet.
+fn add_keys(graph: &mut Graph) {
+    for (index, router) in graph.routers.iter_mut().enumerate() {
+        let seeds: Vec<_> = (0..8).map(|key_index| [index as u8 + 20 * key_index; 32]).collect();
+        router.set_keyring(Keyring::from_seeds(&seeds));
+    }
+}
+
+#[test]
+fn slow_relays_keep_their_routes_while_all_validators_broadcast() {
+    let mut graph = start_halves();
+    graph.max_packets_per_step = Some(16);
+    graph.events.clear();
+    for _ in 0..60 {
+        for router in &mut graph.routers {
+            for recipient in &graph.identities {
+                router.send_message(recipient, Channel::Consensus, MESSAGE);
+            }
+        }
+        graph.run_for(STEP * 10);
+    }
+    assert_eq!(count_lost_routes(&graph), 0);
+}
+
+#[test]
+fn excessive_probes_of_one_member_cost_no_other_member_a_route() {
+    // Nodes 0 and 1 reach node 3 through one relay, and node 4 through two.
+    for destination in [3, 4] {
+        let mut graph = Graph::new(0, 5, |low, high| high == (low + 1).max(2));
+        add_keys(&mut graph);
+        graph.run_for(Duration::from_secs(20));
+        graph.sent_packets.clear();
+        graph.run_for(Duration::from_millis(500));
+        // A packet ends with its destination and its body, and 0 is the tag of a probe.
+        let pattern = [&graph.identities[destination].0[..], &[0]].concat();
+        let is_probe = |bytes: &Bytes| bytes.windows(pattern.len()).any(|part| part == pattern);
+        let mut packets = graph.sent_packets.iter();
+        let probe = packets.find(|packet| packet.0 == 0 && is_probe(&packet.2)).unwrap().clone();
+        graph.events.clear();
+        for _ in 0..250 {
+            (0..8).for_each(|_| graph.in_flight.push_front(probe.clone()));
+            graph.run_step();
+        }
+        let byzantine_loss = Output::Unreachable(graph.identities[0]);
+        graph.events.retain(|(index, event)| *index != 0 && *event != byzantine_loss);
+        assert_eq!(count_lost_routes(&graph), 0, "probes to node {destination}");
+    }
+}
+
+/// No relay can tell a replay from an excess of the origin: see `journal/relay-budget-abuse.md`.
+#[test]
+#[should_panic(expected = "the replays displaced messages")]
+fn replays_of_a_former_relay_displace_no_message_on_an_honest_route() {
+    // Node 0 reaches node 3 through node 1 or node 2. A line leads from there to node 5.
+    let links = [(0, 1), (1, 3), (2, 3), (3, 4), (4, 5)];
+    let mut graph = Graph::new(0, 6, |low, high| links.contains(&(low, high)));
+    graph.run_for(Duration::from_secs(10));
+    graph.routers[0].send_message(&graph.identities[5], Channel::Keys, &[0; 1 << 20]);
+    graph.run_for(STEP * 2);
+    let mut packets = graph.sent_packets.iter();
+    let replay = packets.find(|packet| packet.0 == 1 && packet.2.len() > 1 << 20).unwrap().clone();
+    graph.links.retain(|link| ![(0, 1), (1, 0)].contains(link));
+    graph.links.extend([(0, 2), (2, 0)]);
+    graph.run_for(Duration::from_secs(20));
+    assert_eq!(graph.send_messages(0, 5, 5), 5, "node 0 has no route through node 2");
+    graph.events.clear();
+    let message = [0; 1 << 18];
+    for _ in 0..100 {
+        graph.in_flight.push_front(replay.clone());
+        graph.routers[0].send_message(&graph.identities[5], Channel::Keys, &message);
+        graph.run_step();
+    }
+    graph.run_for(STEP * 4);
+    assert_eq!(graph.events.len(), 100, "the replays displaced messages");
 }

@@ -1,0 +1,30 @@
+# A slow relay lost its routes, and the retries kept it slow
+
+A model reran the script of the [probe budget](relay-probe-budget.md) on a loaded host. It failed in five of five runs, with 0 to 60% of the transfers acknowledged.
+The relay, network, consensus and engine crates had not changed since that fix, which was marginal.
+
+## Cause
+
+The relay threads at the only link handled about 1,500 packets a second, at 80 to 90% of a core. Each packet had eight signatures, which were verified one by one
+in about 550 µs. The budgets had been sized for 19.6 µs a signature, which is the cost in a large batch, so they admitted more than the thread could handle.
+
+With less than a core, packets queued in arrival order. Probes waited behind messages and were repeated, and terms timed out. The probes and acknowledgements
+rose from 310 to 720 a second, which also exceeded their shared budget, and routes were lost.
+
+## Fix
+
+- `FairQueue` serves each origin in turn, prefers probes, and drops probes and `consensus` messages after 1 s.
+- Probes [no longer share a budget](relay-budget-abuse.md).
+- A packet's signatures are verified as one batch. The same threads then used 20 to 30% of a core.
+
+| Attempt | Result of the script |
+| --- | --- |
+| The queue alone, with one probe in each turn and a limit of 0.5 s | It passed once. With both threads on one core for 15 s, the chain stopped and routes were lost |
+| Also the budgets of pairs | With both threads on one core, routes were still lost, since a burst of probes needed nine turns |
+| All three changes | It passed four of four runs at load averages of 40 to 120: 100% three times, once with both threads on one core, and 99% with `HANDOFF_SIMD=off` |
+
+A stopped chain of 20 validators sent over 1,000 packets a second across the link by its timers alone. No order of service helps a relay that is slower than that.
+A larger set with one key each gains nothing from the batch, and was not run.
+
+`slow_relays_keep_their_routes_while_all_validators_broadcast` and `overloaded_relays_keep_their_routes_and_have_no_backlog_afterwards` lose 138 and 17 routes
+in arrival order, and none with the queue.
