@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use anyhow::{Context, Result};
 use handoff_client::NodeClient;
 use handoff_client::api::{ErrorCode, Status};
-use handoff_devnet::{CONFIG_FILE, NodePool};
+use handoff_devnet::{CONFIG_FILE, NodePool, Process};
 use handoff_node::files::{Config, KeyFile, Seed, WriteMode};
 use handoff_types::{Action, Epoch, Parameters, Randomness, Stake};
 
@@ -74,6 +74,31 @@ async fn a_validator_without_usable_keys_is_neither_ready_nor_retired() -> Resul
         node.get_status().await.is_ok_and(|it| it.is_ready && it.validator.is_some())
     })
     .await
+}
+
+/// Starts a node with its own key on the data directory of a stopped validator.
+async fn read_status_on_copied_directory() -> Result<Status> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
+    let config = Config::read(&local.directory.join(CONFIG_FILE))?;
+    wait_until(async || config.data_directory.join("journal/validator").exists()).await?;
+    local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    KeyFile { seeds: vec![Seed::generate()] }.write(&config.key_file, WriteMode::Replace)?;
+    let command = [&local.command[..], &["--restored".into()]].concat();
+    let process = Process::spawn(&command, &local.get_log_path()).await?;
+    let is_settled = |status: &Status| {
+        status.is_ready || status.not_ready_reason.iter().any(|it| it.contains("ran validator"))
+    };
+    let status = wait_for_status(node, is_settled).await?;
+    process.terminate(TIMEOUT).await.map(|_| status)
+}
+
+/// This is an open bug: `journal/copied-directory-not-ready.md` describes it.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the node reports the source's key as its own")]
+async fn a_node_on_a_copy_of_a_stopped_validators_directory_is_ready() {
+    let status = read_status_on_copied_directory().await.expect("the set-up succeeds");
+    assert!(status.is_ready, "the node reports the source's key as its own");
 }
 
 pub async fn commit_action(cluster: &Cluster, owner_index: usize, action: Action) -> Result<()> {

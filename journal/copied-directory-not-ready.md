@@ -1,0 +1,13 @@
+# A node on a copy of a validator's directory is not ready while that validator is down
+
+**Symptom.** A model tester started an API node with `--restored` on the copy of a stopped validator's data directory. It followed the chain, but was not ready, and
+reported that it had run that validator.
+
+**Cause.** `journal/validator` is copied with the directory, and is dropped only once the source is connected.
+
+**State.** The bug is open. Deleting that file from the copy avoids it.
+
+Dropping the record at `--restored`, if the key file has none of its keys, was considered and not built. A validator that restores a key file from before a rotation
+has the same files. It would then be ready without voting, which the record exists to prevent.
+
+**Test.** `a_node_on_a_copy_of_a_stopped_validators_directory_is_ready` in `crates/cli/tests/api/health.rs` is marked `should_panic`.
