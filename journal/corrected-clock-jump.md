@@ -5,7 +5,12 @@ expire until real time reaches the time of the jump.
 
 **Cause.** Chain time never decreases.
 
-**State.** The bug is open.
+**State.** The bug is open. These fixes were ruled out by reasoning, and none was built.
+
+| Option | Problem |
+| --- | --- |
+| Let chain time decrease | The replay window has forgotten the ids that expired in the jump, so those transfers could commit again |
+| End an epoch by its blocks' own timestamps, or by their number, while chain time is ahead | Voters accept any old timestamp, so one leader could cause that state and shorten epochs. New transfers would still expire, and a handoff could never become late, which rules out a drop |
 
 **Test.** `handoffs_continue_after_a_jump_of_all_clocks_is_corrected` in `crates/simulator/tests/scenarios/clocks.rs` asserts the right
 behavior, and is marked `should_panic`.
