@@ -13,18 +13,15 @@ The hash also matched only one epoch, so the trust expired again when old blocks
 A start keeps the replayed state of its [journaled checkpoint](checkpoint-lost-at-restart.md), and offers it. The operator's trust passes to an
 epoch that the node enters by old blocks.
 
-## What remains
+## A stop before the epoch's first checkpoint
 
-A chain can stop before its new epoch's first checkpoint, with too few shares in that epoch to sign one. The hash then authenticates no state. Signing the
-checkpoint again after the start failed in that case. Accepting the previous key by default would let a leaked key forge the state, so the operator
-decides: the runbook gives the lagging node the previous epoch's hash.
+A chain can stop before its new epoch's first checkpoint, with too few shares in that epoch to sign one. The hash then authenticated no state. Signing the
+checkpoint again after the start failed in that case, and accepting the previous key by default would let a leaked key forge the state.
+
+The trusted statement names the new set. The lagging node now installs a state that members with more than 1/3 of that set report over their own connections.
+The sync protocol has one more request for this. The node writes no snapshot before the first signed checkpoint, so a restart until then repeats the download.
 
 ## Tests
 
-`stopped_chain.rs` of the simulator has each case. `a_trusted_hash_resumes_a_chain_that_stopped_before_the_first_checkpoint_of_its_epoch` is expected to fail.
-
-## Untried fixes
-
-The statement names the new set, so more than 1/3 of that set could vouch for a state. The lagging node could install a snapshot that they attest without
-a signed checkpoint, or sign its part of a checkpoint that they have signed without holding the state. The first changes how snapshots are offered and stored,
-and the second changes what an honest share holder signs.
+`stopped_chain.rs` of the simulator has each case. `a_trusted_hash_resumes_a_chain_that_stopped_before_the_first_checkpoint_of_its_epoch` failed before the attestations, and
+`a_trusted_hash_does_not_accept_the_unsigned_state_of_a_quarter_of_the_stake` checks their threshold.

@@ -93,7 +93,7 @@ impl Actor for SyncActor {
             match event {
                 SyncEvent::Blocks(page) => host.post(ReplicaInput::Blocks(page)),
                 SyncEvent::Chain(ledger, checkpoint) => {
-                    host.post(ArchiveInput::Checkpoint(checkpoint));
+                    checkpoint.into_iter().for_each(|it| host.post(ArchiveInput::Checkpoint(it)));
                     host.post(ReplicaInput::Chain(ledger));
                 }
                 SyncEvent::Evidence(evidence) => host.post(ReplicaInput::Evidence(evidence)),

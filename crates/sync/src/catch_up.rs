@@ -6,11 +6,13 @@
 
 use std::time::Duration;
 
-use handoff_chain::{SnapshotBuilder, SnapshotError};
+use handoff_chain::{Manifest, SnapshotBuilder, SnapshotError};
+use handoff_crypto::ThresholdSignature;
 use handoff_storage::History;
 use handoff_types::*;
 use handoff_verifier::VerifyError;
 
+use crate::attestation::Attestations;
 use crate::download::Download;
 use crate::fork_check::ForkCheck;
 use crate::log_check::LogCheck;
@@ -19,7 +21,8 @@ use crate::server::HANDOFF_PAGE_LENGTH;
 use crate::synchronizer::LocalState;
 use crate::trust::{OfferError, TrustChain};
 use crate::{
-    CatchUpRequest, Offer, ProgressEvidence, Request, Response, SyncEvent, SyncStage, SyncStatus,
+    Attestation, CatchUpRequest, Offer, ProgressEvidence, Request, Response, SyncEvent, SyncStage,
+    SyncStatus,
 };
 
 /// How soon to look again for a peer that is not being skipped.
@@ -66,6 +69,7 @@ pub struct CatchUp {
     spare_builder: Option<SnapshotBuilder>,
     /// Why this node needs the operator.
     trust_error: Option<VerifyError>,
+    attestations: Attestations,
     pub fork_check: ForkCheck,
     pub events: Vec<SyncEvent>,
 }
@@ -80,6 +84,7 @@ impl CatchUp {
             preferred_peer: None,
             spare_builder: None,
             trust_error: None,
+            attestations: Attestations::default(),
             fork_check: ForkCheck::default(),
             events: Vec::new(),
         }
@@ -154,7 +159,7 @@ impl CatchUp {
                 self.trust_error.get_or_insert(error);
                 self.is_request_due = false;
             }
-            (Some(_), Some(_)) => {}
+            (Some(_), Some(_)) => self.attestations.query_peers(requests, context),
         }
         if !self.is_request_due {
             return;
@@ -251,7 +256,9 @@ impl CatchUp {
                 self.report_evidence(trust.take_evidence());
                 result.map(|()| {
                     requests.refund_verification(sent);
-                    self.start_download(peer, *offer, trust, local, now);
+                    let Offer { checkpoint: signed, manifest, .. } = *offer;
+                    let checkpoint = (signed.checkpoint, Some(signed.signature));
+                    self.start_download(peer, checkpoint, manifest, trust, local, now);
                 })
             }
             _ => {
@@ -273,6 +280,35 @@ impl CatchUp {
             }
             requests.record_invalid_response(sent, now);
             self.restart_attempt();
+        }
+    }
+
+    /// Starts a download once enough members of the trusted epoch have reported the same state.
+    pub fn handle_attestation(
+        &mut self,
+        peer: &Peer,
+        attestation: Attestation,
+        local: &LocalState,
+        requests: &mut Requests,
+        now: Time,
+    ) {
+        let trust = Box::new(local.build_trust_chain(now.wall_ms));
+        if matches!(self.state, State::Idle | State::Requesting { .. })
+            && attestation.checkpoint.height > local.head.height
+            && let Some(hash) = trust.get_awaited_hash()
+            && let Some(members) = self.attestations.add_attestation(peer, &attestation, hash)
+        {
+            // Their offers of the previous epoch have counted as failures.
+            members.iter().for_each(|member| requests.record_success(member));
+            let Attestation { checkpoint, manifest, .. } = attestation;
+            self.start_download(
+                members[0],
+                (checkpoint, None),
+                manifest,
+                trust,
+                local,
+                now.monotonic,
+            );
         }
     }
 
@@ -319,7 +355,8 @@ impl CatchUp {
     fn start_download(
         &mut self,
         peer: PublicKey,
-        Offer { checkpoint, manifest, .. }: Offer,
+        checkpoint: (Checkpoint, Option<ThresholdSignature>),
+        manifest: Manifest,
         trust: Box<TrustChain>,
         local: &LocalState,
         now: Duration,
@@ -332,7 +369,7 @@ impl CatchUp {
             None => SnapshotBuilder::new(manifest, &local.snapshot),
         };
         builder.reuse_snapshot(&local.snapshot);
-        let Checkpoint { epoch, height, .. } = checkpoint.checkpoint;
+        let Checkpoint { epoch, height, .. } = checkpoint.0;
         tracing::info!(%epoch, %height, chunk_count = builder.get_missing_count(), "fetching a snapshot");
         let download =
             Box::new(Download::new(checkpoint, builder, self.history.clone(), peer, now));
@@ -348,7 +385,9 @@ impl CatchUp {
         context: &mut Context,
     ) {
         let height = download.get_height();
-        if local.head.height >= height || trust.find_expiry(context.now.wall_ms).is_some() {
+        let has_expired =
+            download.signature.is_some() && trust.find_expiry(context.now.wall_ms).is_some();
+        if local.head.height >= height || has_expired {
             return;
         }
         let is_downloaded = download.builder.get_missing_count() == 0;
@@ -356,13 +395,15 @@ impl CatchUp {
             download.log_check.advance_check(is_downloaded, local, requests, context);
         if is_downloaded && is_log_checked {
             let deadline = context.now.monotonic + 8 * APPLY_TIMEOUT;
-            let epoch = download.checkpoint.checkpoint.epoch;
-            match self.finish_download(*download) {
+            let epoch = download.checkpoint.epoch;
+            match self.finish_download(*download, local) {
                 Ok(()) => {
                     self.state =
                         State::Applying { peer: None, epoch, height, deadline, has_more: true }
                 }
-                Err(error) => tracing::error!(%height, %error, "a signed snapshot is malformed"),
+                Err(error) => {
+                    tracing::error!(%height, %error, "refusing an authenticated snapshot")
+                }
             }
         } else if is_downloaded || download.request_chunks(requests, context) {
             self.state = State::Downloading { download, trust };
@@ -372,12 +413,24 @@ impl CatchUp {
         }
     }
 
-    fn finish_download(&mut self, download: Download) -> Result<(), SnapshotError> {
+    fn finish_download(
+        &mut self,
+        download: Download,
+        local: &LocalState,
+    ) -> Result<(), SnapshotError> {
         let ledger = download.builder.build_chain()?;
-        if ledger.compute_checkpoint() != download.checkpoint.checkpoint {
+        // No handoffs link an attested state to this node's epoch, so its own summaries must.
+        let summary = ledger.get_epoch_summary(local.view.get_epoch());
+        let is_linked = download.signature.is_some()
+            || summary.is_some_and(|it| it.group_key == local.view.summary.group_key);
+        if !is_linked || ledger.compute_checkpoint() != download.checkpoint {
             return Err(SnapshotError::Layout);
         }
-        self.events.push(SyncEvent::Chain(Box::new(ledger), Box::new(download.checkpoint)));
+        let checkpoint = download.checkpoint;
+        let signed = download
+            .signature
+            .map(|signature| Box::new(SignedCheckpoint { checkpoint, signature }));
+        self.events.push(SyncEvent::Chain(Box::new(ledger), signed));
         Ok(())
     }
 
@@ -390,7 +443,7 @@ impl CatchUp {
                 SyncStage::VerifyingHandoffs
             }
             State::Downloading { download, .. } => {
-                status.verified_epoch = download.checkpoint.checkpoint.epoch;
+                status.verified_epoch = download.checkpoint.epoch;
                 status.target_height = Some(download.get_height());
                 status.chunk_count = download.builder.get_manifest().get_chunk_count();
                 status.missing_chunk_count = download.builder.get_missing_count();

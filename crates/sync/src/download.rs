@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use handoff_chain::{ChunkId, SnapshotBuilder};
+use handoff_crypto::ThresholdSignature;
 use handoff_storage::History;
 use handoff_types::*;
 
@@ -24,7 +25,9 @@ const MIN_WINDOW: usize = 2;
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Download {
-    pub checkpoint: SignedCheckpoint,
+    pub checkpoint: Checkpoint,
+    /// It is `None` if attestations authenticate `checkpoint`.
+    pub signature: Option<ThresholdSignature>,
     pub builder: SnapshotBuilder,
     pub log_check: LogCheck,
     sources: BTreeSet<PublicKey>,
@@ -37,16 +40,17 @@ pub struct Download {
 
 impl Download {
     pub fn new(
-        checkpoint: SignedCheckpoint,
+        (checkpoint, signature): (Checkpoint, Option<ThresholdSignature>),
         builder: SnapshotBuilder,
         history: History,
         source: PublicKey,
         now: Duration,
     ) -> Self {
         let (sources, refusals) = (BTreeSet::from([source]), BTreeSet::new());
-        let log_check = LogCheck::new(history, &checkpoint.checkpoint);
+        let log_check = LogCheck::new(history, &checkpoint);
         Self {
             checkpoint,
+            signature,
             builder,
             log_check,
             sources,
@@ -57,7 +61,7 @@ impl Download {
     }
 
     pub fn get_height(&self) -> Height {
-        self.checkpoint.checkpoint.height
+        self.checkpoint.height
     }
 
     /// Fills the window. Returns `false` if the download has stalled and needs a newer offer.

@@ -4,6 +4,7 @@
 //! else is verified here. Calls block on storage, and never on the network or a clock.
 
 mod archives;
+mod attestation;
 mod backfill;
 mod budget;
 mod catch_up;
@@ -23,6 +24,7 @@ mod status;
 mod synchronizer;
 mod trust;
 
+pub use attestation::Attestation;
 pub use evidence::ProgressEvidence;
 pub use message::{
     CatchUpRequest, HistoryExtent, HistoryReport, Message, Offer, Request, Response,

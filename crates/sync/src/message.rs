@@ -90,6 +90,8 @@ pub enum Request {
         is_exact: bool,
     },
     Blob(Hash),
+    /// From a node whose trusted hash has matched no offer.
+    Attestation,
 }
 
 /// Where the sender stands. The receiver answers with whatever gets it to the head sooner.
@@ -121,6 +123,7 @@ pub enum Response {
         epoch: Epoch,
         page: LogPage,
     },
+    Attestation(Box<crate::Attestation>),
 }
 
 /// A snapshot that the sender serves, and the proof of its manifest.
@@ -138,7 +141,7 @@ impl Request {
         match self {
             Self::LogPage { .. } => 2 * LOG_PAGE_BYTES,
             // A transcript fits in a payload, and a validator set is smaller.
-            Self::Blob(_) => 2 * MAX_PAYLOAD_BYTES,
+            Self::Blob(_) | Self::Attestation => 2 * MAX_PAYLOAD_BYTES,
             Self::CatchUp(_) | Self::Chunk { .. } => SPLIT_PAGE_BYTES + 2 * MAX_PAYLOAD_BYTES,
         }
     }

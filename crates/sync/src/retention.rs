@@ -75,6 +75,12 @@ impl Retention {
         self.signed.as_ref()
     }
 
+    /// Returns the newest state, unless a signed checkpoint of its epoch is offered.
+    pub fn find_unsigned_epoch_state(&self) -> Option<&Snapshot> {
+        let signed_epoch = self.signed.as_ref().map(|(signed, _)| signed.checkpoint.epoch);
+        self.recent.back().filter(|it| Some(it.get_view().get_epoch()) > signed_epoch)
+    }
+
     fn find_snapshot(&self, height: Height) -> Option<&Snapshot> {
         let signed = self.signed.iter().map(|(_, snapshot)| snapshot);
         let pinned = self.pins.get(&height).map(|pin| &pin.snapshot);

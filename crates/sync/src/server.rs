@@ -16,7 +16,7 @@ use crate::message::LOG_PAGE_BYTES;
 use crate::requests::Context;
 use crate::retention::Retention;
 use crate::synchronizer::LocalState;
-use crate::{CatchUpRequest, Message, Offer, Request, Response};
+use crate::{Attestation, CatchUpRequest, Message, Offer, Request, Response};
 
 const BLOCK_PAGE_BYTES: usize = SPLIT_PAGE_BYTES;
 /// About 110 KB, and 0.3 s of verification.
@@ -178,6 +178,9 @@ impl Server {
             Request::LogPage { from, size, is_exact } => {
                 self.build_log_page(from, size, is_exact, &local.snapshot)?
             }
+            Request::Attestation => (self.retention.find_unsigned_epoch_state())
+                .and_then(Attestation::from_snapshot)
+                .map(|attestation| Response::Attestation(Box::new(attestation))),
             Request::Blob(key) => blobs.get(key)?.map(Response::Bytes),
         })
     }

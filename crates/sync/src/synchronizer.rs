@@ -19,14 +19,15 @@ use crate::requests::{Context, Requests};
 use crate::retirement::Retirement;
 use crate::server::Server;
 use crate::trust::TrustChain;
-use crate::{Message, Request, SyncStatus};
+use crate::{Message, Request, Response, SyncStatus};
 
 /// What the replica must apply. It then reports its head to [`Synchronizer::update_head`].
 pub enum SyncEvent {
     /// Unverified. If the head does not reach the last block soon, the peer is skipped for a while.
     Blocks(Box<CommittedBlocks>),
-    /// Verified from this node's own key to the state root. The replica may have passed it.
-    Chain(Box<Chain>, Box<SignedCheckpoint>),
+    /// Verified from this node's own key to the state root or, without a checkpoint, by the attestations
+    /// of the trusted epoch's members. The replica may have passed it.
+    Chain(Box<Chain>, Option<Box<SignedCheckpoint>>),
     /// Verified from this node's own key, before the download of a snapshot begins.
     Evidence(Box<crate::ProgressEvidence>),
 }
@@ -222,6 +223,12 @@ impl Synchronizer {
                 ))
                 .map_or(Ok(()), |conflict| Err(self.server.storage.record_conflict(conflict)));
             }
+            if sent.request == Request::Attestation {
+                if let Response::Attestation(attestation) = response {
+                    self.catch_up.handle_attestation(peer, *attestation, local, requests, now);
+                }
+                return Ok(());
+            }
             if let Request::CatchUp(_) | Request::Chunk { .. } = sent.request {
                 self.catch_up.handle_response(&sent, response, local, requests, context);
                 return Ok(());
@@ -338,7 +345,9 @@ impl Synchronizer {
             if let SyncEvent::Chain(ledger, checkpoint) = event {
                 self.backfill.record_download(ledger.get_log_size());
                 self.retain_snapshot(ledger.take_snapshot());
-                self.update_checkpoint(SignedCheckpoint::clone(checkpoint));
+                checkpoint
+                    .iter()
+                    .for_each(|it| self.update_checkpoint(SignedCheckpoint::clone(it)));
             }
         }
         self.catch_up.events = events;

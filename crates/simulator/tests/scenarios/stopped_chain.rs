@@ -59,13 +59,30 @@ fn a_trusted_hash_resumes_a_chain_whose_quorum_needs_a_validator_of_an_earlier_e
     resume_with_trusted_hash(&mut simulation, None)
 }
 
-/// The hash authenticates no state without a signature of its epoch, which needs node 3.
+/// A signature of the trusted epoch needs node 3.
 #[test]
-#[should_panic(expected = "no progress")]
 fn a_trusted_hash_resumes_a_chain_that_stopped_before_the_first_checkpoint_of_its_epoch() {
     let mut simulation = start_chain().unwrap();
     hand_off_without_checkpoint(&mut simulation).unwrap();
     resume_with_trusted_hash(&mut simulation, None).unwrap();
+}
+
+#[test]
+fn a_trusted_hash_does_not_accept_the_unsigned_state_of_a_quarter_of_the_stake() -> Outcome {
+    let mut simulation = start_chain()?;
+    hand_off_without_checkpoint(&mut simulation)?;
+    simulation.run_for(SECOND)?;
+    let trusted_hash = simulation.get_status(0).unwrap().view.compute_statement_hash();
+    simulation.inject_fault(&[1, 2], Fault::Kill, INDEFINITELY)?;
+    simulation.inject_fault(&[3], build_trust_expiry_fault(), INDEFINITELY)?;
+    simulation.set_trusted_hash(3, trusted_hash);
+    simulation.start_node(3)?;
+    simulation.run_for(20 * SECOND)?;
+    assert_eq!(simulation.get_status(3).unwrap().view.get_epoch(), Epoch(0));
+    simulation.start_node(1)?;
+    simulation.run_for(20 * SECOND)?;
+    assert_eq!(simulation.get_status(3).unwrap().view.get_epoch(), Epoch(1));
+    Ok(())
 }
 
 #[test]
