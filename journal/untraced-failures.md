@@ -26,7 +26,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - A second restart with the same `--trusted-hash` after a handoff's tail may find the trust expired.
 - `journal/bounds` assumes that an overwrite needs no free space.
 - A node keeps four unmatched checkpoints, so one whose execution lags further may publish none. `/proof` and `/receipts` wait 3 s, although `checkpoint_interval_ms` may be 60 s.
-- A provider that sends handoffs slowly may delay a Rust light client. TypeScript took 103 s for 760 handoffs with four nodes, and 30 s for 539 with one.
+- A provider that sends short pages of handoffs slowly may delay an audit or a TypeScript light client. TypeScript took 103 s for 760 handoffs with four nodes, and 30 s for 539 with one.
 - Validators with a third of the stake that keep answering `Busy` may block a snapshot's installation, and a sole peer's invalid page may end the check of its link.
 - Deferred old entries do not count as missing. `wait --disk-removable` may time out on a large log. `recover report` may rewrite a lost `journal/bounds`, which ends the refusal to start.
 - `add_evidence` may let a lower checkpoint replace the journaled proof of a higher one.
