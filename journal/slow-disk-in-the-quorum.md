@@ -11,7 +11,7 @@ disconnected together, cannot move it. The age at which a node is stale includes
 A second model tester found three cases that the pings miss: the failed validator stays connected, the slow one has too little stake to be pinged often, or a handoff clears the answers.
 So a term also keeps as much backoff as the recent commits have needed. Only timeouts raise it, since a leader could otherwise extend its own deadline step by step.
 
-A third model tester found that a slow validator with exactly 1/3 of the stake did not count, although no quorum forms without it. It now does.
+A third model tester found that a slow validator with exactly 1/3 of the stake did not count, although no quorum forms without it. It now does, and a connected validator that has been unable to sign for 10 s counts as disconnected.
 
 **Cost.** After a general shortage in a large set, timeouts can stay extended for up to 10 s, the lifetime of an answer.
 

@@ -116,7 +116,8 @@ impl NetworkCondition {
         };
     }
 
-    /// A validator without a recent answer counts as fast, so a shortage does not linger in a large set.
+    /// A validator that is disconnected or has long been unable to sign counts as slower than any.
+    /// Another without a recent answer counts as fast, so a shortage does not linger in a large set.
     pub fn update_quorum_sync(
         &mut self,
         validators: &ValidatorSet,
@@ -124,7 +125,7 @@ impl NetworkCondition {
         now: Duration,
     ) {
         let get_sync = |index| match self.reports.get(&index) {
-            _ if get_round_trip(index).is_none() => Duration::MAX,
+            _ if get_round_trip(index).is_none() || health[index].is_silent(now) => Duration::MAX,
             Some(report)
                 if is_within(health[index].answered_at, self.tuning.term_duration, now) =>
             {

@@ -282,8 +282,7 @@ fn the_timeouts_adapt_to_a_slow_disk_with_exactly_a_third_of_the_stake() -> Outc
 }
 
 #[test]
-#[should_panic(expected = "refusals")]
-fn the_timeouts_adapt_to_a_slow_disk_beside_a_connected_validator_with_a_hung_disk() {
+fn the_timeouts_adapt_to_a_slow_disk_beside_a_connected_validator_with_a_hung_disk() -> Outcome {
     let hung_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: INDEFINITELY };
-    assert_no_refusal_beside_slow_disk(vec![1; 4], Some(hung_disk)).unwrap();
+    assert_no_refusal_beside_slow_disk(vec![1; 4], Some(hung_disk))
 }
