@@ -9,7 +9,8 @@ the others to epoch 1. They resumed after 30 s and acknowledged position 4 again
 in a `FloorQuery` before each probe, and gets the proof for that epoch. The same review closed five smaller gaps:
 
 - A lower checkpoint replaced a higher one of its epoch in the proof.
-- A node that had recovered did not journal the later epochs that it verified, so a restart forgot them.
+- A node that had recovered did not journal the later history that it verified, so a restart forgot it. The first fix still exempted every checkpoint of the node's
+  own epoch, with which a model tester forked the chain again.
 - No sync followed the record of a node below its floor.
 - A node sent no proof for a second after it had fetched blocks from the restored peers.
 - A node below its floor ignored the proof of a higher one.
@@ -25,5 +26,6 @@ bytes shifted its schedule. Other seeds of that study have such a timeout with o
 - `no_validator_resumes_beside_a_peer_that_stays_in_an_earlier_epoch_with_its_floor`
 - `the_floor_and_its_proof_for_a_later_epoch_survive_a_power_loss`
 - `a_running_validator_journals_the_later_history_that_it_verifies`
+- `a_running_validator_journals_a_checkpoint_that_is_ahead_in_its_own_epoch`
 
 `crates/engine/src/replica/evidence.rs` tests the replacement of checkpoints and the limit.

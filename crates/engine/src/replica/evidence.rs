@@ -211,9 +211,8 @@ impl Replica {
         } else if evidence.is_ahead_of(&self.chain) {
             self.pending_evidence.add_evidence(evidence);
         }
-        // A node that follows the chain need not journal each checkpoint of its epoch.
-        if matches!(evidence, ProgressEvidence::Checkpoint(_))
-            && evidence.get_signing_epoch() <= self.get_state().get_epoch()
+        // A node that follows the chain journals the commits that this evidence covers.
+        if !evidence.is_ahead_of(&self.chain)
             && self.safety.has_recovered_all_keys()
             && has_reached_floor(&self.epochs, &self.recovery.floor)
         {

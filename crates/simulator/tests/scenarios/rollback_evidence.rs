@@ -181,6 +181,27 @@ fn a_running_validator_journals_the_later_history_that_it_verifies() -> Outcome 
     assert_no_validator_resumes(&mut simulation)
 }
 
+/// Node 0 receives the checkpoints of its epoch, but none of their blocks.
+#[test]
+fn a_running_validator_journals_a_checkpoint_that_is_ahead_in_its_own_epoch() -> Outcome {
+    let mut simulation = start_default_network(1, vec![1; 4])?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.set_filter(|packet| {
+        drop_if(packet.recipient == 0 && !matches!(packet.content, Content::Keys(_)))
+    });
+    wait_for_blocks(&mut simulation, 10)?;
+    VALIDATORS[1..].iter().for_each(|node| simulation.take_backup(*node));
+    simulation.run_for(10 * SECOND)?;
+    simulation.inject_fault(
+        &VALIDATORS[1..],
+        Fault::RollbackDisk { is_declared: false },
+        SECOND,
+    )?;
+    simulation.inject_fault(&[0], Fault::Kill, SECOND)?;
+    simulation.set_filter(|_| drop_if(false));
+    assert_no_validator_resumes(&mut simulation)
+}
+
 /// Only node 0 verifies the later history, and its messages are lost until the others have forked.
 /// Returns the error with which a node stops.
 fn run_until_conflict(restarts_node: bool) -> Result<String, Violation> {
