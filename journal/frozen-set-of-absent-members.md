@@ -20,6 +20,10 @@ members. An owner whose stake unbonds needs funds for another join.
 **A second cause.** The DKG ordered the sessions of a handoff by their falling number of recipients, and so ignored a larger replacement. The simulator's
 scenario showed that. The DKG now follows each new session id.
 
+**Two errors in the first fix.** A model tester found that a `drop` names at most 32 accounts, so no vote could replace a larger set, and that a
+decrease that took effect early still unbonded from its original epoch. The account of 32 zero bytes now names every member, which needs no new
+encoding, and the releases of the replacement's members advance like those of dropped ones.
+
 **Test.** `the_owners_can_end_a_handoff_after_dropping_every_running_member` and the tests after it in `crates/ledger/tests/ledger/governance.rs`, and
 `vote_replaces_a_frozen_set_whose_running_members_were_all_dropped` in `crates/simulator/tests/scenarios/decisions.rs`. The model's property
 `REPLACEMENT_EXISTS` has a counterexample without the rule.

@@ -315,6 +315,8 @@ class Replay:
         )
         statements = [decode_statement(bytes.fromhex(h["message"])) for h in self.run.handoffs[epoch - 1 : epoch]]
         is_open = all(position < statement.log_size for statement in statements)
+        if accounts == [FEE_ACCOUNT]:
+            accounts = [member["account"] for members in self.sets[epoch : epoch + 1] for member in members]
         dropped = [account for account in accounts if self.is_member(account, epoch)]
         message = f"dropped {accounts} from epoch {epoch} outside a late handoff with those members"
         if self.findings.require("P4", is_late and is_open and dropped, message):
@@ -323,12 +325,11 @@ class Replay:
             replacement = [] if remaining else self.select_replacement(epoch)
             self.sets[epoch] = remaining or replacement
             kept_owners = {member["account"] for member in replacement}
-            dropped = [account for account in dropped if self.governance.get_owner(epoch, account) not in kept_owners]
             owners = [self.governance.get_owner(epoch, account) for account in dropped]
             if replacement:
                 self.governance.advance_owner_changes(epoch)
-            self.remove_members(owners, epoch + 1, position)
-            for account in {*dropped, *owners}:
+            self.remove_members([owner for owner in owners if owner not in kept_owners], epoch + 1, position)
+            for account in {*dropped, *owners, *kept_owners}:
                 self.unbondings[account] = [(amount, min(start, epoch)) for amount, start in self.unbondings[account]]
 
     def select_replacement(self, epoch: int) -> list[Json]:

@@ -72,7 +72,7 @@ def test_drop_is_valid_only_in_a_late_handoff_before_its_transcript() -> None:
 
 
 def test_drop_of_every_member_needs_a_quorum_that_has_changed_its_nodes() -> None:
-    drop = {"type": "vote", "proposal": {"type": "drop", "epoch": 1, "accounts": sorted(ACCOUNTS)}}
+    drop = {"type": "vote", "proposal": {"type": "drop", "epoch": 1, "accounts": ["00" * 32]}}
     votes = [(0, drop, RECORDED), (1, drop, RECORDED), (2, drop, PASSED)]
     relocation: Json = {"type": "set_address", "address": "moved.invalid:1"}
     changes: list[tuple[int, Json, Json]] = [(sender, relocation, {"effective_epoch": 2}) for sender in range(3)]

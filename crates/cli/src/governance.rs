@@ -46,7 +46,10 @@ pub enum ProposalCommand {
         #[arg(long)]
         epoch: Epoch,
         #[command(flatten)]
-        accounts: Accounts,
+        accounts: Option<Accounts>,
+        /// Replace the whole frozen set by the current validators that have registered a node again
+        #[arg(long, conflicts_with = "accounts")]
+        all_members: bool,
         #[command(flatten)]
         sender: Sender,
     },
@@ -101,8 +104,10 @@ impl ProposalCommand {
         output: &Output,
     ) -> Result<()> {
         let (proposal, sender) = match self {
-            Self::Drop { epoch, accounts, sender } => {
-                (Proposal::Drop { epoch, accounts: accounts.into_sorted() }, sender)
+            Self::Drop { epoch, accounts, all_members, sender } => {
+                let mut accounts = accounts.map(Accounts::into_sorted).unwrap_or_default();
+                accounts.extend(all_members.then_some(Proposal::ALL_MEMBERS));
+                (Proposal::Drop { epoch, accounts }, sender)
             }
             Self::Remove { accounts, sender } => {
                 (Proposal::Remove { accounts: accounts.into_sorted() }, sender)

@@ -10,7 +10,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
 use handoff_types::{
-    AccountId, Epoch, Outcome, Phase, Rejection, RulesVersion, Threshold, Validator,
+    AccountId, Epoch, Outcome, Phase, Proposal, Rejection, RulesVersion, Threshold, Validator,
 };
 
 use crate::Ledger;
@@ -58,6 +58,16 @@ fn get_late_set<'a>(
     let is_late = late_time_ms.is_some_and(|time_ms| context.timestamp_ms >= time_ms);
     let frozen_set = EpochSet::get_frozen(context.epoch_state);
     frozen_set.filter(|set| is_late && set.epoch == epoch).ok_or(Rejection::HandoffNotLate)
+}
+
+/// Returns the accounts that a `drop` of `accounts` names.
+pub fn expand_accounts(context: &ExecutionContext, accounts: &[AccountId]) -> Vec<AccountId> {
+    let is_all =
+        context.rules_version >= RulesVersion::Revision4 && accounts == [Proposal::ALL_MEMBERS];
+    match context.epoch_state.get_next_validators() {
+        Some(set) if is_all => set.get_members().iter().map(|member| member.account).collect(),
+        _ => accounts.to_vec(),
+    }
 }
 
 impl Ledger {
@@ -192,14 +202,14 @@ impl Ledger {
             Hashed::make_mut(&mut self.staking.value).extension.session_restart = Some(restart);
         }
         let get_owner = |account: &_| self.staking.get_owners().get_owner(frozen_set, *account);
-        let (removed_accounts, owners): (Vec<_>, Vec<_>) = (accounts.iter())
-            .map(|account| (*account, get_owner(account)))
-            .filter(|(_, owner)| self.iter_replacement_members().all(|kept| kept.account != *owner))
-            .unzip();
+        let mut owners: Vec<_> = accounts.iter().map(get_owner).collect();
+        let kept_owners: Vec<_> =
+            self.iter_replacement_members().map(|kept| kept.account).collect();
+        owners.retain(|owner| !kept_owners.contains(owner));
         owners.iter().for_each(|owner| self.remove_member(context, *owner));
         if context.rules_version >= RulesVersion::Revision4 {
             // A release that precedes a change of owner belongs to the account in the frozen set.
-            let accounts = removed_accounts.into_iter().chain(owners).collect();
+            let accounts = accounts.iter().copied().chain(owners).chain(kept_owners).collect();
             self.staking.advance_releases(&accounts, frozen_set.epoch);
         }
         self.dropped_accounts.extend(accounts);

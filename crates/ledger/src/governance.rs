@@ -13,7 +13,7 @@ use handoff_types::{
 };
 
 use crate::Ledger;
-use crate::drops::Replacement;
+use crate::drops::{Replacement, expand_accounts};
 use crate::owners::EpochSet;
 use crate::staking::{StakingValue, require};
 
@@ -178,6 +178,7 @@ impl Ledger {
         match proposal {
             // `min_validators` must not block this exit, since it changes only at a handoff.
             Proposal::Drop { epoch, accounts } => {
+                let accounts = &expand_accounts(context, accounts);
                 if let Some((accounts, replacement)) =
                     self.select_replacement(context, *epoch, accounts)
                 {

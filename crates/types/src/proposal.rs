@@ -32,6 +32,10 @@ pub enum Proposal {
 }
 
 impl Proposal {
+    /// As the only account of a `Drop`, it names every member of the frozen set. It has small order,
+    /// so it owns no validator.
+    pub const ALL_MEMBERS: AccountId = crate::PublicKey([0; 32]);
+
     /// The accounts must be sorted, so that votes for the same accounts are for one proposal.
     pub(crate) fn check_form(&self) -> Result<(), TransactionError> {
         match self {

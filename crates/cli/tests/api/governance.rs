@@ -10,7 +10,7 @@ use serde_json::Value;
 use crate::cluster::{
     Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, retry_request, wait_until,
 };
-use crate::command::{assert_failure, run_command};
+use crate::command::{assert_failure, build_command, run_command};
 use crate::fees::sign_action;
 
 /// Runs `arguments` in the directory of node `index`, with its owner key, against node 1.
@@ -84,6 +84,15 @@ async fn absent_joiner_is_refused_and_once_admitted_can_withdraw_or_be_dropped()
             serde_json::from_value(run_command(path, &join, 0).await?["effective_epoch"].take())?;
         wait_for_late_handoff(&cluster, epoch).await?;
         cluster.commit_transfers(nonces).await?;
+        // No validator has registered again, so the frozen set has no replacement.
+        let vote = format!("governance vote drop --epoch {epoch} {options}");
+        let (directory, replacement) =
+            (&cluster.nodes[0].directory, format!("{vote} --all-members"));
+        assert_failure(directory, &replacement, 5, "min_validators").await?;
+        for arguments in [vote, format!("{replacement} --account {account}")] {
+            let output = build_command(directory, &arguments).output().await?;
+            assert_eq!(output.status.code(), Some(2), "{arguments}");
+        }
         if is_withdrawal {
             run_command(path, &format!("validator withdraw --epoch {epoch} {options}"), 0).await?;
         } else {

@@ -1,13 +1,16 @@
 use std::convert::Infallible;
 
 use handoff_chain::Chain;
-use handoff_ledger::testing::{START_TIME_MS, TestChain, build_parameters, derive_account};
+use handoff_ledger::testing::{
+    START_TIME_MS, TestChain, build_parameters, build_transfer, derive_account,
+};
 use handoff_ledger::{Ledger, LedgerQueries};
 use handoff_types::{
     Action, Amount, Epoch, Outcome, ParameterChanges, Parameters, Phase, Position, Proposal,
     Rejection, Stake, Term, TransactionError, ValidatorSet, decode, encode,
 };
 
+use crate::limits::set_stake;
 use crate::owners::{build_acceptance, build_offer, change_owner};
 use crate::staking::build_join;
 
@@ -402,4 +405,42 @@ fn changes_in_the_block_of_a_replacement_follow_it() {
     chain.finish_epoch();
     assert_eq!(list_seeds(chain.ledger.get_view().get_validators()), [1, 2, 8]);
     assert_eq!(commit_vote(&mut chain, 8, &propose_removal(2)), Outcome::VoteRecorded);
+}
+
+/// The frozen set has 34 members. Each current validator changes its address and lowers its stake.
+fn start_chain_with_large_frozen_set() -> TestChain {
+    let mut chain = start_chain(Parameters {
+        max_validators: 40,
+        has_stake_limits: false,
+        ..build_parameters()
+    });
+    for seed in 20..50 {
+        chain.commit_action(9, build_transfer(seed, 10));
+        assert_eq!(chain.commit_action(seed, build_join(seed, seed, 10)), expect_change(1));
+    }
+    chain.advance_phase();
+    chain.time_ms += 5000;
+    for seed in 0..4 {
+        chain
+            .commit_action(seed, Action::SetAddress { address: format!("moved-{seed}.invalid:1") });
+        assert_eq!(chain.commit_action(seed, set_stake(90)), expect_change(2));
+    }
+    chain
+}
+
+#[test]
+fn one_vote_replaces_a_frozen_set_of_more_than_32_members_and_advances_its_unbondings() {
+    let mut chain = start_chain_with_large_frozen_set();
+    let proposal = Proposal::Drop { epoch: Epoch(1), accounts: vec![Proposal::ALL_MEMBERS] };
+    chain.rules_version = handoff_types::RulesVersion::Revision3;
+    assert_eq!(commit_vote(&mut chain, 0, &proposal), NO_EFFECT);
+    chain.rules_version = Default::default();
+    assert_eq!(pass_proposal(&mut chain, proposal.clone()), expect_pass(1));
+    let late_outcome = commit_vote(&mut chain, 0, &proposal);
+    assert_eq!(late_outcome, Outcome::Rejected(Rejection::TooFewValidators));
+    chain.finish_epoch();
+    assert_eq!(chain.ledger.get_view().get_validators().get_total_stake(), 4 * 90);
+    let unbondings = chain.ledger.get_account(&derive_account(0)).unbondings;
+    let actual: Vec<_> = unbondings.iter().map(|it| (it.amount, it.effective_epoch)).collect();
+    assert_eq!(actual, [(Amount(10), Epoch(1))]);
 }
