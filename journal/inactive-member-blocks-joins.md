@@ -16,7 +16,8 @@ breaks P4. Accepting both would leave 1/3 or more of the stake unproven, so an a
 an inactive member would prevent the replacement of a lost node. The options were compared by reasoning.
 
 So the ledger rejects only the repetition. If a freeze includes a change of an inactive member, that member's changes are rejected until the
-next freeze, while it is the inactive smallest member of a full set and the smallest join would not fit beside it. A join therefore waits for one freeze.
+next freeze, while it is the inactive smallest member of a full set. A join therefore waits for one freeze. The first fix also required that the
+smallest join would not fit beside the member. A model tester then chose a stake beside which only that join fit.
 
 The cost is that the second attempt to replace such a member's node can wait for one epoch. A change of owner, at most once in 7 days, and an
 owner with a second validator that leaves and joins around the change can still delay a join further.

@@ -12,11 +12,11 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
-use handoff_types::{AccountId, Epoch, EpochState, Rejection, RulesVersion, Stake, Validator};
+use handoff_types::{AccountId, Epoch, EpochState, Rejection, RulesVersion, Validator};
 
 use crate::Ledger;
 use crate::owners::EpochSet;
-use crate::staking::{Staking, StakingValue};
+use crate::staking::{Staking, StakingValue, require};
 
 /// What has happened to the members of the pending set since the latest freeze.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -73,30 +73,22 @@ impl Staking {
         member.is_some_and(|member| self.is_inactive(state, member))
     }
 
-    /// Checks that a change which results in `member` does not block every join for a second epoch.
+    /// Checks that a change which results in `member` does not keep the inactive smallest member of
+    /// a full set beside a joiner for a second epoch.
     pub fn check_repeated_change(
         &self,
         context: &ExecutionContext,
         member: &Validator,
     ) -> Result<(), Rejection> {
-        let account = member.account;
-        if !self.value.pending_changes.throttled_accounts.contains(&account)
-            || !self.is_inactive_owner(context.epoch_state, &account)
-        {
-            return Ok(());
-        }
         let parameters = self.value.governance.get_stake_parameters(context);
-        let others = self.iter_remaining_members().filter(|other| other.account != account);
-        let members: Vec<_> = others.chain([member]).collect();
-        if members.len() < parameters.max_validators.into()
-            || members.iter().any(|other| other.stake < member.stake)
-        {
-            return Ok(());
-        }
-        // The smallest join that displaces `member`. All stake of an inactive owner is unproven too.
-        let joiner = Validator { stake: Stake(member.stake.0.saturating_add(1)), ..member.clone() };
-        let members = members.into_iter().map(|member| (member.account, member));
-        self.check_unproven_stake(context, parameters, members, None, Some((account, &joiner)))
+        let iter_others =
+            || self.iter_remaining_members().filter(|other| other.account != member.account);
+        let is_blocking = self.value.pending_changes.throttled_accounts.contains(&member.account)
+            && parameters.has_stake_limits
+            && self.is_inactive_owner(context.epoch_state, &member.account)
+            && iter_others().count() + 1 >= parameters.max_validators.into()
+            && iter_others().all(|other| other.stake >= member.stake);
+        require(!is_blocking, Rejection::TooMuchUnprovenStake)
     }
 }
 

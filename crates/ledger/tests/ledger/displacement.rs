@@ -113,7 +113,7 @@ fn changes_of_an_inactive_member_block_its_displacement_only_until_the_next_free
     let rejection = Outcome::Rejected(Rejection::TooMuchUnprovenStake);
     let relocation = Action::SetAddress { address: "moved.invalid:1".into() };
     let rotation = Action::RotateKeys { keys: TestChain::prove_keys(0, 9) };
-    for change in [set_stake(90), set_stake(80), relocation, rotation] {
+    for change in [set_stake(90), set_stake(74), relocation, rotation] {
         for phase_count in 1..=2 {
             let mut chain = start_chain_with_inactive_member();
             assert_eq!(chain.commit_action(5, build_join(5, 5, 91)), rejection);
@@ -136,13 +136,14 @@ fn inactive_member_cannot_repeat_its_change_by_a_leave_and_a_join() {
 }
 
 #[test]
-fn inactive_member_can_change_again_after_one_freeze_or_if_that_blocks_no_join() {
+fn inactive_member_can_change_again_after_one_freeze_or_if_the_set_is_not_full() {
     let mut chain = start_chain_with_inactive_member();
     (0..2).for_each(|_| chain.finish_epoch());
     assert_eq!(chain.commit_action(0, set_stake(90)), expect_change(3));
     chain.finish_epoch();
+    let changes = ParameterChanges { max_validators: Some(5), ..Default::default() };
+    pass_proposal(&mut chain, Proposal::SetParameters { changes });
     assert_eq!(chain.commit_action(0, set_stake(74)), expect_change(4));
-    assert_eq!(chain.commit_action(5, build_join(5, 5, 75)), expect_displacement(4, 0));
 }
 
 #[test]
