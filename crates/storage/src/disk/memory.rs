@@ -1,7 +1,7 @@
 //! A deterministic disk in memory that loses unsynced data in a crash and fails on request.
 //!
 //! An *operation* is a write, truncation, sync, creation, rename or removal. Reads fail only
-//! after [`MemoryDisk::fail_reads_at`] or [`MemoryDisk::fail_pages`].
+//! after [`MemoryDisk::fail_reads_at`], [`MemoryDisk::fail_pages`] or [`MemoryDisk::fail_periodic_reads`].
 //!
 //! A failed file sync behaves as on ext4. The sectors that it did not write stay readable, no later
 //! sync writes them unless they are written again, and a crash loses them.
@@ -40,6 +40,10 @@ struct State {
     segment_bytes: u64,
     salt_count: u64,
     available_bytes: Option<u64>,
+    /// The suffix of the paths whose reads fail periodically, and the period in reads.
+    read_fault: Option<(String, u64)>,
+    /// The number of reads to which `read_fault` has applied.
+    read_count: u64,
 }
 
 #[derive(Clone, Default)]
@@ -140,6 +144,15 @@ impl State {
         if is_failing { Err(io::Error::other("injected disk failure")) } else { Ok(()) }
     }
 
+    /// Counts a read of `file_id`, and returns whether `read_fault` fails it.
+    fn is_periodic_failure(&mut self, file_id: usize) -> bool {
+        let Some((suffix, period)) = &self.read_fault else { return false };
+        let is_affected =
+            self.names.iter().any(|(path, id)| *id == file_id && path.ends_with(suffix));
+        self.read_count += u64::from(is_affected);
+        is_affected && self.read_count.is_multiple_of(*period)
+    }
+
     fn get_file_id(&self, path: &str) -> io::Result<usize> {
         self.names.get(path).copied().ok_or_else(|| io::ErrorKind::NotFound.into())
     }
@@ -203,9 +216,16 @@ impl MemoryDisk {
         state.files[state.names[path]].unreadable_pages.extend(offsets);
     }
 
-    /// Undoes [`MemoryDisk::fail_pages`], as when a transient fault ends.
+    /// Undoes [`MemoryDisk::fail_pages`] and [`MemoryDisk::fail_periodic_reads`], as when a transient
+    /// fault ends.
     pub fn clear_page_failures(&self) {
+        self.0.lock().read_fault = None;
         self.0.lock().files.iter_mut().for_each(|content| content.unreadable_pages.clear());
+    }
+
+    /// Fails every `period`th read of the files whose paths end with `suffix`.
+    pub fn fail_periodic_reads(&self, suffix: &str, period: u64) {
+        self.0.lock().read_fault = Some((suffix.to_owned(), period));
     }
 
     /// Sets the free space that the disk reports. It does not limit writes.
@@ -326,10 +346,12 @@ impl DiskFile for MemoryFile {
     }
 
     fn read_exact_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        let state = self.disk.0.lock();
+        let mut state = self.disk.0.lock();
+        let is_periodic_failure = state.is_periodic_failure(self.file_id);
         let range = offset as usize..offset as usize + bytes.len();
         let content = &state.files[self.file_id];
-        if content.unreadable_offset.is_some_and(|offset| range.contains(&offset))
+        if is_periodic_failure
+            || content.unreadable_offset.is_some_and(|offset| range.contains(&offset))
             || !content.list_unreadable_pages(&range).is_empty()
         {
             return Err(rustix::io::Errno::IO.into());

@@ -89,6 +89,14 @@ pub fn encode_index(summary: &Summary, open: &OpenIndex) -> Vec<u8> {
     file
 }
 
+/// The arrays of an index, as in [`OpenIndex`].
+pub struct IndexContent {
+    pub summary: Summary,
+    pub nodes: Vec<Hash>,
+    pub group_offsets: Vec<u32>,
+    pub id_keys: Vec<u32>,
+}
+
 pub struct IndexFile {
     file: File,
     header: Header,
@@ -107,6 +115,20 @@ impl IndexFile {
             return Err(file.report_corruption(0));
         }
         Ok(Self { file, header, pages_offset })
+    }
+
+    pub fn read_content(self) -> Result<IndexContent, StorageError> {
+        let summary = &self.header.summary;
+        let Range { start, end } = summary.positions;
+        let mut id_keys = vec![0; (end - start) as usize];
+        let pairs = self.read_words(self.header.pairs_offset as usize, 2 * id_keys.len())?;
+        pairs.chunks(2).for_each(|pair| id_keys[pair[1] as usize] = pair[0]);
+        Ok(IndexContent {
+            nodes: self.read_nodes(0..summary.count_nodes(end))?,
+            group_offsets: self.read_words(GROUPS_OFFSET, summary.get_group_index(end - 1) + 1)?,
+            id_keys,
+            summary: self.header.summary,
+        })
     }
 
     pub fn into_summary(self) -> Summary {

@@ -102,6 +102,9 @@ impl History {
                     rebuilt_starts.push(start);
                     self.lock_writer()?.repair_damage(damage)?;
                 }
+                Some(Damage::Segment { start, is_unreadable: true }) => {
+                    self.lock_writer()?.suspend_segment(start);
+                }
                 Some(damage @ Damage::Group(_)) => {
                     self.lock_writer()?.repair_damage(damage)?;
                     return result;

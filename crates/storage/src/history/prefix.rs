@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::Hash;
 use handoff_types::merkle::Frontier;
 
-use super::segment::{OpenIndex, Segment, Summary};
+use super::index::IndexContent;
+use super::segment::{GROUP_LEVEL, OpenIndex, Segment, Summary};
 use crate::volume::{File, Volume};
 
 /// The file and its backup.
@@ -32,6 +33,47 @@ impl PrefixIndex {
             group_offsets: open.group_offsets.clone(),
             id_keys: open.id_keys.clone(),
         })
+    }
+
+    /// Returns the prefix up to the last group boundary within `max_end` and `max_file_length`. The
+    /// frontier there requires no entry.
+    pub fn from_whole_groups(
+        content: IndexContent,
+        max_end: u64,
+        max_file_length: u64,
+    ) -> Option<Self> {
+        let IndexContent { mut summary, mut nodes, mut group_offsets, mut id_keys } = content;
+        let start = summary.positions.start;
+        let last_boundary = summary.positions.end.min(max_end) >> GROUP_LEVEL;
+        let boundaries = ((start >> GROUP_LEVEL) + 1..=last_boundary).rev();
+        let (end, file_length) = boundaries.map(|index| index << GROUP_LEVEL).find_map(|end| {
+            let offset = group_offsets.get(summary.get_group_index(end));
+            let file_length = *offset.unwrap_or(&summary.file_length);
+            (u64::from(file_length) <= max_file_length).then_some((end, file_length))
+        })?;
+        let levels = (0..u64::BITS).rev().filter(|level| end >> level & 1 == 1);
+        let get_peak = |level| Some(nodes[summary.find_node_index(level, end >> level << level)?]);
+        let frontier = Frontier::from_peaks(end, levels.map(get_peak).collect::<Option<_>>()?)?;
+        nodes.truncate(summary.count_nodes(end));
+        group_offsets.truncate(summary.get_group_index(end));
+        id_keys.truncate((end - start) as usize);
+        (summary.positions.end, summary.file_length) = (end, file_length);
+        Some(Self { summary, frontier, nodes, group_offsets, id_keys })
+    }
+
+    /// Returns the part of this prefix within `max_end` and `max_file_length`.
+    pub fn limit_extent(self, max_end: u64, max_file_length: u64) -> Option<Self> {
+        if self.summary.positions.end <= max_end
+            && u64::from(self.summary.file_length) <= max_file_length
+        {
+            return Some(self);
+        }
+        let Self { summary, nodes, group_offsets, id_keys, .. } = self;
+        Self::from_whole_groups(
+            IndexContent { summary, nodes, group_offsets, id_keys },
+            max_end,
+            max_file_length,
+        )
     }
 
     pub fn into_segment(self, volume: &Volume, file: File) -> Segment {

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::merkle::{Frontier, hash_leaf};
 use handoff_types::{Hash, LogEntry, TransactionId, decode, encode_into};
 
-use super::index::IndexFile;
+use super::index::{IndexContent, IndexFile};
 use super::prefix::PrefixIndex;
 use crate::StorageError;
 use crate::frame::{FRAME_OVERHEAD, Format, append_frame, get_frame_length, parse_frame};
@@ -75,8 +75,26 @@ impl Summary {
         if length < self.file_length.into() { Err(file.report_corruption(length)) } else { Ok(()) }
     }
 
+    /// Returns the index among the stored nodes of the one of `level` that ends before position `end`.
+    pub fn find_node_index(&self, level: u32, end: u64) -> Option<usize> {
+        let Range { start, end: segment_end } = self.positions;
+        if start >> level << level == end && start >> level & 1 == 1 {
+            Some(end.count_ones() as usize - 1)
+        } else if level >= GROUP_LEVEL && start < end && end <= segment_end {
+            Some(self.count_nodes(end - 1) + (level - GROUP_LEVEL) as usize)
+        } else {
+            None
+        }
+    }
+
+    /// Counts the nodes that the index has once the segment reaches position `end`.
+    pub fn count_nodes(&self, end: u64) -> usize {
+        let start = self.positions.start;
+        start.count_ones() as usize + (count_stored_nodes(end) - count_stored_nodes(start)) as usize
+    }
+
     /// Returns the index in this segment of the group with `position`.
-    fn get_group_index(&self, position: u64) -> usize {
+    pub fn get_group_index(&self, position: u64) -> usize {
         ((position >> GROUP_LEVEL) - (self.positions.start >> GROUP_LEVEL)) as usize
     }
 
@@ -143,7 +161,8 @@ impl Segment {
     }
 
     /// Rebuilds the index from the entries, up to the first invalid or unreadable one or position
-    /// `end`. It skips the entries that `prefix` covers, if that belongs to this file.
+    /// `end`. It skips the entries that `prefix` covers, if that belongs to this file, and those that
+    /// the index `sealed` covers.
     ///
     /// It writes the valid entries again, because a failed sync may have left them only in the page
     /// cache, where the next sync would skip them.
@@ -152,15 +171,18 @@ impl Segment {
         start: u64,
         end: u64,
         prefix: Option<PrefixIndex>,
+        sealed: Option<IndexContent>,
     ) -> Result<(Self, ScanEnd), StorageError> {
         const READ_BYTES: u64 = 1 << 20;
         let file = volume.open_file(&get_entries_path(start))?;
         let file_length = file.get_length()?;
-        let prefix = prefix.filter(|PrefixIndex { summary, .. }| {
-            summary.positions.start == start
-                && summary.positions.end <= end
-                && u64::from(summary.file_length) <= file_length
-        });
+        let prefix = prefix.filter(|prefix| prefix.summary.positions.start == start);
+        let prefixes = [
+            prefix.and_then(|prefix| prefix.limit_extent(end, file_length)),
+            sealed.and_then(|content| PrefixIndex::from_whole_groups(content, end, file_length)),
+        ];
+        let prefix =
+            prefixes.into_iter().flatten().max_by_key(|prefix| prefix.summary.positions.end);
         let mut segment = match prefix {
             Some(prefix) => prefix.into_segment(volume, file.clone()),
             None => {
@@ -226,16 +248,8 @@ impl Segment {
         level: u32,
         end: u64,
     ) -> Result<Option<Hash>, StorageError> {
-        let Range { start, end: segment_end } = self.summary.positions;
-        let index = if start >> level << level == end && start >> level & 1 == 1 {
-            u64::from(end.count_ones() - 1)
-        } else if level >= GROUP_LEVEL && start < end && end <= segment_end {
-            let earlier_count = count_stored_nodes(end - 1) - count_stored_nodes(start);
-            u64::from(start.count_ones() + level - GROUP_LEVEL) + earlier_count
-        } else {
-            return Ok(None);
-        };
-        Ok(self.read_nodes(volume, index as usize..index as usize + 1)?.pop())
+        let Some(index) = self.summary.find_node_index(level, end) else { return Ok(None) };
+        Ok(self.read_nodes(volume, index..index + 1)?.pop())
     }
 
     /// Returns the frontier before the first position.

@@ -289,7 +289,7 @@ impl Writer<'_> {
             tracing::warn!(start, "restoring the index of a history segment from its backup");
             // A rename requires no free space.
             self.volume.rename_file(&backup_path, &index_path)?;
-            self.write_backup(&backup_path, &index);
+            self.write_index_copy(&backup_path, &index);
         }
         Ok(index)
     }
@@ -303,7 +303,7 @@ impl Writer<'_> {
         let next_start = state.find_next_start(start);
         drop(state);
         if let Some(index) = ignore_damage(self.restore_index(start))? {
-            self.write_backup(&get_backup_path(start), &index);
+            self.write_index_copy(&get_backup_path(start), &index);
         } else if self.try_scan(start..next_start, end)? {
             self.seal_segments(|_, other_start| other_start == next_start)?;
         }
@@ -312,11 +312,11 @@ impl Writer<'_> {
 
     /// Omits the file unless it leaves all of the reserved space, since the backups of an upgraded
     /// history could otherwise fill the disk.
-    fn write_backup(&self, path: &str, bytes: &[u8]) {
+    fn write_index_copy(&self, path: &str, bytes: &[u8]) {
         if self.volume.has_space(bytes.len() as u64, u64::MAX)
             && let Err(error) = self.volume.isolate_failures().create_file(path, [bytes])
         {
-            tracing::warn!(%error, "cannot write the backup of a history index");
+            tracing::warn!(%error, "cannot write a copy of a history index");
         }
     }
 
@@ -357,11 +357,24 @@ impl Writer<'_> {
         is_after_read_error: bool,
     ) -> Result<(), StorageError> {
         if !self.try_scan(start..end, if is_after_read_error { end } else { start })? {
-            tracing::warn!(start, "cannot read a history segment, so it is a gap until a retry");
-            self.publish_segment(start, None);
-            self.set_unread(start, true);
+            self.unload_segment(start);
         }
         Ok(())
+    }
+
+    /// Makes the segment at `start` a gap until [`Writer::reload_segment`], and keeps its files.
+    fn unload_segment(&mut self, start: u64) {
+        tracing::warn!(start, "cannot read a history segment, so it is a gap until a retry");
+        self.publish_segment(start, None);
+        self.set_unread(start, true);
+    }
+
+    /// Handles a read error of the segment at `start` that recurs after [`Writer::repair_damage`].
+    pub fn suspend_segment(&mut self, start: u64) {
+        // An open segment has its index in memory.
+        if self.state.read().segments.get(&start).is_some_and(|segment| segment.open.is_none()) {
+            self.unload_segment(start);
+        }
     }
 
     /// Scans the segment at `start` up to `end`, and truncates what follows unless that is unreadable.
@@ -374,10 +387,21 @@ impl Writer<'_> {
         let prefix = read_either_copy(PREFIX_PATHS, |path| {
             Ok(self.volume.open_file(path)?.read_header(Format::Prefix)?.0)
         });
-        if prefix.as_ref().is_err_and(StorageError::is_unreadable) {
+        let sealed = self
+            .restore_index(start)
+            .and_then(|_| IndexFile::open(self.volume, start)?.read_content());
+        if prefix
+            .as_ref()
+            .err()
+            .into_iter()
+            .chain(sealed.as_ref().err())
+            .any(StorageError::is_unreadable)
+        {
             min_end = end;
         }
-        let result = match Segment::scan(self.volume, start, end, ignore_damage(prefix)?) {
+        let (prefix, sealed) = (ignore_damage(prefix)?, ignore_damage(sealed)?);
+        let is_last_reopened = sealed.is_some() && self.is_last_readable_file(start)?;
+        let result = match Segment::scan(self.volume, start, end, prefix, sealed) {
             Err(error) if error.is_unreadable() || (error.is_damage() && min_end > start) => {
                 return Ok(false);
             }
@@ -389,8 +413,13 @@ impl Writer<'_> {
         if scan_end != ScanEnd::Complete && segment.summary.positions.end < min_end {
             return Ok(false);
         }
-        self.remove_index(start)?;
         let file = &segment.open.as_ref().expect("a scanned segment is open").file;
+        if is_last_reopened {
+            // The next scan must skip the same entries without the index.
+            file.sync()?;
+            self.write_prefix(PrefixIndex::from_segment(&segment));
+        }
+        self.remove_index(start)?;
         let (path, offset) = (file.get_path(), u64::from(segment.summary.file_length));
         if scan_end == ScanEnd::ReadError {
             tracing::warn!(path, offset, "cannot read the rest of a history segment");
@@ -402,6 +431,13 @@ impl Writer<'_> {
         self.set_unread(start, scan_end == ScanEnd::ReadError);
         self.publish_segment(start, Some(segment));
         self.limit_open_segments(start).map(|()| true)
+    }
+
+    /// It lists the files, because a start may not have loaded the later segments yet.
+    fn is_last_readable_file(&self, start: u64) -> Result<bool, StorageError> {
+        let starts = self.volume.list_numbers(DIRECTORY, ENTRIES_EXTENSION)?;
+        let unread_starts = &self.state.read().unread_starts;
+        Ok(starts.iter().all(|other| *other <= start || unread_starts.contains(other)))
     }
 
     fn publish_segment(&mut self, start: u64, segment: Option<Segment>) {
@@ -479,7 +515,7 @@ impl Writer<'_> {
             return self.remove_index(start);
         }
         self.state.write().segments.entry(start).and_modify(|segment| segment.open = None);
-        self.write_backup(&get_backup_path(start), &index);
+        self.write_index_copy(&get_backup_path(start), &index);
         Ok(())
     }
 
@@ -499,13 +535,17 @@ impl Writer<'_> {
                 let restored = self.restore_index(start);
                 let is_unreadable =
                     is_unreadable || restored.as_ref().is_err_and(StorageError::is_unreadable);
-                let is_index_intact = ignore_damage(restored)?.is_some();
+                let index = ignore_damage(restored)?;
+                if let Some(index) = index.as_ref().filter(|_| is_unreadable) {
+                    // The error may recur, so a new file replaces this one.
+                    self.write_index_copy(&get_index_path(start), index);
+                }
                 let next_start = Some(self.state.read().find_next_start(start));
                 let next_start = next_start.filter(|next_start| *next_start < u64::MAX);
                 if let Some(position) = self.pad_entries_file(start, next_start)? {
                     return self.record_damaged_groups(position);
                 }
-                if is_index_intact && ignore_damage(self.read_summary(start))?.is_some() {
+                if index.is_some() && ignore_damage(self.read_summary(start))?.is_some() {
                     return Ok(());
                 }
                 tracing::warn!(start, "rebuilding the index of a history segment");
@@ -725,13 +765,18 @@ impl Writer<'_> {
         self.sync()?;
         let prefix =
             self.state.read().segments.values().next_back().and_then(PrefixIndex::from_segment);
-        let Some(prefix) = prefix else { return Ok(()) };
+        self.write_prefix(prefix);
+        Ok(())
+    }
+
+    /// The entries that `prefix` covers must be synced.
+    fn write_prefix(&self, prefix: Option<PrefixIndex>) {
+        let Some(prefix) = prefix else { return };
         let ([path, backup_path], bytes) = (PREFIX_PATHS, Format::Prefix.encode_header(&prefix));
         if let Err(error) = self.volume.isolate_failures().create_file(path, [&bytes]) {
             tracing::warn!(%error, "cannot write the index of the last history segment");
         }
-        self.write_backup(backup_path, &bytes);
-        Ok(())
+        self.write_index_copy(backup_path, &bytes);
     }
 
     /// Durably removes the entries from position `size` on.
@@ -758,9 +803,16 @@ impl Writer<'_> {
             return Err(StorageError::Unreadable { path: get_entries_path(*start), offset });
         }
         drop(state);
-        // The stored prefix may cover removed entries.
-        PREFIX_PATHS.iter().try_for_each(|path| self.volume.remove_file_durably(path))?;
-        self.sync_with_index()
+        self.sync_with_index()?;
+        // A stored prefix that was not replaced may cover removed entries.
+        for path in PREFIX_PATHS {
+            let prefix =
+                ignore_damage(self.volume.read_value::<PrefixIndex>(path, Format::Prefix))?;
+            if prefix.flatten().is_none_or(|prefix| prefix.summary.positions.end > size) {
+                self.volume.remove_file(path)?;
+            }
+        }
+        self.volume.sync_directory(DIRECTORY)
     }
 
     fn write_floor(&mut self, floor: u64) -> Result<(), StorageError> {

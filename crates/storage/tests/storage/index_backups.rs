@@ -156,3 +156,70 @@ fn a_failure_at_any_operation_of_a_restoration_costs_no_further_entry() {
         }
     }
 }
+
+#[test]
+fn intermittent_read_errors_of_an_index_are_not_fatal_and_lose_no_entry() {
+    let (log, _, original, path, _) = build_sealed_history();
+    for period in 2..20 {
+        let disk = original.deep_copy();
+        let history = open_storage(&disk).history;
+        disk.fail_periodic_reads(&path.replace(".entries", ".index"), period);
+        let mut scrubber = Scrubber::new(history.clone());
+        for _ in 0..60 {
+            scrubber.run_step().unwrap();
+            history.list_gaps().unwrap();
+        }
+        disk.clear_page_failures();
+        (0..60).for_each(|_| scrubber.run_step().unwrap());
+        log.assert_served(&history, (0..2000).step_by(31), 2000);
+    }
+}
+
+#[test]
+fn a_corrupt_entry_costs_one_group_of_a_sealed_segment_that_becomes_the_last() {
+    let (log, peer, disk, path, end) = build_sealed_history();
+    disk.edit_file(&path, |bytes| bytes[30_000] ^= 1);
+    for later_path in list_paths(&disk, "").iter().filter(|other| other.starts_with("history/0")) {
+        if *later_path >= format!("history/{end:020}") {
+            disk.remove_file(later_path).unwrap();
+        }
+    }
+    // The second start finds no index.
+    drop(open_storage(&disk));
+    disk.crash(0);
+    let history = open_storage(&disk).history;
+    assert_eq!((history.get_size(), count_unserved_entries(&history)), (end, 64));
+    log.append_to(&history, end as usize..2000).unwrap();
+    fill_gaps(&history, &peer).unwrap();
+    log.assert_served(&open_storage(&disk).history, 0..2000, 2000);
+}
+
+#[test]
+fn discarding_entries_keeps_those_after_a_corrupt_group() {
+    let (log, peer, sealed_disk, sealed_path, end) = build_sealed_history();
+    let open_disk = MemoryDisk::new();
+    log.build_history(&open_disk).sync_with_index().unwrap();
+    let open_path = list_paths(&open_disk, ".entries").remove(0);
+    for (original, path) in [(sealed_disk, sealed_path), (open_disk, open_path)] {
+        original.edit_file(&path, |bytes| bytes[30_000] ^= 1);
+        for size in [end - 1, end / 64 * 64 - 64] {
+            for seed in 0.. {
+                let disk = original.deep_copy();
+                let storage = open_storage(&disk);
+                disk.fail_after(seed);
+                let result = storage.discard_log_from(size);
+                disk.crash(seed);
+                open_storage(&disk).discard_log_from(size).unwrap();
+                let history = open_storage(&disk).history;
+                let actual = (history.get_size(), count_unserved_entries(&history));
+                assert_eq!(actual, (size, 64), "{path}, seed {seed}");
+                if result.is_ok() {
+                    log.append_to(&history, size as usize..2000).unwrap();
+                    fill_gaps(&history, &peer).unwrap();
+                    log.assert_served(&history, (0..2000).step_by(7), 2000);
+                    break;
+                }
+            }
+        }
+    }
+}
