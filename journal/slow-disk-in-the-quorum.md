@@ -12,6 +12,7 @@ A second model tester found three cases that the pings miss: the failed validato
 So a term also keeps as much backoff as the recent commits have needed. Only timeouts raise it, since a leader could otherwise extend its own deadline step by step.
 
 A third model tester found that a slow validator with exactly 1/3 of the stake did not count, although no quorum forms without it. It now does, and a connected validator that has been unable to sign for 10 s counts as disconnected.
+A validator also says so when its votes hang while no certificate overtakes them. With syncs of 1.5 s, the tester's script still got `stale` for a fifth of its submissions.
 
 **Cost.** After a general shortage in a large set, timeouts can stay extended for up to 10 s, the lifetime of an answer.
 

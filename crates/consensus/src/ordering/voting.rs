@@ -48,7 +48,7 @@ pub(crate) struct OwnVotes {
     recent_waits: [Duration; WAIT_SAMPLE_COUNT],
     /// The end of the last of those waits. Votes that began waiting earlier are not measured.
     measured_at: Duration,
-    /// An overtaken vote, and since when it is kept. It tells a slow disk or signer from a failed
+    /// An overtaken or abandoned vote, and since when it is kept. It tells a slow disk or signer from a failed
     /// one, and is never sent.
     probe: Option<(Reservation, Duration)>,
     /// When the last vote or probe was completed.
@@ -63,15 +63,21 @@ impl OwnVotes {
         Self { reserved: Vec::new(), probe: None, ..*self }
     }
 
-    /// Whether the last completed vote got a signature, and no probe is overdue.
+    /// Whether the last completed vote got a signature, and no vote or probe is overdue.
     pub fn can_sign(&self, now: Duration) -> bool {
-        !self.has_failed
-            && self.probe.as_ref().is_none_or(|(_, since)| now < *since + SIGNER_PROBE_TIMEOUT)
+        let vote_times = self.reserved.iter().filter_map(|vote| vote.waiting_since);
+        let mut times = vote_times.chain(self.probe.as_ref().map(|(_, since)| *since));
+        !self.has_failed && times.all(|since| now < since + SIGNER_PROBE_TIMEOUT)
     }
 
-    /// Discards the votes up to `term`.
+    /// Discards the votes up to `term`. One that still waits becomes the probe, since a stalled chain
+    /// overtakes none.
     pub fn abandon_term(&mut self, term: Term) {
-        self.reserved.retain(|vote| vote.target.round.get_term() > term);
+        for vote in self.reserved.extract_if(.., |vote| vote.target.round.get_term() <= term) {
+            if let Some(since) = vote.waiting_since {
+                self.probe.get_or_insert((vote.reservation, since));
+            }
+        }
     }
 
     pub fn reserve_commit_votes(

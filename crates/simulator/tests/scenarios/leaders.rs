@@ -4,9 +4,10 @@ use handoff_engine::{ActorId, Message};
 use handoff_types::{ChainId, Domain, Term};
 
 use crate::{
-    Config, Content, Duration, Fault, GENESIS_TIME_MS, INDEFINITELY, NodeIndex, Outcome, SECOND,
-    Simulation, TIMEOUT, Verdict, Violation, are_all_nodes_current, drop_if,
-    start_configured_network, start_default_network, wait_for_blocks, wait_for_handoffs,
+    Config, ConsensusMessage, Content, Duration, Fault, GENESIS_TIME_MS, INDEFINITELY, NodeIndex,
+    Outcome, SECOND, Simulation, TIMEOUT, Verdict, Violation, are_all_nodes_current, drop_if,
+    filter_with_state, start_configured_network, start_default_network, wait_for_blocks,
+    wait_for_handoffs,
 };
 
 const BYZANTINE_NODE: NodeIndex = 0;
@@ -285,4 +286,26 @@ fn the_timeouts_adapt_to_a_slow_disk_with_exactly_a_third_of_the_stake() -> Outc
 fn the_timeouts_adapt_to_a_slow_disk_beside_a_connected_validator_with_a_hung_disk() -> Outcome {
     let hung_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: INDEFINITELY };
     assert_no_refusal_beside_slow_disk(vec![1; 4], Some(hung_disk))
+}
+
+/// No certificate forms without the two, so none overtakes their votes.
+#[test]
+fn validators_with_hung_disks_say_that_they_cannot_sign_although_the_chain_has_stopped() -> Outcome
+{
+    let mut simulation = start_default_network(1, vec![1; 4])?;
+    let hung_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: INDEFINITELY };
+    simulation.inject_fault(&[2, 3], hung_disk, INDEFINITELY)?;
+    simulation.run_for(7 * SECOND)?;
+    let answers = filter_with_state(&mut simulation, |answers: &mut Vec<_>, packet| {
+        if let Some(ConsensusMessage::Pong { can_sign, .. }) =
+            packet.content.get_consensus_message()
+        {
+            answers.push((packet.sender, *can_sign));
+        }
+        Verdict::Deliver
+    });
+    simulation.run_for(5 * SECOND)?;
+    let answers = std::collections::BTreeSet::from_iter(answers.take());
+    assert_eq!(Vec::from_iter(answers), [(0, true), (1, true), (2, false), (3, false)]);
+    Ok(())
 }
