@@ -22,4 +22,4 @@ moment of the leader's crash hid the outdated sync delay, probably because queue
 - "A commit vote follows a known prepare certificate" is restored. Without a known certificate, the voter must have been able to form one from the observed
   prepare votes, its own and those of the Byzantine nodes.
 - "No term times out unless an adversary has led" is not restored. Such timeouts are only counted, and a timeout without any adversary fails the seed.
-- The scenario for silent voters was replaced, as [test changes](test-changes.md) describes. The version that pauses them is not restored.
+- The scenario for silent voters was replaced, as [test changes](test-changes.md) describes. The version that pauses them now runs beside it.

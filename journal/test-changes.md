@@ -67,3 +67,42 @@ has backfilled, so wipes in quick succession can lose acknowledged entries if ev
 The scenario for silent voters across a switch now drops only their votes instead of pausing them, and requires the first round's commit votes before any
 later round's, instead of 13 commit voters. It is not comparable: the fault is milder and the order is a new condition. By its commit message, the old version
 passed without the code that it tests. The reviewer did not repeat that experiment.
+The old version is restored unchanged beside the new one, as `validators_that_stopped_before_a_switch_do_not_delay_the_next_epoch`, and passes.
+
+## From `f6db812` to `2e3731e`
+
+A model that wrote none of these changes read them, and ran only the tests that it restored or added. The table omits new tests,
+removed `should_panic` markers, and constants that follow a new route, field or protocol version.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| The intake's pause is bounded by 1 s instead of 50 ms (earlier, in `b927a13`) | Weaker, partly restored | The product changed: a refused batch of 100 now pauses for 990 ms, so the old bound cannot hold. But the test took its bound from the product's constant, and no longer reached the cap. `a_pause_lasts_10_ms_for_each_transaction_after_the_first_and_at_most_1_s` now checks the documented durations as literals, without a clock. It keeps 50 ms for a batch of 6 |
+| The test of a lost handoff reloads the state from JSON | Narrower, covered since | The assertion is the same, but a state now contains the history, so the handoff is no longer outside it. `2974b63` added tests for a state without one, and an expected failure for the case that remains |
+| The tests of two chains with one name add the name's suffix | Weaker, restored since | They passed only for new chains, and hid that older ones still have the bug. `6d8b8f1` brought the old inputs back as expected failures |
+| `plan_recovery` writes the intact reports last | Narrower, under the new rule | The runbook now requires that order, so a lossless plan from any order is no longer promised. The order changes in four tests. `an_intact_report_must_follow_those_without_a_vote_counter` checks both orders. In the test of an outdated report, the new order is stricter, since only that report can now be discounted |
+| The diagnosis test reads `/v1/epochs/0/start` of a stopped chain instead of `/v1/status/epoch` | Narrower, and justified | The old route served an ended epoch as current, and now needs a quorum. The stake is still checked, and another test requires the refusal |
+| The TypeScript test of a silent node no longer requires a prompt `not_found` | The old test was wrong | It required an unproven denial to override a slow honest node. Another test requires the error, after the wait |
+| Two TypeScript mocks answer `/v1/status` | As strict | The client now checks the chain first. The counts of submissions are the same |
+| `trusted-hash` from only a stale node must exit with 4 | Stricter | The old success is checked with `--allow-not-ready`. The proxy test uses that flag too, and its checks of credentials are the same |
+| The test of a changed owner and keys requires a named reason and no retirement for two more epochs | Stricter | It required only that the node not retire |
+| The relayer's test of an address without code mines two blocks | Stricter | It now checks both sides of the 600 s limit, and that nothing was sent |
+| A fork is reported between failures of `eth_getLogs` too, and a lost log in the same epoch must halt the contract | Stricter | The old cases remain, the second with an older contract |
+| The simulator's check of commit votes, and its scenario for a snapshot at an epoch boundary | Stricter | Each gained a condition and lost none |
+| Three planted bugs have other seeds | As strict | Each seed only records where the campaign finds the bug |
+| Five scripts in `known_issues/` became Rust tests | As strict on the cause, narrower on the environment | A pipe replaces the hung mount, a silent listener the packet filter, and a mempool test the late expiry on real processes. The slow disk and the batch's 5 s limit still run on processes, and the slow node must now stay unready for 13 s |
+
+## After `2e3731e`
+
+Three other models each reviewed changes that they had not written. They read the tests and ran none, but one repeated the ledger's cases on real processes.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| The test of a crash at every operation ends with a sync | As strict | The last operations now write a backup, whose failure is tolerated, and the sync only surfaces the injected error |
+| The randomized test of corruption removes the index backups | As strict on the rebuild, with a gap, fixed | No seed began with backups or damaged one. A second test now runs the same 200 seeds with them |
+| The test of a lost index removes its backup too | Nearly as strict | Rewriting either copy would pass. The scrubber's test requires each |
+| The test of a transient read error makes both copies unreadable | As strict | The assertions are the same, and `index_backups.rs` has the case of one copy |
+| The test of unreadable pages has a third case | Stricter | Both old cases remain |
+| The test of the batches' allowance was deleted with that mechanism | Weaker, fixed | Nothing then bounded the verification during a pause. `the_remainder_of_a_refused_batch_is_not_verified_during_a_pause` now requires that only 5 of 200 transactions are verified |
+| The test of an inactive member's change lets it block a join for one freeze | The old test was wrong | It required a set in which 38% of the stake was unproven. The new one is necessarily weaker in time, and covers more kinds of change. It missed that a repeated change still blocked a larger join, which `acde85e` addresses |
+| The test of free accounts requires a bound instead of a cost | Weaker, and exact for the documented rule | The old limit of 1,000 accounts was in no document. Growth is still free up to the bound: real nodes accepted exactly 1,100,000 transfers of one unit. The test reaches only the minimums 1, 2 and 4, and no chain with many accounts at the upgrade |
+| The light client's test of a replayed checkpoint uses a true prefix | The old test was wrong, and the new one is as strict | The old fixture was a fork, which the client had to miss. That input is now an expected failure. As before, the provider answers with an empty proof instead of `pruned`, and the resulting state is not checked |

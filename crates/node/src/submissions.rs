@@ -308,6 +308,22 @@ mod tests {
         assert_eq!(find_cause(Instant::now() + MAX_PAUSE), None);
     }
 
+    /// The durations are literals, so that a change of the documented limits fails this test.
+    #[test]
+    fn a_pause_lasts_10_ms_for_each_transaction_after_the_first_and_at_most_1_s() {
+        for (batch_length, expected_ms) in [(2, 10), (6, 50), (100, 990), (1000, 1000)] {
+            let (fixture, now) = (Fixture::default(), Instant::now());
+            let (submissions, cause) = (&fixture.submissions, Resolution::Overloaded);
+            let submission = fixture.submit_copies(batch_length);
+            for _ in 0..5000 {
+                submissions.record_refusal(cause, &submission, 0, now);
+            }
+            let causes = [expected_ms - 1, expected_ms]
+                .map(|age_ms| submissions.find_pause_cause(now + Duration::from_millis(age_ms)));
+            assert_eq!(causes, [Some(cause), None], "batch_length is {batch_length}");
+        }
+    }
+
     #[test]
     fn a_refused_small_batch_does_not_shorten_a_pause() {
         let (fixture, start) = (Fixture::default(), Instant::now());

@@ -243,6 +243,30 @@ async fn retries_of_a_refused_batch_do_not_hide_a_committed_batch() -> Result<()
     Ok(())
 }
 
+/// Only a verified transaction can get `invalid_transaction`.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_remainder_of_a_refused_batch_is_not_verified_during_a_pause() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    cluster.commit_transfers(0..1).await?;
+    cluster.send_signal(&[2, 3], Signal::KILL)?;
+    wait_for_status(cluster.get_node(0), |status| status.chain_stopped_for_ms.is_some()).await?;
+    let mut batch = sign_transfers(1..201);
+    // The first part has 1 transaction, and the second has 4, of which this one stays valid.
+    let valid_index = 1;
+    for index in (0..batch.len()).filter(|index| *index != valid_index) {
+        batch[index].signature = batch[valid_index].signature;
+    }
+    let mut expected = [vec!["invalid_transaction"; 5], vec!["stale"; 195]].concat();
+    expected[valid_index] = "stale";
+    let refused = sign_transfers(201..401);
+    // On a loaded host, the pause that `refused` starts can end before `batch` arrives.
+    wait_until(async || {
+        submit_unwaited_batch(&cluster, &refused).await.is_ok()
+            && submit_unwaited_batch(&cluster, &batch).await.is_ok_and(|actual| actual == expected)
+    })
+    .await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn changing_and_invalid_batches_do_not_hide_committed_transactions() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;

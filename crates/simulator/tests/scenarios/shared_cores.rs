@@ -92,3 +92,25 @@ fn validators_that_were_silent_before_a_switch_do_not_delay_the_next_epoch() -> 
     assert_eq!(steps[..2], [(VoteKind::Prepare, round), (VoteKind::Commit, round)]);
     Ok(())
 }
+
+#[test]
+fn validators_that_stopped_before_a_switch_do_not_delay_the_next_epoch() -> Outcome {
+    let mut simulation = start_shared_network(7, 4000)?;
+    let epoch = simulation.get_model().get_epoch();
+    let (faulty_nodes, _) = select_faulty_nodes(&simulation);
+    simulation.inject_fault(&faulty_nodes, Fault::Pause, INDEFINITELY)?;
+    let voters = filter_with_state(&mut simulation, move |voters: &mut BTreeSet<_>, packet| {
+        if let Some(ConsensusMessage::Vote(vote)) = packet.content.get_consensus_message()
+            && vote.target.epoch > epoch
+            && vote.target.round == Term::FIRST.get_first_round()
+            && vote.kind == VoteKind::Commit
+        {
+            voters.insert(packet.sender);
+        }
+        Verdict::Deliver
+    });
+    wait_for_handoffs(&mut simulation, 1)?;
+    simulation.run_for(SECOND)?;
+    assert!(voters.borrow().len() >= 13, "the first round's commit voters are {voters:?}");
+    Ok(())
+}

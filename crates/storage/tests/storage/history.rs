@@ -223,11 +223,24 @@ fn appending_continues_after_corruption_leaves_the_size_below_the_floor() {
 
 #[test]
 fn corruption_becomes_a_gap_that_backfill_repairs() {
+    // Without the backups, the history has to rebuild each damaged index.
+    assert_backfill_repairs_corruption(false);
+}
+
+#[test]
+fn corruption_beside_index_backups_becomes_a_gap_that_backfill_repairs() {
+    assert_backfill_repairs_corruption(true);
+}
+
+fn assert_backfill_repairs_corruption(has_backups: bool) {
     let (log, original) = (Log::new(700), create_disk());
     let peer = log.build_history(&original);
-    // Without the backups, the history has to rebuild each damaged index.
-    list_paths(&original, ".backup").iter().for_each(|path| original.remove_file(path).unwrap());
-    let paths = [list_paths(&original, ".entries"), list_paths(&original, ".index")].concat();
+    if !has_backups {
+        for path in list_paths(&original, ".backup") {
+            original.remove_file(&path).unwrap();
+        }
+    }
+    let paths = [".entries", ".index", ".backup"].map(|it| list_paths(&original, it)).concat();
     let mut gap_count = 0;
     for seed in 0..200 {
         let (disk, mut randomness) = (original.deep_copy(), Randomness::from_seed(seed));
