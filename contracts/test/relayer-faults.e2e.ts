@@ -313,8 +313,7 @@ test("a backlog above the block gas limit is relayed in parts", OPTIONS, async (
   await waitUntil("the contract is at epoch 11", async () => (await getLatestEpoch()) === 11);
 });
 
-for (const [baseFeeGwei, isCounted, message, maxFeeGwei = "200"] of [
-  ["7", true, "replacement transaction underpriced", "10"],
+for (const [baseFeeGwei, isCounted, message] of [
   ["140", true, "replacement transaction underpriced"],
   ["20", false, "INTERNAL_ERROR: could not replace existing tx"],
 ] as const) {
@@ -338,15 +337,7 @@ for (const [baseFeeGwei, isCounted, message, maxFeeGwei = "200"] of [
         return tip < parseGwei("2.2") ? { error: { code: -32000, message } } : undefined;
       });
       const nodeUrl = await startForkNode(context, [first, signHandoff(first)]);
-      const relayer = startRelayer(
-        [nodeUrl],
-        "--rpc",
-        url,
-        "--replacement-timeout-ms",
-        "200",
-        "--max-fee-gwei",
-        maxFeeGwei,
-      );
+      const relayer = startRelayer([nodeUrl], "--rpc", url, "--replacement-timeout-ms", "200");
       await waitUntil(
         "the relayer replaces the transaction",
         () => listEvents(relayer, "replaced").length > 0,

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 
-import { type Hex, parseEther } from "viem";
+import { type Hex, parseEther, parseGwei, parseTransaction, toHex } from "viem";
 import { privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
 
 import { waitUntil } from "./devnet.js";
@@ -71,6 +71,41 @@ test("a report replaces a transaction that the pending nonce omits", OPTIONS, as
   await waitUntil("the report is pending", () => listEvents(relayer, "replaced").length > 0);
   await evm.rpc.mine({ blocks: 1 });
   assert.equal(await isHalted(), true);
+});
+
+/** Starts a relayer with a limit of 10 gwei, whose provider refuses every replacement. */
+async function startRefusedRelayer(context: TestContext) {
+  const { evm, first, startRelayer } = await startForkBridge(context);
+  const mineBlock = async () => {
+    await evm.rpc.setNextBlockBaseFeePerGas({ baseFeePerGas: parseGwei("7") });
+    await evm.rpc.mine({ blocks: 1 });
+  };
+  await mineBlock();
+  const tips: bigint[] = [];
+  const { url } = await startProxy(context, evm.url, (method, [data, blockTag]) => {
+    if (method === "eth_getTransactionCount" && blockTag === "pending") return { result: "0x1" };
+    if (method === "eth_maxPriorityFeePerGas") return { result: toHex(parseGwei("1")) };
+    if (method !== "eth_sendRawTransaction") return undefined;
+    tips.push(parseTransaction(data as Hex).maxPriorityFeePerGas ?? 0n);
+    return { error: { code: -32000, message: "replacement transaction underpriced" } };
+  });
+  const nodeUrl = await startForkNode(context, [first, signHandoff(first)]);
+  startRelayer([nodeUrl], "--rpc", url, "--replacement-timeout-ms", "50", "--max-fee-gwei", "10");
+  return { tips, mineBlock };
+}
+
+test("the tip outbids a transaction that new blocks omit", OPTIONS, async (context) => {
+  const { tips, mineBlock } = await startRefusedRelayer(context);
+  await waitUntil("the tip exceeds 2 gwei", async () => {
+    await mineBlock();
+    return tips.some((tip) => tip > parseGwei("2"));
+  });
+});
+
+test("the tip does not rise while the EVM chain mines nothing", OPTIONS, async (context) => {
+  const { tips } = await startRefusedRelayer(context);
+  await waitUntil("five offers are refused", () => tips.length >= 5);
+  assert.deepEqual(new Set(tips), new Set([parseGwei("1")]));
 });
 
 // The first step sends one offer, and each later step sends the normal and the raised offer.

@@ -17,7 +17,7 @@ const MIN_REPLACEMENT_FEE_PERCENT = 110n;
 const REPLACEMENT_FEE_PERCENT = 125n;
 /** An update stays below the fee limit, so that a report can replace it. */
 const MAX_UPDATE_FEE_PERCENT = 90n;
-/** While the base fee is above the fee limit, refusals raise the tip only to this share of the limit. */
+/** While a pending transaction may be at the fee limit, refusals raise the tip only to this share of it. */
 const MAX_ESCALATED_TIP_PERCENT = 10n;
 /** A raised offer leaves the rest of the balance for a rollup's data fee. */
 const MAX_BALANCE_PERCENT = 90n;
@@ -32,6 +32,7 @@ interface Attempt {
   kind: CallKind;
   nonce: number;
   startTimeMs: number;
+  blockNumber: bigint;
   fees: FeeValuesEIP1559;
   /** If it is false, the pending transaction has other fees, which are unknown. */
   isAccepted: boolean;
@@ -72,12 +73,13 @@ export class Sender {
     const gas = selectMin((gasEstimate * GAS_MARGIN_PERCENT) / 100n, block.gasLimit);
     const affordableFeeWei = (balanceWei * MAX_BALANCE_PERCENT) / 100n / gas;
     const selectFees = (attempt?: Attempt) =>
-      this.#selectFees(kind, marketFees, block.baseFeePerGas ?? 0n, affordableFeeWei, attempt);
+      this.#selectFees(kind, marketFees, block, affordableFeeWei, attempt);
     const startTimeMs = performance.now();
+    const context = { nonce, startTimeMs, blockNumber };
     if (this.#attempt?.nonce !== nonce) {
       this.#attempt =
         pendingNonce > nonce
-          ? { kind: "update", nonce, startTimeMs, fees: marketFees, isAccepted: false }
+          ? { kind: "update", ...context, fees: marketFees, isAccepted: false }
           : undefined;
     }
     const previous = this.#attempt;
@@ -123,7 +125,7 @@ export class Sender {
         if (failed?.nonce !== nonce) {
           // A transaction that may hold the nonce counts as an update, unless its kind is known.
           const pendingKind = previous?.kind ?? "update";
-          this.#failedAttempt = { kind: pendingKind, nonce, startTimeMs, fees, isAccepted: false };
+          this.#failedAttempt = { kind: pendingKind, ...context, fees, isAccepted: false };
           throw error;
         }
         const maxTip = selectMax(
@@ -141,19 +143,19 @@ export class Sender {
     if (!isAccepted && kind === "report") {
       // The pending nonce did not count the other transaction. The next step replaces it.
       if (previous === undefined) {
-        this.#attempt = { kind: "update", nonce, startTimeMs, fees, isAccepted };
+        this.#attempt = { kind: "update", ...context, fees, isAccepted };
         return;
       }
       await sendTransaction("sent", nonce + 1, selectFees());
     }
     // The pending transaction's fees may be unknown, so a refused replacement also raises the next offer.
-    this.#attempt = { kind, nonce, startTimeMs, fees, isAccepted };
+    this.#attempt = { kind, ...context, fees, isAccepted };
   }
 
   #selectFees(
     kind: CallKind,
     market: FeeValuesEIP1559,
-    baseFeeWei: bigint,
+    block: { number: bigint; baseFeePerGas: bigint | null },
     affordableFeeWei: bigint,
     previous?: Attempt,
   ): FeeValuesEIP1559 {
@@ -176,10 +178,13 @@ export class Sender {
       return applyLimit(limit, selectMax(tip, 2n * market.maxPriorityFeePerGas));
     if (previous.fees.maxFeePerGas * MIN_REPLACEMENT_FEE_PERCENT > limit * 100n) {
       // No tip replaces a transaction at the limit, and the offer matters only if the pool has dropped
-      // the nonce. A transaction with unknown fees may need only a higher tip, and it does if it
-      // stays pending although one at the limit could be mined.
-      const maxTipPercent = baseFeeWei < limit ? 100n : MAX_ESCALATED_TIP_PERCENT;
-      const maxTip = previous.isAccepted ? 0n : (limit * maxTipPercent) / 100n;
+      // the nonce. A transaction with unknown fees may need only a higher tip, and it does if a new
+      // block omits it although one at the limit could be mined.
+      const isOmitted = block.number > previous.blockNumber && (block.baseFeePerGas ?? 0n) < limit;
+      const maxUnknownTip = isOmitted
+        ? limit
+        : selectMax((limit * MAX_ESCALATED_TIP_PERCENT) / 100n, previous.fees.maxPriorityFeePerGas);
+      const maxTip = previous.isAccepted ? 0n : maxUnknownTip;
       return applyLimit(limit, selectMax(market.maxPriorityFeePerGas, selectMin(tip, maxTip)));
     }
     return applyLimit(raiseFee("maxFeePerGas"), tip);
