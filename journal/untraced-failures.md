@@ -16,20 +16,33 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - At 100,000 transfers/s offered, a node took 769 MiB and 30,567 transfers got no answer. That was not measured again.
 - Many validators that return together stopped commits for 5 to 10 s ([mass restarts](mass-restarts.md)).
 - A remote signer signs false checkpoints for a compromised node, and an application that omits `ProvenKeys::verify` exposes the group secret ([review](dkg-proof-review.md)).
-- A validator can exhaust shared sync budgets, one unstaked peer can use all observers' sync budget, and a double-signer can evade evidence.
+- Observers behind one address share a sync budget, and a double-signer can evade evidence.
 
 ## From the code
 
-- `Session::select_first_dealers` may panic in a large set. Two checks in `crypto/src/curve/point.rs` disagree on x = 0.
-- With `checkpoint_interval_ms = 100` and round trips above 400 ms, no signed checkpoint may ever match a retained state.
-- `Ready` may be signed before the record that covers its key is durable. Joins with invalid key proofs may saturate the executor.
-- A second restart with the same `--trusted-hash` after a handoff's tail may find the trust expired.
-- `journal/bounds` assumes that an overwrite needs no free space.
-- A node keeps four unmatched checkpoints, so one whose execution lags further may publish none. `/proof` and `/receipts` wait 3 s, although `checkpoint_interval_ms` may be 60 s.
+- Joins with invalid key proofs may saturate the executor.
+- A validator whose nonce commits in an epoch's last 16 blocks may be ready although it cannot vote in the next epoch. One tester did not hit that window.
+- `journal/bounds` assumes that an overwrite needs no free space, which is false on a copy-on-write file system. Below 1 GiB free, index backups are skipped without a log line.
+- `recover plan` may detect forks only between reports of equal height. `export` without reports may ignore `history/conflict`.
+- A TypeScript light client may save fetched handoffs with unchecked signatures, and may bypass `genesisHash`. `deploy` may lose the contract's address after one RPC failure.
+- `/proof` and `/receipts` wait 3 s, although `checkpoint_interval_ms` may be 60 s.
 - A provider that sends short pages of handoffs slowly may delay an audit or a TypeScript light client. TypeScript took 103 s for 760 handoffs with four nodes, and 30 s for 539 with one.
-- Validators with a third of the stake that keep answering `Busy` may block a snapshot's installation, and a sole peer's invalid page may end the check of its link.
-- Deferred old entries do not count as missing. `wait --disk-removable` may time out on a large log. `recover report` may rewrite a lost `journal/bounds`, which ends the refusal to start.
-- `add_evidence` may let a lower checkpoint replace the journaled proof of a higher one.
+
+## Seen by testers and fixers
+
+- With syncs of 1.5 s on a validator that the quorum needs, about a fifth of the submissions get `stale`.
+- In 3 of 10 runs, a reconnected node on a link of 100 kB/s verified no snapshot offer within 40 s. The tester's rate limiter may be the cause.
+- A relay that is slower than the chain's traffic stops the chain.
+
+## Ruled out by reading
+
+| Lead | Reason |
+| --- | --- |
+| `Busy` blocks a snapshot's installation | It needs more than 1/3 of the stake to be connected and never answer |
+| `wait --disk-removable` times out on a large log | It has no timeout by default |
+| `recover report` rewrites a lost `journal/bounds` | It first makes the safety record cover no key, so the node starts as restored |
+| A validator exhausts a shared sync budget | Each validator has its own |
+| A second restart with the same `--trusted-hash` finds the trust expired | That is intended: a forgotten flag must not renew a later epoch. The runbook says to repeat both steps |
 
 ## Tests
 
