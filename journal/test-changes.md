@@ -93,7 +93,7 @@ removed `should_panic` markers, and constants that follow a new route, field or 
 
 ## After `2e3731e`
 
-Three other models each reviewed changes that they had not written. They read the tests and ran none, but one repeated the ledger's cases on real processes.
+Four other models each reviewed changes that they had not written, by reading the tests. One also repeated the ledger's cases on real processes.
 
 | Change | Verdict | Reason |
 | --- | --- | --- |
@@ -106,3 +106,13 @@ Three other models each reviewed changes that they had not written. They read th
 | The test of an inactive member's change lets it block a join for one freeze | The old test was wrong | It required a set in which 38% of the stake was unproven. The new one is necessarily weaker in time, and covers more kinds of change. It missed that a repeated change still blocked a larger join, which `acde85e` addresses |
 | The test of free accounts requires a bound instead of a cost | Weaker, and exact for the documented rule | The old limit of 1,000 accounts was in no document. Growth is still free up to the bound: real nodes accepted exactly 1,100,000 transfers of one unit. The test reaches only the minimums 1, 2 and 4, and no chain with many accounts at the upgrade |
 | The light client's test of a replayed checkpoint uses a true prefix | The old test was wrong, and the new one is as strict | The old fixture was a fork, which the client had to miss. That input is now an expected failure. As before, the provider answers with an empty proof instead of `pruned`, and the resulting state is not checked |
+| The test of exports after a kill accepts one refusal | The old test was wrong, and the new one is as strict on loss | A commit vote needs only a certificate, so a killed node may hold a lock without its blocks. The highest successful export must still have every acknowledged transfer. After a view change, every node that has it might refuse, which would fail the test and not pass it wrongly |
+| A recovery plan's limit on terms is 100,005 instead of 100,000 | As strict | That is the fixture's new limit, and a new test checks the boundary |
+| Three expected failures of inactivity and of the trusted hash lost their markers | Stricter | Their bodies are the same. The reviewer found two cases that they omitted and that failed on real processes: a handoff after the inactivity began, and a new epoch with at most 1/3 of the stake |
+
+The model that reviewed the earlier range also read these two.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| Two tests expect 6 `handoff-` headers instead of 5 | As strict | The genesis hash is the sixth, and the count is still exact |
+| An inactive member's repeated change to 74 must be rejected, unless the set has room | Stricter | The old test accepted that change, which blocked larger joins. The rejection is no longer checked for 80, which lies between the two tested stakes |
