@@ -41,3 +41,9 @@ impl std::ops::Deref for ChainReader {
         &self.state
     }
 }
+
+impl std::fmt::Debug for ChainReader {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.state.fmt(formatter)
+    }
+}

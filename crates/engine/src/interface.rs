@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_chain::{ExecutedBlock, Snapshot};
+use handoff_chain::{ChainReader, ExecutedBlock, Snapshot};
 use handoff_dkg::{DkgProfile, DkgStatus};
 use handoff_mempool::{Admission, Resolution};
 use handoff_signer::Keyring;
@@ -44,7 +44,7 @@ pub struct ReplicaStatus {
     pub parameters: handoff_types::Parameters,
     pub head: ChainHead,
     /// The state at `head`. It includes every entry that the archive has received.
-    pub head_state: Arc<Snapshot>,
+    pub head_state: Arc<ChainReader>,
     pub log_size: u64,
     pub round: Round,
     pub leader: Option<ValidatorIndex>,

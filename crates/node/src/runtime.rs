@@ -236,10 +236,14 @@ pub fn run_application_node<A: Application>(
     signal_runtime.block_on(async {
         let reload = key_source.follow_keys(&node, active_keyring.clone(), |loaded| {
             publish_identities(&node, &loaded);
-            let state =
-                node.latest.replica_status.borrow().as_ref().map(|it| it.head_state.clone());
+            let state = node
+                .latest
+                .replica_status
+                .borrow()
+                .as_ref()
+                .map(|it| it.head_state.take_snapshot());
             let previous = node.network.exclude_lost_keys(&active_keyring);
-            let keyring = retain_named_keys(&previous, loaded, state.as_deref());
+            let keyring = retain_named_keys(&previous, loaded, state.as_ref());
             active_keyring = keyring.clone();
             // The replica drops a lost key before any peer can reach it again.
             mailboxes.replica.push(ReplicaInput::Keyring(keyring.clone()));

@@ -289,3 +289,18 @@ async fn changing_and_invalid_batches_do_not_hide_committed_transactions() -> Re
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_node_answers_a_committed_batch_after_its_expiry() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let committed = Vec::from_iter((0..10).map(|nonce| sign_transfer(nonce, 1, 15_000)));
+    assert!(cluster.client.submit_batch(&committed).await.iter().all(Result::is_ok));
+    // The replay window drops an id with its bucket, which is 1 s wide.
+    let forgotten_at_ms = committed[9].body.expires_at_ms + 2000;
+    wait_for_status(cluster.get_node(0), |status| status.timestamp_ms > forgotten_at_ms).await?;
+    cluster.send_signal(&[2, 3], Signal::KILL)?;
+    wait_for_status(cluster.get_node(0), |status| status.chain_stopped_for_ms.is_some()).await?;
+    assert_eq!(submit_unwaited_batch(&cluster, &sign_transfers(100..1100)).await?[0], "stale");
+    assert_eq!(submit_unwaited_batch(&cluster, &committed).await?, ["committed"; 10]);
+    Ok(())
+}

@@ -257,7 +257,7 @@ impl Replica {
                 .map(Into::into)
                 .collect(),
             head,
-            head_state: self.chain.take_snapshot().into(),
+            head_state: self.chain.clone().into(),
             log_size: self.chain.get_log_size(),
             round: live.consensus.core.get_round(),
             leader: live.consensus.get_leader(),

@@ -200,14 +200,6 @@ impl Api {
             cause => cause.is_some(),
         }
     }
-
-    /// Blocks on the disk.
-    fn is_in_history(&self, id: &TransactionId) -> bool {
-        let (node, parameters) = (&self.node, &self.node.genesis.spec.parameters);
-        let entry =
-            node.storage.history.find_transaction(&node.chain_id, id, parameters.max_expiry_ms);
-        matches!(entry, Ok(Some(_)))
-    }
 }
 
 fn describe_eviction(id: TransactionId) -> Error {
@@ -308,7 +300,7 @@ struct BatchPart {
 }
 
 /// Submits the first part of a batch, and returns the remainder with it. That part is the whole
-/// batch, except during a pause. It is then the committed transactions and one other.
+/// batch, except during a pause. It is then the committed or expired transactions and one other.
 fn start_batch(api: &Api, body: &[u8]) -> Result<(BatchPart, IndexedTransactions)> {
     let Batch { transactions } = parse_json(body)?;
     let count = transactions.len();
@@ -320,8 +312,13 @@ fn start_batch(api: &Api, body: &[u8]) -> Result<(BatchPart, IndexedTransactions
     let hash_transaction = |transaction| HashedTransaction::new(&api.node.chain_id, transaction);
     let transactions = transactions.into_iter().map(hash_transaction).enumerate();
     let is_paused = api.is_batch_intake_paused();
-    let (mut first_part, mut remainder): (Vec<_>, Vec<_>) = transactions
-        .partition(|(_, transaction)| !is_paused || api.is_in_history(&transaction.get_id()));
+    // The replay window is in memory. A look-up in the history would cost more than a verification.
+    let state = api.node.get_replica_status().head_state;
+    let is_settled = |id: TransactionId| {
+        state.find_position(&id).is_some() || id.get_expiry_ms() <= state.get_expiry_floor_ms()
+    };
+    let (mut first_part, mut remainder): (Vec<_>, Vec<_>) =
+        transactions.partition(|(_, transaction)| !is_paused || is_settled(transaction.get_id()));
     first_part.extend(remainder.drain(..remainder.len().min(1)));
     Ok((submit_part(api, first_part)?, remainder))
 }
