@@ -21,6 +21,11 @@ checkpoint again after the start failed in that case, and accepting the previous
 The trusted statement names the new set. The lagging node now installs a state that members with more than 1/3 of that set report over their own connections.
 The sync protocol has one more request for this. The node writes no snapshot before the first signed checkpoint, so a restart until then repeats the download.
 
+## What remains
+
+A model tester stopped a chain when only a quarter of the stake had entered the new epoch. Those nodes may all be faulty, so nothing authenticates their state, and the others
+need the previous epoch's hash, as the runbook says. `a_trusted_hash_resumes_a_chain_on_which_a_quarter_of_the_stake_has_entered_its_epoch` is expected to fail.
+
 ## Tests
 
 `stopped_chain.rs` of the simulator has each case. `a_trusted_hash_resumes_a_chain_that_stopped_before_the_first_checkpoint_of_its_epoch` failed before the attestations, and

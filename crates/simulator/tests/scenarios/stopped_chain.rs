@@ -85,6 +85,42 @@ fn a_trusted_hash_does_not_accept_the_unsigned_state_of_a_quarter_of_the_stake()
     Ok(())
 }
 
+/// Stops the chain when only one node has entered epoch 1, and restarts all nodes after the trusting
+/// period. Each gets the hash of its own epoch if `uses_own_hashes`, and else that of epoch 1.
+fn resume_with_one_node_ahead(uses_own_hashes: bool) -> Outcome {
+    let mut simulation = start_chain()?;
+    let find_first_node = |simulation: &Simulation| {
+        (0..4).find(|node| simulation.get_status(*node).unwrap().view.get_epoch() == Epoch(1))
+    };
+    simulation.run_until(30 * SECOND, |simulation| find_first_node(simulation).is_some())?;
+    let first_node = find_first_node(&simulation).unwrap();
+    let other_nodes = Vec::from_iter((0..4).filter(|node| *node != first_node));
+    simulation.inject_fault(&other_nodes, Fault::Kill, INDEFINITELY)?;
+    simulation.run_for(SECOND)?;
+    let newest_hash = simulation.get_status(first_node).unwrap().view.compute_statement_hash();
+    let previous_hash = simulation.get_genesis().compute_hash();
+    simulation.inject_fault(&[first_node], Fault::Kill, INDEFINITELY)?;
+    for node in 0..4 {
+        let is_previous = uses_own_hashes && node != first_node;
+        simulation.inject_fault(&[node], build_trust_expiry_fault(), INDEFINITELY)?;
+        simulation.set_trusted_hash(node, if is_previous { previous_hash } else { newest_hash });
+        simulation.start_node(node)?;
+    }
+    simulation.run_for(QUORUM_RESUME_DELAY)?;
+    wait_for_blocks(&mut simulation, 10)
+}
+
+#[test]
+fn the_hashes_of_their_own_epochs_resume_nodes_of_which_a_quarter_is_ahead() -> Outcome {
+    resume_with_one_node_ahead(true)
+}
+
+#[test]
+#[should_panic(expected = "no progress")]
+fn a_trusted_hash_resumes_a_chain_on_which_a_quarter_of_the_stake_has_entered_its_epoch() {
+    resume_with_one_node_ahead(false).unwrap();
+}
+
 #[test]
 fn the_previous_hash_resumes_a_chain_that_stopped_before_the_first_checkpoint_of_its_epoch()
 -> Outcome {
