@@ -11,6 +11,9 @@ answer. The ledger's rule is unchanged, so it still takes more than 1/3 of the s
 Certificates cannot serve as the evidence, since [they close at a quorum](health-by-votes.md). For the same reason, a validator with a slow disk may never
 sign in time, although it works when the quorum needs it. Such a node completes one overtaken vote each second and discards the signature.
 
+A model tester found that a handoff made a validator with a stalled disk active again, because the new epoch reserved no vote that could become overdue. The age of the
+journal's pending sync now counts too, and outlasts the epoch (`a_validator_with_a_stalled_disk_stays_inactive_after_a_handoff`).
+
 **Limit.** Nothing verifies the answer, so an altered node can claim to sign. A challenge would not help, because that node could sign
 the challenge alone. A `remove` vote covers that case.
 

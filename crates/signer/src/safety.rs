@@ -377,6 +377,11 @@ impl SafetyRules {
         self.completed_sync_id = self.completed_sync_id.max(sync_id);
     }
 
+    /// Returns the id of the oldest requested sync that has not completed.
+    pub fn find_pending_sync_id(&self) -> Option<u64> {
+        (self.count_pending_syncs() > 0).then_some(self.completed_sync_id + 1)
+    }
+
     /// Returns the number of requested syncs that have not completed.
     pub fn count_pending_syncs(&self) -> u64 {
         self.requested_sync_id - self.completed_sync_id

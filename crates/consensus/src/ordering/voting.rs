@@ -51,6 +51,8 @@ pub(crate) struct OwnVotes {
     /// An overtaken or abandoned vote, and since when it is kept. It tells a slow disk or signer from a failed
     /// one, and is never sent.
     probe: Option<(Reservation, Duration)>,
+    /// The journal's oldest pending sync, and since when it is that. It outlasts the epoch's votes.
+    pending_sync: Option<(u64, Duration)>,
     /// When the last vote or probe was completed.
     completed_at: Duration,
     /// Whether it got no signature.
@@ -63,10 +65,12 @@ impl OwnVotes {
         Self { reserved: Vec::new(), probe: None, ..*self }
     }
 
-    /// Whether the last completed vote got a signature, and no vote or probe is overdue.
+    /// Whether the last completed vote got a signature, and no vote, probe or sync is overdue.
     pub fn can_sign(&self, now: Duration) -> bool {
         let vote_times = self.reserved.iter().filter_map(|vote| vote.waiting_since);
-        let mut times = vote_times.chain(self.probe.as_ref().map(|(_, since)| *since));
+        let mut times = vote_times
+            .chain(self.probe.as_ref().map(|(_, since)| *since))
+            .chain(self.pending_sync.map(|(_, since)| since));
         !self.has_failed && times.all(|since| now < since + SIGNER_PROBE_TIMEOUT)
     }
 
@@ -172,6 +176,9 @@ impl OwnVotes {
         safety: &SafetyRules,
         now: Duration,
     ) -> Vec<Vote> {
+        self.pending_sync = safety.find_pending_sync_id().map(|id| {
+            self.pending_sync.filter(|(known_id, _)| *known_id == id).unwrap_or((id, now))
+        });
         let mut votes = Vec::new();
         self.reserved.retain_mut(|ReservedVote { kind, target, reservation, waiting_since }| {
             let (kind, target) = (*kind, *target);

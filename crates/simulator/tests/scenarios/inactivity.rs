@@ -46,3 +46,23 @@ fn a_stalled_disk_makes_a_validator_inactive_and_a_slow_one_does_not() {
         assert_eq!(is_inactive, expected, "max_delay {max_delay:?}");
     }
 }
+
+#[test]
+fn a_validator_with_a_stalled_disk_stays_inactive_after_a_handoff() {
+    let mut config = Config::with_default_parameters(1, vec![1; 4]);
+    config.chain.epoch_duration_ms = 70_000;
+    let mut simulation = start_configured_network(config).unwrap();
+    let fault = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: INDEFINITELY };
+    simulation.inject_fault(&[FAULTY_NODE], fault, INDEFINITELY).unwrap();
+    for epoch in [0, 1] {
+        simulation.run_for(65 * SECOND).unwrap();
+        let status = simulation.get_status(0).unwrap();
+        assert_eq!(
+            (
+                status.view.get_epoch().0,
+                status.head_state.summarize_governance().inactive_validators
+            ),
+            (epoch, vec![simulation.get_account(FAULTY_NODE)])
+        );
+    }
+}
