@@ -1,7 +1,7 @@
 //! Submissions to mock nodes of two chains with one name.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::extract::State;
@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use handoff_api::{ApiError, ErrorCode};
-use handoff_client::{Client, ClientError, SubmitError};
+use handoff_client::{ChainIdentity, Client, ClientError, SubmitError};
 use handoff_types::{AccountId, Action, ChainId, Nonce, Transaction, TransactionBody};
 use parking_lot::Mutex;
 use serde_json::json;
@@ -138,4 +138,28 @@ async fn the_answer_of_an_old_node_of_another_chain_at_a_known_url_is_discarded(
     assert_outcome_is_unknown(&client).await;
     backend.lock().genesis_hash = "01".repeat(32);
     assert!(is_refused().await);
+}
+
+#[tokio::test]
+async fn an_attempt_shares_the_failure_of_an_open_status_request() {
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let fail_slowly = async |request_count: State<Arc<AtomicUsize>>| {
+        request_count.fetch_add(1, Ordering::Relaxed);
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        StatusCode::BAD_GATEWAY
+    };
+    let router =
+        Router::new().route("/v1/status", get(fail_slowly)).with_state(request_count.clone());
+    let client = Client::new([start_server(router).await]).expect("the URL is valid");
+    let genesis_hash = Some(Default::default());
+    client.set_chain(ChainIdentity { chain_id: ChainId::from_name("test"), genesis_hash });
+    let (sender, mut counts) = tokio::sync::mpsc::unbounded_channel();
+    let transaction = build_transaction();
+    let submission = client.submit_with_observer(&transaction, |_| {
+        sender.send(request_count.load(Ordering::Relaxed)).expect("the receiver exists");
+    });
+    tokio::select! {
+        result = submission => panic!("{result:?}"),
+        count = counts.recv() => assert_eq!(count, Some(1)),
+    }
 }

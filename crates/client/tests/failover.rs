@@ -468,3 +468,23 @@ async fn the_replacement_of_a_silent_node_is_retried_with_a_backoff() {
     let count = nodes[1].get_submission_count();
     assert!(count <= 10, "{count} requests to the overloaded node");
 }
+
+#[tokio::test]
+async fn an_overloaded_node_is_retried_beside_a_node_that_never_answers() {
+    let (nodes, client) =
+        start_nodes([Behavior::Pause, Behavior::Refuse(ErrorCode::Overloaded)]).await;
+    let end_overload = async {
+        while nodes.iter().any(|node| node.get_submission_count() == 0) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        nodes[1].behavior.send_replace(COMMIT);
+    };
+    let transaction = build_transaction(0);
+    let submission = client.submit_with_observer(&transaction, |attempt| {
+        assert!(
+            !matches!(attempt.result, AttemptResult::Failed(ClientError::Timeout { .. })),
+            "{attempt:?}"
+        );
+    });
+    tokio::join!(submission, end_overload).0.expect("the second node commits");
+}

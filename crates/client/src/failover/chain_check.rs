@@ -61,7 +61,7 @@ fn parse_header<T: FromStr>(response: &Response<Bytes>, name: &str) -> Option<T>
     response.headers().get(name)?.to_str().ok()?.parse().ok()
 }
 
-/// The start and the result of a request for a node's status.
+/// The result of a request for a node's status, which also answers the calls before this time.
 type StatusResult = (Instant, Result<ChainIdentity, ClientError>);
 
 #[derive(Clone)]
@@ -78,11 +78,11 @@ struct Entry {
 }
 
 impl Entry {
-    /// Returns the result of a request that has started after this call.
+    /// Returns the result of a request that has started after this call, or has failed after it.
     async fn fetch_identity(&self) -> Result<ChainIdentity, ClientError> {
         let called_at = Instant::now();
         let mut last_status = self.last_status.lock().await;
-        if let Some((_, result)) = last_status.as_ref().filter(|(start, _)| *start > called_at) {
+        if let Some((_, result)) = last_status.as_ref().filter(|(time, _)| *time > called_at) {
             return result.clone();
         }
         let started_at = Instant::now();
@@ -90,7 +90,8 @@ impl Entry {
             let (status, body) = self.client.check_status(STATUS_PATH, response)?;
             self.client.parse_json(status, &body)
         });
-        *last_status = Some((started_at, result.clone()));
+        let has_failed = result.as_ref().is_err_and(|error| !error.is_route_denied());
+        *last_status = Some((if has_failed { Instant::now() } else { started_at }, result.clone()));
         result
     }
 }

@@ -377,7 +377,9 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
         let busy_nodes = self.in_flight.iter().map(|request| &request.node);
         let refusing_nodes = self.refusals.get_refusing_nodes();
         let failed_nodes = self.refusals.get_failed_nodes();
-        let excluded: Vec<_> = busy_nodes.chain(&self.failed_node).chain(refusing_nodes).collect();
+        // A hedge may return to the node that failed last, since the open request may never end.
+        let last_failed_node = self.failed_node.as_ref().filter(|_| self.in_flight.is_empty());
+        let excluded: Vec<_> = busy_nodes.chain(last_failed_node).chain(refusing_nodes).collect();
         let node = match self.in_flight.last() {
             None if excluded.is_empty() => pool.select_any(&[]),
             None => pool
