@@ -20,7 +20,8 @@ A status request before each submission was rejected on paper. It doubles the re
 
 ## Cost and limits
 
-Each request and response grows by 88 bytes. A Rust client with one node now also waits for a status before its first submission. A node
+Each request and response grows by 88 bytes. A model tester found that a proxy with its own CORS rules blocks the submissions of a page if it exposes the
+header but does not allow it. Omitting the header after a failed request was rejected on paper, since a URL moves at just such a time. A Rust client with one node now also waits for a status before its first submission. A node
 whose status route fails with 5xx gets no submission while its identity is unknown and another node's is known.
 
 A node before 0.5.0 ignores the header, so it can execute a submission, although its answer is discarded. Each of its answers costs a status request,
