@@ -5,6 +5,6 @@ Beside 12 busy processes on one core, it failed in three of three runs.
 
 **Cause.** One commit wakes up to 1,024 polls of the log. They queue for three blocking threads, and the last ones exceeded the limit of 1 s for a turn.
 
-**Fix.** A long poll of the log may wait for its turn until its `wait_ms` has elapsed.
+**Fix.** A woken long poll may wait for its turn until its `wait_ms` has elapsed. That also applies to the polls of an account's entries and of handoffs, which have no such test.
 
 **Test.** That test is unchanged, and passes under the same load.

@@ -67,7 +67,7 @@ impl Api {
 )]
 pub async fn get_log(State(api): ApiState, query: Query) -> Result<Response> {
     let from = Position(query.from.unwrap_or(0));
-    let deadline = tokio::time::Instant::now() + query.get_poll_timeout();
+    let deadline = query.compute_poll_deadline();
     let mut log_size = api.node.latest.archived_log_size.subscribe();
     api.run_long_poll(&query, log_size.wait_for(|size| *size > from.0)).await?;
     let has_entries = api.locate_position(from).await?;
