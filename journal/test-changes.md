@@ -116,3 +116,20 @@ The model that reviewed the earlier range also read these two.
 | --- | --- | --- |
 | Two tests expect 6 `handoff-` headers instead of 5 | As strict | The genesis hash is the sixth, and the count is still exact |
 | An inactive member's repeated change to 74 must be rejected, unless the set has room | Stricter | The old test accepted that change, which blocked larger joins. The rejection is no longer checked for 80, which lies between the two tested stakes |
+
+Another model, which wrote none of them, read the remaining changes up to `69f902f`. It ran no test.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| Two tests of the status page omit the disk warning | The old tests were wrong, and the new ones are as strict | They required "Ready" on a host that may have under 10% of its disk free, where the warning is correct. Every other warning still reaches the page |
+| The test of a lost handoff no longer requires evidence beside a node of the lost history (`5430333`) | Weaker, and justified | After a trusted hash, the assertion was wrong: the same input is a lost history that resumed, which must not stop the client. After an upgrade it was right, and is now an expected failure, which allows two updates instead of one |
+| The TypeScript test of a replaced handoff at a trusted hash has a checkpoint older than the fork (`5430333`) | Narrower, under the new rule | A fork that precedes a trusted checkpoint is now skipped by design. The required error is the same, but the state is assembled instead of saved by an update |
+| The relayer's case of a 7 gwei base fee became two tests (`922f19b`) | The old test was wrong, and the new ones are weaker on the outcome | It required a rising tip while no block was mined, which overpays in an outage. Both directions are now checked, but only on refused offers. Nothing requires that a replacement with a tip above a tenth of the limit is accepted and mined, although that could have stayed |
+| The checker's test of a drop of every member names the zero account (`e32a53b`) | Narrower without need | The assertions are the same, but the explicit list of all members is still valid, and this test no longer replays it |
+| The governance model and the simulator's model permit a replacement of the frozen set (`9c3c145`) | As strict, under the new rule | P4 compares with the replaced set, and the conservation of stake counts the new bonds exactly. The model gains a property and its counterexample. It explores one replacement in each run |
+| Mock pongs have `can_sign`, equal to `can_lead` (`333aef8`) | Nearly as strict | The assertions are the same. In the test of many small validators, the peers now count as overdue, so up to one sampled ping in ten goes unanswered |
+| The test of an absent joiner also tries `--all-members`, and the plan's test of short terms lost its early return | Stricter | Each keeps its assertions |
+| The renewal test reaches the EVM chain through a proxy (`70c0d31`) | As strict | The proxy alters nothing in the old case. The other changes in `contracts/test` add tests |
+| The tests of the chain check share helpers, and a mock can send headers (`0620b73`) | As strict | No input or assertion changed. `896a1ff` and `00f07b9` only add tests |
+| The harnesses of the relay, the DKG, sync, large packets and the light client have new options, and several tests moved into helpers | As strict | The existing tests keep their inputs, seeds and assertions |
+| Two planted bugs have new context lines | As strict | The mutations are the same |
