@@ -133,3 +133,5 @@ Another model, which wrote none of them, read the remaining changes up to `69f90
 | The tests of the chain check share helpers, and a mock can send headers (`0620b73`) | As strict | No input or assertion changed. `896a1ff` and `00f07b9` only add tests |
 | The harnesses of the relay, the DKG, sync, large packets and the light client have new options, and several tests moved into helpers | As strict | The existing tests keep their inputs, seeds and assertions |
 | Two planted bugs have new context lines | As strict | The mutations are the same |
+
+After that review, the relayer's test again requires the mined replacement, and the checker's test replays both forms of the drop.

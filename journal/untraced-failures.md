@@ -33,6 +33,9 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - With syncs of 1.5 s on a validator that the quorum needs, about a fifth of the submissions get `stale`.
 - In 3 of 10 runs, a reconnected node on a link of 100 kB/s verified no snapshot offer within 40 s. The tester's rate limiter may be the cause.
 - A relay that is slower than the chain's traffic stops the chain.
+- Seven overloaded validators on one core that other busy programs also used fell to about 3,000 entries/s, and most reads failed. That happened once with a release build and once with a development build.
+  Beside one busy loop, two runs each before and after the admission of batches in parts kept 8,900 entries/s or more after their first 5 s.
+- `pending_transfers_leave_a_paused_node_and_commit_once` failed once on a loaded host, with a keep-alive timeout.
 
 ## Ruled out by reading
 

@@ -6,6 +6,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import cast
 
+import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from promise_checker import encoding
@@ -71,8 +72,9 @@ def test_drop_is_valid_only_in_a_late_handoff_before_its_transcript() -> None:
             assert "outside a late handoff" in replay_log(steps, timestamp_ms, log_size).findings.messages[0]
 
 
-def test_drop_of_every_member_needs_a_quorum_that_has_changed_its_nodes() -> None:
-    drop = {"type": "vote", "proposal": {"type": "drop", "epoch": 1, "accounts": ["00" * 32]}}
+@pytest.mark.parametrize("accounts", [sorted(ACCOUNTS), ["00" * 32]])
+def test_drop_of_every_member_needs_a_quorum_that_has_changed_its_nodes(accounts: list[str]) -> None:
+    drop = {"type": "vote", "proposal": {"type": "drop", "epoch": 1, "accounts": accounts}}
     votes = [(0, drop, RECORDED), (1, drop, RECORDED), (2, drop, PASSED)]
     relocation: Json = {"type": "set_address", "address": "moved.invalid:1"}
     changes: list[tuple[int, Json, Json]] = [(sender, relocation, {"effective_epoch": 2}) for sender in range(3)]

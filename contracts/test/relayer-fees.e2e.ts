@@ -73,9 +73,9 @@ test("a report replaces a transaction that the pending nonce omits", OPTIONS, as
   assert.equal(await isHalted(), true);
 });
 
-/** Starts a relayer with a limit of 10 gwei, whose provider refuses every replacement. */
+/** Starts a relayer with a limit of 10 gwei, whose provider refuses a tip up to 2 gwei. */
 async function startRefusedRelayer(context: TestContext) {
-  const { evm, first, startRelayer } = await startForkBridge(context);
+  const { evm, first, startRelayer, getLatestEpoch } = await startForkBridge(context);
   const mineBlock = async () => {
     await evm.rpc.setNextBlockBaseFeePerGas({ baseFeePerGas: parseGwei("7") });
     await evm.rpc.mine({ blocks: 1 });
@@ -86,19 +86,21 @@ async function startRefusedRelayer(context: TestContext) {
     if (method === "eth_getTransactionCount" && blockTag === "pending") return { result: "0x1" };
     if (method === "eth_maxPriorityFeePerGas") return { result: toHex(parseGwei("1")) };
     if (method !== "eth_sendRawTransaction") return undefined;
-    tips.push(parseTransaction(data as Hex).maxPriorityFeePerGas ?? 0n);
+    const { maxPriorityFeePerGas: tip = 0n } = parseTransaction(data as Hex);
+    tips.push(tip);
+    if (tip > parseGwei("2")) return undefined;
     return { error: { code: -32000, message: "replacement transaction underpriced" } };
   });
   const nodeUrl = await startForkNode(context, [first, signHandoff(first)]);
   startRelayer([nodeUrl], "--rpc", url, "--replacement-timeout-ms", "50", "--max-fee-gwei", "10");
-  return { tips, mineBlock };
+  return { tips, mineBlock, getLatestEpoch };
 }
 
 test("the tip outbids a transaction that new blocks omit", OPTIONS, async (context) => {
-  const { tips, mineBlock } = await startRefusedRelayer(context);
-  await waitUntil("the tip exceeds 2 gwei", async () => {
+  const { mineBlock, getLatestEpoch } = await startRefusedRelayer(context);
+  await waitUntil("the replacement is mined", async () => {
     await mineBlock();
-    return tips.some((tip) => tip > parseGwei("2"));
+    return (await getLatestEpoch()) === 2;
   });
 });
 
