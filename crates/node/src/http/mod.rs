@@ -107,19 +107,8 @@ impl Api {
         self: &Arc<Self>,
         job: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.run_blocking_until(Instant::now(), job).await
-    }
-
-    /// Like [`Api::run_blocking`], but may wait for its turn until `deadline`. One commit wakes every
-    /// long poll, so they queue for longer than other requests.
-    async fn run_blocking_until<T: Send + 'static>(
-        self: &Arc<Self>,
-        deadline: Instant,
-        job: impl FnOnce(&Self) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let deadline = deadline.max(Instant::now() + BLOCKING_QUEUE_TIMEOUT);
         let acquisition = self.blocking_jobs.semaphore.clone().acquire_owned();
-        let Ok(Ok(permit)) = tokio::time::timeout_at(deadline, acquisition).await else {
+        let Ok(Ok(permit)) = tokio::time::timeout(BLOCKING_QUEUE_TIMEOUT, acquisition).await else {
             return Err(self.blocking_jobs.describe_overload());
         };
         let api = self.clone();

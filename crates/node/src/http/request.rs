@@ -19,7 +19,6 @@ use handoff_types::{AccountId, Hash};
 use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
 
 use super::{Api, ApiState, Error, Result};
 
@@ -69,11 +68,6 @@ impl Query {
 
     pub fn get_poll_timeout(&self) -> Duration {
         Duration::from_millis(self.wait_ms.unwrap_or(0).min(MAX_WAIT_MS))
-    }
-
-    /// Returns when a long poll that starts now ends.
-    pub fn compute_poll_deadline(&self) -> Instant {
-        Instant::now() + self.get_poll_timeout()
     }
 }
 

@@ -11,7 +11,6 @@ use handoff_chain::Snapshot;
 use handoff_ledger::{LedgerQueries, prove_balance, rewind_balance};
 use handoff_storage::AccountPage;
 use handoff_types::{AccountId, BalanceProof, SignedCheckpoint};
-use tokio::time::Instant;
 
 use crate::http::activity::wait_for_activity;
 use crate::http::request::{PathAccount, PathParameter, Query};
@@ -26,13 +25,10 @@ impl Api {
         account: AccountId,
         from: u64,
         limit: usize,
-        deadline: Instant,
     ) -> Result<AccountPage> {
         let end = *self.node.latest.archived_log_size.borrow();
-        self.run_blocking_until(deadline, move |api| {
-            Ok(api.node.accounts.read_page(&account, from..end, limit)?)
-        })
-        .await
+        self.run_blocking(move |api| Ok(api.node.accounts.read_page(&account, from..end, limit)?))
+            .await
     }
 
     /// Repeats the read until `page` has an entry. It may be cancelled at any time.
@@ -41,12 +37,11 @@ impl Api {
         page: &mut AccountPage,
         account: AccountId,
         limit: usize,
-        deadline: Instant,
     ) -> Result<()> {
         let mut feed = self.activity.subscribe();
         while page.entries.is_empty() {
             let from = wait_for_activity(&mut feed, &account, page.next_position.0).await;
-            *page = self.read_account_page(account, from, limit, deadline).await?;
+            *page = self.read_account_page(account, from, limit).await?;
         }
         Ok(())
     }
@@ -110,20 +105,18 @@ pub async fn get_account_entries(
     PathParameter(PathAccount(account)): PathParameter<PathAccount>,
     query: Query,
 ) -> Result<Response> {
-    let (from, limit) = (query.from.unwrap_or(0), query.get_page_size());
-    let mut page = api.read_account_page(account, from, limit, Instant::now()).await?;
-    let deadline = query.compute_poll_deadline();
+    let limit = query.get_page_size();
+    let mut page = api.read_account_page(account, query.from.unwrap_or(0), limit).await?;
     if page.entries.is_empty() {
         // After an error the poll ends, and the read below meets that error again.
-        api.run_long_poll(&query, api.poll_account_page(&mut page, account, limit, deadline))
-            .await?;
+        api.run_long_poll(&query, api.poll_account_page(&mut page, account, limit)).await?;
     }
     if page.entries.is_empty() {
         api.wait_for_history(api.read_present_state().await?.get_log_size()).await?;
-        page = api.read_account_page(account, page.next_position.0, limit, Instant::now()).await?;
+        page = api.read_account_page(account, page.next_position.0, limit).await?;
     }
     let state = api.read_fee_state(&page.entries).await?;
-    api.run_blocking_until(deadline, move |api| {
+    api.run_blocking(move |api| {
         let AccountPage { entries, next_position } = page;
         let entries = entries.into_iter().map(|entry| api.describe_entry(&state, entry)).collect();
         api.encode_large_response(&AccountEntries { entries, next_position })

@@ -295,12 +295,11 @@ pub async fn get_next_validators(State(api): ApiState) -> Result<Response> {
 )]
 pub async fn get_handoffs(State(api): ApiState, query: Query) -> Result<Response> {
     let from = Epoch(query.from.unwrap_or(1).max(1));
-    let deadline = query.compute_poll_deadline();
     let has_started = |state: &Snapshot| state.get_view().get_epoch() >= from;
     let mut latest = api.node.latest.snapshot.subscribe();
     api.run_long_poll(&query, latest.wait_for(|it| it.as_ref().is_some_and(has_started))).await?;
     let state = api.read_epoch_state(Epoch(0), from).await?;
-    api.run_blocking_until(deadline, move |api| {
+    api.run_blocking(move |api| {
         let summaries = state.iter_epoch_summaries(from).take(query.get_page_size());
         let handoffs = summaries.filter_map(|summary| summary.handoff.as_ref()).map(Into::into);
         api.encode_large_response(&HandoffPage { handoffs: handoffs.collect() })
