@@ -12,14 +12,15 @@ earlier releases told it to, keeps the history too. The command still uses a sep
 new field.
 
 **Second fix.** A state from before 0.5.0, or from a trusted hash, had no history. Each statement contains the hash of the previous one, so both SDKs
-now fetch the ancestors of the state's statement from a provider whose proof was valid, and the genesis for the first key.
+now fetch the ancestors of the state's statement from a provider whose proof was valid, and the genesis for the first key. Rust also compares the
+other providers with them in the same call.
 
 Treating them like any other record was rejected on paper: after a recovery, a node that still serves the lost history would stop every client that
 starts from the new trusted hash. A replacement is always signed after the handoff that it replaces. So a message conflicts with fetched records only if
-it is no older than the newest of them, and [no provider serves the trusted history](resumed-history-stops-trusted-hash.md).
+it is no older than the newest of them.
 
 The first update costs up to three more requests, and the first of each later process one. A key that was retired before a trusted hash can now stop a
-client within its trusting period, if that client has no working provider.
+client within its trusting period, as it can any client that followed the chain.
 
 **What remains.** If no provider serves the lost history at that first update, or the loss exceeds 1,000 handoffs, there is still no evidence. Evidence
 needs the first lost handoff, which nobody then has. The client could only verify the recovered chain from genesis and stop, but then the holders of

@@ -134,4 +134,4 @@ Another model, which wrote none of them, read the remaining changes up to `69f90
 | The harnesses of the relay, the DKG, sync, large packets and the light client have new options, and several tests moved into helpers | As strict | The existing tests keep their inputs, seeds and assertions |
 | Two planted bugs have new context lines | As strict | The mutations are the same |
 
-After that review, the relayer's test again requires the mined replacement, and the checker's test replays both forms of the drop.
+After that review, the relayer's test again requires the mined replacement, and the checker's test replays both forms of the drop. `5430333` was undone, which restores the two tests that it had changed.

@@ -25,8 +25,8 @@ const HANDOFF_TAG_HEX = bytesToHex(utf8ToBytes(HANDOFF_TAG));
 export interface HandoffRecord {
   signer: EpochKey;
   message: string;
-  /** It is set by `prependHandoffs`. An earlier handoff is no conflict. */
-  minConflictTimestampMs: number | undefined;
+  /** An earlier handoff is no conflict. */
+  minConflictTimestampMs: number;
 }
 
 function buildRecords(
@@ -113,7 +113,7 @@ export function listRecords(state: TrustedState, nowMs: number): HandoffRecord[]
     const message = extractMessage(handoff);
     const { epoch, timestamp_ms } = decodeHandoffStatement(message);
     const signer = { chain_id: state.chain_id, epoch: epoch - 1, group_key: signer_key };
-    const record = { signer, message, minConflictTimestampMs: min_conflict_timestamp_ms };
+    const record = { signer, message, minConflictTimestampMs: min_conflict_timestamp_ms ?? 0 };
     return nowMs < timestamp_ms + state.trusting_period_ms ? [record] : [];
   });
 }
@@ -121,23 +121,17 @@ export function listRecords(state: TrustedState, nowMs: number): HandoffRecord[]
 /**
  * Returns the epoch of the first of `handoffs` that differs from the record at its index, if both
  * enter that epoch. It throws unless the record's signer has signed that handoff.
- * `earlyForkTimeMs` is that handoff's timestamp, if the record is from `prependHandoffs`.
  */
 export function findConflictingEpoch(
   records: readonly HandoffRecord[],
   handoffs: readonly SignedMessage[],
-): { epoch: number; earlyForkTimeMs: number | undefined } | undefined {
+): number | undefined {
   for (const [index, { signer, message, minConflictTimestampMs }] of records.entries()) {
     const handoff = handoffs[index];
     if (handoff === undefined || handoff.message.toLowerCase() === message) continue;
     verifyThresholdSignature(signer, handoff);
     const { epoch, timestamp_ms } = decodeHandoffStatement(handoff.message);
-    if (epoch !== signer.epoch + 1 || timestamp_ms < (minConflictTimestampMs ?? 0))
-      return undefined;
-    return {
-      epoch,
-      earlyForkTimeMs: minConflictTimestampMs === undefined ? undefined : timestamp_ms,
-    };
+    return epoch === signer.epoch + 1 && timestamp_ms >= minConflictTimestampMs ? epoch : undefined;
   }
   return undefined;
 }

@@ -56,16 +56,6 @@ class OutdatedUpdateError<T extends Update> extends Error {
   }
 }
 
-/**
- * A trusted hash may have selected the trusted history over a fork before it. That fork is a conflict
- * only if it has replaced the history: no node serves that, and it has no later checkpoint.
- */
-class EarlyForkError extends Error {
-  constructor(readonly conflict: VerificationError) {
-    super(conflict.message);
-  }
-}
-
 /** This module throws these codes only for proofs with valid signatures. */
 function isConflict(error: unknown): error is VerificationError {
   return (
@@ -265,22 +255,16 @@ export class LightClient {
   }
 
   /** Returns a conflict if `node` has another signed handoff for an epoch that this client verified. */
-  async #findHandoffConflict(
-    node: NodeClient,
-  ): Promise<VerificationError | EarlyForkError | undefined> {
+  async #findHandoffConflict(node: NodeClient): Promise<VerificationError | undefined> {
     const records = listRecords(this.#state, this.getTimeMs());
     if (records[0] === undefined) return undefined;
     const handoffs = await node.getHandoffs(records[0].signer.epoch + 1, records.length);
-    const fork = findConflictingEpoch(records, handoffs);
-    if (fork === undefined) return undefined;
-    const { epoch, earlyForkTimeMs } = fork;
-    const conflict = new VerificationError(
+    const epoch = findConflictingEpoch(records, handoffs);
+    if (epoch === undefined) return undefined;
+    return new VerificationError(
       "conflicting_handoff",
       `${node.url} has another valid handoff to epoch ${epoch}: the chain was restored from a backup, or a key is compromised`,
     );
-    if (earlyForkTimeMs === undefined) return conflict;
-    const trustedTimeMs = getTrustedCheckpoint(this.#state)?.timestamp_ms ?? 0;
-    return trustedTimeMs > earlyForkTimeMs ? undefined : new EarlyForkError(conflict);
   }
 
   /** A failure leaves the update valid, and the next call tries again. */
@@ -296,8 +280,6 @@ export class LightClient {
 
   #applyUpdate<T extends Update>(fetchUpdate: (node: NodeClient) => Promise<T>): Promise<T> {
     const outdatedUpdates: T[] = [];
-    const earlyForks: EarlyForkError[] = [];
-    const notFoundErrors: unknown[] = [];
     const validNodes = new Set<NodeClient>();
     const runAttempt = async (node: NodeClient) => {
       try {
@@ -308,17 +290,11 @@ export class LightClient {
         if (error instanceof OutdatedUpdateError) {
           validNodes.add(node);
           outdatedUpdates.push(error.update as T);
-        } else if (hasApiErrorCode(error, "not_found")) {
-          notFoundErrors.push(error);
         } else if (isConflict(error)) {
           this.#conflict ??= error;
         } else if (error instanceof VerificationError || hasApiErrorCode(error, "stale")) {
           // A failed request or an invalid handoff proves no conflict, so `error` remains the cause.
           const conflict = await this.#findHandoffConflict(node).catch(() => undefined);
-          if (conflict instanceof EarlyForkError) {
-            earlyForks.push(conflict);
-            throw conflict;
-          }
           this.#conflict ??= conflict;
         }
         throw this.#conflict ?? error;
@@ -328,9 +304,7 @@ export class LightClient {
       if (this.#conflict !== undefined) throw this.#conflict;
     };
     const endsRetries = (error: unknown) =>
-      error instanceof OutdatedUpdateError ||
-      error instanceof EarlyForkError ||
-      hasApiErrorCode(error, "not_found");
+      error instanceof OutdatedUpdateError || hasApiErrorCode(error, "not_found");
     // A short trusting period lowers the limit, so that a slow node can renew the trust in time.
     const isFallbackTooOld = ({ state }: T) =>
       this.getTimeMs() - state.trusted_at_ms >
@@ -341,11 +315,8 @@ export class LightClient {
       const [newest] = outdatedUpdates.sort(
         (first, second) => second.state.trusted_at_ms - first.state.trusted_at_ms,
       );
-      if (newest !== undefined && !isFinalError(error)) return newest;
-      // A node without the item may serve the trusted history.
-      if (notFoundErrors.length === 0) this.#conflict ??= earlyForks[0]?.conflict;
-      checkConflict();
-      throw error instanceof EarlyForkError ? notFoundErrors[0] : error;
+      if (newest === undefined || isFinalError(error)) throw error;
+      return newest;
     };
     const result = this.#queue.then(async () => {
       checkConflict();

@@ -21,7 +21,6 @@ import {
   describeEpoch,
   parseTrustedState,
   restoreTrust,
-  verifyCheckpoint,
 } from "../src/index.js";
 import {
   NOW_MS,
@@ -636,39 +635,11 @@ const FORK_AT_EPOCH_1 = {
   handoffs: [getHandoff("other_key")],
 };
 
-/** Returns a saved state at the hash of epoch 1. Its checkpoint is older than `FORK_AT_EPOCH_1`. */
-async function saveStateBeforeFork(context: TestContext) {
-  const { light } = await startAtTrustedHash(context, 1);
-  const { history } = light.getState();
-  assert.ok(history);
-  const state = verifyCheckpoint(
-    lightClientVectors.initial_state,
-    getCheckpoint("earlier"),
-    NOW_MS,
-  );
-  const current = describeEpoch(getHandoff("epoch_1").message);
-  const records = history.records.slice(0, 1);
-  return parseTrustedState(JSON.stringify({ ...state, current, history: { ...history, records } }));
-}
-
 test("the replacement of the handoff of a trusted hash is a conflict", async (context) => {
-  const fork = { ...FORK_AT_EPOCH_1, checkpoint: getCheckpoint("epoch_0") };
-  const restarted = await startLightClient(context, fork, await saveStateBeforeFork(context));
+  const { light } = await startAtTrustedHash(context, 1);
+  const saved = parseTrustedState(JSON.stringify(light.getState()));
+  const restarted = await startLightClient(context, FORK_AT_EPOCH_1, saved);
   await assert.rejects(restarted.updateState(), { code: "conflicting_handoff" });
-});
-
-test("a fork before the trusted hash is no conflict while the trusted history is served", async (context) => {
-  const state = { ...(await saveStateBeforeFork(context)), checkpoint: "00" };
-  const forkUrl = await startServer(context, ({ pathname }) => [
-    200,
-    pathname === "/v1/checkpoint" ? getCheckpoint("epoch_0") : FORK_AT_EPOCH_1,
-  ]);
-  const urls = [forkUrl, await startProvider(context, getReceipt("transfer_epoch_2"))];
-  const update = await new LightClient(state, new Client(urls), () => NOW_MS).updateState();
-  const client = new Client([forkUrl], { retryTimeoutMs: 0 });
-  await assert.rejects(new LightClient(update.state, client, () => NOW_MS).updateState(), {
-    code: "stale",
-  });
 });
 
 test("a fork that is older than the trusted hash is no conflict", async (context) => {

@@ -323,10 +323,8 @@ impl LightClient {
             self.providers.iter().map(|provider| provider.with_alternatives(&[])).collect();
         let mut results = self.fetch_updates(&unlinked_providers, &fetch_proof).await;
         if !self.is_history_complete {
-            let valid_results = results.iter().filter(|(update, _)| update.checkpoint.is_some());
-            self.complete_history(valid_results.map(|(update, _)| update.provider).collect()).await;
+            self.complete_history(&mut results).await;
         }
-        self.dismiss_early_forks(&mut results);
         match self.select_update(results).await {
             Ok((Update { handoffs, state, .. }, proof)) => {
                 self.history.append_handoffs(&self.state, &handoffs);
@@ -342,33 +340,31 @@ impl LightClient {
         }
     }
 
-    /// Fetches the handoffs before a trusted hash or a state of an earlier release. After a failure,
-    /// the next call tries again.
-    async fn complete_history(&mut self, providers: Vec<&NodeClient>) {
-        for provider in providers {
-            if let Some(history) = self.fetch_older_history(provider).await {
+    /// Fetches the handoffs before a trusted hash or a state of an earlier release, and compares
+    /// the providers whose proofs were refused with them. After a failure, the next call tries again.
+    async fn complete_history<T>(&mut self, results: &mut [(Update<'_>, Result<T>)]) {
+        let old_range = self.history.get_epoch_range();
+        for (update, _) in results.iter().filter(|(update, _)| update.checkpoint.is_some()) {
+            if let Some(history) = self.fetch_older_history(update.provider).await {
                 (self.history, self.is_history_complete) = (history, true);
-                return;
+                break;
             }
         }
-    }
-
-    /// A trusted hash may have selected this history over a fork before it. That fork is a conflict
-    /// only if it has replaced this history: no provider serves that, and it has no later checkpoint.
-    fn dismiss_early_forks<T>(&self, results: &mut [(Update<'_>, Result<T>)]) {
-        let is_served = results.iter().any(|(update, _)| update.checkpoint.is_some());
-        let trusted_time_ms =
-            self.state.checkpoint.as_ref().map(|known| known.checkpoint.timestamp_ms);
-        for (_, result) in results {
-            if let Err(LightClientError::Conflict(evidence)) = result
-                && let Some((epoch, fork_time_ms)) =
-                    self.history.find_early_fork(&self.state, evidence)
-                && (is_served || trusted_time_ms > Some(fork_time_ms))
+        if self.history.get_epoch_range() == old_range {
+            return;
+        }
+        let comparisons = results.iter_mut().map(async |(update, result)| {
+            let is_refused = match result {
+                Err(LightClientError::Request(error)) => error.get_code().is_some(),
+                Err(LightClientError::Verify(_)) => true,
+                _ => false,
+            };
+            if is_refused && let Some(evidence) = self.fetch_handoff_conflict(update.provider).await
             {
-                let current_epoch = self.state.current.epoch;
-                *result = Err(VerifyError::RetiredKey { epoch, current_epoch }.into());
+                *result = Err(LightClientError::Conflict(evidence));
             }
-        }
+        });
+        join_all(comparisons).await;
     }
 
     async fn fetch_older_history(&self, provider: &NodeClient) -> Option<HandoffHistory> {

@@ -11,7 +11,7 @@ use handoff_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Conflict, Evidence, FormatVersion, TrustedEpoch, TrustedState, VerifyError};
+use crate::{Evidence, FormatVersion, TrustedEpoch, TrustedState, VerifyError};
 
 const MAX_RECORD_COUNT: usize = 1000;
 
@@ -140,27 +140,6 @@ impl HandoffHistory {
             .filter(|(record, other)| record.can_conflict_at(other.statement.timestamp_ms))?;
         record.get_signer().verify(&other.statement.encode_message(), &other.signature).ok()?;
         Evidence::from_handoffs(&record.handoff, other)
-    }
-
-    /// Returns the epoch of the signer and the timestamp of the message that contradicts `state`,
-    /// if its key was retired within the handoffs of [`HandoffHistory::prepend_handoffs`].
-    pub fn find_early_fork(
-        &self,
-        state: &TrustedState,
-        evidence: &Evidence,
-    ) -> Option<(Epoch, u64)> {
-        let (epoch, timestamp_ms) = match &evidence.conflict {
-            Conflict::Handoffs(pair) => {
-                (evidence.get_signer_epoch(), pair[1].statement.timestamp_ms)
-            }
-            Conflict::Checkpoints(pair) => {
-                (pair[1].checkpoint.epoch, pair[1].checkpoint.timestamp_ms)
-            }
-            Conflict::Logs(..) => return None,
-        };
-        let record = self.records.iter().find(|record| record.get_signer().epoch == epoch)?;
-        (epoch < state.current.epoch && record.min_conflict_timestamp_ms.is_some())
-            .then_some((epoch, timestamp_ms))
     }
 
     /// Returns evidence if a retired key has signed the unverified `other`, which contradicts `trusted`.
