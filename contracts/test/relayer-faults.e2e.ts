@@ -17,7 +17,7 @@ import {
 import { privateKeyToAccount } from "viem/accounts";
 
 import { RELAYER_ABI, buildHandoffsCall, encodeCall } from "../relayer/calldata.js";
-import { type RelayerProcess, startEvm, startServer } from "./bridge.js";
+import { type RelayerProcess, runRelayerCommand, startEvm, startServer } from "./bridge.js";
 import { waitUntil } from "./devnet.js";
 import { artifact } from "./fixtures.js";
 import {
@@ -455,3 +455,55 @@ test("deploy refuses a state with a recorded conflict", OPTIONS, async (context)
   for (const path of [statePath, `${statePath}.link`])
     await assert.rejects(evm.deployContract(artifact, "--state", path), { code: 7 });
 });
+
+type Evm = Awaited<ReturnType<typeof startEvm>>;
+
+async function deployThroughProxy(context: TestContext, evm: Evm, override: RpcOverride) {
+  const { stdout } = await runRelayerCommand(
+    "deploy",
+    ...["--rpc", (await startProxy(context, evm.url, override)).url],
+    ...["--key", await evm.createKeyFile()],
+    ...["--artifact", evm.writeFile(JSON.stringify(artifact))],
+    ...["--state", evm.writeFile(JSON.stringify(createAnchor(createFirstEpoch(Date.now()))))],
+  );
+  return stdout.trim() as Hex;
+}
+
+test(
+  "deploy prints the address although requests for the receipt fail",
+  OPTIONS,
+  async (context) => {
+    const evm = await startEvm(context, "--block-time", "1");
+    let requestCount = 0;
+    const address = await deployThroughProxy(context, evm, (method) =>
+      method === "eth_getTransactionReceipt" && ++requestCount <= 3 ? INTERNAL_ERROR : undefined,
+    );
+    assert.equal((await evm.readProgress(address)).latestEpoch, 1);
+  },
+);
+
+test(
+  "deploy prints the address although the response to its send is lost",
+  OPTIONS,
+  async (context) => {
+    const evm = await startEvm(context);
+    const address = await deployThroughProxy(context, evm, (method, [transaction]) => {
+      if (method !== "eth_sendRawTransaction") return undefined;
+      void evm.rpc.sendRawTransaction({ serializedTransaction: transaction as Hex });
+      return INTERNAL_ERROR;
+    });
+    assert.equal((await evm.readProgress(address)).latestEpoch, 1);
+  },
+);
+
+test(
+  "a failed deploy names its transaction, its address and the cause",
+  OPTIONS,
+  async (context) => {
+    const deployment = deployThroughProxy(context, await startEvm(context), (method) =>
+      method === "eth_sendRawTransaction" ? INTERNAL_ERROR : undefined,
+    );
+    const stderr = /transaction 0x[\da-f]{64}.* 0x[\da-f]{40}\b.*internal error/s;
+    await assert.rejects(deployment, { code: 1, stdout: "", stderr });
+  },
+);

@@ -19,13 +19,14 @@ import {
   type LocalAccount,
   type PublicClient,
   createPublicClient,
+  encodeDeployData,
   getAddress,
   http,
   parseGwei,
-  walletActions,
 } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 
+import { deployContract } from "./deployment.js";
 import { EXIT_VERIFICATION_FAILED, EXIT_USAGE, FatalError, describeError } from "./log.js";
 import { TimeLimitedNode } from "./nodes.js";
 import { Relayer } from "./relayer.js";
@@ -135,7 +136,7 @@ function prepareDeployment(options: Options): () => Promise<void> {
     abi: Abi;
     bytecode: Hex;
   };
-  const [account, rpc] = [readAccount(options), createRpc(url).extend(walletActions)];
+  const [account, rpc] = [readAccount(options), createRpc(url)];
   return async () => {
     if (options.state !== undefined) checkEvidence(options.state);
     const expiryMs = state.trusted_at_ms + state.trusting_period_ms;
@@ -145,16 +146,8 @@ function prepareDeployment(options: Options): () => Promise<void> {
         `the anchor's trust expired at ${expiryMs} ms; pass a current --state`,
       );
     }
-    const hash = await rpc.deployContract({
-      abi,
-      bytecode,
-      account,
-      chain: null,
-      args: [buildTrustAnchor(state)],
-    });
-    const { status, contractAddress } = await rpc.waitForTransactionReceipt({ hash });
-    if (status !== "success") throw new Error(`the deployment ${hash} reverted`);
-    console.log(contractAddress);
+    const data = encodeDeployData({ abi, bytecode, args: [buildTrustAnchor(state)] });
+    console.log(await deployContract(rpc, account, data));
   };
 }
 
