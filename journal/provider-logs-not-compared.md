@@ -19,6 +19,7 @@ proved. A valid proof of another prefix is evidence. A provider that withholds a
 An update makes one more request for each distinct shorter log. Requiring every proof was rejected on paper: anyone could then block a
 client of pruning nodes by replaying an old checkpoint. So a missing proof is tolerated up to the trusted log size, and `pruned` is
 tolerated by a client without a trusted log. A provider with a stolen group key can use that to withhold the evidence.
+[A later fix](withheld-consistency-proof.md) removed the first exception.
 
 ## Test
 

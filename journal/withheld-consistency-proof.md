@@ -1,22 +1,19 @@
-# A withheld consistency proof hides a fork
+# A withheld consistency proof hid a fork
 
 **Symptom.** The model that worked on [a related bug](provider-logs-not-compared.md) found this remaining case. A provider whose forked log
-a light client already trusts can hide the conflict with another provider's shorter log by withholding the consistency proof.
+a light client already trusted could hide the conflict with another provider's shorter log by withholding the consistency proof.
 
-**Cause.** A missing proof is tolerated up to the trusted log size, because pruning nodes cannot supply every proof.
+**Cause.** A missing proof was tolerated up to the trusted log size, because pruning nodes cannot supply every proof.
 
-**Fix.** The proof may be missing only if the shorter checkpoint's signed timestamp is at least 10 minutes old. The error `pruned` does not
+**Fix.** A client with a trusted log requires the proof from every verified checkpoint, at any age. The error `pruned` does not
 count, because the fork's provider can send it too. The lagging provider is no fallback for such an update, since it has proved nothing.
+A first fix exempted checkpoints older than 10 minutes, so a fork still hid from a provider that had stopped before.
 
-**Cost and limits.** If all providers retain less than 10 minutes of the log, a lagging one can fail updates. A fork can still hide from a
-provider that stopped 10 minutes ago. Without that limit, anyone could block updates from pruning nodes by replaying an old checkpoint.
+**Cost and limits.** If a listed provider stays at a checkpoint of the state's epoch, and all others have pruned that position, every update fails until
+that provider is removed or an archive is added. The error says so. It takes a retention below one epoch plus the update interval: the shortest documented one is a day, and
+the default epoch has two hours. No client can avoid this cost. In both cases it holds two signed roots and a refusal, and whether one is a prefix of the other depends on
+hashes that only the refusing provider had. A checkpoint of a retired key is still only `stale`, and gets no consistency proof.
 
-**Failed attempt.** Requiring the proof at any age detects that fork, but fails `a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider`.
-One stuck node, or anyone who replays a checkpoint, then blocks every update from pruning providers until the trust expires, and needs no key for it.
-
-**Why no client can separate the two.** In both cases it holds a signed old root and a signed new one, and the longer log's provider refuses the proof.
-They differ only in whether the old root is a prefix of the new log. That depends on hashes that the old log's provider never had, and that a pruning node has
-deleted. Nodes could keep a proof for every checkpoint of an epoch, but the fork would then hand off, after which the old checkpoint is only `stale`.
-
-**Test.** `an_update_fails_if_the_provider_of_a_trusted_fork_withholds_the_consistency_proof` in `crates/client/tests/light_client.rs` shows the fix.
-`an_update_fails_if_a_trusted_fork_withholds_the_proof_from_an_old_checkpoint` is an expected failure.
+**Test.** `an_update_fails_if_a_trusted_fork_withholds_the_proof_from_an_old_checkpoint` in `crates/client/tests/light_client.rs` failed before the fix.
+`a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider` required the opposite result for indistinguishable input. Its replacement,
+`a_replayed_checkpoint_does_not_block_updates_from_a_provider_with_the_proof`, serves the proof.

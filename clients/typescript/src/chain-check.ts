@@ -75,6 +75,14 @@ export class ChainCheck {
     return request;
   }
 
+  /** Fails if `genesisHash` is set and `node` does not report it. */
+  async checkGenesisHash(node: NodeClient): Promise<void> {
+    if (this.genesisHash === undefined) return;
+    const identity = await this.#fetchIdentity(node);
+    this.#requireGenesisHash(node, identity);
+    this.#compareGenesisHash(node, identity);
+  }
+
   #getGenesisHash(): string | undefined {
     const identities = [...this.#identities.values()];
     return this.genesisHash ?? identities.find(({ genesis_hash }) => genesis_hash)?.genesis_hash;
@@ -130,14 +138,18 @@ export class ChainCheck {
       if (isTimeout || this.#identities.size > 0 || this.genesisHash !== undefined) throw error;
       return false;
     }
-    if (this.genesisHash !== undefined && !identity.genesis_hash) {
-      throw new ApiError("unreachable", `${node.url} reports no genesis_hash in /v1/status`, true);
-    }
+    this.#requireGenesisHash(node, identity);
     this.#checkIdentity(node, identity);
     return true;
   }
 
-  #checkIdentity(node: NodeClient, identity: ChainIdentity): void {
+  #requireGenesisHash(node: NodeClient, identity: ChainIdentity): void {
+    if (this.genesisHash !== undefined && !identity.genesis_hash) {
+      throw new ApiError("unreachable", `${node.url} reports no genesis_hash in /v1/status`, true);
+    }
+  }
+
+  #compareGenesisHash(node: NodeClient, identity: ChainIdentity): void {
     const actual = identity.genesis_hash;
     if (this.genesisHash !== undefined && actual && actual !== this.genesisHash) {
       throw new ApiError(
@@ -146,6 +158,10 @@ export class ChainCheck {
         false,
       );
     }
+  }
+
+  #checkIdentity(node: NodeClient, identity: ChainIdentity): void {
+    this.#compareGenesisHash(node, identity);
     for (const [otherUrl, other] of this.#identities) {
       for (const field of IDENTITY_FIELDS) {
         const [value, otherValue] = [identity[field], other[field]];

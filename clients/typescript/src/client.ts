@@ -82,7 +82,7 @@ export class NodeClient {
 
   constructor(
     url: string,
-    private readonly timeoutMs = 15_000,
+    readonly timeoutMs = 15_000,
   ) {
     ({ url: this.url, headers: this.#headers } = parseNodeUrl(url));
   }
@@ -195,19 +195,24 @@ export class Client {
    * While a node is silent, `operation` also runs on another. After an error for which
    * `endsRetries` holds, each other node is asked once, and that error is thrown unless one succeeds.
    * A silent node then gets its full timeout only if `awaitsSilentNodes` holds.
+   * With `genesisHash`, `operation` runs only on nodes that report that hash.
    */
   runWithFailover<T>(
     operation: (node: NodeClient) => Promise<T>,
     isFinal: (error: unknown) => boolean,
-    endsRetries: (error: unknown) => boolean = () => false,
-    awaitsSilentNodes: () => boolean = () => false,
+    endsRetries?: (error: unknown) => boolean,
+    awaitsSilentNodes?: () => boolean,
   ): Promise<T> {
-    return this.#pool.runOperation(operation, isFinal, endsRetries, awaitsSilentNodes);
+    const runCheckedOperation = async (node: NodeClient) => {
+      await this.#chainCheck.checkGenesisHash(node);
+      return operation(node);
+    };
+    return this.#pool.runOperation(runCheckedOperation, isFinal, endsRetries, awaitsSilentNodes);
   }
 
   /** Requests any `GET` route with failover. Throws `chain_mismatch` if the nodes' chains differ. */
   getJson<T>(path: string, waitMs = 0): Promise<T> {
-    return this.runWithFailover(
+    return this.#pool.runOperation(
       (node) => this.#chainCheck.requestJson<T>(node, path, undefined, waitMs),
       (error) => hasApiErrorCode(error, "not_found") || hasApiErrorCode(error, "chain_mismatch"),
     );
@@ -231,7 +236,7 @@ export class Client {
           throw error;
         });
     try {
-      return await this.runWithFailover(
+      return await this.#pool.runOperation(
         submitToNode,
         (error) => isFinal(error) || hasApiErrorCode(error, "chain_mismatch"),
         isInvalid,

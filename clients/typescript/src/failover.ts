@@ -121,8 +121,8 @@ export class NodePool {
   async runOperation<T>(
     operation: (node: NodeClient) => Promise<T>,
     isFinal: (error: unknown) => boolean,
-    endsRetries: (error: unknown) => boolean,
-    awaitsSilentNodes: () => boolean,
+    endsRetries: (error: unknown) => boolean = () => false,
+    awaitsSilentNodes: () => boolean = () => false,
   ): Promise<T> {
     const [nodes, attempts] = [this.#nodes, new Attempts<T>(isFinal, endsRetries)];
     const deadlineMs = performance.now() + this.retryTimeoutMs;

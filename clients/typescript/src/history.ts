@@ -5,7 +5,7 @@
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 
-import { type Hex, bytesToHex, createMalformedError, decodeHex } from "./encoding.js";
+import { type Hex, bytesToHex, createMalformedError } from "./encoding.js";
 import { HANDOFF_TAG, type SignedMessage, decodeHandoffStatement } from "./statement.js";
 import { type EpochKey, verifyThresholdSignature } from "./threshold.js";
 import {
@@ -65,17 +65,17 @@ export function findMissingHandoff(state: TrustedState): { epoch: number; hash: 
 
 /**
  * Returns the history of `state` preceded by `handoffs`. It throws unless they lead from `signer` to
- * `hash`, which is that of `findMissingHandoff`. So they are authentic, and no signature is verified.
+ * `hash`, which is that of `findMissingHandoff`. No hash covers their signatures, which evidence needs.
  *
  * A trusted hash may have selected this history over another. So only a handoff that is no older than
  * the last of `handoffs` conflicts with them, as that of a later recovery is.
  */
-export function prependHandoffs(
+export async function prependHandoffs(
   state: TrustedState,
   signer: TrustedEpoch,
   handoffs: readonly SignedMessage[],
   hash: Hex,
-): HandoffHistory {
+): Promise<HandoffHistory> {
   const { current } = restoreTrust({ ...state, current: signer, next: null }, handoffs, hash, 0);
   const last = handoffs.at(-1);
   if (last === undefined || current.epoch !== signer.epoch + handoffs.length) {
@@ -83,7 +83,13 @@ export function prependHandoffs(
       `expected each handoff from epoch ${signer.epoch + 1} to ${current.epoch} once`,
     );
   }
-  for (const { signature } of handoffs) decodeHex("signature", signature, SIGNATURE_DIGITS / 2);
+  let previous = signer;
+  for (const handoff of handoffs) {
+    verifyThresholdSignature({ ...previous, chain_id: state.chain_id }, handoff);
+    previous = describeEpoch(handoff.message);
+    // Up to `MAX_RECORD_COUNT` verifications must not block the event loop.
+    await new Promise((resolve) => setTimeout(resolve));
+  }
   const min_conflict_timestamp_ms = decodeHandoffStatement(last.message).timestamp_ms;
   const older = buildRecords(signer, handoffs).map((record) => ({
     ...record,

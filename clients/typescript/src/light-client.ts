@@ -76,12 +76,16 @@ function copySignedMessage({ message, signature }: SignedMessage): SignedMessage
   return { message, signature };
 }
 
-/** Verifies each page before it requests the next, so a node cannot send an endless chain. */
+/**
+ * Verifies each page before it requests the next, so a node cannot send an endless chain. Short
+ * pages share one timeout, so a node cannot take one for each handoff.
+ */
 async function fetchHandoffs(
   node: NodeClient,
   trusted: TrustedState,
   checkpoint: SignedMessage,
   nowMs: number,
+  maxCount = Infinity,
 ): Promise<Update> {
   const { epoch } = decodeCheckpoint(checkpoint.message);
   if (epoch < trusted.current.epoch) {
@@ -93,10 +97,18 @@ async function fetchHandoffs(
   }
   let state = trusted;
   const handoffs = [];
-  while (getLatestEpoch(state).epoch < epoch) {
+  const lastEpoch = Math.min(epoch, getLatestEpoch(trusted).epoch + maxCount);
+  let shortPageDurationMs = 0;
+  while (getLatestEpoch(state).epoch < lastEpoch) {
+    if (shortPageDurationMs > node.timeoutMs) {
+      const message = `${node.url}: short pages of handoffs took more than ${node.timeoutMs} ms`;
+      throw Object.assign(new ApiError("unreachable", message, true), { isTimeout: true });
+    }
     const from = getLatestEpoch(state).epoch + 1;
-    const limit = Math.min(epoch - from + 1, PAGE_SIZE);
+    const limit = Math.min(lastEpoch - from + 1, PAGE_SIZE);
+    const startTimeMs = performance.now();
     const page = (await node.getHandoffs(from, limit, HANDOFF_WAIT_MS)).slice(0, limit);
+    if (page.length < limit) shortPageDurationMs += performance.now() - startTimeMs;
     // `verifyHandoffs` skips a handoff of a known epoch without verifying its signature.
     for (const [index, { message }] of page.entries()) {
       const actual = decodeHandoffStatement(message).epoch;
@@ -117,6 +129,17 @@ async function fetchHandoffs(
     handoffs.push(...page.map(copySignedMessage));
   }
   return { state, handoffs };
+}
+
+/**
+ * Throws if the checkpoint of `node` shows that it does not follow the trusted chain. It verifies only
+ * the first signature after `trusted`, because a call that fails saves no progress.
+ */
+async function checkChain(node: NodeClient, trusted: TrustedState, nowMs: number): Promise<void> {
+  const checkpoint = await node.getCheckpoint().catch(() => undefined);
+  if (checkpoint === undefined) return;
+  const { handoffs } = await fetchHandoffs(node, trusted, checkpoint, nowMs, 1);
+  if (handoffs.length === 0) verifyCheckpoint(trusted, checkpoint, nowMs);
 }
 
 /** Verifies that the logs of the trusted checkpoint and of the verified `signed` do not diverge. */
@@ -166,7 +189,7 @@ async function fetchOlderHistory(
     : createTrustedState(await node.requestJson<Genesis>("/v1/genesis")).current;
   return {
     ...state,
-    history: prependHandoffs(state, signer, page.slice(signerIndex + 1), missing.hash),
+    history: await prependHandoffs(state, signer, page.slice(signerIndex + 1), missing.hash),
   };
 }
 
@@ -174,6 +197,8 @@ export class LightClient {
   #state: TrustedState;
   /** Whether the history is known to cover the trusting period, as far as its limit allows. */
   #isHistoryComplete = false;
+  /** These nodes are not asked for the history again, since each attempt verifies its signatures. */
+  readonly #nodesWithInvalidHistory = new Set<NodeClient>();
   #conflict: VerificationError | undefined;
   #queue: Promise<unknown> = Promise.resolve();
 
@@ -271,10 +296,17 @@ export class LightClient {
   async #completeHistory(nodes: Iterable<NodeClient>): Promise<void> {
     for (const node of nodes) {
       if (this.#isHistoryComplete) return;
-      const state = await fetchOlderHistory(node, this.#state, this.getTimeMs()).catch(
-        () => undefined,
-      );
-      if (state) [this.#state, this.#isHistoryComplete] = [state, true];
+      if (this.#nodesWithInvalidHistory.has(node)) continue;
+      try {
+        this.#state = await fetchOlderHistory(node, this.#state, this.getTimeMs());
+        this.#isHistoryComplete = true;
+      } catch (error) {
+        if (
+          error instanceof VerificationError &&
+          ["invalid_signature", "malformed"].includes(error.code)
+        )
+          this.#nodesWithInvalidHistory.add(node);
+      }
     }
   }
 
@@ -283,7 +315,11 @@ export class LightClient {
     const validNodes = new Set<NodeClient>();
     const runAttempt = async (node: NodeClient) => {
       try {
-        const update = await fetchUpdate(node);
+        const update = await fetchUpdate(node).catch(async (error: unknown) => {
+          if (hasApiErrorCode(error, "not_found"))
+            await checkChain(node, this.#state, this.getTimeMs());
+          throw error;
+        });
         validNodes.add(node);
         return update;
       } catch (error) {

@@ -655,3 +655,68 @@ test("only the ancestors of a trusted hash enter the history", async (context) =
   proofs.handoffs[0] = getHandoff("epoch_1");
   assert.equal((await light.updateState()).state.history?.records.length, 2);
 });
+
+test("an ancestor with an invalid signature does not enter the history", async (context) => {
+  const [first, second] = [getHandoff("epoch_1"), getHandoff("epoch_2")];
+  const handoffs = [{ ...first, signature: second.signature }, second];
+  const { statement_hash } = describeEpoch(second.message);
+  const state = restoreTrust(lightClientVectors.initial_state, handoffs, statement_hash, NOW_MS);
+  const proofs = { checkpoint: getCheckpoint("epoch_2"), handoffs };
+  const light = await startLightClient(context, proofs, state);
+  assert.equal((await light.updateState()).state.history, undefined);
+});
+
+test("a light client uses only nodes that report genesisHash", async (context) => {
+  const startNode = (genesis_hash: string) =>
+    startServer(context, ({ pathname }) => [
+      200,
+      pathname === "/v1/status" ? { genesis_hash } : getCheckpoint("epoch_0"),
+    ]);
+  const genesisHash = "aa".repeat(32);
+  const [url, otherUrl] = [await startNode(genesisHash), await startNode("bb".repeat(32))];
+  const updateState = (...urls: string[]) => {
+    const client = new Client(urls, { genesisHash });
+    return new LightClient(lightClientVectors.initial_state, client, () => NOW_MS).updateState();
+  };
+  await assert.rejects(updateState(otherUrl), { code: "chain_mismatch" });
+  await updateState(otherUrl, url);
+});
+
+test("not_found from a node of another chain is no answer", async (context) => {
+  const startNode = (checkpoint: string, handoff: string) =>
+    startServer(context, ({ pathname }) => {
+      if (pathname === "/v1/checkpoint") return [200, getCheckpoint(checkpoint)];
+      if (pathname === "/v1/handoffs") return [200, { handoffs: [getHandoff(handoff)] }];
+      return createError(404, "not_found");
+    });
+  for (const [url, code] of [
+    [await startNode("other_chain", "epoch_1"), "wrong_chain"],
+    [await startNode("epoch_2", "other_chain"), "wrong_chain"],
+    [await startNode("epoch_2", "epoch_1"), "not_found"],
+  ] as const) {
+    const light = new LightClient(
+      lightClientVectors.initial_state,
+      new Client([url]),
+      () => NOW_MS,
+    );
+    await assert.rejects(light.fetchReceipt(0), { code });
+    await assert.rejects(light.fetchBalance("11".repeat(32)), { code });
+  }
+});
+
+test("a node cannot extend its timeout with short pages of handoffs", async (context) => {
+  const server = createServer((request, response) => {
+    const from = new URL(request.url ?? "", "http://127.0.0.1").searchParams.get("from");
+    const body = from ? { handoffs: [getHandoff(`epoch_${from}`)] } : getCheckpoint("epoch_2");
+    setTimeout(() => response.end(JSON.stringify(body)), from ? 2100 : 0);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => {
+    server.close().closeAllConnections();
+  });
+  // Each page arrives within `attemptTimeoutMs` plus the long poll of 1 s.
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const client = new Client([url], { attemptTimeoutMs: 2000, retryTimeoutMs: 0 });
+  const light = new LightClient(lightClientVectors.initial_state, client, () => NOW_MS);
+  await assert.rejects(light.updateState(), { code: "unreachable", isTimeout: true });
+});

@@ -8,8 +8,8 @@ use anyhow::Result;
 use handoff_client::api::{Handoff, MAX_PAGE_SIZE, ReceiptInfo};
 use handoff_client::verifier::{TrustedState, VerifyError};
 use handoff_client::{
-    AuditError, AuditedEpoch, ClientError, LightClient, LightClientError, NodeClient, audit_chain,
-    audit_to_epoch, get_unix_time_ms,
+    AuditError, AuditedEpoch, ClientError, LightClient, LightClientError, NodeClient, PageReader,
+    audit_chain, audit_to_epoch, get_unix_time_ms,
 };
 use handoff_node::files::{self, FileError, WriteMode};
 use handoff_types::{Epoch, Hash, Position};
@@ -78,9 +78,10 @@ impl FetchReceipt {
             });
         }
         let (mut handoffs, mut from) = (Vec::new(), self.from_epoch.max(Epoch(1)));
+        let mut reader = PageReader::new(node);
         while let Some(remaining) = receipt.checkpoint.epoch.0.checked_sub(from.0) {
             let limit = remaining.min(MAX_PAGE_SIZE as u64 - 1) as usize + 1;
-            let page = node.get_handoffs(from, limit, Duration::from_secs(1)).await?.handoffs;
+            let page = reader.get_handoffs(from, limit, Duration::from_secs(1)).await?.handoffs;
             if page.is_empty() {
                 break;
             }

@@ -16,7 +16,7 @@ use handoff_types::{
 use handoff_verifier::{TrustedEpoch, TrustedState, VerifyError};
 use serde::Serialize;
 
-use crate::light::{get_thread_count, run_blocking};
+use crate::light::{PageReader, get_thread_count, run_blocking};
 use crate::{ClientError, NodeClient};
 
 #[derive(Debug, thiserror::Error)]
@@ -91,9 +91,10 @@ pub async fn audit_to_epoch(
     let mut last = run_blocking(verify).await?;
     report_progress(&last);
     let mut dealers = genesis.spec.build_session()?.recipients;
+    let mut reader = PageReader::new(provider);
     while last.epoch < current_epoch {
         let from = last.epoch.next();
-        let page = provider.get_handoffs(from, MAX_PAGE_SIZE, Duration::ZERO).await?.decode()?;
+        let page = reader.get_handoffs(from, MAX_PAGE_SIZE, Duration::ZERO).await?.decode()?;
         if page.is_empty() {
             let latest_epoch = last.epoch;
             return Err(VerifyError::UnknownKey { epoch: current_epoch, latest_epoch }.into());

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use handoff_api::{ApiError, ErrorCode, MAX_PAGE_SIZE};
+use handoff_api::{ApiError, ErrorCode, HandoffPage, MAX_PAGE_SIZE};
 use handoff_types::{
     AccountId, BalanceProof, DecodeError, Epoch, Hash, Position, Receipt, SignedCheckpoint,
     SignedHandoff,
@@ -27,8 +27,6 @@ use crate::{ClientError, NodeClient, get_unix_time_ms};
 /// A linked provider that answers its probes within this time always gets the full request timeout.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A provider may lack the consistency proof from a checkpoint of at least this age.
-const MIN_PRUNED_AGE_MS: u64 = 10 * 60 * 1000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LightClientError {
@@ -48,7 +46,8 @@ pub enum LightClientError {
     OldCheckpoint { min_position: Position, log_size: u64 },
     #[error(
         "the provider has pruned the log at position {log_size}, so it cannot prove that its log \
-         extends the trusted one: add a provider that keeps that position, or start from a new state"
+         extends the trusted one and those of the other providers: add a provider that keeps that \
+         position, remove one whose log ends there, or start from a new state"
     )]
     PrunedLog { log_size: u64 },
     #[error("{0}")]
@@ -132,24 +131,12 @@ pub(crate) async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Se
 ///
 /// The epochs are consecutive, because the verifier skips a known epoch without verifying it.
 async fn fetch_page(provider: &NodeClient, from: Epoch, last: Epoch) -> Result<Vec<SignedHandoff>> {
-    let limit = last.0.saturating_sub(from.0).saturating_add(1).min(MAX_PAGE_SIZE as u64) as usize;
-    let mut page = provider.get_handoffs(from, limit, Duration::from_secs(1)).await?.decode()?;
-    page.truncate(limit);
-    if page.is_empty() {
-        return Err(create_stale_error(provider, format!("lacks the handoff to epoch {from}")));
-    }
-    for (handoff, expected) in page.iter().zip((from.0..).map(Epoch)) {
-        let actual = handoff.statement.epoch;
-        if actual != expected {
-            return Err(VerifyError::EpochGap { expected, actual }.into());
-        }
-    }
-    Ok(page)
+    PageReader::new(provider).fetch_page(from, last).await
 }
 
-/// Fetches consecutive pages. Short pages share the time of a full one, so that a provider cannot
-/// take a request timeout for each handoff.
-struct PageReader<'a> {
+/// Fetches consecutive pages of handoffs. Short pages share the time of a full one, so that a
+/// provider cannot take a request timeout for each handoff.
+pub struct PageReader<'a> {
     provider: &'a NodeClient,
     handoff_count: usize,
     /// It excludes the verification.
@@ -157,20 +144,46 @@ struct PageReader<'a> {
 }
 
 impl<'a> PageReader<'a> {
-    fn new(provider: &'a NodeClient) -> Self {
+    pub fn new(provider: &'a NodeClient) -> Self {
         Self { provider, handoff_count: 0, elapsed: Duration::ZERO }
     }
 
     async fn fetch_page(&mut self, from: Epoch, last: Epoch) -> Result<Vec<SignedHandoff>> {
+        let limit =
+            last.0.saturating_sub(from.0).saturating_add(1).min(MAX_PAGE_SIZE as u64) as usize;
+        let mut page = self.get_handoffs(from, limit, Duration::from_secs(1)).await?.decode()?;
+        page.truncate(limit);
+        if page.is_empty() {
+            return Err(create_stale_error(
+                self.provider,
+                format!("lacks the handoff to epoch {from}"),
+            ));
+        }
+        for (handoff, expected) in page.iter().zip((from.0..).map(Epoch)) {
+            let actual = handoff.statement.epoch;
+            if actual != expected {
+                return Err(VerifyError::EpochGap { expected, actual }.into());
+            }
+        }
+        Ok(page)
+    }
+
+    /// Like [`NodeClient::get_handoffs`], but fails once the earlier pages have used their timeout.
+    pub async fn get_handoffs(
+        &mut self,
+        from: Epoch,
+        limit: usize,
+        wait: Duration,
+    ) -> std::result::Result<HandoffPage, ClientError> {
         let full_page_count = (self.handoff_count / MAX_PAGE_SIZE) as u32;
         let timeout = self.provider.timeout.saturating_mul(full_page_count + 1);
         if self.elapsed > timeout {
             let url = format!("{}/v1/handoffs", self.provider.get_url());
-            return Err(ClientError::Timeout { url, timeout }.into());
+            return Err(ClientError::Timeout { url, timeout });
         }
         let started_at = Instant::now();
-        let page = fetch_page(self.provider, from, last).await?;
-        self.handoff_count += page.len();
+        let page = self.provider.get_handoffs(from, limit, wait).await?;
+        self.handoff_count += page.handoffs.len().min(limit);
         self.elapsed += started_at.elapsed();
         Ok(page)
     }
@@ -478,20 +491,23 @@ impl LightClient {
     }
 
     /// A provider may lack an entry or an account because it has another history. So its newest
-    /// checkpoint is added to `update`, to be compared in place of the refused proof.
+    /// checkpoint is added to `update`, to be compared in place of the refused proof. If that
+    /// checkpoint does not verify, the cause replaces a `not_found`.
     async fn diagnose_refusal(
         &self,
         update: &mut Update<'_>,
         error: LightClientError,
     ) -> LightClientError {
-        if matches!(error, LightClientError::Request(ClientError::Api(_)))
+        if let LightClientError::Request(ClientError::Api(refusal)) = &error
             && let Ok(checkpoint) = update.provider.get_checkpoint().await
             && let Ok(signed) = checkpoint.decode()
             && let Err(cause) = update.advance_to_checkpoint(&signed).await
-            && let conflict @ LightClientError::Conflict(_) =
-                self.diagnose_failure(update.provider, &signed, cause).await
         {
-            return conflict;
+            let cause = self.diagnose_failure(update.provider, &signed, cause).await;
+            if refusal.code == ErrorCode::NotFound || matches!(cause, LightClientError::Conflict(_))
+            {
+                return cause;
+            }
         }
         error
     }
@@ -578,9 +594,9 @@ impl LightClient {
 
     /// Verifies that the log of `update` extends the shorter logs among the verified `checkpoints`.
     ///
-    /// A missing proof is tolerated where an honest provider may have pruned it. Otherwise anyone
-    /// could block all updates by replaying an old checkpoint. Below the trusted log size, the
-    /// checkpoint's signed timestamp decides that, because the provider's error is unverified.
+    /// A fork's provider can claim to have pruned any proof. That is tolerated only without a trusted
+    /// log, where a lagging provider's checkpoint may be of any epoch. `fetch_update` has compared the
+    /// log of the trusted size.
     async fn check_shorter_logs(
         &self,
         update: &Update<'_>,
@@ -593,14 +609,12 @@ impl LightClient {
             if get_log_size(shorter) >= get_log_size(longer) {
                 continue;
             }
-            let age_ms = get_unix_time_ms().saturating_sub(shorter.checkpoint.timestamp_ms);
             checks.push(async move {
                 check_log(update.provider, shorter, longer).await.err().filter(
                     |error| match error {
                         LightClientError::Conflict(_) => true,
                         LightClientError::PrunedLog { .. } if trusted_size == 0 => false,
-                        _ if get_log_size(shorter) < trusted_size => age_ms < MIN_PRUNED_AGE_MS,
-                        _ => get_log_size(shorter) > trusted_size,
+                        _ => get_log_size(shorter) != trusted_size,
                     },
                 )
             });

@@ -482,32 +482,34 @@ async fn an_update_fails_if_the_provider_of_a_trusted_fork_withholds_the_consist
     assert!(result.is_err(), "a withheld consistency proof hides the fork");
 }
 
-/// A client trusts a log of two entries, whose provider proves nothing. Another provider has an
-/// hour-old checkpoint of one entry, which is a prefix of that log unless `is_fork`.
+/// A client trusts a log of two entries, and another provider has an hour-old checkpoint of one entry.
+/// With `is_fork`, that is no prefix of the trusted log, whose provider withholds the proof.
 async fn update_beside_old_checkpoint(is_fork: bool) -> Result<(), LightClientError> {
     let (chain, state, base) = build_chain();
     let [first, other_first, second] = [1, 2, 3].map(|byte| merkle::hash_leaf(&[byte]));
     let old_root = if is_fork { other_first } else { first };
     let logs = [(1, old_root, 3_600_000), (2, merkle::hash_node(&first, &second), 0)];
-    let [old, trusted] = logs.map(|(log_size, log_root, age_ms)| {
+    let [old, mut trusted] = logs.map(|(log_size, log_root, age_ms)| {
         fork_checkpoint(&chain, &base, |checkpoint| {
             checkpoint.height = Height(log_size);
             (checkpoint.log_size, checkpoint.log_root) = (log_size, log_root);
             checkpoint.timestamp_ms -= age_ms;
         })
     });
+    if !is_fork {
+        trusted.consistency_proof = vec![first, second];
+    }
     let mut client = start_client(&state, &[&trusted]).await;
     client.update_state().await.expect("no provider contradicts the log");
     start_client(client.get_state(), &[&old, &trusted]).await.update_state().await.map(drop)
 }
 
 #[tokio::test]
-async fn a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider() {
-    update_beside_old_checkpoint(false).await.expect("the provider may have pruned that log");
+async fn a_replayed_checkpoint_does_not_block_updates_from_a_provider_with_the_proof() {
+    update_beside_old_checkpoint(false).await.expect("the trusted log extends the old one");
 }
 
 #[tokio::test]
-#[should_panic(expected = "a withheld consistency proof hides the fork")]
 async fn an_update_fails_if_a_trusted_fork_withholds_the_proof_from_an_old_checkpoint() {
     let result = update_beside_old_checkpoint(true).await;
     assert!(result.is_err(), "a withheld consistency proof hides the fork");
@@ -681,4 +683,22 @@ async fn a_fork_before_the_trusted_hash_is_no_conflict_while_the_trusted_history
     for _ in 0..2 {
         client.update_state().await.expect("one provider serves the trusted history");
     }
+}
+
+#[tokio::test]
+async fn not_found_from_a_provider_of_another_chain_is_no_answer() {
+    let (_, state, honest) = build_chain();
+    let lacking = Proofs { lacks_account: true, ..honest };
+    let other_state = TrustedState { chain_id: ChainId([7; 32]), ..state.clone() };
+    let mut client = start_client(&other_state, &[&lacking]).await;
+    let result = client.fetch_balance(&derive_account(0), None).await;
+    assert!(
+        matches!(result, Err(LightClientError::Verify(VerifyError::WrongChain { .. }))),
+        "{result:?}"
+    );
+
+    let mut client = start_client(&state, &[&lacking]).await;
+    let result = client.fetch_balance(&derive_account(0), None).await;
+    let Err(LightClientError::Request(error)) = result else { panic!("{result:?}") };
+    assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
 }

@@ -5,11 +5,16 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use handoff_client::api::EpochPhase;
 use handoff_client::verifier::TrustedState;
-use handoff_client::{LightClient, audit_chain};
+use handoff_client::{
+    AuditError, ClientError, LightClient, NodeClient, audit_chain, audit_to_epoch,
+};
 use handoff_devnet::Signal;
 use handoff_types::*;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::cluster::*;
+use crate::command::run_command;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_receipt_verifies_from_genesis_two_epochs_later() -> Result<()> {
@@ -91,4 +96,51 @@ async fn a_node_that_restarts_without_a_quorum_proves_balances() -> Result<()> {
     retry_request(async || node.get_receipt(position).await).await?;
     assert_eq!(fetch_proof().await?.decode()?, expected);
     Ok(())
+}
+
+/// Returns the URL of a proxy of `node` that sends one handoff in each page, after `page_delay`.
+async fn start_short_page_proxy(node: &NodeClient, page_delay: Duration) -> Result<String> {
+    let (node, listener) = (node.clone(), TcpListener::bind("127.0.0.1:0").await?);
+    let url = format!("http://{}", listener.local_addr()?);
+    let forward_request = move |node: NodeClient, stream: TcpStream| async move {
+        let (mut stream, mut head) = (BufReader::new(stream), String::new());
+        while stream.read_line(&mut head).await? > "\r\n".len() {}
+        let path = head.split(' ').nth(1).unwrap_or_default();
+        let mut body: serde_json::Value = node.get_json(path).await?;
+        if let Some(serde_json::Value::Array(handoffs)) = body.get_mut("handoffs") {
+            handoffs.truncate(1);
+            tokio::time::sleep(page_delay).await;
+        }
+        let response = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}");
+        anyhow::Ok(stream.write_all(response.as_bytes()).await?)
+    };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(forward_request(node.clone(), stream));
+        }
+    });
+    Ok(url)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn short_pages_do_not_extend_the_timeout_of_an_audit_or_a_receipt() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let node = cluster.get_node(0);
+    cluster.commit_transfers(0..1).await?;
+    for epoch in (1..=3).map(Epoch) {
+        wait_until(async || node.get_checkpoint().await.is_ok_and(|newest| newest.epoch >= epoch))
+            .await?;
+    }
+    let url = start_short_page_proxy(node, Duration::from_secs(8)).await?;
+    let (genesis, proxy) = (node.get_genesis().await?, NodeClient::new(&url)?);
+    let arguments = format!("receipt 0 --output receipt.json --node {url}");
+    let (audit_result, receipt_result) = tokio::join!(
+        audit_to_epoch(&genesis, &proxy, Epoch(3), |_| {}),
+        run_command(cluster.directory.path(), &arguments, 4),
+    );
+    assert!(
+        matches!(audit_result, Err(AuditError::Request(ClientError::Timeout { .. }))),
+        "audit: {audit_result:?}, receipt: {receipt_result:?}"
+    );
+    receipt_result.map(drop)
 }
