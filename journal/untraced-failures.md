@@ -24,9 +24,8 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - A validator whose nonce commits in an epoch's last 16 blocks may be ready although it cannot vote in the next epoch. One tester did not hit that window.
 - `journal/bounds` assumes that an overwrite needs no free space, which is false on a copy-on-write file system. Below 1 GiB free, index backups are skipped without a log line.
 - `recover plan` may detect forks only between reports of equal height. `export` without reports may ignore `history/conflict`.
-- A TypeScript light client may save fetched handoffs with unchecked signatures, and may bypass `genesisHash`. `deploy` may lose the contract's address after one RPC failure.
 - `/proof` and `/receipts` wait 3 s, although `checkpoint_interval_ms` may be 60 s.
-- A provider that sends short pages of handoffs slowly may delay an audit or a TypeScript light client. TypeScript took 103 s for 760 handoffs with four nodes, and 30 s for 539 with one.
+- The TypeScript light client took 103 s for 760 handoffs with four nodes, and 30 s for 539 with one.
 
 ## Seen by testers and fixers
 
