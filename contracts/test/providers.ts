@@ -15,7 +15,7 @@ export const VECTOR_GENESIS = fileURLToPath(
   import.meta.resolve("@handoff/client/vectors/genesis.json"),
 );
 
-/** Returns the `result` or `error` field that replaces the target's answer to a JSON-RPC call. */
+/** Returns the `result` or `error`, and any `httpStatus`, that replace the answer to a JSON-RPC call. */
 export type RpcOverride = (method: string, params: unknown[]) => object | undefined;
 
 export const repeatOption = (name: string, values: string[]) =>
@@ -42,8 +42,9 @@ export async function startProxy(context: TestContext, target: string, override?
         };
         const fields = override(method, params ?? []);
         if (fields !== undefined) {
-          response.setHeader("content-type", "application/json");
-          response.end(JSON.stringify({ jsonrpc: "2.0", id, ...fields }));
+          const { httpStatus = 200, ...reply } = fields as { httpStatus?: number };
+          response.writeHead(httpStatus, { "content-type": "application/json" });
+          response.end(JSON.stringify({ jsonrpc: "2.0", id, ...reply }));
           return;
         }
       }

@@ -76,12 +76,14 @@ const overrideMethod =
   (method) =>
     method === name ? fields : undefined;
 
-const limitLogRange: RpcOverride = (method, [filter]) => {
-  if (method !== "eth_getLogs") return undefined;
-  const { fromBlock, toBlock } = filter as { fromBlock: Hex; toBlock: Hex };
-  if (Number(toBlock) - Number(fromBlock) < 500) return undefined;
-  return { error: { code: -32602, message: "the range exceeds 500 blocks" } };
-};
+const limitLogRange =
+  (maxBlockCount: number): RpcOverride =>
+  (method, [filter]) => {
+    if (method !== "eth_getLogs") return undefined;
+    const { fromBlock, toBlock } = filter as { fromBlock: Hex; toBlock: Hex };
+    if (Number(toBlock) - Number(fromBlock) < maxBlockCount) return undefined;
+    return { error: { code: -32602, message: `the range exceeds ${maxBlockCount} blocks` } };
+  };
 
 test(
   "a running relayer reports a chain that was restored to an earlier epoch",
@@ -122,7 +124,7 @@ test(
   async (context) => {
     const { evm, nodeUrl, startRelayer, isHalted } = await startForkedBridge(context);
     await evm.rpc.mine({ blocks: 510 });
-    const { url } = await startProxy(context, evm.url, limitLogRange);
+    const { url } = await startProxy(context, evm.url, limitLogRange(500));
     assert.deepEqual(
       [await startRelayer([nodeUrl], "--rpc", url).exitCode, await isHalted()],
       [7, true],
@@ -432,7 +434,7 @@ for (const failingMethod of [undefined, "eth_call", "eth_getLogs"]) {
         if (method === "eth_blockNumber") refusesNextCall = ++stepCount % 2 === 1;
         if (method !== failingMethod || !refusesNextCall) return undefined;
         refusesNextCall = false;
-        return { error: { code: -32005, message: "rate limit exceeded" } };
+        return INTERNAL_ERROR;
       });
       const slowUrl = await startServer(context, (request, response) => {
         Promise.all([fetch(nodeUrl + String(request.url)), setTimeout(3000)])
@@ -507,3 +509,42 @@ test(
     await assert.rejects(deployment, { code: 1, stdout: "", stderr });
   },
 );
+
+test(
+  "a fork is found through a provider that serves the logs of 10 blocks",
+  OPTIONS,
+  async (context) => {
+    const { evm, nodeUrl, startRelayer, isHalted } = await startForkedBridge(context);
+    await evm.rpc.mine({ blocks: 700 });
+    const { url } = await startProxy(context, evm.url, limitLogRange(10));
+    assert.deepEqual(
+      [await startRelayer([nodeUrl], "--rpc", url).exitCode, await isHalted()],
+      [7, true],
+    );
+  },
+);
+
+for (const fields of [
+  { httpStatus: 429, error: { code: -32005, message: "limit reached" } },
+  { error: { code: -32005, message: "rate limit exceeded" } },
+]) {
+  test(
+    `updates and reports pass a provider that answers bursts with "${fields.error.message}"`,
+    OPTIONS,
+    async (context) => {
+      const { evm, first, startRelayer, getLatestEpoch, isHalted } = await startForkBridge(context);
+      let requestTimesMs: number[] = [];
+      const { url } = await startProxy(context, evm.url, () => {
+        requestTimesMs = requestTimesMs.filter((timeMs) => performance.now() - timeMs < 1000);
+        if (requestTimesMs.length >= 6) return fields;
+        requestTimesMs.push(performance.now());
+        return undefined;
+      });
+      const epochs = [first, signHandoff(first)];
+      startRelayer([await startForkNode(context, epochs)], "--rpc", url);
+      await waitUntil("the contract is at epoch 2", async () => (await getLatestEpoch()) === 2);
+      epochs[1] = signHandoff(first);
+      await waitUntil("the contract has halted", async () => (await isHalted()) === true);
+    },
+  );
+}

@@ -1,18 +1,23 @@
 /** Lists the handoffs that the contract has accepted, with a bounded number of requests in each step. */
 
 import type { AcceptedHandoff, ContractView } from "./contract.js";
+import { logFailure } from "./log.js";
 
-const MAX_PAGE_COUNT = 64n;
+/** A window ends early after this many requests, or after this time. */
+const MAX_REQUEST_COUNT = 64;
+const WINDOW_TIMEOUT_MS = 10_000;
 
 export class HandoffEvents {
   readonly #handoffs = new Map<number, AcceptedHandoff>();
   /** The search for older events continues at this block. */
   #nextOlderBlock = -1n;
   #needsOlderBlocks = false;
-  /** Providers limit the blocks of one request, so each failure doubles this. */
-  #pageCount = 1n;
+  /** Providers limit the blocks of one request, so each failure halves this. Each step doubles it. */
+  #pageSize: bigint;
 
-  constructor(private readonly windowBlockCount: bigint) {}
+  constructor(private readonly windowBlockCount: bigint) {
+    this.#pageSize = windowBlockCount;
+  }
 
   /** Makes the next `fetchHandoffs` search one more window of blocks. */
   requestOlderBlocks(): void {
@@ -21,38 +26,48 @@ export class HandoffEvents {
 
   /** Returns the handoffs of the newest window and those of earlier calls, oldest first. */
   async fetchHandoffs(view: ContractView): Promise<AcceptedHandoff[]> {
-    await this.#fetchWindow(view, view.blockNumber);
+    const nextBlock = await this.#fetchWindow(view, view.blockNumber);
     if (this.#needsOlderBlocks) {
       // The search repeats after block 0, in case the provider has omitted an event.
-      if (this.#nextOlderBlock < 0n)
-        this.#nextOlderBlock = view.blockNumber - this.windowBlockCount;
-      await this.#fetchWindow(view, this.#nextOlderBlock);
-      this.#nextOlderBlock -= this.windowBlockCount;
+      if (this.#nextOlderBlock < 0n) this.#nextOlderBlock = nextBlock;
+      this.#nextOlderBlock = await this.#fetchWindow(view, this.#nextOlderBlock);
       this.#needsOlderBlocks = false;
     }
+    if (this.#pageSize < this.windowBlockCount) this.#pageSize *= 2n;
     return [...this.#handoffs.values()].sort((first, second) => first.epoch - second.epoch);
   }
 
-  async #fetchWindow(view: ContractView, lastBlock: bigint): Promise<void> {
-    const pageSize = (this.windowBlockCount + this.#pageCount - 1n) / this.#pageCount;
-    try {
-      for (
-        let end = lastBlock;
-        end >= 0n && end > lastBlock - this.windowBlockCount;
-        end -= pageSize
-      ) {
-        const start = end < pageSize ? 0n : end - pageSize + 1n;
-        const page = await view.listAcceptedHandoffs(start, end);
-        // A reorganization may have removed an event of these blocks, or shortened the EVM chain.
-        for (const { epoch, blockNumber } of this.#handoffs.values()) {
-          if ((blockNumber >= start && blockNumber <= end) || blockNumber > view.blockNumber)
-            this.#handoffs.delete(epoch);
-        }
-        for (const handoff of page) this.#handoffs.set(handoff.epoch, handoff);
+  /** Searches backward from `lastBlock`, and returns the highest block that it has not searched. */
+  async #fetchWindow(view: ContractView, lastBlock: bigint): Promise<bigint> {
+    const firstBlock =
+      lastBlock < this.windowBlockCount ? 0n : lastBlock - this.windowBlockCount + 1n;
+    const deadlineMs = performance.now() + WINDOW_TIMEOUT_MS;
+    let end = lastBlock;
+    for (let requestCount = 0; requestCount < MAX_REQUEST_COUNT; requestCount++) {
+      if (end < firstBlock || performance.now() >= deadlineMs) break;
+      const start = end - firstBlock < this.#pageSize ? firstBlock : end - this.#pageSize + 1n;
+      try {
+        await this.#fetchPage(view, start, end);
+        end = start - 1n;
+      } catch (error) {
+        // A failure for one block is no limit of the range.
+        this.#pageSize = start === end ? this.windowBlockCount : (end - start + 2n) / 2n;
+        if (start < end && performance.now() < deadlineMs) continue;
+        if (end === lastBlock) throw error;
+        logFailure(view.rpc.name, error);
+        return end;
       }
-    } catch (error) {
-      this.#pageCount = this.#pageCount < MAX_PAGE_COUNT ? 2n * this.#pageCount : 1n;
-      throw error;
     }
+    return end;
+  }
+
+  async #fetchPage(view: ContractView, start: bigint, end: bigint): Promise<void> {
+    const page = await view.listAcceptedHandoffs(start, end);
+    // A reorganization may have removed an event of these blocks, or shortened the EVM chain.
+    for (const { epoch, blockNumber } of this.#handoffs.values()) {
+      if ((blockNumber >= start && blockNumber <= end) || blockNumber > view.blockNumber)
+        this.#handoffs.delete(epoch);
+    }
+    for (const handoff of page) this.#handoffs.set(handoff.epoch, handoff);
   }
 }

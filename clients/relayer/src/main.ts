@@ -17,11 +17,8 @@ import {
   type Abi,
   type Hex,
   type LocalAccount,
-  type PublicClient,
-  createPublicClient,
   encodeDeployData,
   getAddress,
-  http,
   parseGwei,
 } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
@@ -30,13 +27,13 @@ import { deployContract } from "./deployment.js";
 import { EXIT_VERIFICATION_FAILED, EXIT_USAGE, FatalError, describeError } from "./log.js";
 import { TimeLimitedNode } from "./nodes.js";
 import { Relayer } from "./relayer.js";
+import { REQUEST_TIMEOUT_MS, createRpc } from "./rpc.js";
 import { Sender } from "./sender.js";
 import { Worker, runWorkers } from "./workers.js";
 
 const USAGE = `usage: handoff-relayer deploy --rpc URL --key FILE --artifact FILE (--genesis FILE | --state FILE)
        handoff-relayer run --rpc URL... --key FILE --contract ADDRESS --genesis FILE --api URL...
            [--poll-interval-ms 12000] [--replacement-timeout-ms 60000] [--max-fee-gwei 200] [--monitored-blocks 2000]`;
-const REQUEST_TIMEOUT_MS = 10_000;
 const MAX_NUMBER = 2 ** 31 - 1;
 
 function parseOptions() {
@@ -101,19 +98,6 @@ function readAccount(options: Options): LocalAccount {
 
 function readGenesis(options: Options): TrustedState {
   return createTrustedState(parseGenesis(readOptionFile(options, "genesis")));
-}
-
-function createRpc(url: string): PublicClient {
-  if (!/^https?:\/\//.test(url) || !URL.canParse(url))
-    throw new Error("--rpc must be an http or https URL");
-  const transport = http(url, { timeout: REQUEST_TIMEOUT_MS, retryCount: 0 });
-  // Offchain lookups would let a provider make this process request any URL.
-  return createPublicClient({
-    name: new URL(url).host,
-    transport,
-    ccipRead: false,
-    pollingInterval: 500,
-  });
 }
 
 /** Throws if `handoff light-client` has recorded a conflict beside the state or its link's target. */
