@@ -8,7 +8,7 @@
  */
 
 import type { HeaderExchange, NodeClient } from "./client.js";
-import { ApiError } from "./errors.js";
+import { ApiError, hasApiErrorCode } from "./errors.js";
 
 /** The first read waits this long for the identities of the nodes that it does not use. */
 export const IDENTITY_TIMEOUT_MS = 1000;
@@ -77,10 +77,12 @@ export class ChainCheck {
 
   /** Fails if `genesisHash` is set and `node` does not report it. */
   async checkGenesisHash(node: NodeClient): Promise<void> {
-    if (this.genesisHash === undefined) return;
-    const identity = await this.#fetchIdentity(node);
-    this.#requireGenesisHash(node, identity);
-    this.#compareGenesisHash(node, identity);
+    if (this.genesisHash !== undefined) await this.#checkNode(node);
+  }
+
+  /** Without `genesisHash`, nothing shows which of two nodes belongs to the intended chain. */
+  isFinalError(error: unknown): boolean {
+    return this.genesisHash === undefined && hasApiErrorCode(error, "chain_mismatch");
   }
 
   #getGenesisHash(): string | undefined {
@@ -91,7 +93,8 @@ export class ChainCheck {
   /** A known identity changes only by gaining a field. */
   #recordIdentity({ url }: NodeClient, identity: ChainIdentity): void {
     // With `genesisHash`, a URL that served another chain may be corrected later.
-    const known = this.genesisHash === undefined ? this.#identities.get(url) : undefined;
+    if (this.genesisHash !== undefined && identity.genesis_hash !== this.genesisHash) return;
+    const known = this.#identities.get(url);
     const isEmpty = IDENTITY_FIELDS.every((field) => !identity[field]);
     if (isEmpty || known?.genesis_hash !== undefined) return;
     if (known === undefined || known.chain_id === identity.chain_id)
@@ -138,18 +141,14 @@ export class ChainCheck {
       if (isTimeout || this.#identities.size > 0 || this.genesisHash !== undefined) throw error;
       return false;
     }
-    this.#requireGenesisHash(node, identity);
+    if (this.genesisHash !== undefined && !identity.genesis_hash) {
+      throw new ApiError("unreachable", `${node.url} reports no genesis_hash in /v1/status`, true);
+    }
     this.#checkIdentity(node, identity);
     return true;
   }
 
-  #requireGenesisHash(node: NodeClient, identity: ChainIdentity): void {
-    if (this.genesisHash !== undefined && !identity.genesis_hash) {
-      throw new ApiError("unreachable", `${node.url} reports no genesis_hash in /v1/status`, true);
-    }
-  }
-
-  #compareGenesisHash(node: NodeClient, identity: ChainIdentity): void {
+  #checkIdentity(node: NodeClient, identity: ChainIdentity): void {
     const actual = identity.genesis_hash;
     if (this.genesisHash !== undefined && actual && actual !== this.genesisHash) {
       throw new ApiError(
@@ -158,10 +157,6 @@ export class ChainCheck {
         false,
       );
     }
-  }
-
-  #checkIdentity(node: NodeClient, identity: ChainIdentity): void {
-    this.#compareGenesisHash(node, identity);
     for (const [otherUrl, other] of this.#identities) {
       for (const field of IDENTITY_FIELDS) {
         const [value, otherValue] = [identity[field], other[field]];

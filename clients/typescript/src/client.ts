@@ -214,7 +214,7 @@ export class Client {
   getJson<T>(path: string, waitMs = 0): Promise<T> {
     return this.#pool.runOperation(
       (node) => this.#chainCheck.requestJson<T>(node, path, undefined, waitMs),
-      (error) => hasApiErrorCode(error, "not_found") || hasApiErrorCode(error, "chain_mismatch"),
+      (error) => hasApiErrorCode(error, "not_found") || this.#chainCheck.isFinalError(error),
     );
   }
 
@@ -238,7 +238,7 @@ export class Client {
     try {
       return await this.#pool.runOperation(
         submitToNode,
-        (error) => isFinal(error) || hasApiErrorCode(error, "chain_mismatch"),
+        (error) => isFinal(error) || this.#chainCheck.isFinalError(error),
         isInvalid,
       );
     } catch (error) {

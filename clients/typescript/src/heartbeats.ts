@@ -34,6 +34,7 @@ export class HeartbeatMonitor {
   #retryAtMs = 0;
   #deadlineTimer: Timer | undefined;
   #idleTimer: Timer | undefined;
+  #retryTimer: Timer | undefined;
   #roundTripMs = Infinity;
   #jitterMs = 0;
   #longestGapMs = 0;
@@ -49,14 +50,25 @@ export class HeartbeatMonitor {
   async monitorRequest<T>(request: () => Promise<T>, onSilence: () => void): Promise<T> {
     this.#listeners.add(onSilence);
     clearTimeout(this.#idleTimer);
-    if (!this.#stream && performance.now() >= this.#retryAtMs) void this.#followHeartbeats();
+    this.#startStream();
     try {
       return await request();
     } finally {
       this.#listeners.delete(onSilence);
-      if (this.#listeners.size === 0)
+      if (this.#listeners.size === 0) {
+        clearTimeout(this.#retryTimer);
         this.#idleTimer = setTimeout(() => this.#stream?.abort(), IDLE_TIMEOUT_MS);
+      }
     }
+  }
+
+  /** Opens a stream if a request needs one, but not before `#retryAtMs`. */
+  #startStream(): void {
+    if (this.#stream || this.#listeners.size === 0) return;
+    clearTimeout(this.#retryTimer);
+    const delayMs = this.#retryAtMs - performance.now();
+    if (delayMs <= 0) void this.#followHeartbeats();
+    else this.#retryTimer = setTimeout(this.#startStream.bind(this), delayMs);
   }
 
   async #followHeartbeats(): Promise<void> {
@@ -79,6 +91,7 @@ export class HeartbeatMonitor {
     }
     clearTimeout(this.#deadlineTimer);
     [this.#stream, this.#newest, this.#isSilent] = [undefined, undefined, false];
+    this.#startStream();
   }
 
   #getToleranceMs(): number {

@@ -720,3 +720,34 @@ test("a node cannot extend its timeout with short pages of handoffs", async (con
   const light = new LightClient(lightClientVectors.initial_state, client, () => NOW_MS);
   await assert.rejects(light.updateState(), { code: "unreachable", isTimeout: true });
 });
+
+test("with genesisHash, a node of another chain is skipped until it is corrected", async (context) => {
+  const [genesisHash, otherHash] = ["aa".repeat(32), "bb".repeat(32)];
+  const hashes = [otherHash, genesisHash];
+  const startNode = (index: number) =>
+    startServer(context, () => [200, { genesis_hash: hashes[index], position: index }]);
+  const client = new Client([await startNode(0), await startNode(1)], { genesisHash });
+  assert.equal((await client.getJson<typeof commit>("/v1/log/0")).position, 1);
+  hashes.reverse();
+  assert.equal((await client.submitTransaction(transaction)).position, 0);
+});
+
+test(
+  "an open request is monitored again after a refused stream",
+  { timeout: 30_000 },
+  async (context) => {
+    let streamCount = 0;
+    const server = createServer((request, response) => {
+      if (request.url?.startsWith("/v1/heartbeats") && ++streamCount === 1)
+        response.writeHead(429).end();
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    context.after(() => {
+      server.close().closeAllConnections();
+    });
+    const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    const urls = [url, await startServer(context, () => [200, commit])];
+    const client = new Client(urls, { attemptTimeoutMs: 600_000 });
+    assert.deepEqual(await client.getJson("/v1/log/0"), commit);
+  },
+);
