@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use handoff_client::api::{Handoff, MAX_PAGE_SIZE, ReceiptInfo};
-use handoff_client::verifier::{TrustedState, VerifyError};
+use handoff_client::verifier::{Evidence, TrustedState, VerifyError};
 use handoff_client::{
     AuditError, AuditedEpoch, ClientError, LightClient, LightClientError, NodeClient, PageReader,
     audit_chain, audit_to_epoch, get_unix_time_ms,
@@ -110,7 +110,7 @@ pub struct TrustSource {
     /// Trust this genesis file
     #[arg(long, value_name = "FILE", required_unless_present = "state", conflicts_with = "state")]
     genesis: Option<PathBuf>,
-    /// Trust this state file of `handoff light-client`. It is not changed
+    /// Trust this state file of `handoff light-client`. It is not changed, but a conflict is recorded beside it
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
     /// Renew an expired trusting period at the statement with this hash
@@ -171,7 +171,15 @@ impl Verify {
         let thread_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         let (state, decoded) =
             (state.verify_handoffs(&handoffs, now_ms, thread_count)?, receipt.decode()?);
-        let state = state.verify_receipt(&decoded, now_ms)?;
+        let verification = state.verify_receipt(&decoded, now_ms);
+        // The verifier returns this error only for a valid signature.
+        if let Err(VerifyError::ConflictingCheckpoint { .. }) = verification
+            && let (Some(path), Some(known)) = (&self.trust.state, &state.checkpoint)
+            && let Some(evidence) = Evidence::from_checkpoints(known, &decoded.checkpoint)
+        {
+            StateFile::new(path)?.record_conflict(&LightClientError::Conflict(evidence));
+        }
+        let state = verification?;
         // The id is not in the leaf. `decode` derived it from the chain id that was just verified.
         let mut result = json!(receipt.entry);
         result["verified_with_epoch"] = json!(receipt.checkpoint.epoch);
@@ -251,7 +259,6 @@ impl Follow {
         if let Some(hash) = self.trusted_hash {
             client.restore_trust(hash).await?;
         }
-        let restored_state = client.get_state().clone();
         let (mut unsaved_hash, mut superseded_count) = (self.trusted_hash, 0);
         let mut next_full_comparison_at = Instant::now() + FULL_COMPARISON_INTERVAL;
         let (linked_providers, unlinked_providers) =
@@ -265,17 +272,7 @@ impl Follow {
                 client = self.load_client(&file)?;
                 saved_state = client.get_state().clone();
                 if let Some(hash) = unsaved_hash {
-                    match client.restore_trust(hash).await {
-                        // A state after the trusted statement is valid if it descends from it.
-                        Err(LightClientError::Verify(VerifyError::UnknownTrustedHash(_)))
-                            if saved_state.current.epoch >= restored_state.current.epoch =>
-                        {
-                            LightClient::new(restored_state.clone(), linked_providers.clone())
-                                .restore_trust(saved_state.current.statement_hash)
-                                .await?;
-                        }
-                        result => result?,
-                    }
+                    client.restore_trust(hash).await?;
                 }
             }
             if Instant::now() < next_full_comparison_at {

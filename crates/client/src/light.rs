@@ -622,9 +622,14 @@ impl LightClient {
         select_error(join_all(checks).await.into_iter().flatten()).map_or(Ok(()), Err)
     }
 
-    /// Starts a new trusting period: see [`TrustedState::restore_trust`].
+    /// Starts a new trusting period: see [`TrustedState::restore_trust`]. It changes nothing if the
+    /// history shows that the state has already advanced beyond that statement.
     pub async fn restore_trust(&mut self, trusted_hash: Hash) -> Result<()> {
         self.check_conflict()?;
+        self.history.retain_trusted(&self.state, get_unix_time_ms());
+        if self.history.has_predecessor(trusted_hash) {
+            return Ok(());
+        }
         let (mut providers, mut errors) = (VecDeque::from(self.providers.clone()), Vec::new());
         while let Some(provider) = providers.pop_front() {
             match self.find_trusted_statement(&provider, trusted_hash).await {

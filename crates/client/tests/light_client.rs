@@ -702,3 +702,18 @@ async fn not_found_from_a_provider_of_another_chain_is_no_answer() {
     let Err(LightClientError::Request(error)) = result else { panic!("{result:?}") };
     assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
 }
+
+#[tokio::test]
+async fn the_trusted_hash_of_an_ancestor_is_accepted_and_renews_nothing() {
+    let (chain, genesis_state, proofs) = build_chain();
+    let mut client = start_client(&genesis_state, &[&proofs]).await;
+    client.update_state().await.expect("the proofs are valid");
+    let expected_state = client.get_state().clone();
+    let compute_hash = |proofs: &Proofs| proofs.handoffs[0].statement.compute_hash();
+    for hash in [genesis_state.current.statement_hash, compute_hash(&proofs)] {
+        client.restore_trust(hash).await.expect("the state descends from the statement");
+        assert_eq!(client.get_state(), &expected_state);
+    }
+    let result = client.restore_trust(compute_hash(&fork_handoff(&chain, &proofs, 0))).await;
+    assert!(matches!(result, Err(LightClientError::Verify(VerifyError::UnknownTrustedHash(_)))));
+}

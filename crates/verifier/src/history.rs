@@ -124,6 +124,11 @@ impl HandoffHistory {
         });
     }
 
+    /// Returns whether one of the handoffs follows the statement, or genesis, that has `hash`.
+    pub fn has_predecessor(&self, hash: Hash) -> bool {
+        self.records.iter().any(|record| record.handoff.statement.previous_hash == hash)
+    }
+
     /// Returns the epochs that the handoffs enter, unless there are none.
     pub fn get_epoch_range(&self) -> Option<RangeInclusive<Epoch>> {
         let [first, last] = [self.records.first()?, self.records.last()?];

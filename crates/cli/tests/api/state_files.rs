@@ -4,9 +4,12 @@ use std::io::Write;
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
-use handoff_client::verifier::{HandoffHistory, TrustedState};
+use handoff_client::api::ReceiptInfo;
+use handoff_client::get_unix_time_ms;
+use handoff_client::verifier::{Evidence, HandoffHistory, TrustedState};
+use handoff_ledger::testing::{TestChain, build_parameters, build_transfer};
 use handoff_node::files::read_json;
-use handoff_types::Epoch;
+use handoff_types::{Epoch, Receipt};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
@@ -90,4 +93,31 @@ async fn a_receipt_is_verified_with_a_state_from_a_pipe() -> Result<()> {
     let output = command.stdin(reader).output().await?;
     assert!(output.status.success(), "{output:?}");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_records_a_conflict_with_the_checkpoint_of_its_state() -> Result<()> {
+    let (directory, now_ms) = (tempfile::tempdir()?, get_unix_time_ms());
+    let [(genesis, lost), (_, restored)] = [111, 222].map(|amount| {
+        let mut chain = TestChain::new(4, build_parameters());
+        chain.time_ms = now_ms;
+        chain.commit_action(0, build_transfer(1, amount));
+        let entry = chain.history[0].1.entries[0].clone();
+        let checkpoint = chain.sign_checkpoint(chain.ledger.compute_checkpoint());
+        (chain.genesis, Receipt { entry, proof: Vec::new(), checkpoint })
+    });
+    let state = TrustedState { trusted_at_ms: now_ms, ..TrustedState::from_genesis(&genesis)? };
+    let (path, saved_state) = (directory.path(), state.verify_receipt(&lost, now_ms)?);
+    std::fs::write(path.join("state.json"), serde_json::to_vec(&saved_state)?)?;
+    let mut unsigned = restored.clone();
+    unsigned.checkpoint.signature = lost.checkpoint.signature;
+    for (receipt, expected_code) in [(&unsigned, 7), (&lost, 0), (&restored, 7), (&lost, 7)] {
+        std::fs::write(
+            path.join("receipt.json"),
+            serde_json::to_vec(&ReceiptInfo::from(receipt))?,
+        )?;
+        run_command(path, "verify receipt.json --state state.json", expected_code).await?;
+    }
+    let evidence: Evidence = read_json(&path.join("state.json.evidence.json"))?;
+    Ok(evidence.verify(&state, &[])?)
 }
