@@ -25,7 +25,7 @@ The wait is about 5 s, not 1 s. Beside a fork that still signs checkpoints, one 
 
 No rule removes both faults. Until it answers, a provider that is paused for 14 s sends the same as one that is dead: nothing. A call that leaves the dead
 one before its timeout therefore misses the paused one's conflict. The full timeout would bring back this bug, also for `verify-balance`, which
-has always left a silent node, and would still miss a pause of 16 s.
+has always left a silent node, and would still miss a pause of 16 s. Only a client that fails unless every provider answers misses nothing, and one dead provider then stops it.
 
 ## Test
 

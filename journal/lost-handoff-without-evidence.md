@@ -26,6 +26,11 @@ client within its trusting period, as it can any client that followed the chain.
 needs the first lost handoff, which nobody then has. The client could only verify the recovered chain from genesis and stop, but then the holders of
 any expired key could stop it too. Without the limit, a chain with 1 s epochs would need a state of about 1 GB.
 
+**Why no evidence is possible.** Evidence is two conflicting messages that verify from genesis. The state has only the hash of a lost statement, and a checkpoint
+under the key that it introduced. To verify that checkpoint, anyone needs the lost handoff's signature, and a client that produced it would have forged a threshold signature.
+Nor can the client stop without evidence. Past epoch 0, its state has no genesis hash, and the id of a chain from before 0.5.0 depends only on its name. A provider without any
+key can therefore create a genesis with that name and serve a history that the client cannot tell from the recovered one.
+
 **Test.** `a_lost_handoff_outside_the_saved_history_yields_evidence` in `crates/client/tests/light_client.rs`, and "a saved state proves
 the replacement of a verified handoff" in `clients/typescript/test/failover.test.ts`. For the second fix, `a_lost_handoff_before_an_upgrade_or_a_trusted_hash_yields_evidence` and "the replacement of the
 handoff of a trusted hash is a conflict" failed before it. `a_handoff_that_is_lost_before_the_first_update_of_this_release_yields_evidence` is an expected failure.
