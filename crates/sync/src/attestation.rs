@@ -47,17 +47,31 @@ impl Attestation {
 pub(crate) struct Attestations {
     checkpoints: BTreeMap<ValidatorIndex, Checkpoint>,
     next_query_at: Option<Duration>,
+    /// The member that [`Attestations::select_block_source`] last returned.
+    last_block_source: Option<ValidatorIndex>,
 }
 
 impl Attestations {
-    pub fn query_peers(&mut self, requests: &mut Requests, context: &mut Context) {
+    /// Returns whether a query was due.
+    pub fn query_peers(&mut self, requests: &mut Requests, context: &mut Context) -> bool {
         let now = context.now.monotonic;
-        if now >= *self.next_query_at.get_or_insert(now + QUERY_INTERVAL) {
+        let is_due = now >= *self.next_query_at.get_or_insert(now + QUERY_INTERVAL);
+        if is_due {
             self.next_query_at = Some(now + QUERY_INTERVAL);
             for peer in context.transport.list_peers() {
                 requests.send_request(peer, Request::Attestation, context);
             }
         }
+        is_due
+    }
+
+    /// Selects, in turn, the members of the trusted set `validators` that have reported a state.
+    pub fn select_block_source(&mut self, validators: &ValidatorSet) -> Option<PublicKey> {
+        let mut indices = self.checkpoints.keys().copied();
+        let next_index = indices.clone().find(|index| Some(*index) > self.last_block_source);
+        self.last_block_source = next_index.or(indices.next());
+        let member = validators.get_members().get(usize::from(self.last_block_source?))?;
+        Some(member.keys.identity_key)
     }
 
     /// Returns the members that report the state of `attestation`, once they authenticate it.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use handoff_chain::{Manifest, SnapshotBuilder, SnapshotError};
 use handoff_crypto::ThresholdSignature;
+use handoff_epoch::find_trusted_next_set;
 use handoff_storage::History;
 use handoff_types::*;
 use handoff_verifier::VerifyError;
@@ -159,7 +160,20 @@ impl CatchUp {
                 self.trust_error.get_or_insert(error);
                 self.is_request_due = false;
             }
-            (Some(_), Some(_)) => self.attestations.query_peers(requests, context),
+            (Some(_), Some(hash)) => {
+                // If too little stake attests a state, the replica may still accept the blocks that
+                // lead to the trusted epoch. If it does not, the other requests ask for an offer.
+                if self.attestations.query_peers(requests, context)
+                    && let Some(next_set) = find_trusted_next_set(&local.view, hash)
+                    && let Some(peer) = self.attestations.select_block_source(next_set)
+                {
+                    let request = Self::build_request(&trust, local, context.now.wall_ms);
+                    let request = CatchUpRequest { accepts_blocks: true, ..request };
+                    requests.send_request(peer, Request::CatchUp(request), context);
+                    self.state = State::Requesting { peer, trust: Box::new(trust) };
+                    return;
+                }
+            }
         }
         if !self.is_request_due {
             return;
@@ -171,6 +185,16 @@ impl CatchUp {
         }
     }
 
+    fn build_request(trust: &TrustChain, local: &LocalState, now_ms: u64) -> CatchUpRequest {
+        CatchUpRequest {
+            height: local.head.height,
+            log_size: local.snapshot.get_log_size(),
+            epoch: trust.get_last_epoch(),
+            accepts_blocks: trust.get_last_epoch() == local.view.get_epoch()
+                && trust.find_expiry(now_ms).is_none(),
+        }
+    }
+
     fn send_request(
         &mut self,
         peer: PublicKey,
@@ -179,13 +203,7 @@ impl CatchUp {
         requests: &mut Requests,
         context: &mut Context,
     ) {
-        let request = CatchUpRequest {
-            height: local.head.height,
-            log_size: local.snapshot.get_log_size(),
-            epoch: trust.get_last_epoch(),
-            accepts_blocks: trust.get_last_epoch() == local.view.get_epoch()
-                && trust.find_expiry(context.now.wall_ms).is_none(),
-        };
+        let request = Self::build_request(&trust, local, context.now.wall_ms);
         requests.send_request(peer, Request::CatchUp(request), context);
         (self.state, self.is_request_due) = (State::Requesting { peer, trust }, false);
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use handoff_chain::Chain;
 use handoff_consensus::ConsensusError;
+use handoff_epoch::is_unretired_quorum;
 use handoff_storage::{Conflict, JournalRecord};
 use handoff_types::{
     Block, ChainHead, CommitProof, CommittedBlocks, PublicKey, Time, encode, get_encoded_size,
@@ -114,12 +115,16 @@ impl Replica {
         origin: Origin,
         now: Time,
     ) -> Result<Option<CommittedBlocks>, ConsensusError> {
-        if self.has_trust_expired(now) {
+        let (certificate, _) = page.proof.get_commit();
+        let has_trusted_signers =
+            |hash| is_unretired_quorum(self.get_state(), &certificate.quorum.votes.signers, hash);
+        if self.has_trust_expired(now)
+            && !self.options.trusted_hash.is_some_and(has_trusted_signers)
+        {
             return Ok(None);
         }
         let (consensus, now) = (&mut self.epochs.current.consensus, now.monotonic);
-        let (next_height, (certificate, _)) =
-            (consensus.core.get_head().height.next(), page.proof.get_commit());
+        let next_height = consensus.core.get_head().height.next();
         if origin != Origin::Synchronizer
             && page.blocks.first().is_some_and(|block| block.header.height > next_height)
             && certificate.get_target().epoch == consensus.core.get_epoch()

@@ -5,7 +5,7 @@ use handoff_types::{Channel, Epoch, Hash, Height, Parameters, encode};
 
 use crate::{
     Config, Content, Fault, INDEFINITELY, Outcome, QUORUM_RESUME_DELAY, SECOND, Simulation, Stage,
-    Violation, drop_if, filter_with_state, start_configured_network, wait_for_blocks,
+    StakeChange, Violation, drop_if, filter_with_state, start_configured_network, wait_for_blocks,
     wait_for_handoffs, wait_for_phase,
 };
 
@@ -87,8 +87,7 @@ fn a_trusted_hash_does_not_accept_the_unsigned_state_of_a_quarter_of_the_stake()
 
 /// Stops the chain when only one node has entered epoch 1, and restarts all nodes after the trusting
 /// period. Each gets the hash of its own epoch if `uses_own_hashes`, and else that of epoch 1.
-fn resume_with_one_node_ahead(uses_own_hashes: bool) -> Outcome {
-    let mut simulation = start_chain()?;
+fn resume_with_one_node_ahead(mut simulation: Simulation, uses_own_hashes: bool) -> Outcome {
     let find_first_node = |simulation: &Simulation| {
         (0..4).find(|node| simulation.get_status(*node).unwrap().view.get_epoch() == Epoch(1))
     };
@@ -112,13 +111,23 @@ fn resume_with_one_node_ahead(uses_own_hashes: bool) -> Outcome {
 
 #[test]
 fn the_hashes_of_their_own_epochs_resume_nodes_of_which_a_quarter_is_ahead() -> Outcome {
-    resume_with_one_node_ahead(true)
+    resume_with_one_node_ahead(start_chain()?, true)
 }
 
 #[test]
-#[should_panic(expected = "no progress")]
 fn a_trusted_hash_resumes_a_chain_on_which_a_quarter_of_the_stake_has_entered_its_epoch() {
-    resume_with_one_node_ahead(false).unwrap();
+    resume_with_one_node_ahead(start_chain().unwrap(), false).unwrap();
+}
+
+/// Every quorum of epoch 0 has a key that retires with that epoch.
+#[test]
+#[should_panic(expected = "no progress")]
+fn a_trusted_hash_resumes_a_chain_whose_last_blocks_retired_keys_certify() {
+    let mut simulation = start_chain().unwrap();
+    for node in [0, 1] {
+        simulation.change_stake(StakeChange::RotateKeys { node }).unwrap();
+    }
+    resume_with_one_node_ahead(simulation, false).unwrap();
 }
 
 #[test]
