@@ -68,6 +68,8 @@ pub struct CatchUp {
     preferred_peer: Option<PublicKey>,
     /// The chunks of a download that stalled.
     spare_builder: Option<SnapshotBuilder>,
+    /// The peer with which the last download began.
+    offering_peer: Option<PublicKey>,
     /// Why this node needs the operator.
     trust_error: Option<VerifyError>,
     attestations: Attestations,
@@ -84,6 +86,7 @@ impl CatchUp {
             claimant: None,
             preferred_peer: None,
             spare_builder: None,
+            offering_peer: None,
             trust_error: None,
             attestations: Attestations::default(),
             fork_check: ForkCheck::default(),
@@ -92,6 +95,8 @@ impl CatchUp {
     }
 
     pub fn record_claim(&mut self, claimant: Option<PublicKey>) {
+        // The verified offer of a stalled download outlasts the claim that led to it.
+        let claimant = claimant.or(self.offering_peer.filter(|_| self.spare_builder.is_some()));
         self.is_request_due |= claimant.is_some() && matches!(self.state, State::Idle);
         self.claimant = claimant;
     }
@@ -387,6 +392,7 @@ impl CatchUp {
             None => SnapshotBuilder::new(manifest, &local.snapshot),
         };
         builder.reuse_snapshot(&local.snapshot);
+        self.offering_peer = Some(peer);
         let Checkpoint { epoch, height, .. } = checkpoint.0;
         tracing::info!(%epoch, %height, chunk_count = builder.get_missing_count(), "fetching a snapshot");
         let download =

@@ -430,3 +430,17 @@ fn a_validator_journals_the_commit_certificate_of_an_installed_snapshot() -> Out
     assert_eq!(committed_hash.take(), Some(head.block_hash));
     Ok(())
 }
+
+#[test]
+fn a_stalled_download_resumes_without_another_claim_of_its_only_source() -> Outcome {
+    let mut simulation = roll_back_validators()?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.set_filter(|packet| drop_if(packet.sender == OBSERVER));
+    simulation.run_for(10 * SECOND)?;
+    simulation.set_filter(|packet| {
+        drop_if(packet.sender == OBSERVER && matches!(packet.content, Content::Consensus(_)))
+    });
+    simulation.run_until(10 * SECOND, |simulation| {
+        simulation.get_status(0).unwrap().view.get_epoch() == Epoch(3)
+    })
+}
