@@ -66,6 +66,12 @@ impl Consensus {
             self.monitor.confirm_term();
         }
         if term <= followed_term && !is_overruled {
+            // The successor must not answer for another handover that its predecessor showed this node.
+            if is_new_term && term == followed_term && !self.is_followed_handover_certified() {
+                self.succession.discard_handover(term);
+                self.start_term(term, 0, now);
+                self.outbox.effects.push_back(Effect::BranchChanged);
+            }
             return;
         }
         let Some(timeout) = timeout else { return self.start_term(term, 0, now) };
@@ -99,6 +105,13 @@ impl Consensus {
         } else {
             self.outbox.send_message(self.get_leader(), message);
         }
+    }
+
+    /// Whether the highest certified block is known to be the followed handover, or to descend from it.
+    fn is_followed_handover_certified(&self) -> bool {
+        let id @ (_, hash) = self.core.get_highest_id();
+        let ancestors = self.core.tree.iter_ancestors(id).map(|node| node.header.get_parent_hash());
+        ancestors.chain([hash]).any(|hash| hash == self.succession.handover_hash)
     }
 
     fn start_term(&mut self, term: Term, timeout_count: u64, now: Duration) {
@@ -247,6 +260,7 @@ impl Consensus {
             if self.succession.check_handover(&self.leadership, &self.condition, next_leader, now) {
                 self.next_ping_at = now;
             }
+            self.succession.handover_hash = hash;
             self.monitor.record_handover(&self.condition, round, now);
             self.start_term(round.get_term().next(), 0, now);
             self.leadership.leader = Some(next_leader);

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use handoff_types::{Round, Term, ValidatorIndex};
+use handoff_types::{Hash, Round, Term, ValidatorIndex};
 
 use super::schedule::MAX_PREFERRED_TIMEOUTS;
 use super::{LeaderMonitor, Leadership};
@@ -29,6 +29,8 @@ pub(crate) struct Succession {
     pub disputed_until: Duration,
     /// The first term of that dispute.
     disputed_term: Term,
+    /// The last block that this node accepted as the end of a term.
+    pub handover_hash: Hash,
 }
 
 impl Succession {
@@ -90,6 +92,14 @@ impl Succession {
             self.disputed_term = term;
         }
         self.disputed_until = now + condition.tuning.short_term_duration;
+    }
+
+    /// Discards this node's judgement of the handover to `term`.
+    pub fn discard_handover(&mut self, term: Term) {
+        self.skipped.retain(|(_, skipped_term, _)| *skipped_term != term);
+        if self.disputed_term == term {
+            self.disputed_until = Duration::ZERO;
+        }
     }
 
     /// Returns the first round for which a dispute withholds this node's vote. A certified handover

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use handoff_engine::{Message, RecoveryState};
 use handoff_types::{
-    Block, Certificate, Channel, Header, Payload, ReconfigurationCommand, Round, Switch, encode,
+    Block, Certificate, Channel, Header, Payload, ReconfigurationCommand, Round, Switch,
+    ValidatorIndex, encode,
 };
 
 use crate::forged_ancestors::*;
@@ -201,6 +202,58 @@ fn a_leader_cannot_take_the_next_term_as_the_standby_of_an_uninformed_successor(
         }
     }
     commit_transfers(&mut leader.simulation, successor, 1)
+}
+
+/// The leader shows one validator a handover to the validator that `select_successor` returns, and
+/// everyone another handover `delay` later. With the complaints of 30% of the stake, that of the
+/// misled validator would end the successor's term.
+fn check_conflicting_handovers(
+    select_successor: fn(&Header) -> ValidatorIndex,
+    delay: Duration,
+) -> Outcome {
+    let mut leader = ScriptedLeader::start_term()?;
+    leader.propose_block(Arc::default());
+    leader.commit_proposals()?;
+    let mut handover = leader.create_handover();
+    let next_term = handover.round.get_term().next();
+    let candidates = build_schedule(&leader.simulation).list_candidates(next_term, 0);
+    let proposers =
+        Vec::from_iter(candidates[..2].iter().map(|index| leader.simulation.find_node(*index)));
+    let victim = HONEST_NODES.into_iter().find(|node| !proposers.contains(&Some(*node))).unwrap();
+    handover.next_leader = select_successor(&handover);
+    let bytes = encode(&create_message(handover, Arc::default()));
+    leader.simulation.inject_message(BYZANTINE_NODE, victim, Channel::Consensus, bytes);
+    let ends_at = leader.simulation.get_time() + delay;
+    while leader.simulation.get_time() < ends_at {
+        leader.propose_block(Arc::default());
+        leader.commit_proposals()?;
+    }
+    leader.broadcast_message(&create_message(leader.create_handover(), Arc::default()));
+    let complainants =
+        filter_with_state(&mut leader.simulation, move |nodes: &mut BTreeSet<_>, packet| {
+            if let Some(ConsensusMessage::Complaint(complaint)) =
+                packet.content.get_consensus_message()
+                && complaint.term == next_term
+                && packet.sender != BYZANTINE_NODE
+            {
+                nodes.insert(packet.sender);
+            }
+            drop_if(packet.sender == BYZANTINE_NODE)
+        });
+    leader.simulation.run_for(3 * SECOND)?;
+    assert_eq!(complainants.take(), BTreeSet::new(), "nodes complain about the honest successor");
+    assert_eq!(leader.simulation.get_status(victim).unwrap().round.get_term(), next_term);
+    commit_transfers(&mut leader.simulation, victim, 1)
+}
+
+#[test]
+fn an_improper_handover_without_a_certificate_causes_no_complaint_about_the_successor() -> Outcome {
+    check_conflicting_handovers(|handover| handover.proposer, SECOND / 10)
+}
+
+#[test]
+fn an_early_handover_without_a_certificate_causes_no_complaint_about_the_successor() -> Outcome {
+    check_conflicting_handovers(|handover| handover.next_leader, 3 * SECOND)
 }
 
 /// A full block follows each block of transfers. The leader holds each commit certificate for half
