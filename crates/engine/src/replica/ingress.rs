@@ -128,10 +128,17 @@ impl Replica {
                 stalled_challenge,
                 record_state,
             } => {
+                let is_feed_candidate = self.is_feed_candidate(sender, &certificates);
                 for certificates in std::iter::once(&certificates).chain(&next_certificates) {
                     if let Some(live) = self.epochs.find_epoch(certificates.get_epoch()) {
                         live.consensus.handle_certificates(certificates, now)?;
                     }
+                }
+                if is_feed_candidate
+                    && self.can_use_feeds(now)
+                    && self.feeds.try_add_subscription(identity, now)
+                {
+                    Message::Subscribe.send(&[identity], host);
                 }
                 let state = &self.epochs.current.state;
                 let index = state.get_validators().find_peer(&sender.peer);
@@ -149,7 +156,9 @@ impl Replica {
                 self.observers.set_upstream_proposers(proposers)
             }
             Message::Subscribe => self.observers.add_subscriber(identity, now, host),
-            Message::Committed(page) if self.observers.is_upstream(&sender.peer) => {
+            Message::Committed(page)
+                if self.observers.is_upstream(&sender.peer) || self.feeds.is_source(&identity) =>
+            {
                 self.execution.add_page(*page, Origin::Upstream(identity))
             }
             // A joiner's locality must be known when its first proposal is due.

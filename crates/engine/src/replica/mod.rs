@@ -10,6 +10,7 @@ mod conflict_guard;
 mod epochs;
 mod evidence;
 mod execution;
+mod feeds;
 mod ingress;
 mod measurement;
 mod observers;
@@ -66,6 +67,7 @@ pub(crate) struct Replica {
     floor_evidence: evidence::FloorEvidence,
     limits: peer_limits::PeerLimits,
     observers: observers::Observers,
+    feeds: feeds::Feeds,
     penalties: Penalties,
     progress: progress::Progress,
     recent_blocks: blocks::RecentBlocks,
@@ -128,6 +130,7 @@ impl Replica {
             journaled_commit: None,
             limits: Default::default(),
             observers: Default::default(),
+            feeds: Default::default(),
             penalties: Default::default(),
             progress: Default::default(),
             recent_blocks: Default::default(),

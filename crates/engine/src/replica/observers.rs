@@ -16,7 +16,7 @@ use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message};
 
 const MAX_SUBSCRIBERS: usize = 16;
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
-const SUBSCRIPTION_DURATION: Duration = Duration::from_millis(1500);
+pub(super) const SUBSCRIPTION_DURATION: Duration = Duration::from_millis(1500);
 /// An observer subscribes to the nearest of this many sampled peers.
 const UPSTREAM_SAMPLE_COUNT: usize = 16;
 

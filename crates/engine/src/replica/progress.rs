@@ -155,7 +155,9 @@ impl Replica {
         if is_stalled || self.progress.advertised.is_some() {
             self.report_progress(host);
         }
-        if is_stalled {
+        let max_lag = self.epochs.current.consensus.get_tuning().stall_margin;
+        let needs_feed = self.feeds.poll_probe(self.chain.get_head().timestamp_ms, max_lag, now);
+        if is_stalled || (needs_feed && self.can_use_feeds(now)) {
             let live = &self.epochs.current;
             let mut peers = self.recovery.list_unanswered_members(live, &self.safety, host);
             let validators = live.state.get_validators();

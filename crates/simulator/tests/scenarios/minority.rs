@@ -134,15 +134,25 @@ fn censorship_of_too_little_stake_to_end_the_term_leaves_the_p99_under_1500_ms()
     network.check_latency(&byzantine_nodes, 7 * SECOND)
 }
 
-/// The victims get neither the term's proposals and certificates nor any message of a censor.
 #[test]
-#[should_panic(expected = "withheld proposals delay transfers by more than 2 s")]
 fn a_leader_that_withholds_proposals_from_censored_validators_leaves_the_p99_under_2_s() {
+    check_withholding(|_| Verdict::Drop);
+}
+
+#[test]
+fn a_leader_that_serves_censored_validators_at_half_speed_leaves_the_p99_under_2_s() {
+    check_withholding(Verdict::Delay);
+}
+
+/// `get_verdict` takes the time since the attack began. It applies to the term's proposals and
+/// certificates, and to every message of a censor, on their way to a victim.
+fn check_withholding(get_verdict: fn(Duration) -> Verdict) {
     let network = Network::start_term(1).unwrap();
     let victims = select_minority(&[], &network.list_nodes_with_roles());
     let censors = select_minority(&network.find_nodes([network.header.proposer]), &victims);
     let (mut simulation, term) = (network.simulation, network.header.round.get_term());
     simulation.cancel_probes(&censors);
+    let started_at = simulation.get_time();
     simulation.set_filter(move |packet| {
         let Content::Consensus(message) = packet.content else { return Verdict::Deliver };
         let is_from_victim = victims.contains(&packet.sender);
@@ -158,7 +168,10 @@ fn a_leader_that_withholds_proposals_from_censored_validators_leaves_the_p99_und
             _ => false,
         };
         let is_withheld = is_of_term || censors.contains(&packet.sender);
-        drop_if(is_withheld && victims.contains(&packet.recipient))
+        match is_withheld && victims.contains(&packet.recipient) {
+            true => get_verdict(packet.sent_at - started_at),
+            false => Verdict::Deliver,
+        }
     });
     simulation.run_for(4 * SECOND).unwrap();
     let p99 = simulation.finish_probes(TIMEOUT).unwrap().transfers.p99;
