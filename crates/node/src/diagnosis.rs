@@ -12,7 +12,9 @@ use handoff_engine::{RecoveryState, ReplicaStatus};
 use handoff_network::{Activity, DuplicateProcess, Presence};
 use handoff_remote_signer::RemoteSigner;
 use handoff_sync::SyncStatus;
-use handoff_types::{AccountId, Amount, PublicKey, Threshold, Time, Validator, ValidatorSet};
+use handoff_types::{
+    AccountId, Amount, Epoch, PublicKey, Threshold, Time, Validator, ValidatorSet,
+};
 
 use crate::disk_usage::is_disk_filling;
 use crate::handle::Node;
@@ -30,6 +32,8 @@ const MAX_LOGGED_VALIDATORS: usize = 20;
 /// [`handoff_api::Status`] documents these fields.
 #[derive(Clone, Default)]
 pub(crate) struct Diagnosis {
+    /// The epoch whose set the other fields describe.
+    pub epoch: Epoch,
     pub warnings: Vec<String>,
     pub chain_stopped_for_ms: Option<u64>,
     pub missing_validators: Vec<MissingValidator>,
@@ -345,7 +349,9 @@ impl DiagnosisMonitor {
         let lacks_votes = self.detect_missing_votes(node, replica, now.monotonic);
         let own_activity = get_own_activity(node, replica, lacks_votes);
         node.network.set_activity(own_activity);
-        let is_quiet = own_activity == Activity::Committing && self.logged_kinds.is_empty();
+        let is_quiet = own_activity == Activity::Committing
+            && self.logged_kinds.is_empty()
+            && node.latest.diagnosis.borrow().epoch == replica.view.get_epoch();
         if is_quiet && now.monotonic < self.next_update_at {
             return;
         }
@@ -403,6 +409,7 @@ impl DiagnosisMonitor {
             Observation { node, replica, now, own_activity, presences, missing_since };
         let missing_validators = observation.list_missing_validators(set, |_| None);
         let mut diagnosis = Diagnosis {
+            epoch: state.get_epoch(),
             warnings: Vec::new(),
             unreported_validators,
             chain_stopped_for_ms: observation.measure_chain_stop_ms(),

@@ -153,3 +153,31 @@ async fn a_late_handoff_names_the_incoming_validators_that_lack_their_keys() -> 
     assert_eq!(read_metric(&cluster, "handoff_late_validator_stake{").await?, 1000.0);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_status_of_an_epoch_lists_no_validator_that_has_left() -> Result<()> {
+    let cluster = Cluster::start(8000).await?;
+    let (key, chain_id) = (KEYS.derive_owner_key(3), &cluster.local.network.chain_id);
+    let leave =
+        handoff_client::sign_action(chain_id, &key, Action::Leave {}, &mut Randomness::from_os());
+    let commit = cluster.client.submit_transaction(&leave).await?;
+    let epoch = commit.effective_epoch.context("the leave was rejected")?;
+    cluster.nodes[3].take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    let poll_status = async {
+        loop {
+            let status = cluster.get_node(0).get_status().await?;
+            if status.local_epoch >= epoch {
+                return anyhow::Ok(status);
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        }
+    };
+    let status = tokio::time::timeout(TIMEOUT, poll_status).await??;
+    let leaver = cluster.nodes[3].node.account;
+    assert!(
+        status.missing_validators.iter().all(|missing| missing.account != leaver),
+        "{status:?}"
+    );
+    assert_eq!(status.total_stake, Amount(3000));
+    Ok(())
+}

@@ -2,6 +2,7 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -13,6 +14,9 @@ use handoff_types::{AccountId, Epoch, Position};
 
 use crate::http::request::Query;
 use crate::http::{Api, ApiState, Error, Result};
+
+/// The status is served after this long even if the health checks have stalled.
+const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The part of [`Status`] whose changes end a long poll.
 #[derive(Hash)]
@@ -74,6 +78,14 @@ impl Api {
                 _ = findings.changed() => {}
             }
         }
+    }
+
+    /// Waits until the diagnosis describes the local epoch, which takes one health check after a switch.
+    async fn wait_for_diagnosis(&self) {
+        let epoch = self.node.get_replica_status().view.get_epoch();
+        let mut diagnosis = self.node.latest.diagnosis.subscribe();
+        let update = diagnosis.wait_for(|diagnosis| diagnosis.epoch >= epoch);
+        _ = tokio::time::timeout(DIAGNOSIS_TIMEOUT, update).await;
     }
 
     fn explain_unreadiness(&self, replica: &ReplicaStatus) -> String {
@@ -159,6 +171,7 @@ pub async fn get_status(State(api): ApiState, query: Query) -> Result<Json<Statu
         };
         api.run_local_poll(&query, wait_for_change).await?;
     }
+    api.wait_for_diagnosis().await;
     api.build_status().map(Json)
 }
 
