@@ -21,12 +21,25 @@ checkpoint again after the start failed in that case, and accepting the previous
 The trusted statement names the new set. The lagging node now installs a state that members with more than 1/3 of that set report over their own connections.
 The sync protocol has one more request for this. The node writes no snapshot before the first signed checkpoint, so a restart until then repeats the download.
 
+## A stop with at most 1/3 of the stake in the new epoch
+
+A model tester stopped a chain when only a quarter of the stake had entered the new epoch. Those nodes may all be faulty, so nothing authenticated their state.
+
+The statement commits to the log at the transcript's block, but not to the switch or the tail. It does name the new set, and a key that is in that set has not retired.
+A node that has executed the transcript now asks the attesting members for blocks, in turn. It accepts a page if the unretired signers of its certificate are a quorum of the old set by
+themselves, and hold more than 1/3 of the new one. Nodes that are further behind then follow by attestations or a checkpoint.
+
+Renewing the whole trust in the old epoch was rejected on paper: leaked keys could then forge the tail of a chain that never stopped.
+
 ## What remains
 
-A model tester stopped a chain when only a quarter of the stake had entered the new epoch. Those nodes may all be faulty, so nothing authenticates their state, and the others
-need the previous epoch's hash, as the runbook says. `a_trusted_hash_resumes_a_chain_on_which_a_quarter_of_the_stake_has_entered_its_epoch` is expected to fail.
+If the certificate needs the key of a leaver, or a rotated key, the operators still need the previous epoch's hash. Suppose that the keys of more than 1/3 of the stake retire and leak. Their holder can
+complete a commit certificate for a tail that the others abandoned, or, with more than 2/3, for any tail. The trusted statement is the same in both cases, and the only witnesses may be faulty, so no
+message tells them apart. With fewer retired keys, the remaining validators could in principle certify the tail again, which has not been built.
+`a_trusted_hash_resumes_a_chain_whose_last_blocks_retired_keys_certify` is expected to fail.
 
 ## Tests
 
 `stopped_chain.rs` of the simulator has each case. `a_trusted_hash_resumes_a_chain_that_stopped_before_the_first_checkpoint_of_its_epoch` failed before the attestations, and
 `a_trusted_hash_does_not_accept_the_unsigned_state_of_a_quarter_of_the_stake` checks their threshold.
+`a_trusted_hash_resumes_a_chain_on_which_a_quarter_of_the_stake_has_entered_its_epoch` failed before the blocks were accepted, and `crates/epoch/tests/epoch/trust.rs` checks which signers count.
