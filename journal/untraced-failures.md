@@ -8,20 +8,18 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - At 60,000 transfers/s with faults, commits stopped for 4.6 s. A run with 490 validators had one timeout. Stopped leaders caused gaps of 236 and 279 ms.
 - A run of 0.4.0 reported violations of P2, probably because the next network replaced it during the check.
 - Links that are too slow for the leader's traffic depose honest leaders. A switch at full load can lose shards.
-- A leader that combines censorship with delays keeps its term at a p99 of 2.2 s. One that shows a few validators another handover can get its successor deposed.
-- Just after a launch or a switch, `wait` can print an outdated list of missing validators.
+- A leader that combines censorship with delays keeps its term at a p99 of 2.2 s.
 
 ## From earlier entries
 
 - At 100,000 transfers/s offered, a node took 769 MiB and 30,567 transfers got no answer. That was not measured again.
 - Many validators that return together stopped commits for 5 to 10 s ([mass restarts](mass-restarts.md)).
 - A remote signer signs false checkpoints for a compromised node, and an application that omits `ProvenKeys::verify` exposes the group secret ([review](dkg-proof-review.md)).
-- Observers behind one address share a sync budget, and a double-signer can evade evidence.
+- Observers behind one address share a sync budget.
 
 ## From the code
 
 - Joins with invalid key proofs may saturate the executor.
-- A validator whose nonce commits in an epoch's last 16 blocks may be ready although it cannot vote in the next epoch. One tester did not hit that window.
 - `journal/bounds` assumes that an overwrite needs no free space, which is false on a copy-on-write file system. Below 1 GiB free, index backups are skipped without a log line.
 - `recover plan` may detect forks only between reports of equal height. `export` without reports may ignore `history/conflict`.
 - `/proof` and `/receipts` wait 3 s, although `checkpoint_interval_ms` may be 60 s.
@@ -41,6 +39,8 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 | Lead | Reason |
 | --- | --- |
+| A validator whose nonce commits in an epoch's tail is ready although it cannot vote in the next | Such a nonce makes no node current, and readiness needs that. `a_node_whose_nonce_committed_in_the_tail_is_not_current_before_its_next_nonce` covers it |
+| A double-signer can evade evidence | [The manual](../docs/participation.md#conflicting-votes) states that limit. A signer chooses who receives each vote, so no honest node need ever hold both |
 | `Busy` blocks a snapshot's installation | It needs more than 1/3 of the stake to be connected and never answer |
 | `wait --disk-removable` times out on a large log | It has no timeout by default |
 | `recover report` rewrites a lost `journal/bounds` | It first makes the safety record cover no key, so the node starts as restored |
