@@ -29,7 +29,12 @@ The contract accepts both histories until the report is mined. A claim carries a
 one, they do not in general show whether it extends the stored log, so a contract that refuses it must refuse honest claims too. Only a consistency proof in
 each claim would tell them apart. That would break the calls of every released bridge, and any other claim that is mined first would invalidate the proof.
 
+An attempt confirmed that. Its contract accepted another log size only through a new function that takes a consistency proof. It refused the restored log, but also the
+documented call for the honest extension of `abc` to `abcd`, and the specification's scenario "an earlier checkpoint verifies and changes nothing". Every bridge would thus
+fail from its second claim on, without any fault, so the attempt was discarded. It also still accepted lost receipts until the report.
+
 A contract from before 0.5.0 keeps one checkpoint, and has no upgrade path. Once a claim replaces that checkpoint, the relayer can only log the conflict.
+No release can change that bytecode or restore its storage, and anyone can send the claim, so only a new deployment fixes it.
 
 ## Test
 
