@@ -44,6 +44,8 @@ use crate::NodeHandle;
 /// Each transaction of a batch counts as one.
 const MAX_REQUESTS: usize = 32_768;
 const MAX_LONG_POLLS: usize = 1024;
+/// One commit may wake every long poll. Only this many at a time queue for the blocking threads.
+const MAX_WOKEN_POLLS: usize = 2 * MAX_BLOCKING_JOBS;
 /// Each stream costs 50 small writes a second.
 const MAX_HEARTBEAT_STREAMS: usize = 256;
 /// Of batches that are being received, parsed or verified.
@@ -89,6 +91,7 @@ struct Api {
     oldest_position: AtomicU64,
     requests: Limit,
     long_polls: Limit,
+    woken_polls: Semaphore,
     heartbeat_streams: Limit,
     incoming_batch_bytes: Limit,
     memory: MemoryBudget,
@@ -146,6 +149,7 @@ pub async fn serve(
         oldest_position: AtomicU64::default(),
         requests: Limit::new("requests in progress", MAX_REQUESTS),
         long_polls: Limit::new("long polls", MAX_LONG_POLLS),
+        woken_polls: Semaphore::new(MAX_WOKEN_POLLS),
         heartbeat_streams: Limit::new("heartbeat streams", MAX_HEARTBEAT_STREAMS),
         incoming_batch_bytes: Limit::new("bytes of incoming batches", MAX_INCOMING_BATCH_BYTES),
         memory: MemoryBudget::default(),

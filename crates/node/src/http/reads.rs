@@ -4,14 +4,16 @@
 //! a barrier, waits until the history has reached the barrier's state, and looks again. A request
 //! waits at most once for each of the timeouts below, which add up to less than 5 s.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use handoff_api::{Commit, ErrorCode, TransactionStatus};
 use handoff_chain::Snapshot;
 use handoff_engine::{RecoveryState, ReplicaStatus};
 use handoff_types::{Epoch, LogEntry, Position, TransactionId};
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::{OnceCell, SemaphorePermit, watch};
 
 use super::request::Query;
 use super::{Api, Error, Result};
@@ -132,30 +134,47 @@ impl Api {
         }
     }
 
+    /// Waits for `event` and then for a permit, which the long poll holds until its page is encoded.
+    /// It needs no permit if `event` has already occurred, since no other poll wakes with it.
+    pub(super) async fn wait_for_wakeup<T>(
+        &self,
+        event: impl Future<Output = T>,
+    ) -> (T, Option<SemaphorePermit<'_>>) {
+        let mut event = pin!(event);
+        if let Some(output) = event.as_mut().now_or_never() {
+            return (output, None);
+        }
+        (event.await, self.woken_polls.acquire().await.ok())
+    }
+
     /// Waits for an `event` of the chain. It fails early on a stale node, which would miss the event.
-    pub(super) async fn run_long_poll(&self, query: &Query, event: impl Future) -> Result<()> {
+    pub(super) async fn run_long_poll<T>(
+        &self,
+        query: &Query,
+        event: impl Future<Output = T>,
+    ) -> Result<Option<T>> {
         let wait_for_event = async {
             tokio::select! {
                 biased;
-                _ = event => Ok(()),
+                output = event => Ok(output),
                 error = self.wait_for_staleness() => Err(error),
             }
         };
         self.run_local_poll(query, wait_for_event).await
     }
 
-    /// Waits for `event` for as long as the query's `wait_ms` allows.
-    pub(super) async fn run_local_poll(
+    /// Waits for `event` for as long as the query's `wait_ms` allows. Returns `None` after that.
+    pub(super) async fn run_local_poll<T>(
         &self,
         query: &Query,
-        event: impl Future<Output = Result<()>>,
-    ) -> Result<()> {
+        event: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
         let timeout = query.get_poll_timeout();
-        if !timeout.is_zero() {
-            let _permit = self.long_polls.acquire_permits(1)?;
-            tokio::time::timeout(timeout, event).await.unwrap_or(Ok(()))?;
+        if timeout.is_zero() {
+            return Ok(None);
         }
-        Ok(())
+        let _permit = self.long_polls.acquire_permits(1)?;
+        tokio::time::timeout(timeout, event).await.ok().transpose()
     }
 
     pub(super) async fn wait_for_min_position(&self, position: u64) -> Result<()> {

@@ -11,6 +11,7 @@ use handoff_chain::Snapshot;
 use handoff_ledger::{LedgerQueries, prove_balance, rewind_balance};
 use handoff_storage::AccountPage;
 use handoff_types::{AccountId, BalanceProof, SignedCheckpoint};
+use tokio::sync::SemaphorePermit;
 
 use crate::http::activity::wait_for_activity;
 use crate::http::request::{PathAccount, PathParameter, Query};
@@ -37,13 +38,16 @@ impl Api {
         page: &mut AccountPage,
         account: AccountId,
         limit: usize,
-    ) -> Result<()> {
+    ) -> Result<Option<SemaphorePermit<'_>>> {
         let mut feed = self.activity.subscribe();
-        while page.entries.is_empty() {
-            let from = wait_for_activity(&mut feed, &account, page.next_position.0).await;
+        loop {
+            let activity = wait_for_activity(&mut feed, &account, page.next_position.0);
+            let (from, permit) = self.wait_for_wakeup(activity).await;
             *page = self.read_account_page(account, from, limit).await?;
+            if !page.entries.is_empty() {
+                return Ok(permit);
+            }
         }
-        Ok(())
     }
 
     /// Returns the first state that `is_sufficient` accepts and whose checkpoint is signed.
@@ -107,9 +111,11 @@ pub async fn get_account_entries(
 ) -> Result<Response> {
     let limit = query.get_page_size();
     let mut page = api.read_account_page(account, query.from.unwrap_or(0), limit).await?;
+    let _permit;
     if page.entries.is_empty() {
         // After an error the poll ends, and the read below meets that error again.
-        api.run_long_poll(&query, api.poll_account_page(&mut page, account, limit)).await?;
+        _permit =
+            api.run_long_poll(&query, api.poll_account_page(&mut page, account, limit)).await?;
     }
     if page.entries.is_empty() {
         api.wait_for_history(api.read_present_state().await?.get_log_size()).await?;

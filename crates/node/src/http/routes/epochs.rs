@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::response::Response;
 use borsh::BorshDeserialize;
+use futures_util::FutureExt;
 use handoff_api::{
     EpochInfo, EpochPhase, EpochStart, EpochTranscript, EpochWeights, ErrorCode, FutureSet,
     HandoffPage, NextValidators, Participation, ValidatorParticipation,
@@ -297,7 +298,8 @@ pub async fn get_handoffs(State(api): ApiState, query: Query) -> Result<Response
     let from = Epoch(query.from.unwrap_or(1).max(1));
     let has_started = |state: &Snapshot| state.get_view().get_epoch() >= from;
     let mut latest = api.node.latest.snapshot.subscribe();
-    api.run_long_poll(&query, latest.wait_for(|it| it.as_ref().is_some_and(has_started))).await?;
+    let epoch_start = latest.wait_for(|it| it.as_ref().is_some_and(has_started)).map(drop);
+    let _permit = api.run_long_poll(&query, api.wait_for_wakeup(epoch_start)).await?;
     let state = api.read_epoch_state(Epoch(0), from).await?;
     api.run_blocking(move |api| {
         let summaries = state.iter_epoch_summaries(from).take(query.get_page_size());

@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
+use futures_util::FutureExt;
 use handoff_api::{
     AccountInfo, CheckpointInfo, ConsistencyProof, Entry, ErrorCode, LogPage, ReceiptInfo,
     Unbonding,
@@ -68,7 +69,8 @@ impl Api {
 pub async fn get_log(State(api): ApiState, query: Query) -> Result<Response> {
     let from = Position(query.from.unwrap_or(0));
     let mut log_size = api.node.latest.archived_log_size.subscribe();
-    api.run_long_poll(&query, log_size.wait_for(|size| *size > from.0)).await?;
+    let new_entry = log_size.wait_for(|size| *size > from.0).map(drop);
+    let _permit = api.run_long_poll(&query, api.wait_for_wakeup(new_entry)).await?;
     let has_entries = api.locate_position(from).await?;
     let mut entries = Vec::new();
     if has_entries {
