@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use handoff_types::limits::{MAX_BARRIERS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOCK};
-use handoff_types::{Barrier, Payload, TransactionId, get_encoded_size};
+use handoff_types::{Action, Barrier, Payload, TransactionId, get_encoded_size};
 
 use crate::fair_queue::{Capacity, FairQueue};
 use crate::item::ItemId;
@@ -98,7 +98,7 @@ impl ProposalQueue {
     /// its verification.
     pub fn fill_payload(&mut self, payload: &mut Payload, max_bytes: usize) -> Vec<TransactionId> {
         let mut free_bytes = max_bytes.saturating_sub(get_encoded_size(payload));
-        let mut ids = Vec::new();
+        let (mut ids, mut free_proof_count) = (Vec::new(), self.tuning.max_key_proof_count);
         for (queue, max_count) in
             [(&mut self.stake_changes, MAX_STAKE_CHANGES_PER_BLOCK), (&mut self.others, usize::MAX)]
         {
@@ -110,7 +110,9 @@ impl ProposalQueue {
                         let Some(item) = self.items.get(id).map(|queued| &queued.item) else {
                             return true;
                         };
-                        has_room = count_encoded_bytes(item) <= free_bytes && ids.len() < max_count;
+                        has_room = count_encoded_bytes(item) <= free_bytes
+                            && ids.len() < max_count
+                            && count_key_proofs(item) <= free_proof_count;
                         let is_barrier = matches!(item, Item::Barrier(_));
                         has_room
                             && !(is_barrier && payload.barriers.len() == MAX_BARRIERS_PER_BLOCK)
@@ -121,6 +123,7 @@ impl ProposalQueue {
                     };
                     used_bytes += item.compute_weight(&self.tuning);
                     free_bytes -= count_encoded_bytes(&item);
+                    free_proof_count -= count_key_proofs(&item);
                     match item {
                         Item::Barrier(barrier) => payload.barriers.push(barrier),
                         Item::Transaction(transaction) => {
@@ -134,6 +137,11 @@ impl ProposalQueue {
         }
         ids
     }
+}
+
+fn count_key_proofs(item: &Item) -> usize {
+    let action = item.get_transaction().map(|transaction| &transaction.body.action);
+    usize::from(matches!(action, Some(Action::Join { .. } | Action::RotateKeys { .. })))
 }
 
 fn count_encoded_bytes(item: &Item) -> usize {

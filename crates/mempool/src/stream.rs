@@ -413,6 +413,11 @@ impl Stream {
         for index in 0..self.queues.len() {
             let window = &mut self.queues[index].window;
             window.quota_byte_time = byte_time;
+            if index == Class::StakeChange as usize {
+                // The stake changes of all other lanes may have key proofs.
+                window.quota_byte_time *=
+                    (MAX_STAKE_CHANGES_PER_BLOCK / self.tuning.max_key_proof_count) as u32;
+            }
             let Some((_, timer, eligible_at)) = window.find_oldest() else { continue };
             let (is_resend_due, lateness) = timer.assess_delay(eligible_at, bound, arrivals);
             if is_resend_due {

@@ -614,3 +614,45 @@ fn a_transfer_with_a_fee_is_admitted_only_once_a_block_can_execute_it() {
         assert_eq!(mempool.take_sendable(conditions).0.len(), usize::from(expected.is_ok()));
     }
 }
+
+/// The mempool does not verify key proofs.
+fn build_rotation() -> Action {
+    let keys = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0));
+    Action::RotateKeys { keys: keys.expect("keys and proofs are byte arrays") }
+}
+
+fn enqueue_actions(mempool: &mut Mempool, peer: u8, nonces: Range<usize>, action: &Action) {
+    let transactions = sign_actions(peer, nonces, action).into_iter();
+    let items = transactions.map(|change| (Class::StakeChange, Item::Transaction(change)));
+    mempool.enqueue_items(build_route(peer, true), items, FUNDED);
+}
+
+#[test]
+fn a_block_has_at_most_four_key_proofs_and_keeps_the_order_of_a_lane() {
+    let mut mempool = create_mempool(0);
+    enqueue_actions(&mut mempool, 1, 0..8, &build_rotation());
+    enqueue_actions(&mut mempool, 1, 8..30, &Action::Leave {});
+    enqueue_transfers(&mut mempool, build_route(1, true), sign_transfers(1, 100..101));
+    assert_eq!(propose_nonces(&mut mempool), [0, 1, 2, 3, 100]);
+    assert_eq!(propose_nonces(&mut mempool), Vec::from_iter(4..20));
+}
+
+#[test]
+fn key_proofs_in_two_lanes_of_every_node_make_no_stake_change_overdue() {
+    let (mut leader, mut origin) = (create_mempool(0), create_mempool(1));
+    for peer in 1..=2 * VALIDATOR_COUNT as u8 {
+        enqueue_actions(&mut leader, peer, 1..3, &build_rotation());
+    }
+    enqueue_actions(&mut leader, 0, 0..1, &Action::Leave {});
+    origin.submit_transactions(sign_actions(0, 0..1, &Action::Leave {}), FUNDED);
+    assert_eq!(take_segment(&mut origin, Duration::ZERO).count_items(), 1);
+    // In a large set, the timeout is short beside the time that the quota allows.
+    let bound = InclusionBound { timeout: BOUND.block_interval, ..BOUND };
+    for round in (1_u32..).take_while(|_| !propose_nonces(&mut leader).contains(&0)) {
+        let now = round * bound.block_interval;
+        origin.record_proposal(&build_block(round.into(), Segment::default()), None, now);
+        origin.arrivals.committed_at = now;
+        let report = origin.check_inclusion(bound, Conditions { now, ..FUNDED });
+        assert_eq!(report.lateness, Lateness::Timely, "round {round}");
+    }
+}

@@ -1,0 +1,17 @@
+# Joins with invalid key proofs saturated the executor
+
+**Found by** a model that read the code. Another reproduced it with four nodes on a busy host. Twelve funded accounts each kept 16 joins with a wrong proof of possession
+pending on every node. In one run, 98% of the transfers got `stale`, and 18 terms timed out in 45 s. In another, one node was stale repeatedly and transfers took up to 2.5 s.
+The same load of rejected `leave` actions left a maximum of 0.2 s.
+
+**Cause.** A proof takes about 1 ms of every executor, and a block of 25 ms could hold 16. A rejected join bonds nothing, so it can be repeated for the fee alone.
+
+**Fix.** A leader puts at most four joins and key rotations in a block. In two runs, no transfer was refused, the slowest took 0.2 s, and the executor used a fifth of a core.
+A refusal at admission would not cover valid proofs or a peer's stream.
+
+**Cost.** The chain commits 160 joins and rotations a second. Any stake change may wait behind them, so it becomes eligible after *n* blocks instead of *n* / 4.
+With 150 validators, a leader can thus censor one for 2.8 s longer. A separate queue would avoid that, but would reorder a sender's stake changes.
+
+**Limits.** A block with 16 proofs is still valid, so a Byzantine leader can cause the old load in its own term. With a `block_interval_ms` of 5, the executor used 70% of a core.
+
+**Tests.** `a_block_has_at_most_four_key_proofs_and_keeps_the_order_of_a_lane` in `crates/mempool/tests/mempool.rs`. The test after it checks that the limit causes no complaint.
