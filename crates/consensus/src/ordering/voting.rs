@@ -44,7 +44,7 @@ pub(crate) struct OwnVotes {
     reserved: Vec<ReservedVote>,
     /// The second longest of `recent_waits`, which one pause does not extend.
     pub sync_delay: Duration,
-    /// How long the last votes waited for the disk and the signer.
+    /// How long the last votes waited for the disk and the signer, or slow syncs without a vote took.
     recent_waits: [Duration; WAIT_SAMPLE_COUNT],
     /// The end of the last of those waits. Votes that began waiting earlier are not measured.
     measured_at: Duration,
@@ -176,20 +176,17 @@ impl OwnVotes {
         safety: &SafetyRules,
         now: Duration,
     ) -> Vec<Vote> {
+        let previous_sync = self.pending_sync;
         self.pending_sync = safety.find_pending_sync_id().map(|id| {
             self.pending_sync.filter(|(known_id, _)| *known_id == id).unwrap_or((id, now))
         });
-        let mut votes = Vec::new();
+        let (mut votes, mut wait_start) = (Vec::new(), None);
         self.reserved.retain_mut(|ReservedVote { kind, target, reservation, waiting_since }| {
             let (kind, target) = (*kind, *target);
             if let Some(since) = waiting_since.take_if(|_| safety.is_releasable(reservation))
                 && since >= self.measured_at
             {
-                self.measured_at = now;
-                self.recent_waits.rotate_right(1);
-                self.recent_waits[0] = now.saturating_sub(since).min(MAX_SYNC_DELAY);
-                let mut waits = self.recent_waits;
-                self.sync_delay = *waits.select_nth_unstable(WAIT_SAMPLE_COUNT - 2).1;
+                wait_start.get_or_insert(since);
             }
             if !core.store.is_new(kind, target.round)
                 || waiting_since.is_some()
@@ -202,6 +199,20 @@ impl OwnVotes {
             votes.extend(signature.map(|signature| Vote { kind, target, signature }));
             false
         });
+        // While terms time out before this node's votes are durable, only its syncs show the delay.
+        let slow_sync = previous_sync.filter(|(_, since)| {
+            previous_sync != self.pending_sync
+                && *since >= self.measured_at
+                && now >= *since + core.context.tuning.processing_margin
+                && self.reserved.iter().all(|vote| vote.waiting_since.is_none())
+        });
+        if let Some(since) = wait_start.or(slow_sync.map(|(_, since)| since)) {
+            self.measured_at = now;
+            self.recent_waits.rotate_right(1);
+            self.recent_waits[0] = now.saturating_sub(since).min(MAX_SYNC_DELAY);
+            let mut waits = self.recent_waits;
+            self.sync_delay = *waits.select_nth_unstable(WAIT_SAMPLE_COUNT - 2).1;
+        }
         let is_overtaken =
             |vote: &mut ReservedVote| !core.store.is_new(vote.kind, vote.target.round);
         for ReservedVote { reservation, .. } in self.reserved.extract_if(.., is_overtaken) {

@@ -244,6 +244,30 @@ fn the_timeouts_adapt_to_one_slow_disk_that_the_quorum_needs() -> Outcome {
     Ok(())
 }
 
+/// Each term times out before the slow validator's vote is durable.
+#[test]
+fn a_validator_reports_a_slow_disk_although_none_of_its_votes_completes() -> Outcome {
+    for seed in 1..=8 {
+        let mut simulation = start_default_network(seed, vec![1; 4])?;
+        let max_delay = 3 * SECOND;
+        let slow_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay };
+        simulation.inject_fault(&[1], slow_disk, INDEFINITELY)?;
+        simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
+        let reported_ms = filter_with_state(&mut simulation, |max_ms: &mut u16, packet| {
+            if let Some(ConsensusMessage::Pong { sync_delay_ms, .. }) =
+                packet.content.get_consensus_message()
+            {
+                *max_ms = (*max_ms).max(*sync_delay_ms);
+            }
+            Verdict::Deliver
+        });
+        simulation.run_for(3 * max_delay)?;
+        let reported_ms = reported_ms.take();
+        assert!(reported_ms >= 250, "seed {seed}: the longest sync_delay_ms is {reported_ms}");
+    }
+    Ok(())
+}
+
 #[test]
 fn the_backoff_covers_a_slow_disk_that_no_ping_reveals() -> Outcome {
     let hung_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: INDEFINITELY };

@@ -1,0 +1,13 @@
+# A disk that became slow was not reported while terms timed out
+
+**Found by** a model tester, as `stale` for a fifth of the submissions. One of four validators was down, and another's syncs took 1.5 s.
+A reproduction showed that every such refusal fell in one stop of 29 s, right after the disk had become slow.
+
+**Cause.** A validator measured only completed votes. Each term timed out before the slow one's vote was durable, so it kept reporting a fast disk until the backoff alone sufficed.
+
+**Fix.** While no vote waits, a sync that takes longer than the processing margin counts as a sample too. The stop then lasted 9 s, or 13 s if the fourth validator was paused instead of killed.
+
+**Test.** `a_validator_reports_a_slow_disk_although_none_of_its_votes_completes` in `crates/simulator/tests/scenarios/leaders.rs`.
+
+**Limits.** Submissions still get `stale` during that stop. A transfer then takes up to 10 s, so every read that needs a barrier gets `stale` after 3 s.
+A longer wait would break the guarantee that a node without a barrier answers within 5 s.
