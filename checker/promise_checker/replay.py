@@ -64,6 +64,8 @@ class Replay:
         # The members with an accepted change since the latest freeze, and those of them that a join has displaced.
         self.changed_accounts: set[str] = set()
         self.departing_accounts: set[str] = set()
+        # The members that have joined since the latest freeze or replacement of a frozen set.
+        self.joined_accounts: set[str] = set()
         self.start_positions = [0]
         self.freeze_positions: list[int] = []
         self.positions: dict[str, int] = {}
@@ -135,6 +137,7 @@ class Replay:
                 self.remove_members(sorted(self.departing_accounts), len(self.sets), position)
                 self.save_account_states(position)
             self.changed_accounts.clear()
+            self.joined_accounts.clear()
         while len(self.start_positions) <= epoch:
             self.start_positions.append(position)
 
@@ -240,7 +243,12 @@ class Replay:
             self.displacements[sender] = self.displacements.pop(action["account"], (0, 0))
             if action["account"] in self.departing_accounts:
                 self.departing_accounts ^= {action["account"], sender}
+            if action["account"] in self.joined_accounts:
+                self.joined_accounts.add(sender)
+            else:
+                self.joined_accounts.discard(sender)
         if action["type"] == "join":
+            self.joined_accounts.add(sender)
             self.governance.admissions.pop(sender, None)
             if not self.is_in_epoch_set(sender, entry["epoch"]):
                 self.governance.owner_lock_ends_ms.pop(sender, None)
@@ -327,21 +335,23 @@ class Replay:
             kept_owners = {member["account"] for member in replacement}
             owners = [self.governance.get_owner(epoch, account) for account in dropped]
             if replacement:
+                self.joined_accounts.clear()
                 self.governance.advance_owner_changes(epoch)
             self.remove_members([owner for owner in owners if owner not in kept_owners], epoch + 1, position)
             for account in {*dropped, *owners, *kept_owners}:
                 self.unbondings[account] = [(amount, min(start, epoch)) for amount, start in self.unbondings[account]]
 
     def select_replacement(self, epoch: int) -> list[Json]:
-        """Returns the current validators whose pending node is not in the frozen set of `epoch`."""
+        """Returns the current validators that have joined again, or whose pending node is not in `epoch`'s set."""
         frozen, current = (
             {self.governance.get_owner(number, member["account"]): member for member in self.sets[number]}
             for number in (epoch, epoch - 1)
         )
         owners = [
             owner
-            for owner in sorted((self.pending.keys() & current.keys()) - self.departing_accounts)
-            if any(frozen.get(owner, {}).get(name) != self.pending[owner][name] for name in ("keys", "address"))
+            for owner in sorted(self.pending.keys() & current.keys())
+            if owner in self.joined_accounts
+            or any(frozen.get(owner, {}).get(name) != self.pending[owner][name] for name in ("keys", "address"))
         ]
         stake, total_stake = (sum(int(current[owner]["stake"]) for owner in group) for group in (owners, current))
         self.findings.require("P4", 3 * stake > 2 * total_stake, f"replaced epoch {epoch}'s set without a quorum")

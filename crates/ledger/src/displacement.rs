@@ -27,6 +27,8 @@ pub struct PendingChanges {
     departing_accounts: BTreeSet<AccountId>,
     /// The inactive members of which the latest freeze included a change.
     throttled_accounts: BTreeSet<AccountId>,
+    /// The members that have joined. A replacement of the frozen set clears it.
+    pub joined_accounts: BTreeSet<AccountId>,
 }
 
 impl PendingChanges {
@@ -45,6 +47,7 @@ impl PendingChanges {
     /// Returns whether `account` was departing.
     pub fn remove_account(&mut self, account: &AccountId) -> bool {
         self.changed_accounts.remove(account);
+        self.joined_accounts.remove(account);
         self.departing_accounts.remove(account)
     }
 }

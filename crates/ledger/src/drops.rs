@@ -170,9 +170,10 @@ impl Ledger {
         let (owners, current_set) =
             (self.staking.get_owners(), EpochSet::get_current(context.epoch_state));
         let (mut members, mut current_stake) = (Vec::new(), 0);
-        for member in self.staking.iter_remaining_members() {
+        let joined_accounts = &self.staking.value.pending_changes.joined_accounts;
+        for member in self.staking.value.pending_set.values() {
             let is_unchanged = (owners.find_member(frozen_set, &member.account))
-                .filter(is_remaining)
+                .filter(|old| is_remaining(old) && !joined_accounts.contains(&member.account))
                 .is_some_and(|old| old.keys == member.keys && old.address == member.address);
             if !is_unchanged && let Some(current) = owners.find_member(current_set, &member.account)
             {
@@ -205,6 +206,9 @@ impl Ledger {
         let mut owners: Vec<_> = accounts.iter().map(get_owner).collect();
         let kept_owners: Vec<_> =
             self.iter_replacement_members().map(|kept| kept.account).collect();
+        if self.replacement.is_some() {
+            Hashed::make_mut(&mut self.staking.value).pending_changes.joined_accounts.clear();
+        }
         owners.retain(|owner| !kept_owners.contains(owner));
         owners.iter().for_each(|owner| self.remove_member(context, *owner));
         if context.rules_version >= RulesVersion::Revision4 {

@@ -279,6 +279,9 @@ impl Ledger {
         let StakingValue { governance, extension, owner_lock_ends_ms, pending_changes, .. } =
             Hashed::make_mut(&mut self.staking.value);
         governance.admissions.remove(&account);
+        if context.rules_version >= RulesVersion::Revision4 {
+            pending_changes.joined_accounts.insert(account);
+        }
         if !is_returning {
             owner_lock_ends_ms.remove(&account);
         }

@@ -157,3 +157,49 @@ fn removal_or_admission_permits_a_join_that_an_inactive_member_blocks() {
         assert_eq!(chain.commit_action(5, build_join(5, 5, 91)), expected);
     }
 }
+
+/// Members 0 to 3 change their addresses during a late handoff, `register_member` runs, and a vote
+/// replaces the frozen set. Returns the members of the next two epochs.
+fn replace_frozen_set(register_member: impl FnOnce(&mut TestChain)) -> [Vec<u64>; 2] {
+    let mut chain = start_full_chain();
+    chain.advance_phase();
+    chain.time_ms += 5000;
+    (0..4).for_each(|seed| change_address(&mut chain, seed));
+    register_member(&mut chain);
+    let proposal = Proposal::Drop { epoch: Epoch(3), accounts: vec![Proposal::ALL_MEMBERS] };
+    let outcomes = [0, 1, 2, 3, 0].map(|seed| commit_vote(&mut chain, seed, &proposal));
+    assert_eq!(outcomes[3..], [expect_pass(3), Outcome::Rejected(Rejection::TooFewValidators)]);
+    [(); 2].map(|()| {
+        chain.finish_epoch();
+        list_seeds(chain.ledger.get_view().get_validators())
+    })
+}
+
+fn change_address(chain: &mut TestChain, seed: u64) {
+    let action = Action::SetAddress { address: format!("moved-{seed}.invalid:1") };
+    assert_eq!(chain.commit_action(seed, action), expect_change(4));
+}
+
+#[test]
+fn replacement_of_a_frozen_set_includes_a_departing_member() {
+    let sets = replace_frozen_set(|chain| {
+        change_address(chain, 5);
+        assert_eq!(chain.commit_action(6, build_join(6, 6, 60)), expect_displacement(4, 5));
+    });
+    assert_eq!(sets, [vec![0, 1, 2, 3, 5], vec![0, 1, 2, 3, 5, 6]]);
+}
+
+#[test]
+fn replacement_of_a_frozen_set_includes_a_member_that_joined_again_with_the_same_node() {
+    for owner in [5, 8] {
+        let sets = replace_frozen_set(|chain| {
+            for action in [Action::Leave {}, build_join(5, 5, 50)] {
+                assert_eq!(chain.commit_action(5, action), expect_change(4));
+            }
+            if owner != 5 {
+                assert_eq!(change_owner(chain, 5, owner), expect_change(4));
+            }
+        });
+        assert_eq!(sets, [[0, 1, 2, 3, owner]; 2]);
+    }
+}
