@@ -16,7 +16,10 @@ A Byzantine member that has relayed an origin's packet can repeat it. If two mor
 have on the same link. That holds for messages, and for the probes of that pair. The expected failure
 `replays_of_a_former_relay_displace_no_message_on_an_honest_route` shows it for messages.
 
-These fixes were considered, and none was built:
+An attempt divided each shared budget fairly among its paths, by dropping the busiest path's packets first. The test's honest route needs 80% of the budget,
+and 77 of its 100 messages arrived. A former relay with several old paths would take more, so the attempt was undone.
+
+These fixes were considered, and not built:
 
 - Budgets for whole paths only. A Byzantine origin can invent paths, and so would have no limit.
 - A replay window at each relay. Probes have no sequence number, and a Byzantine destination can make an origin sign messages for any number of sessions.

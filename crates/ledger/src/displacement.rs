@@ -86,11 +86,12 @@ impl Staking {
         let parameters = self.value.governance.get_stake_parameters(context);
         let iter_others =
             || self.iter_remaining_members().filter(|other| other.account != member.account);
+        let old = self.value.pending_set.get(&member.account).unwrap_or(member);
         let is_blocking = self.value.pending_changes.throttled_accounts.contains(&member.account)
             && parameters.has_stake_limits
             && self.is_inactive_owner(context.epoch_state, &member.account)
             && iter_others().count() + 1 >= parameters.max_validators.into()
-            && iter_others().all(|other| other.stake >= member.stake);
+            && iter_others().all(|other| other.stake >= member.stake.min(old.stake));
         require(!is_blocking, Rejection::TooMuchUnprovenStake)
     }
 }

@@ -127,6 +127,15 @@ fn changes_of_an_inactive_member_block_its_displacement_only_until_the_next_free
 }
 
 #[test]
+fn inactive_smallest_member_cannot_repeat_its_change_by_an_increase() {
+    let mut chain = start_chain_with_inactive_member();
+    chain.advance_phase();
+    let outcome = chain.commit_action(0, set_stake(101));
+    assert_eq!(outcome, Outcome::Rejected(Rejection::TooMuchUnprovenStake));
+    assert_eq!(chain.commit_action(5, build_join(5, 5, 110)), expect_displacement(2, 0));
+}
+
+#[test]
 fn inactive_member_cannot_repeat_its_change_by_a_leave_and_a_join() {
     let mut chain = start_chain_with_inactive_member();
     chain.finish_epoch();
