@@ -19,7 +19,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 ## From the code
 
-- Joins with invalid key proofs may saturate the executor.
 - `journal/bounds` assumes that an overwrite needs no free space, which is false on a copy-on-write file system. Below 1 GiB free, index backups are skipped without a log line.
 - `recover plan` may detect forks only between reports of equal height. `export` without reports may ignore `history/conflict`.
 - `/proof` and `/receipts` wait 3 s, although `checkpoint_interval_ms` may be 60 s.
@@ -27,13 +26,12 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 ## Seen by testers and fixers
 
-- With syncs of 1.5 s on a validator that the quorum needs, about a fifth of the submissions get `stale`.
+- With syncs of 1.5 s on a validator that the quorum needs, [every read that needs a barrier gets `stale`](slow-disk-unreported-during-view-changes.md).
+- `slow_leader_is_replaced` failed once at a load average of 120 on 32 cores. A slow pace deposes no leader while the nodes wake late, which is the likely cause.
 - In 3 of 10 runs, a reconnected node on a link of 100 kB/s verified no snapshot offer within 40 s. The tester's rate limiter may be the cause.
 - A relay that is slower than the chain's traffic stops the chain.
 - Seven overloaded validators on one core that other busy programs also used fell to about 3,000 entries/s, and most reads failed. That happened once with a release build and once with a development build.
   Beside one busy loop, two runs each before and after the admission of batches in parts kept 8,900 entries/s or more after their first 5 s.
-- `long_polls_past_the_limit_are_refused_and_the_others_are_answered` [fails on a starved host](woken-long-polls-refused.md).
-- `pending_transfers_leave_a_paused_node_and_commit_once` failed once on a loaded host, with a keep-alive timeout.
 
 ## Ruled out by reading
 
