@@ -313,9 +313,9 @@ impl Writer<'_> {
     /// Omits the file unless it leaves all of the reserved space, since the backups of an upgraded
     /// history could otherwise fill the disk.
     fn write_index_copy(&self, path: &str, bytes: &[u8]) {
-        if self.volume.has_space(bytes.len() as u64, u64::MAX)
-            && let Err(error) = self.volume.isolate_failures().create_file(path, [bytes])
-        {
+        if !self.volume.has_space(bytes.len() as u64, u64::MAX) {
+            tracing::warn!(path, "deferring a copy of a history index until 1 GiB is free");
+        } else if let Err(error) = self.volume.isolate_failures().create_file(path, [bytes]) {
             tracing::warn!(%error, "cannot write a copy of a history index");
         }
     }

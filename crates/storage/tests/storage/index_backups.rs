@@ -223,3 +223,15 @@ fn discarding_entries_keeps_those_after_a_corrupt_group() {
         }
     }
 }
+
+#[test]
+fn a_deferred_backup_is_logged() {
+    let (log, disk) = (Log::new(700), MemoryDisk::with_segment_bytes(50_000));
+    disk.set_available_bytes(1 << 29);
+    let (file, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
+    // A thread's own subscriber can miss an event whose call site another test has reached first.
+    tracing_subscriber::fmt().with_writer(file).init();
+    log.build_history(&disk);
+    let output = std::fs::read_to_string(path).unwrap();
+    assert!(output.contains("deferring a copy of a history index"), "{output}");
+}
