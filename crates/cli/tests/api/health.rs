@@ -93,12 +93,32 @@ async fn read_status_on_copied_directory() -> Result<Status> {
     process.terminate(TIMEOUT).await.map(|_| status)
 }
 
-/// This is an open bug: `journal/copied-directory-not-ready.md` describes it.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the node reports the source's key as its own")]
 async fn a_node_on_a_copy_of_a_stopped_validators_directory_is_ready() {
     let status = read_status_on_copied_directory().await.expect("the set-up succeeds");
     assert!(status.is_ready, "the node reports the source's key as its own");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_validator_with_a_key_file_from_before_a_rotation_is_not_ready() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let (local, seed) = (&cluster.nodes[0], Seed::generate());
+    let path = Config::read(&local.directory.join(CONFIG_FILE))?.key_file;
+    let (old_file, mut new_file) = (KeyFile::read(&path)?, KeyFile::read(&path)?);
+    let (chain_id, randomness) = (&cluster.local.network.chain_id, &mut Randomness::from_seed(1));
+    let keys = seed.derive_online_keys().prove_keys(chain_id, &local.node.account, randomness);
+    new_file.seeds.push(seed);
+    new_file.write(&path, WriteMode::Replace)?;
+    commit_action(&cluster, 0, Action::RotateKeys { keys: Box::new(keys) }).await?;
+    let epoch = Epoch(cluster.get_node(0).get_status().await?.local_epoch.0 + 4);
+    wait_for_status(cluster.get_node(0), |status| status.local_epoch >= epoch).await?;
+    local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+
+    old_file.write(&path, WriteMode::Replace)?;
+    let command = [&local.command[..], &["--restored".into()]].concat();
+    let process = Process::spawn(&command, &local.get_log_path()).await?;
+    assert_unhealthy(&cluster, "is still in the set").await?;
+    process.terminate(TIMEOUT).await.map(drop)
 }
 
 pub async fn commit_action(cluster: &Cluster, owner_index: usize, action: Action) -> Result<()> {
