@@ -19,8 +19,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 ## From the code
 
-- `journal/bounds` assumes that an overwrite needs no free space, which is false on a copy-on-write file system. Below 1 GiB free, index backups are skipped without a log line.
-- `recover plan` may detect forks only between reports of equal height. `export` without reports may ignore `history/conflict`.
 - `/proof` and `/receipts` wait 3 s, although `checkpoint_interval_ms` may be 60 s.
 - The TypeScript light client took 103 s for 760 handoffs with four nodes, and 30 s for 539 with one.
 
@@ -41,6 +39,8 @@ Models saw each of these once, or suspect it from the code. None has a script or
 | A double-signer can evade evidence | [The manual](../docs/participation.md#conflicting-votes) states that limit. A signer chooses who receives each vote, so no honest node need ever hold both |
 | `Busy` blocks a snapshot's installation | It needs more than 1/3 of the stake to be connected and never answer |
 | `wait --disk-removable` times out on a large log | It has no timeout by default |
+| `journal/bounds` assumes that an overwrite needs no free space | A failed overwrite stops the node like any failed write, and the older value stays true. Every start also rewrites its unsynced data, so the runbook says that a copy-on-write file system needs free space |
+| `export` without reports ignores a lost `journal/bounds` | That loss does not show that a block is missing, and such an export is never called lossless |
 | `recover report` rewrites a lost `journal/bounds` | It first makes the safety record cover no key, so the node starts as restored |
 | A validator exhausts a shared sync budget | Each validator has its own |
 | A second restart with the same `--trusted-hash` finds the trust expired | That is intended: a forgotten flag must not renew a later epoch. The runbook says to repeat both steps |

@@ -36,7 +36,8 @@ fn describe_next_step(has_remote_signer: bool, first_trusted_epoch: Option<Epoch
     // Only its own node can detect every outdated report, and a quorum could start without that node.
     let mut text =
         "Wait until `handoff recover apply` has succeeded on every node whose report is \
-                    intact. If no report matches on one of them, all operators write new reports. "
+                    intact or has the plan's height. If it fails on one of them, all operators \
+                    write new reports. "
             .to_owned();
     if has_remote_signer {
         text += "Stop the signer, move its record_file (signer.record) away, run `handoff signer \

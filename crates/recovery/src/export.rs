@@ -115,7 +115,12 @@ pub fn export_state(
             .extend(reason.map(|reason| format!("{name} is not intact, because {reason}.")));
         reports.push((name, own_report.clone()));
     }
-    let (mut plan, mut chain) = (Plan::merge_reports(&genesis, reports)?, node.chain);
+    let mut plan = Plan::merge_reports(&genesis, reports)?;
+    node.check_reported_heads(&plan)?;
+    let mut chain = node.chain;
+    if plan.reports.iter().all(|report| report.conflict.is_none()) {
+        possible_loss.extend(own_report.describe_conflict(&path.display().to_string()));
+    }
     if has_reports {
         plan.assess_stake();
         possible_loss.extend(describe_outdated_reports(&plan, &own_report));

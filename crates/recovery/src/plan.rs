@@ -34,6 +34,8 @@ pub type NamedReport = (String, Report);
 pub struct Plan {
     pub summary: PlanSummary,
     pub(crate) reports: Vec<Report>,
+    /// The path of each of `reports`.
+    pub(crate) files: Vec<String>,
     /// The records of `summary.epoch` and of the epoch after it.
     pub(crate) records: [VotingRecord; 2],
     /// The blocks between the committed head and the locks, oldest first.
@@ -118,9 +120,10 @@ impl Plan {
     ) -> Result<Self, RecoveryError> {
         reports.sort_by_cached_key(|(_, report)| report.compute_hash());
         check_consistency(genesis.compute_hash(), &reports)?;
-        let (file, Report { state: newest, has_committed_key, .. }) = (reports.iter())
-            .max_by_key(|(_, it)| (it.state.epoch, it.state.head.height))
-            .expect("there is at least one report");
+        let newest_report @ (file, Report { state: newest, has_committed_key, .. }) = (reports
+            .iter())
+        .max_by_key(|(_, it)| (it.state.epoch, it.state.head.height))
+        .expect("there is at least one report");
         newest.verify_validators(genesis).map_err(|cause| describe_invalid(file, cause))?;
         let evidence = Evidence::new(genesis, newest.epoch, &reports)?;
 
@@ -184,6 +187,7 @@ impl Plan {
                 let text = format!("{file} has a certificate whose blocks no report holds.");
                 summary.possible_loss.push(text);
             }
+            summary.possible_loss.extend(report.describe_conflict(file));
             let counter_epoch = state.vote_counter.0;
             if counter_epoch.0 > epoch.0 + u64::from(is_switching) {
                 let text =
@@ -194,6 +198,7 @@ impl Plan {
             let (is_intact, epoch) = (report.iter_intact_keys().next().is_some(), state.epoch);
             summary.reports.push(ReportSummary { file, is_intact, epoch, height, log_size });
         }
+        check_lock(&records[0], &blocks, newest_report, &reports)?;
         summary.reports.sort_by(|left, right| left.file.cmp(&right.file));
         let dkg_blocks = blocks.iter().filter(|block| has_dkg_result(block));
         let frozen_epochs = dkg_blocks.map(|block| block.header.epoch);
@@ -203,8 +208,17 @@ impl Plan {
         let incoming_set = (newest.next_validators.clone())
             .filter(|_| *has_committed_key || blocks.iter().any(has_dkg_result))
             .map(|validators| (epoch.next(), validators));
-        let reports = reports.into_iter().map(|(_, report)| report).collect();
-        Ok(Self { summary, reports, records, blocks, sets, incoming_set, first_new_key_epoch })
+        let (files, reports) = reports.into_iter().unzip();
+        Ok(Self {
+            summary,
+            reports,
+            files,
+            records,
+            blocks,
+            sets,
+            incoming_set,
+            first_new_key_epoch,
+        })
     }
 
     /// Returns the members of `validators` that have a report, and the others.
@@ -344,9 +358,9 @@ fn describe_invalid(file: &str, cause: impl ToString) -> RecoveryError {
 
 /// Checks that the reports are of different nodes of one chain.
 fn check_consistency(expected: Hash, reports: &[NamedReport]) -> Result<(), RecoveryError> {
-    let (mut files_by_key, mut heads) = (BTreeMap::new(), BTreeMap::new());
+    let mut files_by_key = BTreeMap::new();
     for (name, report) in reports {
-        let (file, head) = (name.clone(), report.state.head);
+        let file = name.clone();
         if report.format_version != REPORT_FORMAT_VERSION {
             let (expected, actual) = (REPORT_FORMAT_VERSION, report.format_version);
             return Err(RecoveryError::Version { file, expected, actual });
@@ -359,17 +373,38 @@ fn check_consistency(expected: Hash, reports: &[NamedReport]) -> Result<(), Reco
         {
             return Err(RecoveryError::DuplicateKey { file, other_file: other.clone() });
         }
-        if let Some((other, hash)) = heads.insert(head.height, (name, head.block_hash))
-            && hash != head.block_hash
-        {
-            return Err(RecoveryError::Fork {
-                file,
-                other_file: other.clone(),
-                height: head.height,
-            });
+    }
+    for (file, report) in reports {
+        let height = report.get_height();
+        let mut later_reports = reports.iter().filter(|(_, other)| other.get_height() >= height);
+        if let Some((other_file, _)) = later_reports.find(|(_, later)| report.is_fork_of(later)) {
+            let (file, other_file) = (file.clone(), other_file.clone());
+            return Err(RecoveryError::Fork { file, other_file, height });
         }
     }
     Ok(())
+}
+
+/// Checks that the lock of `record`, which `blocks` connect to some reported head or to the epoch's
+/// start, extends the head of `newest`.
+fn check_lock(
+    record: &VotingRecord,
+    blocks: &[Block],
+    (file, newest): &NamedReport,
+    reports: &[NamedReport],
+) -> Result<(), RecoveryError> {
+    let Some(lock) = &record.lock else { return Ok(()) };
+    let (target, head) = (lock.get_target(), newest.state.head);
+    let first_block = blocks.first().filter(|block| block.header.epoch == target.epoch);
+    let base_hash = first_block.map_or(target.block_hash, |block| block.header.get_parent_hash());
+    if head.round == Round(0) || base_hash == head.block_hash {
+        return Ok(());
+    }
+    let (other_file, _) = (reports.iter())
+        .find(|(_, report)| report.state.iter_certificates().any(|certificate| certificate == lock))
+        .expect("the lock is from a report");
+    let (file, other_file) = (file.clone(), other_file.clone());
+    Err(RecoveryError::Fork { file, other_file, height: head.height })
 }
 
 impl<'a> Evidence<'a> {

@@ -35,6 +35,10 @@ pub struct Report {
     pub(crate) last_vote_at_ms: Option<u64>,
     /// How many terms the epoch's parameters let it have. Earlier releases omit it.
     pub(crate) epoch_term_count: Option<u64>,
+    /// The root of the log at `state.head`. Earlier releases omit it.
+    pub(crate) log_root: Option<Hash>,
+    /// The description of the conflict that the data directory records.
+    pub(crate) conflict: Option<String>,
     #[serde(with = "hex_encoded")]
     pub(crate) state: DiskState,
 }
@@ -114,6 +118,30 @@ impl DiskState {
 impl Report {
     pub fn get_height(&self) -> Height {
         self.state.head.height
+    }
+
+    /// Whether the two reports alone prove that this head is neither that of `later` nor its ancestor.
+    /// The height of `later` must not be lower.
+    pub(crate) fn is_fork_of(&self, later: &Self) -> bool {
+        let (state, later) = (&self.state, &later.state);
+        if state.head.height == later.head.height {
+            return state.head.block_hash != later.head.block_hash;
+        }
+        let mut handoffs = state.handoffs.iter().zip(&later.handoffs);
+        (state.epoch, state.head.round) > (later.epoch, later.head.round)
+            || state.head.timestamp_ms > later.head.timestamp_ms
+            || state.log_size > later.log_size
+            || state.handoffs.len() > later.handoffs.len()
+            || handoffs.any(|(left, right)| left.statement != right.statement)
+    }
+
+    /// Describes the recorded conflict as a possible loss. `name` identifies the report.
+    pub(crate) fn describe_conflict(&self, name: &str) -> Option<String> {
+        let description = self.conflict.as_ref()?;
+        Some(format!(
+            "{name} has recorded a conflict, so another history may hold acknowledged \
+             transactions: {description:?}."
+        ))
     }
 
     /// Yields the keys whose every signature the record holds, if the operator's statement is true.
@@ -219,6 +247,8 @@ mod tests {
             written_at_ms: None,
             last_vote_at_ms: None,
             epoch_term_count: None,
+            log_root: None,
+            conflict: None,
             state: state.clone(),
         };
         report.state.record.bind_keys(report.identity_keys.clone());

@@ -1,7 +1,8 @@
 //! The files of a node that is not running.
 //!
-//! A plan is applied in this order: the first trusted epoch, the journal, the history, the vote counter,
-//! then the removal of the nonce. After a crash in between, applying the same plan again completes it.
+//! A plan is applied in this order: its hash, the first trusted epoch, the journal, the history, the vote
+//! counter, then the removal of the nonce. After a crash in between, applying the same plan again
+//! completes it.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -15,9 +16,9 @@ use handoff_node::files::{
     propagate_owner, read_application_genesis, read_balances, read_json, write_json,
 };
 use handoff_node::list_identities;
-use handoff_storage::{JournalRecord, OsDisk, Recovered, RecoveryMetadata, Storage};
+use handoff_storage::{JournalRecord, OsDisk, Recovered, RecoveryMetadata, Storage, StorageError};
 use handoff_types::{
-    ChainHead, Hash, Phase, PublicKey, Randomness, SafetyRecord, SignedCheckpoint, decode,
+    ChainHead, Hash, Phase, PublicKey, Randomness, Round, SafetyRecord, SignedCheckpoint, decode,
 };
 
 use crate::report::{
@@ -27,6 +28,8 @@ use crate::{Plan, RecoveryError, Report};
 
 /// The file in the data directory that holds [`Report::nonce`].
 const NONCE_FILE: &str = "recovery-nonce.json";
+/// The file in the data directory that holds the hash of the last plan whose application has begun.
+const PLAN_HASH_FILE: &str = "recovery-plan-hash.json";
 
 /// It holds the lock of the data directory, so the node cannot start meanwhile.
 pub struct StoppedNode {
@@ -60,6 +63,53 @@ impl StoppedNode {
     fn read_nonce(&self) -> Result<Option<Hash>, FileError> {
         let path = self.get_nonce_path();
         path.exists().then(|| read_json(&path)).transpose()
+    }
+
+    /// Fails if a report's head is not above this node's, and differs from this node's log or blocks.
+    /// A report holds no committed blocks, so only the disk of the higher node can show that.
+    pub(crate) fn check_reported_heads(&self, plan: &Plan) -> Result<(), RecoveryError> {
+        for (file, report) in plan.files.iter().zip(&plan.reports) {
+            let height = report.get_height();
+            if height <= self.chain.get_head().height
+                && (self.has_other_log(report)? || self.has_other_block(&report.state.head)?)
+            {
+                let other_file = self.config.data_directory.display().to_string();
+                return Err(RecoveryError::Fork { file: file.clone(), other_file, height });
+            }
+        }
+        Ok(())
+    }
+
+    fn has_other_log(&self, report: &Report) -> Result<bool, StorageError> {
+        // After a conflict, the history may differ from this node's own blocks.
+        if report.log_root.is_none() || self.read_conflict()?.is_some() {
+            return Ok(false);
+        }
+        let root = match report.state.log_size {
+            size if size >= self.chain.get_log_size() => {
+                Some(self.chain.get_frontier().compute_root())
+            }
+            size => self.storage.history.compute_root(size)?,
+        };
+        Ok(root.is_some() && root != report.log_root)
+    }
+
+    fn has_other_block(&self, head: &ChainHead) -> Result<bool, StorageError> {
+        let page = match self.storage.journal.read_committed(head.height, 0) {
+            Err(error) if error.is_damage() => None,
+            result => result?,
+        };
+        // Before an epoch's first block, `head` has the hash of the block that began the epoch.
+        let block = page.as_ref().and_then(|page| page.blocks.first());
+        Ok(head.round > Round(0)
+            && block.is_some_and(|block| block.header.compute_hash() != head.block_hash))
+    }
+
+    fn read_conflict(&self) -> Result<Option<String>, StorageError> {
+        match self.storage.check_conflict() {
+            Err(StorageError::Conflict(description)) => Ok(Some(description)),
+            result => result.map(|()| None),
+        }
     }
 
     fn read_counter_file(&self) -> Result<VoteCounterFile, FileError> {
@@ -119,10 +169,11 @@ impl StoppedNode {
 
     /// Whether `report` describes the present files, apart from what an interrupted `plan` wrote.
     fn is_report_current(&self, report: &Report, plan: &Plan) -> Result<bool, RecoveryError> {
-        let present = self.build_anonymous_report()?.state;
+        let Report { state: present, conflict, .. } = self.build_anonymous_report()?;
         let held = self.list_log_ranges()?;
         let is_held = |range: &Range<u64>| list_uncovered_ranges(range.clone(), &held).is_empty();
         Ok(report.has_state_before_plan(present, &plan.blocks)
+            && report.conflict == conflict
             && report.log_ranges.iter().all(is_held))
     }
 
@@ -152,6 +203,8 @@ impl StoppedNode {
             // A time in the future is from a wrong clock, and would outdate every report.
             last_vote_at_ms: last_vote_at_ms.filter(|_| last_vote_at_ms <= written_at_ms),
             epoch_term_count: Some(compute_epoch_term_count(self.chain.get_parameters())),
+            log_root: Some(self.chain.get_frontier().compute_root()),
+            conflict: self.read_conflict()?,
             state: DiskState {
                 epoch: state.get_epoch(),
                 head: ChainHead { block_hash: state.get_expected_parent_hash(&head), ..head },
@@ -178,7 +231,11 @@ impl StoppedNode {
             epochs: plan.records.clone(),
             covered_keys: Some(report.identity_keys.clone()),
         };
-        let has_record = self.recovered.safety.as_ref() == Some(&record);
+        // Two plans can have the same record, and differ in what they discard and retire.
+        let plan_hash_path = self.config.data_directory.join(PLAN_HASH_FILE);
+        let has_record = self.recovered.safety.as_ref() == Some(&record)
+            && plan_hash_path.exists()
+            && read_json::<Hash>(&plan_hash_path)? == plan.summary.plan_hash;
         match self.read_nonce()? {
             // An earlier run has completed, but may have failed to print its result.
             None if has_record => return Ok(()),
@@ -189,6 +246,8 @@ impl StoppedNode {
             if !self.is_report_current(report, plan)? {
                 return Err(RecoveryError::NoMatchingReport);
             }
+            self.check_reported_heads(plan)?;
+            write_json(&plan_hash_path, &plan.summary.plan_hash, WriteMode::Replace)?;
             if let Some(first_trusted_epoch) = plan.summary.first_trusted_epoch {
                 let metadata = self.storage.read_recovery_metadata()?;
                 self.storage.write_recovery_metadata(&RecoveryMetadata {

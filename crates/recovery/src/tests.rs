@@ -45,6 +45,8 @@ impl Fixture {
             written_at_ms: None,
             last_vote_at_ms: None,
             epoch_term_count: None,
+            log_root: None,
+            conflict: None,
             state: DiskState {
                 epoch: Epoch(0),
                 head: chain.ledger.get_head(),
@@ -394,4 +396,49 @@ fn the_limit_of_a_term_follows_the_lowest_count_of_the_newest_reports() {
     fixture.reports[0].state.vote_counter = (Epoch(0), Term(388_001).get_first_round());
     fixture.reports[0].epoch_term_count = Some(u64::MAX);
     fixture.assert_refusal("expected at most 388000");
+}
+
+#[test]
+fn a_lower_head_with_a_later_round_time_or_log_is_a_fork() {
+    let changes: [fn(&mut DiskState); 3] = [
+        |state| state.head.round = Term(4).get_first_round(),
+        |state| state.head.timestamp_ms += 60_000,
+        |state| state.log_size = 1,
+    ];
+    for change_state in changes {
+        let mut fixture = Fixture::new();
+        for index in 0..2 {
+            fixture.reports[index].state.head = fixture.chain.history[index].1.head;
+            fixture.lock_block(index, index);
+        }
+        assert!(fixture.compute_plan().is_ok());
+        change_state(&mut fixture.reports[0].state);
+        fixture.assert_refusal("0.json and 1.json have different blocks at height 1");
+    }
+}
+
+#[test]
+fn a_lock_that_does_not_extend_the_newest_head_is_a_fork() {
+    let (mut fixture, fork) = (Fixture::new(), Fixture::with_term(Term(4)));
+    fixture.reports[0].state.head = fixture.chain.history[0].1.head;
+    fixture.lock_block(0, 0);
+    fixture.reports[1].state.blocks = fork.blocks.to_vec();
+    assert!(fixture.compute_plan().is_ok());
+    fixture.reports[1].state.record.epochs[0].lock = Some(fork.certify_block(1, 3));
+    fixture.assert_refusal("0.json and 1.json have different blocks at height 1");
+}
+
+#[test]
+fn different_handoffs_to_one_epoch_are_a_fork() {
+    let mut fixture = Fixture::new();
+    for (report, transfer_count) in fixture.reports.iter_mut().zip([1, 2]) {
+        let mut chain = TestChain::new(4, build_parameters());
+        for _ in 0..transfer_count {
+            chain.commit_action(0, build_transfer(1, 5));
+        }
+        chain.finish_epoch();
+        report.state.handoffs.extend(chain.ledger.get_view().summary.handoff.clone());
+        (report.state.epoch, report.state.head) = (Epoch(1), chain.ledger.get_head());
+    }
+    fixture.assert_refusal("0.json and 1.json have different blocks");
 }

@@ -711,3 +711,69 @@ async fn a_plan_detects_an_outdated_report_without_the_vote_counters() {
     let plan = compute_plan.await.expect("the reports give a plan");
     assert_eq!(plan["is_lossless"], false, "a lossless plan omits an acknowledged transfer");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    cluster.commit_transfers(1..2).await?;
+    back_up_nodes(&cluster).await?;
+    cluster.commit_transfers(2..5).await?;
+    cluster.commit_transfers(5..6).await?;
+    let height = plan_recovery(&cluster, &[0]).await?["height"].as_u64().context("no height")?;
+    let report_path = cluster.directory.path().join("0.json");
+    let report = std::fs::read(&report_path)?;
+
+    restore_backups(&cluster.nodes)?;
+    for local in &cluster.nodes {
+        std::fs::remove_file(local.directory.join("node.key.counter"))?;
+    }
+    cluster.local.start_nodes(TIMEOUT).await?;
+    cluster.commit_transfers(6..20).await?;
+    // After a further restart, this fork also has the higher term.
+    cluster.local.stop_nodes().await?;
+    cluster.local.start_nodes(TIMEOUT).await?;
+    for node in cluster.client.get_nodes() {
+        wait_for_status(&node, |status| status.height.0 > height + 20).await?;
+    }
+    plan_recovery(&cluster, &[1]).await?;
+    std::fs::write(report_path, report)?;
+
+    let directory = &cluster.nodes[1].directory;
+    let plan = run_command(directory, &format!("recover plan {REPORTS}"), 0).await?;
+    for command in [format_apply_command(&plan), format!("{EXPORT_COMMAND} {REPORTS}")] {
+        let arguments = format!("{command} --accept-loss");
+        assert_failure(directory, &arguments, 7, "have different blocks").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recorded_conflict_is_a_possible_loss_of_an_export_and_of_a_plan() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let commits = cluster.commit_transfers(1..2).await?;
+    cluster.local.stop_nodes().await?;
+    let local = &cluster.nodes[0];
+    std::fs::write(local.data_directory.join("history/conflict"), [0; 64])?;
+    assert_failure(&local.directory, EXPORT_COMMAND, 3, "has recorded a conflict").await?;
+    run_command(&local.directory, &format!("{EXPORT_COMMAND} --accept-loss"), 0).await?;
+
+    let plan = plan_recovery(&cluster, &[1, 2, 3]).await?;
+    assert!(plan["possible_loss"].to_string().contains("0.json has recorded a conflict"), "{plan}");
+    resume_chain(&cluster, &format!("{} --accept-loss", format_apply_command(&plan))).await?;
+    assert_commits_kept(&cluster, &commits).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_plan_with_the_same_safety_record_is_refused() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let first_plan = plan_recovery(&cluster, &[0, 1]).await?;
+    let directory = &cluster.nodes[0].directory;
+    run_command(directory, &format_apply_command(&first_plan), 0).await?;
+
+    std::fs::remove_file(cluster.directory.path().join("1.json"))?;
+    run_command(&cluster.nodes[1].directory, "recover report --output ../../1.json", 0).await?;
+    let plan = run_command(directory, &format!("recover plan {REPORTS}"), 0).await?;
+    assert_eq!(plan["is_lossless"], false);
+    let arguments = format!("{} --accept-loss", format_apply_command(&plan));
+    assert_failure(directory, &arguments, 3, "no report matches").await
+}
