@@ -88,7 +88,14 @@ impl VoteRouter {
         let should_bypass =
             now < self.bypass_until || collectors.iter().all(|index| health[*index].is_faulty());
         let leader = leader.filter(|leader| should_bypass && !collectors.contains(leader));
-        let recipients = collectors.iter().copied().chain(leader);
+        // No sum carries the vote of a proposer that is in no group, although a quorum may need it.
+        let ungrouped_route = route.filter(|(route, voter)| {
+            route.proposer == *voter && route.routing.find_group(*voter).is_none()
+        });
+        let aggregators = ungrouped_route
+            .into_iter()
+            .flat_map(|(route, _)| route.routing.iter_collectors(vote.target.round));
+        let recipients = collectors.iter().copied().chain(leader).chain(aggregators);
         outbox.send_message(recipients, ConsensusMessage::Vote(vote.clone()));
         self.sent.push_back((vote, now));
     }

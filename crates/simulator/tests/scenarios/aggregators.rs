@@ -185,3 +185,28 @@ fn a_handoff_completes_after_the_region_of_the_leader_is_lost() -> Outcome {
     simulation.inject_fault(&lost_nodes, partition, INDEFINITELY)?;
     probe_through_handoff(&mut simulation, &lost_nodes, MAX_LATENCY_WITH_REPLACEMENT).map(drop)
 }
+
+/// Such a leader is in no group, since it cannot be its own aggregator.
+#[test]
+fn a_leader_that_is_alone_in_its_region_and_that_the_quorum_needs_hands_off_without_a_timeout()
+-> Outcome {
+    let regions =
+        "region,a,b,c,d\na,2,200,200,200\nb,200,2,200,200\nc,200,200,2,200\nd,200,200,200,2";
+    for validator_count in [3, 4] {
+        let mut config = Config::with_default_parameters(1, vec![1; validator_count]);
+        (config.regions, config.chain.epoch_duration_ms) = (Some(regions.parse().unwrap()), 5000);
+        let mut simulation = start_configured_network(config)?;
+        simulation.inject_fault(&Vec::from_iter(3..validator_count), Fault::Kill, INDEFINITELY)?;
+        wait_for_handoffs(&mut simulation, 2)?;
+        let count_timeouts =
+            |simulation: &Simulation| simulation.get_status(0).unwrap().timeout_count;
+        let expected_count = count_timeouts(&simulation);
+        simulation.start_probes(&[0, 1, 2], PROBE_INTERVAL);
+        wait_for_handoffs(&mut simulation, 4)?;
+        let summary = simulation.finish_probes(TIMEOUT)?;
+        println!("{summary}");
+        assert_eq!(count_timeouts(&simulation), expected_count, "{validator_count} validators");
+        assert!(summary.transfers.p99 <= SECOND, "{summary}");
+    }
+    Ok(())
+}
