@@ -13,11 +13,14 @@ block commits. In the tester's script, both nodes with a correct clock name the 
 votes for 12:10, two fast clocks can move chain time forward for good, which is [the worse failure](corrected-clock-jump.md) and today takes
 a quorum. So a clock that is slow from its node's start has no fix without a weaker voting rule.
 
-A clock that jumps back while its node runs leaves evidence, and the node could keep its previous time. Alone, it cannot tell that case from
-the correction of clocks that all started fast, where keeping the time would expire every transfer until a restart. A fix would need the
-peers' unfiltered clocks, and has not been tried.
+**A clock that jumps back while its node runs** is fixed. Alone, the node cannot tell that from the correction of clocks that all started fast. So while such a jump is
+pending, it asks the validators for their unfiltered clocks once a second. The jump does not age while more than 1/3 of the stake reports the node's previous time, and chain time is within 10 s of it.
+The voting rule is unchanged: no peer can move a node's time, only let it keep one that an honest clock and the chain have reached. Filtered clocks would confirm each other indefinitely.
 
-**Test.** `handoffs_continue_if_the_quorum_needs_a_validator_with_a_slow_clock` and
-`transfers_commit_if_the_quorum_needs_a_validator_with_a_slow_clock` in `crates/simulator/tests/scenarios/clocks.rs` assert the right
-behavior, and are marked `should_panic`.
-`a_lasting_lag_is_a_fault_although_the_node_is_current_only_at_times` in `crates/types/src/wall_clock.rs` shows the fixed part.
+**Cost.** The peer protocol has two more messages. After a quorum's clocks were fast, chain time keeps advancing until 2/3 of the stake has corrected them, instead of 1/3.
+A restart, or 10 s without commits or confirmations, still adopts the slow clock.
+
+**Tests.** In `crates/simulator/tests/scenarios/clocks.rs`, `handoffs_continue_if_the_quorum_needs_a_validator_with_a_slow_clock` failed before the fix, and
+`fast_clocks_that_are_corrected_one_after_another_stop_advancing_chain_time` checks the opposite case.
+`transfers_commit_if_the_quorum_needs_a_validator_with_a_slow_clock` shows the open part, and is marked `should_panic`.
+`a_lasting_lag_is_a_fault_although_the_node_is_current_only_at_times` in `crates/types/src/wall_clock.rs` checks `clock_fault`.

@@ -52,6 +52,8 @@ pub struct ReplicaStatus {
     pub recovery: RecoveryState,
     /// Recovered, not known to be behind, and committing.
     pub is_current: bool,
+    /// Whether the system clock has jumped back, but those of more than 1/3 of the stake have not.
+    pub is_clock_confirmed: bool,
     /// The monotonic time of the last commit.
     pub last_commit_at: Option<Duration>,
     /// The highest height that any peer has claimed lately. Unverified.
@@ -135,6 +137,11 @@ pub enum Notification {
 /// An actor's only way to affect the world besides its storage.
 pub trait Host: Transport {
     fn get_time(&self) -> Time;
+
+    /// Returns how far the system clock is ahead of the filtered wall time of [`Host::get_time`].
+    fn get_clock_jump_ms(&self) -> i64 {
+        0
+    }
 
     /// Never waits. The [`crate::OverflowPolicy`] of `input` bounds its mailbox.
     fn post_input(&mut self, input: Input);

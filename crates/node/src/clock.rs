@@ -29,6 +29,8 @@ pub(crate) struct Clock {
     filter: Mutex<WallClock>,
     /// A copy of the filter's offset.
     offset_ms: AtomicI64,
+    /// A copy of the filter's pending jump.
+    jump_ms: AtomicI64,
 }
 
 pub(crate) struct ClockStatus {
@@ -62,6 +64,7 @@ impl Clock {
             get_injected_offset_ms,
             filter: Mutex::new(filter),
             offset_ms,
+            jump_ms: AtomicI64::new(0),
         }
     }
 
@@ -69,6 +72,10 @@ impl Clock {
         let offset_ms = self.offset_ms.load(Ordering::Relaxed);
         let wall_ms = (get_uptime().as_millis() as u64).saturating_add_signed(offset_ms);
         Time { monotonic: self.started_at.elapsed(), wall_ms }
+    }
+
+    pub(crate) fn get_jump_ms(&self) -> i64 {
+        self.jump_ms.load(Ordering::Relaxed)
     }
 
     /// Gives the filter a reading of the system clock and the replica's head.
@@ -82,8 +89,10 @@ impl Clock {
             replica.head.timestamp_ms,
             commit_age.map(|age| uptime.saturating_sub(age)),
         );
+        filter.set_confirmed(replica.is_clock_confirmed);
         let jump_ms = filter.record_reading(uptime, system_ms);
         self.offset_ms.store(filter.get_offset_ms(), Ordering::Relaxed);
+        self.jump_ms.store(filter.get_jump_ms(), Ordering::Relaxed);
         drop(filter);
         if let Some(jump_ms) = jump_ms {
             tracing::warn!(jump_ms, "adopted a jump of the system clock");

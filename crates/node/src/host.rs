@@ -157,6 +157,10 @@ impl Host for NodeHost {
         self.node.get_time()
     }
 
+    fn get_clock_jump_ms(&self) -> i64 {
+        self.node.clock.get_jump_ms()
+    }
+
     fn post_input(&mut self, input: Input) {
         if matches!(self.actor_id, ActorId::Replica | ActorId::Payload)
             && let Some(stage) =

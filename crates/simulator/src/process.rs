@@ -151,6 +151,7 @@ pub struct StepHost<'a> {
     pub node: NodeIndex,
     pub now: Duration,
     pub time: Time,
+    pub clock_jump_ms: i64,
     pub is_storage_backlogged: bool,
     /// Each has the total work of the thread at that point of the step.
     pub outputs: Vec<(Output, VerificationWork)>,
@@ -190,6 +191,10 @@ impl Transport for StepHost<'_> {
 impl Host for StepHost<'_> {
     fn get_time(&self) -> Time {
         self.time
+    }
+
+    fn get_clock_jump_ms(&self) -> i64 {
+        self.clock_jump_ms
     }
 
     fn post_input(&mut self, input: Input) {

@@ -436,6 +436,7 @@ impl Simulation {
             if let Some(status) = &process.status {
                 let committed_at = status.last_commit_at.filter(|_| status.is_current);
                 clock.record_head(status.head.timestamp_ms, committed_at);
+                clock.set_confirmed(status.is_clock_confirmed);
             }
             clock.record_reading(time.monotonic, wall_ms);
             time.wall_ms = clock.get_wall_ms(time.monotonic);
@@ -446,6 +447,7 @@ impl Simulation {
             node,
             now,
             time,
+            clock_jump_ms: process.clock.as_ref().map_or(0, WallClock::get_jump_ms),
             is_storage_backlogged,
             outputs: Vec::new(),
         };

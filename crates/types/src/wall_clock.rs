@@ -3,6 +3,7 @@
 //! Block timestamps never decrease, so a jump on a quorum's clocks would move chain time for good.
 //! The filter holds the offset of wall time from a monotonic clock. It follows small corrections
 //! at once, and a jump only after [`JUMP_PERSISTENCE`], unless the jump approaches chain time.
+//! A backward jump does not age while chain time and other validators' clocks contradict it.
 
 use std::fmt;
 use std::time::Duration;
@@ -40,8 +41,8 @@ impl fmt::Display for ClockFault {
         match self {
             Self::Jump { offset_ms } => write!(
                 formatter,
-                "the system clock jumped by {offset_ms:+} ms, which this node ignores until it \
-                 has lasted {JUMP_PERSISTENCE:?}"
+                "the system clock jumped by {offset_ms:+} ms, which this node ignores for at \
+                 least {JUMP_PERSISTENCE:?}"
             ),
             Self::ChainAhead { offset_ms } => {
                 write!(formatter, "chain time is {offset_ms} ms ahead of this node's clock")
@@ -72,6 +73,7 @@ pub struct WallClock {
     lag_duration: Duration,
     /// The age of the newest live commit by the system clock.
     lag_ms: u64,
+    is_confirmed: bool,
 }
 
 fn compute_offset(monotonic: Duration, unix_ms: u64) -> i64 {
@@ -90,6 +92,7 @@ impl WallClock {
             last_reading_at: monotonic,
             lag_duration: Duration::ZERO,
             lag_ms: 0,
+            is_confirmed: false,
         }
     }
 
@@ -109,6 +112,11 @@ impl WallClock {
         self.chain_offset_ms = committed_at.map(|at| compute_offset(at, timestamp_ms));
     }
 
+    /// Records whether the system clocks of more than 1/3 of the stake have reached the filtered time.
+    pub fn set_confirmed(&mut self, is_confirmed: bool) {
+        self.is_confirmed = is_confirmed;
+    }
+
     /// Records a reading of the system clock. Returns the size of the jump that it adopts, if any.
     pub fn record_reading(&mut self, monotonic: Duration, system_ms: u64) -> Option<i64> {
         let offset_ms = compute_offset(monotonic, system_ms);
@@ -119,7 +127,9 @@ impl WallClock {
             self.offset_ms = offset_ms;
             return None;
         }
-        let first_seen_at = previous_jump.map_or(monotonic, |jump| jump.first_seen_at);
+        let first_seen_at = previous_jump
+            .filter(|_| !self.is_contradicted(offset_ms))
+            .map_or(monotonic, |jump| jump.first_seen_at);
         if monotonic < first_seen_at + JUMP_PERSISTENCE && !self.is_toward_chain(offset_ms) {
             self.pending_jump = Some(Jump { offset_ms, first_seen_at });
             return None;
@@ -137,6 +147,15 @@ impl WallClock {
             true => self.lag_duration + interval.min(MAX_READING_INTERVAL),
             false => Duration::ZERO,
         };
+    }
+
+    /// Whether a jump to `offset_ms` goes back from a time that other clocks and the chain have reached.
+    fn is_contradicted(&self, offset_ms: i64) -> bool {
+        let has_reached =
+            |chain_ms: i64| chain_ms.saturating_add_unsigned(MAX_BLOCK_AGE_MS) >= self.offset_ms;
+        self.is_confirmed
+            && offset_ms < self.offset_ms
+            && self.chain_offset_ms.is_some_and(has_reached)
     }
 
     /// Whether a jump to `offset_ms` approaches chain time and passes it by at most 2 s.
@@ -282,5 +301,19 @@ mod tests {
         node.clock.record_reading(Duration::ZERO, START_MS);
         node.clock.record_head(START_MS + 60_000, None);
         assert_eq!(node.find_fault(), Some(ClockFault::ChainAhead { offset_ms: 60_000 }));
+    }
+
+    #[test]
+    fn a_confirmation_postpones_only_a_backward_jump_from_chain_time() {
+        for (system_error_ms, chain_error_ms, expected_error_ms) in
+            [(-HOUR_MS, 0, 0), (-HOUR_MS, -60_000, -HOUR_MS), (HOUR_MS, 0, HOUR_MS)]
+        {
+            let mut node = Node::new(0);
+            node.clock.set_confirmed(true);
+            assert_eq!(node.run_for(60_000, system_error_ms, chain_error_ms), expected_error_ms);
+            assert!(node.find_fault().is_some());
+            node.clock.set_confirmed(false);
+            assert_eq!(node.run_for(10_000, system_error_ms, chain_error_ms), system_error_ms);
+        }
     }
 }

@@ -245,6 +245,10 @@ impl Host for FaultyHost<'_> {
         }
     }
 
+    fn get_clock_jump_ms(&self) -> i64 {
+        self.inner.get_clock_jump_ms()
+    }
+
     fn post_input(&mut self, input: Input) {
         self.inner.post_input(input);
     }

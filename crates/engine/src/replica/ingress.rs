@@ -107,7 +107,10 @@ impl Replica {
                 self.apply_assembler_events(host);
             }
             Message::Consensus(message) => self.receive_consensus_message(sender, message, host)?,
-            Message::FetchBlocks { .. } | Message::Probe { .. } | Message::FloorQuery(_)
+            Message::FetchBlocks { .. }
+            | Message::Probe { .. }
+            | Message::FloorQuery(_)
+            | Message::ClockQuery
                 if !self.limits.can_answer(source) => {}
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
             Message::Blocks(blocks) => {
@@ -118,6 +121,22 @@ impl Replica {
             Message::FloorQuery(epoch) => {
                 if epoch > self.get_state().get_epoch() {
                     self.send_floor_proof(sender, epoch, host);
+                }
+            }
+            Message::ClockQuery => {
+                let system_ms =
+                    host.get_time().wall_ms.saturating_add_signed(host.get_clock_jump_ms());
+                self.limits.record_answer(source, 0);
+                Message::ClockReport { system_ms }.send(&[identity], host);
+            }
+            Message::ClockReport { system_ms } => {
+                let validators = self.epochs.current.state.get_validators();
+                if let Some(index) = validators.find_peer(&sender.peer) {
+                    self.clock_check.record_report(
+                        validators[index].keys.identity_key,
+                        system_ms,
+                        host,
+                    );
                 }
             }
             Message::FloorProof(proof) => self.receive_floor_proof(sender, &proof, host),

@@ -5,6 +5,7 @@
 
 mod block_sizer;
 mod blocks;
+mod clock_check;
 mod commands;
 mod conflict_guard;
 mod epochs;
@@ -59,6 +60,7 @@ pub(crate) struct Replica {
     fetcher: Fetcher,
     localities: Localities,
     block_sizer: block_sizer::BlockSizer,
+    clock_check: clock_check::ClockCheck,
     commands: commands::CommandPool,
     execution: execution::ExecutionQueue,
     payloads: payloads::PayloadLink,
@@ -122,6 +124,7 @@ impl Replica {
             assembler: Default::default(),
             localities: Default::default(),
             block_sizer: Default::default(),
+            clock_check: Default::default(),
             execution: Default::default(),
             payloads: Default::default(),
             pending_evidence: Default::default(),
@@ -233,6 +236,7 @@ impl Replica {
         self.recovery.detect_stall(&self.epochs.current, now);
         self.probe_peers(host);
         self.renew_subscription(host);
+        self.clock_check.query_validators(self.epochs.current.state.get_validators(), host);
         self.limits.start_tick(now);
         self.penalties.remove_expired(&self.epochs.current.state, now);
         self.assembler.remove_expired_shards(now);

@@ -266,6 +266,7 @@ impl Replica {
             own_index: live.consensus.get_own_index(),
             recovery: super::recovery::get_recovery_state(live, &self.safety),
             is_current: self.progress.is_current,
+            is_clock_confirmed: self.clock_check.is_confirmed(live.state.get_validators()),
             last_commit_at: self.progress.last_commit_at,
             peer_height: peer_height.unwrap_or_default().max(head.height),
             pending_transaction_count: self.pending_count.load(Ordering::Relaxed),

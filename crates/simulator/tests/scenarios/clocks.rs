@@ -18,7 +18,6 @@ fn create_config(validator_count: usize) -> Config {
 }
 
 #[test]
-#[should_panic(expected = "one slow clock stops the handoffs")]
 fn handoffs_continue_if_the_quorum_needs_a_validator_with_a_slow_clock() {
     let mut simulation = start_configured_network(create_config(4)).unwrap();
     simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY).unwrap();
@@ -56,4 +55,22 @@ fn handoffs_continue_after_a_jump_of_all_clocks_is_corrected() {
     let is_same_epoch = |simulation: &Simulation| get_phase(simulation).0 == epoch;
     let has_timed_out = simulation.run_while(PROGRESS_TIMEOUT, is_same_epoch).unwrap();
     assert!(!has_timed_out, "a corrected clock jump stops the handoffs in epoch {epoch}");
+}
+
+/// Filtered clocks would confirm each other, and keep chain time ahead indefinitely.
+#[test]
+fn fast_clocks_that_are_corrected_one_after_another_stop_advancing_chain_time() {
+    let mut simulation = start_configured_network(create_config(4)).unwrap();
+    for node in 0..4 {
+        let duration = (20 + 5 * node as u32) * SECOND;
+        simulation.inject_fault(&[node], Fault::ClockSkew { skew_ms: HOUR_MS }, duration).unwrap();
+    }
+    let get_chain_time_ms =
+        |simulation: &Simulation| simulation.get_status(0).unwrap().head.timestamp_ms;
+    let start_ms = get_chain_time_ms(&simulation);
+    simulation.run_for(50 * SECOND).unwrap();
+    let expected_ms = get_chain_time_ms(&simulation);
+    assert!(expected_ms > start_ms + HOUR_MS as u64);
+    wait_for_blocks(&mut simulation, 20).unwrap();
+    assert_eq!(get_chain_time_ms(&simulation), expected_ms);
 }
