@@ -12,7 +12,10 @@ use handoff_node::files::{Config, KeyFile, WriteMode, read_genesis};
 use handoff_storage::{Disk, DiskFile, OsDisk, Storage};
 use handoff_types::{Action, Epoch, Position};
 
-use crate::cluster::{Cluster, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, wait_until};
+use crate::cluster::{
+    Cluster, LONG_EPOCH_MS, SHORT_EPOCH_MS, TIMEOUT, get_error_code, retry_request, sign_transfer,
+    wait_until,
+};
 use crate::command::{assert_failure, run_command};
 use crate::health::{commit_action, has_warning, wait_for_status};
 
@@ -103,6 +106,10 @@ async fn entries_that_every_peer_has_pruned_are_reported_as_a_permanent_gap() ->
     let error = archive.get_entry(Position(589)).await.err().context("the entry exists")?;
     assert_eq!(error.get_code(), Some(ErrorCode::Pruned));
     assert!(error.to_string().contains("permanent gap"), "{error}");
+    // Its expiry allows a position in the gap.
+    let id = sign_transfer(0, 1, 60_000).body.compute_id(&cluster.local.network.chain_id);
+    let result = retry_request(async || archive.get_transaction(&id).await).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::Pruned));
     wait_until(async || archive.get_entry(Position(590)).await.is_ok()).await
 }
 

@@ -227,7 +227,10 @@ impl Api {
             let max_expiry_ms = node.genesis.spec.parameters.max_expiry_ms;
             let find_commit = |id| {
                 let entry =
-                    node.storage.history.find_transaction(&node.chain_id, &id, max_expiry_ms)?;
+                    node.storage.history.find_transaction(&node.chain_id, &id, max_expiry_ms);
+                let entry = entry.map_err(|error| {
+                    Error::from(error).classify_gap(&node.latest.sync_status.borrow())
+                })?;
                 Ok(entry.map(|entry| Commit::new(id, entry.position, entry.epoch, entry.outcome)))
             };
             Ok(ids.into_iter().map(find_commit).collect())
