@@ -19,7 +19,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 ## From the code
 
-- `/proof` and `/receipts` wait 3 s, although `checkpoint_interval_ms` may be 60 s.
 - The TypeScript light client took 103 s for 760 handoffs with four nodes, and 30 s for 539 with one.
 
 ## Seen by testers and fixers

@@ -14,8 +14,8 @@ use crate::output::Output;
 use crate::proofs::TrustSource;
 
 /// It exceeds the longest `checkpoint_interval_ms`.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(65);
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+pub const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(65);
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct ListEntries {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use handoff_client::api::{Handoff, MAX_PAGE_SIZE, ReceiptInfo};
+use handoff_client::api::{ErrorCode, Handoff, MAX_PAGE_SIZE, ReceiptInfo};
 use handoff_client::verifier::{Evidence, TrustedState, VerifyError};
 use handoff_client::{
     AuditError, AuditedEpoch, ClientError, LightClient, LightClientError, NodeClient, PageReader,
@@ -16,6 +16,7 @@ use handoff_types::{Epoch, Hash, Position};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::accounts::{CHECKPOINT_TIMEOUT, RETRY_INTERVAL};
 use crate::exit::Exit;
 use crate::nodes::Nodes;
 use crate::output::{Output, print_progress};
@@ -66,8 +67,28 @@ pub struct FetchReceipt {
 }
 
 impl FetchReceipt {
+    /// A node's wait for a checkpoint may be shorter than `checkpoint_interval_ms`.
+    async fn fetch_receipt(&self, node: &NodeClient) -> Result<ReceiptInfo, ClientError> {
+        let (started_at, mut was_covered) = (Instant::now(), false);
+        loop {
+            let result = node.get_receipt(self.position).await;
+            let code = result.as_ref().err().and_then(ClientError::get_code);
+            // The read barrier fails if the chain has stopped, and then no checkpoint follows.
+            if code != Some(ErrorCode::HistoryUnavailable)
+                || was_covered
+                || started_at.elapsed() >= CHECKPOINT_TIMEOUT
+                || node.get_current_epoch().await.is_err()
+            {
+                return result;
+            }
+            let checkpoint = node.get_checkpoint().await;
+            was_covered = checkpoint.is_ok_and(|checkpoint| checkpoint.log_size > self.position.0);
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
     async fn fetch_file(&self, node: &NodeClient) -> Result<ReceiptFile, ClientError> {
-        let receipt = node.get_receipt(self.position).await?;
+        let receipt = self.fetch_receipt(node).await?;
         let (actual, expected) = (receipt.entry.commit.position, self.position);
         if actual != expected {
             let cause = format!("the receipt has position {actual}, expected {expected}");

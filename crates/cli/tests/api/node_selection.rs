@@ -210,6 +210,21 @@ async fn a_balance_is_verified_with_a_long_checkpoint_interval() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn receipt_waits_for_a_checkpoint_with_a_long_interval() -> Result<()> {
+    let parameters = Parameters { checkpoint_interval_ms: 10_000, ..Default::default() };
+    let cluster = Cluster::start_with_parameters(parameters).await?;
+    let url = cluster.get_node(0).get_url();
+    // The second transfer commits just after a checkpoint.
+    for nonce in 0..2 {
+        let position = cluster.commit_transfers(nonce..nonce + 1).await?[0].position;
+        let arguments = format!("receipt {position} --output {position}.json --node {url}");
+        let result = run_command(cluster.directory.path(), &arguments, 0).await?;
+        assert_eq!(result["position"], position.0);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_rotation_that_follows_an_acceptance_needs_a_reachable_node() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     // The keys are those of node 1, so the address of node 0 does not prove them.
