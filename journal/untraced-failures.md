@@ -13,7 +13,8 @@ Models saw each of these once, or suspect it from the code. None has a script or
 ## From earlier entries
 
 - At 100,000 transfers/s offered, a node took 769 MiB and 30,567 transfers got no answer. That was not measured again.
-- Many validators that return together stopped commits for 5 to 10 s ([mass restarts](mass-restarts.md)).
+- Many validators that return together stopped commits for 5 to 10 s on a machine that they starved ([mass restarts](mass-restarts.md)). With their own simulated cores, the return of 88 of 150
+  validators in five regions left a longest gap of 130 ms, in one run.
 - A remote signer signs false checkpoints for a compromised node, and an application that omits `ProvenKeys::verify` exposes the group secret ([review](dkg-proof-review.md)).
 - Observers behind one address share a sync budget.
 
