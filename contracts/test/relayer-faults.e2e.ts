@@ -433,7 +433,8 @@ for (const failingMethod of [undefined, "eth_call", "eth_getLogs"]) {
       const rpc = await startProxy(context, evm.url, (method) => {
         if (method === "eth_blockNumber") refusesNextCall = ++stepCount % 2 === 1;
         if (method !== failingMethod || !refusesNextCall) return undefined;
-        refusesNextCall = false;
+        // A failed request for logs is repeated within its step, so all of those must fail.
+        refusesNextCall = method === "eth_getLogs";
         return INTERNAL_ERROR;
       });
       const slowUrl = await startServer(context, (request, response) => {
@@ -548,3 +549,52 @@ for (const fields of [
     },
   );
 }
+
+test(
+  "a report is repeated although the provider has pruned older logs",
+  OPTIONS,
+  async (context) => {
+    const { evm, nodeUrl, startRelayer, isHalted } = await startForkedBridge(context);
+    let hasReachedPrunedLogs = false;
+    const { url } = await startProxy(context, evm.url, (method, [filter]) => {
+      if (method === "eth_sendRawTransaction" && !hasReachedPrunedLogs) return INTERNAL_ERROR;
+      if (method !== "eth_getLogs" || Number((filter as { fromBlock: Hex }).fromBlock) > 0)
+        return undefined;
+      hasReachedPrunedLogs = true;
+      return { error: { code: 4444, message: "pruned history unavailable" } };
+    });
+    const windowOption = ["--monitored-blocks", String(await evm.rpc.getBlockNumber())];
+    const relayer = startRelayer([nodeUrl], "--rpc", url, ...windowOption);
+    assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
+  },
+);
+
+test("deploy fails if another contract's creation takes its nonce", OPTIONS, async (context) => {
+  const evm = await startEvm(context, "--no-mining");
+  let [receiptRequestCount, pollCount] = [0, 0];
+  const deployment = deployThroughProxy(context, evm, (method) => {
+    if (method === "eth_getTransactionReceipt") receiptRequestCount++;
+    pollCount = method === "eth_blockNumber" ? pollCount + 1 : 0;
+    return undefined;
+  });
+  const rejection = assert.rejects(deployment, { code: 1, stdout: "", stderr: /was replaced/ });
+  await waitUntil("deploy waits for a block", () => receiptRequestCount >= 2 && pollCount >= 2);
+  const { transactions } = await evm.rpc.getBlock({
+    blockTag: "pending",
+    includeTransactions: true,
+  });
+  const [pending] = transactions;
+  assert.ok(pending);
+  await evm.rpc.impersonateAccount({ address: pending.from });
+  const fees = { maxFeePerGas: parseGwei("100"), maxPriorityFeePerGas: parseGwei("100") };
+  await evm.rpc.sendTransaction({
+    account: pending.from,
+    chain: null,
+    nonce: 0,
+    data: "0x00",
+    gas: 100_000n,
+    ...fees,
+  });
+  await evm.rpc.mine({ blocks: 1 });
+  await rejection;
+});

@@ -9,6 +9,7 @@ import {
   type Hex,
   type LocalAccount,
   type PublicClient,
+  type ReplacementReturnType,
   type TransactionSerializable,
   getContractAddress,
   keccak256,
@@ -53,11 +54,15 @@ export async function deployContract(
       throw error;
     });
   }
-  // It also follows a replacement of the transaction, which may create no contract.
-  const { status, contractAddress } = await retryRequest(rpc, RECEIPT_TIMEOUT_MS, (timeout) =>
-    rpc.waitForTransactionReceipt({ hash, timeout }),
+  // A replacement creates the same contract only if it differs in nothing but its fees.
+  const acceptedHashes = [hash];
+  const onReplaced = ({ reason, transaction }: ReplacementReturnType) => {
+    if (reason === "repriced") acceptedHashes.push(transaction.hash);
+  };
+  const { status, transactionHash } = await retryRequest(rpc, RECEIPT_TIMEOUT_MS, (timeout) =>
+    rpc.waitForTransactionReceipt({ hash, timeout, onReplaced }),
   );
-  if (status !== "success" || !contractAddress)
+  if (status !== "success" || !acceptedHashes.includes(transactionHash))
     throw new Error(`the deployment ${hash} reverted or was replaced`);
   return address;
 }

@@ -27,13 +27,20 @@ export class HandoffEvents {
   /** Returns the handoffs of the newest window and those of earlier calls, oldest first. */
   async fetchHandoffs(view: ContractView): Promise<AcceptedHandoff[]> {
     const nextBlock = await this.#fetchWindow(view, view.blockNumber);
+    let hasFailed = false;
     if (this.#needsOlderBlocks) {
       // The search repeats after block 0, in case the provider has omitted an event.
       if (this.#nextOlderBlock < 0n) this.#nextOlderBlock = nextBlock;
-      this.#nextOlderBlock = await this.#fetchWindow(view, this.#nextOlderBlock);
+      try {
+        this.#nextOlderBlock = await this.#fetchWindow(view, this.#nextOlderBlock);
+      } catch (error) {
+        // The provider may have pruned these logs, and the known events may suffice for a report.
+        hasFailed = true;
+        logFailure(view.rpc.name, error);
+      }
       this.#needsOlderBlocks = false;
     }
-    if (this.#pageSize < this.windowBlockCount) this.#pageSize *= 2n;
+    if (!hasFailed && this.#pageSize < this.windowBlockCount) this.#pageSize *= 2n;
     return [...this.#handoffs.values()].sort((first, second) => first.epoch - second.epoch);
   }
 
