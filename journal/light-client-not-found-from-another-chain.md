@@ -8,6 +8,9 @@ also reported an account or an entry as absent on the word of another chain's no
 **Fix.** `runWithFailover` checks `genesisHash` before each attempt. After `not_found`, both clients verify the node's checkpoint, and a failure replaces
 that answer. TypeScript verifies only the first signature after its state, because a failed call saves no progress.
 
+**Regression.** A model tester found that Rust then preferred that failure to a valid provider's `not_found`. It now drops the failure in that case, which
+`a_discarded_not_found_does_not_override_that_of_a_valid_provider` shows.
+
 **Cost and limits.** TypeScript makes one more request with `genesisHash`, and up to two after `not_found`. A node that serves no checkpoint, or one that
 copies the chain's, can still answer `not_found` falsely.
 

@@ -14,6 +14,8 @@ that provider is removed or an archive is added. The error says so. It takes a r
 the default epoch has two hours. No client can avoid this cost. In both cases it holds two signed roots and a refusal, and whether one is a prefix of the other depends on
 hashes that only the refusing provider had. A checkpoint of a retired key is still only `stale`, and gets no consistency proof.
 
+A model tester reproduced the stall, which lasted until the trust expired. Tolerating `pruned` once the update retires the old checkpoint's key would end it at the next
+handoff. That was rejected on paper, because a fork could then hide again by handing off.
+
 **Test.** `an_update_fails_if_a_trusted_fork_withholds_the_proof_from_an_old_checkpoint` in `crates/client/tests/light_client.rs` failed before the fix.
-`a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider` required the opposite result for indistinguishable input. Its replacement,
-`a_replayed_checkpoint_does_not_block_updates_from_a_provider_with_the_proof`, serves the proof.
+`a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider` requires the opposite result for indistinguishable input, and is an expected failure.

@@ -63,6 +63,8 @@ struct Update<'a> {
     handoffs: Vec<SignedHandoff>,
     checkpoint: Option<SignedCheckpoint>,
     state: TrustedState,
+    /// The provider answered `not_found`, but its checkpoint did not verify.
+    is_not_found_discarded: bool,
 }
 
 /// A response that is valid only with its checkpoint.
@@ -467,7 +469,13 @@ impl LightClient {
         request: impl Future<Output = Result<T>>,
     ) -> (Update<'a>, Result<T>) {
         let state = self.state.clone();
-        let mut update = Update { provider, handoffs: Vec::new(), checkpoint: None, state };
+        let mut update = Update {
+            provider,
+            handoffs: Vec::new(),
+            checkpoint: None,
+            state,
+            is_not_found_discarded: false,
+        };
         let verification = async {
             let proof = match request.await {
                 Ok(proof) => proof,
@@ -504,8 +512,8 @@ impl LightClient {
             && let Err(cause) = update.advance_to_checkpoint(&signed).await
         {
             let cause = self.diagnose_failure(update.provider, &signed, cause).await;
-            if refusal.code == ErrorCode::NotFound || matches!(cause, LightClientError::Conflict(_))
-            {
+            update.is_not_found_discarded = refusal.code == ErrorCode::NotFound;
+            if update.is_not_found_discarded || matches!(cause, LightClientError::Conflict(_)) {
                 return cause;
             }
         }
@@ -566,6 +574,9 @@ impl LightClient {
             if let Some(evidence) = evidence {
                 return Err(LightClientError::Conflict(evidence));
             }
+        }
+        if results.iter().any(|(_, result)| is_not_found(result)) {
+            results.retain(|(update, _)| !update.is_not_found_discarded);
         }
         results.sort_by_key(|(update, _)| {
             Reverse(update.checkpoint.as_ref().map(|signed| signed.checkpoint.height))
@@ -674,6 +685,11 @@ impl LightClient {
 
 fn is_silent<T>(result: &Result<T>) -> bool {
     matches!(result, Err(LightClientError::Request(ClientError::Silent { .. })))
+}
+
+fn is_not_found<T>(result: &Result<T>) -> bool {
+    let Err(LightClientError::Request(error)) = result else { return false };
+    error.get_code() == Some(ErrorCode::NotFound)
 }
 
 fn get_log_size(signed: &SignedCheckpoint) -> u64 {

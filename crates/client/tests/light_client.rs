@@ -483,8 +483,11 @@ async fn an_update_fails_if_the_provider_of_a_trusted_fork_withholds_the_consist
 }
 
 /// A client trusts a log of two entries, and another provider has an hour-old checkpoint of one entry.
-/// With `is_fork`, that is no prefix of the trusted log, whose provider withholds the proof.
-async fn update_beside_old_checkpoint(is_fork: bool) -> Result<(), LightClientError> {
+/// With `is_fork`, that is no prefix of the trusted log, whose provider serves a proof only with `has_proof`.
+async fn update_beside_old_checkpoint(
+    is_fork: bool,
+    has_proof: bool,
+) -> Result<(), LightClientError> {
     let (chain, state, base) = build_chain();
     let [first, other_first, second] = [1, 2, 3].map(|byte| merkle::hash_leaf(&[byte]));
     let old_root = if is_fork { other_first } else { first };
@@ -496,7 +499,7 @@ async fn update_beside_old_checkpoint(is_fork: bool) -> Result<(), LightClientEr
             checkpoint.timestamp_ms -= age_ms;
         })
     });
-    if !is_fork {
+    if has_proof {
         trusted.consistency_proof = vec![first, second];
     }
     let mut client = start_client(&state, &[&trusted]).await;
@@ -506,12 +509,20 @@ async fn update_beside_old_checkpoint(is_fork: bool) -> Result<(), LightClientEr
 
 #[tokio::test]
 async fn a_replayed_checkpoint_does_not_block_updates_from_a_provider_with_the_proof() {
-    update_beside_old_checkpoint(false).await.expect("the trusted log extends the old one");
+    update_beside_old_checkpoint(false, true).await.expect("the trusted log extends the old one");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the provider may have pruned that log")]
+async fn a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider() {
+    update_beside_old_checkpoint(false, false)
+        .await
+        .expect("the provider may have pruned that log");
 }
 
 #[tokio::test]
 async fn an_update_fails_if_a_trusted_fork_withholds_the_proof_from_an_old_checkpoint() {
-    let result = update_beside_old_checkpoint(true).await;
+    let result = update_beside_old_checkpoint(true, false).await;
     assert!(result.is_err(), "a withheld consistency proof hides the fork");
 }
 
@@ -716,4 +727,16 @@ async fn the_trusted_hash_of_an_ancestor_is_accepted_and_renews_nothing() {
     }
     let result = client.restore_trust(compute_hash(&fork_handoff(&chain, &proofs, 0))).await;
     assert!(matches!(result, Err(LightClientError::Verify(VerifyError::UnknownTrustedHash(_)))));
+}
+
+#[tokio::test]
+async fn a_discarded_not_found_does_not_override_that_of_a_valid_provider() {
+    let (_, state, honest) = build_chain();
+    let lacking = Proofs { lacks_account: true, ..honest };
+    let mut other_chain = lacking.clone();
+    other_chain.checkpoint.checkpoint.chain_id = ChainId([7; 32]);
+    let mut client = start_client(&state, &[&lacking, &other_chain]).await;
+    let result = client.fetch_balance(&derive_account(0), None).await;
+    let Err(LightClientError::Request(error)) = result else { panic!("{result:?}") };
+    assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
 }
