@@ -33,6 +33,11 @@ const OVERTAKEN_PROPOSAL_DELAY: Duration = Duration::from_millis(15);
 const LEADER_REQUEST_COUNT: usize = 8;
 /// It gets fewer requests for large blocks, whose answers would exceed this.
 const LEADER_REQUEST_BYTES: usize = 1 << 20;
+/// A node whose head is further behind the highest commit has one request for ancestors at a time.
+const MAX_LAG_ROUNDS: u64 = 16;
+/// The first wait for that request's answer, beyond a round trip. It doubles up to 2 s.
+const MIN_ANCESTOR_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_ANCESTOR_TIMEOUT_DOUBLINGS: u32 = 3;
 /// A relayed proposal has room for the largest manifest or inline payload, and for its routing.
 const MAX_RELAYED_BYTES: usize = MAX_RELAYED_INLINE_BYTES + (24 << 10);
 
@@ -88,7 +93,46 @@ impl RecentBlocks {
     }
 }
 
+/// The request for ancestors of a lagging node. Each new certificate names another missing block, so
+/// without this limit, overlapping answers could fill the node's link and keep it behind.
+#[derive(Default)]
+pub(super) struct AncestorFetch {
+    hash: Hash,
+    deadline: Duration,
+    /// The number of consecutive requests without an answer, including the outstanding one.
+    unanswered_count: u32,
+}
+
+impl AncestorFetch {
+    /// An idle peer would answer at `expected_at`.
+    fn record_request(&mut self, hash: Hash, expected_at: Duration) {
+        let factor = 1 << self.unanswered_count.min(MAX_ANCESTOR_TIMEOUT_DOUBLINGS);
+        let deadline = expected_at + MIN_ANCESTOR_TIMEOUT * factor;
+        *self = Self { hash, deadline, unanswered_count: self.unanswered_count.saturating_add(1) };
+    }
+
+    /// An answer whose blocks are discarded does not count, since the next would be as useless.
+    fn record_stored_block(&mut self, hash: Hash) {
+        if hash == self.hash {
+            *self = Self::default();
+        }
+    }
+}
+
 impl Replica {
+    /// Whether the chain has committed much more than this node. Rounds of different terms do not
+    /// show that, but the time since the last commit does.
+    fn is_lagging(&self, now: Duration) -> bool {
+        let core = &self.epochs.current.consensus.core;
+        let Some(commit) = &core.get_certificates().commit else { return false };
+        let (head_round, commit_round) = (core.get_head().round, commit.get_round());
+        let is_distant = commit_round.next().get_term() == head_round.next().get_term()
+            && commit_round.0 > head_round.0.saturating_add(MAX_LAG_ROUNDS);
+        let is_stalled =
+            self.progress.last_live_commit_at.is_none_or(|at| now >= at + self.get_base_timeout());
+        is_distant || (commit_round > head_round && is_stalled)
+    }
+
     pub(super) fn receive_proposal(
         &mut self,
         sender: &Sender,
@@ -245,7 +289,9 @@ impl Replica {
         for block in blocks.iter().take(MAX_FETCHED_BLOCKS) {
             let Some(live) = self.epochs.find_epoch(block.header.epoch) else { break };
             if live.consensus.add_missing_block(block, now)? {
-                self.assembler.finish_assembly(&block.header.compute_hash());
+                let hash = block.header.compute_hash();
+                self.ancestor_fetch.record_stored_block(hash);
+                self.assembler.finish_assembly(&hash);
                 self.record_proposed_block(block, now);
             }
         }
@@ -262,13 +308,25 @@ impl Replica {
         let list_missing = self.epochs.iter().flat_map(|live| {
             live.consensus.list_missing_blocks().into_iter().map(move |it| (live, it))
         });
-        let missing: Vec<_> = list_missing.collect();
+        let is_lagging = self.is_lagging(now);
+        if !is_lagging && now >= self.ancestor_fetch.deadline {
+            self.ancestor_fetch = AncestorFetch::default();
+        }
+        let mut can_request_ancestors = now >= self.ancestor_fetch.deadline;
+        let missing: Vec<_> = list_missing
+            .filter(|(_, block)| {
+                !is_lagging || block.has_header || std::mem::take(&mut can_request_ancestors)
+            })
+            .collect();
         let block_bytes = self.epochs.current.consensus.get_block_bytes();
         let leader_request_count =
             LEADER_REQUEST_COUNT.min(1 + LEADER_REQUEST_BYTES / block_bytes.max(1));
         let request_block = |hash, attempt_count: u32| {
             let (live, block) =
                 missing.iter().find(|(_, it)| it.hash == hash).expect("the hash is from the list");
+            let is_limited = is_lagging && !block.has_header;
+            let attempt_count =
+                if is_limited { self.ancestor_fetch.unanswered_count } else { attempt_count };
             let (validators, randomness) = (live.state.get_validators(), &mut self.randomness);
             let near_peers =
                 self.localities.get_near_validators().iter().filter(|it| host.is_connected(it));
@@ -288,7 +346,11 @@ impl Replica {
             tracing::debug!(%hash, attempt_count, "fetching a block");
             let above = (!block.has_header).then_some(live.consensus.core.get_head().height);
             Message::FetchBlocks { hash, above }.send(&recipients, host);
-            peer.and_then(|peer| host.get_round_trip(&peer)).unwrap_or_default()
+            let round_trip = peer.and_then(|peer| host.get_round_trip(&peer)).unwrap_or_default();
+            if is_limited {
+                self.ancestor_fetch.record_request(hash, now + round_trip);
+            }
+            round_trip
         };
         // A relay may be in another locality, but a quorum already has a certified block.
         let hashes =

@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
-use handoff_simulator::{Config, Fault, Hardware, Regions, Simulation, Violation};
+use handoff_engine::Message;
+use handoff_simulator::{
+    Config, Content, Fault, Hardware, Regions, Simulation, Verdict, Violation,
+};
+use handoff_types::get_encoded_size;
 
-use crate::{Outcome, SECOND, are_all_nodes_current, start_configured_network};
+use crate::admission::create_lan_config;
+use crate::{Outcome, SECOND, are_all_nodes_current, filter_with_state, start_configured_network};
 
 const STEP: Duration = Duration::from_millis(10);
 const MAX_COMMIT_GAP: Duration = Duration::from_millis(500);
@@ -59,4 +64,42 @@ fn restarted_validators_do_not_stall_five_regions() -> Outcome {
 #[test]
 fn resumed_validators_do_not_stall_one_locality() -> Outcome {
     check_return(24, Fault::Pause, None, 8 * SECOND)
+}
+
+/// Proposals and certificates arrive promptly, as on a connection of their own. The answers to the
+/// validator's requests share the remaining 8 Mbit/s of its link.
+#[test]
+fn a_restarted_validator_on_a_slow_link_catches_up_under_load() -> Outcome {
+    for absence_s in [1, 3, 6] {
+        let mut simulation = start_configured_network(create_lan_config(4))?;
+        let origin = simulation.find_leader().unwrap();
+        let slow_node = (origin + 1) % 4;
+        let idle_at = filter_with_state(&mut simulation, move |idle_at: &mut Duration, packet| {
+            let byte_count = match packet.content {
+                _ if packet.recipient != slow_node => return Verdict::Deliver,
+                Content::Consensus(message @ Message::Blocks(_)) => get_encoded_size(message),
+                Content::Sync(message) => message.to_bytes().len(),
+                _ => return Verdict::Deliver,
+            };
+            *idle_at = packet.sent_at.max(*idle_at) + Duration::from_micros(byte_count as u64);
+            Verdict::Delay(*idle_at - packet.sent_at)
+        });
+        simulation.inject_fault(&[slow_node], Fault::Kill, absence_s * SECOND)?;
+        for _ in 0..100 * (absence_s + 10) {
+            simulation.submit_transfers(origin, 10);
+            simulation.run_for(STEP)?;
+        }
+        let backlog = idle_at.take().saturating_sub(simulation.get_time());
+        assert!(
+            backlog < STEP,
+            "after {absence_s} s of absence, the link has a backlog of {backlog:?}"
+        );
+        let status = simulation.get_status(slow_node).unwrap();
+        let lag = simulation.get_model().get_height().0 - status.head.height.0;
+        assert!(
+            status.is_current && lag <= 10,
+            "after {absence_s} s of absence, the lag is {lag} blocks"
+        );
+    }
+    Ok(())
 }
