@@ -3,6 +3,9 @@
 //! One request asks a peer for a page of blocks or, if this node is far behind, for the offer of a
 //! snapshot. The result goes to the replica, and the next request follows its new head. A peer's
 //! claim to be ahead only starts a request.
+//!
+//! A timeout may be due to this node's own link, which further copies of the page would saturate. So
+//! it reduces the page size, and no peer gets a request for a page while its last one may be in transit.
 
 use std::time::Duration;
 
@@ -18,7 +21,7 @@ use crate::download::Download;
 use crate::fork_check::ForkCheck;
 use crate::log_check::LogCheck;
 use crate::requests::{Context, Requests, SentRequest};
-use crate::server::HANDOFF_PAGE_LENGTH;
+use crate::server::{BLOCK_PAGE_BYTES, HANDOFF_PAGE_LENGTH};
 use crate::synchronizer::LocalState;
 use crate::trust::{OfferError, TrustChain};
 use crate::{
@@ -36,6 +39,7 @@ const TIME_PER_HANDOFF: Duration = Duration::from_micros(1200);
 /// A page with this many blocks or transactions suggests that its peer has more.
 const LARGE_PAGE_BLOCKS: usize = 8;
 const LARGE_PAGE_TRANSACTIONS: usize = 4000;
+const MIN_PAGE_BYTES: usize = 64 << 10;
 
 enum State {
     Idle,
@@ -66,6 +70,8 @@ pub struct CatchUp {
     claimant: Option<PublicKey>,
     /// Whom to ask next instead of a sample.
     preferred_peer: Option<PublicKey>,
+    /// A timeout divides it by 4, and a page that arrives in time doubles it.
+    max_page_bytes: usize,
     /// The chunks of a download that stalled.
     spare_builder: Option<SnapshotBuilder>,
     /// The peer with which the last download began.
@@ -85,6 +91,7 @@ impl CatchUp {
             is_request_due: false,
             claimant: None,
             preferred_peer: None,
+            max_page_bytes: BLOCK_PAGE_BYTES,
             spare_builder: None,
             offering_peer: None,
             trust_error: None,
@@ -172,7 +179,7 @@ impl CatchUp {
                     && let Some(next_set) = find_trusted_next_set(&local.view, hash)
                     && let Some(peer) = self.attestations.select_block_source(next_set)
                 {
-                    let request = Self::build_request(&trust, local, context.now.wall_ms);
+                    let request = self.build_request(&trust, local, context.now.wall_ms);
                     let request = CatchUpRequest { accepts_blocks: true, ..request };
                     requests.send_request(peer, Request::CatchUp(request), context);
                     self.state = State::Requesting { peer, trust: Box::new(trust) };
@@ -190,13 +197,14 @@ impl CatchUp {
         }
     }
 
-    fn build_request(trust: &TrustChain, local: &LocalState, now_ms: u64) -> CatchUpRequest {
+    fn build_request(&self, trust: &TrustChain, local: &LocalState, now_ms: u64) -> CatchUpRequest {
         CatchUpRequest {
             height: local.head.height,
             log_size: local.snapshot.get_log_size(),
             epoch: trust.get_last_epoch(),
             accepts_blocks: trust.get_last_epoch() == local.view.get_epoch()
                 && trust.find_expiry(now_ms).is_none(),
+            max_page_bytes: self.max_page_bytes as u32,
         }
     }
 
@@ -208,7 +216,10 @@ impl CatchUp {
         requests: &mut Requests,
         context: &mut Context,
     ) {
-        let request = Self::build_request(&trust, local, context.now.wall_ms);
+        let mut request = self.build_request(&trust, local, context.now.wall_ms);
+        if request.accepts_blocks && requests.has_pending_page(&peer) {
+            request.max_page_bytes = 0;
+        }
         requests.send_request(peer, Request::CatchUp(request), context);
         (self.state, self.is_request_due) = (State::Requesting { peer, trust }, false);
     }
@@ -216,6 +227,7 @@ impl CatchUp {
     pub fn handle_timeout(&mut self, sent: &SentRequest) {
         match (&mut self.state, sent.request) {
             (State::Requesting { peer, .. }, Request::CatchUp(_)) if *peer == sent.peer => {
+                self.max_page_bytes = MIN_PAGE_BYTES.max(self.max_page_bytes / 4);
                 self.restart_attempt();
             }
             (State::Downloading { download, .. }, Request::Chunk { .. }) => {
@@ -259,7 +271,18 @@ impl CatchUp {
         };
         let result = match response {
             Response::Blocks(page) if is_ahead => {
+                if !sent.has_timed_out {
+                    self.max_page_bytes = BLOCK_PAGE_BYTES.min(2 * self.max_page_bytes);
+                }
                 return self.apply_page(peer, page, now);
+            }
+            Response::Busy
+                if matches!(
+                    sent.request,
+                    Request::CatchUp(CatchUpRequest { max_page_bytes: 0, .. })
+                ) =>
+            {
+                return self.restart_attempt();
             }
             // With shorter pages, one peer could hold the attempt for a timeout for each handoff.
             Response::Handoffs(page) if page.len() == HANDOFF_PAGE_LENGTH => {

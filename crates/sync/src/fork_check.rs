@@ -36,6 +36,7 @@ fn build_request(epoch: Epoch) -> Request {
         log_size: 0,
         epoch,
         accepts_blocks: false,
+        max_page_bytes: u32::MAX,
     })
 }
 

@@ -103,6 +103,9 @@ pub struct CatchUpRequest {
     /// The sender has the handoffs up to this epoch.
     pub epoch: Epoch,
     pub accepts_blocks: bool,
+    /// A page of blocks ends at the last commit within this size, or else at the first. With 0, the
+    /// answer is [`Response::Busy`], which shows that no earlier response is still in transit.
+    pub max_page_bytes: u32,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -136,6 +139,16 @@ pub struct Offer {
 }
 
 impl Request {
+    /// Whether `other` asks for the same data, in a page of any size.
+    pub(crate) fn is_repetition_of(&self, other: &Self) -> bool {
+        match (*self, *other) {
+            (Self::CatchUp(request), Self::CatchUp(other)) => {
+                request == CatchUpRequest { max_page_bytes: request.max_page_bytes, ..other }
+            }
+            _ => self == other,
+        }
+    }
+
     /// The size of the largest message that can answer this request.
     pub(crate) fn get_max_response_bytes(&self) -> usize {
         match self {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use handoff_types::*;
 
 use crate::budget::{BudgetKey, Budgets};
-use crate::{Message, Request, Response};
+use crate::{CatchUpRequest, Message, Request, Response};
 
 const BASE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A new connection needs several round trips to carry a large response.
@@ -24,6 +24,8 @@ const MAX_FAILURE_COUNT: u32 = 4;
 const DEFERRAL: Duration = Duration::from_millis(50);
 /// How long a timed-out request and a peer's failures are remembered.
 const RECORD_LIFETIME: Duration = Duration::from_secs(30);
+/// How long a timed-out request for blocks is remembered. A page of 4 MiB takes this long at 7 kB/s.
+const BLOCK_REQUEST_LIFETIME: Duration = Duration::from_secs(600);
 /// Each budget allows fruitless verification for one part in this many of the time.
 const VERIFICATION_COST_FACTOR: u32 = 5;
 const MAX_VERIFICATION_BURST: Duration = Duration::from_secs(1);
@@ -63,6 +65,10 @@ pub struct SentRequest {
     pub response_bytes: usize,
     budget_key: BudgetKey,
     deadline: Duration,
+    /// Whether a page of blocks may still answer this request. A disconnection ends that, and so does
+    /// the response to a later request, since a peer answers in order.
+    is_page_pending: bool,
+    sent_at: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -89,7 +95,7 @@ impl Requests {
         // Other requests are sent one at a time, so their timeout delays everything.
         let max_exponent = if let Request::Chunk { .. } = request { MAX_FAILURE_COUNT } else { 2 };
         // On a slow link, other peers' responses to the earlier attempts may still be arriving.
-        let attempts = self.sent.values().filter(|sent| sent.request == request);
+        let attempts = self.sent.values().filter(|sent| sent.request.is_repetition_of(&request));
         let timeout_count = attempts.filter(|sent| sent.has_timed_out).count() as u32;
         let exponent = self.get_failure_count(&peer).max(timeout_count).min(max_exponent);
         let timeout = BASE_TIMEOUT * (1 << exponent) + round_trip * TIMEOUT_ROUND_TRIPS;
@@ -103,6 +109,11 @@ impl Requests {
             response_bytes: 0,
             budget_key,
             deadline,
+            is_page_pending: matches!(
+                request,
+                Request::CatchUp(CatchUpRequest { accepts_blocks: true, max_page_bytes: 1.., .. })
+            ),
+            sent_at: context.now.monotonic,
         };
         self.sent.insert(id, sent);
         context.transport.send(&[peer], Channel::Sync, Message::Request { id, request }.to_bytes());
@@ -129,7 +140,15 @@ impl Requests {
             return None;
         };
         self.sent.remove(&id);
+        for other in self.sent.values_mut().filter(|other| other.peer == sent.peer) {
+            other.is_page_pending &= other.sent_at >= sent.sent_at;
+        }
         Some((sent, response))
+    }
+
+    /// Whether a page of blocks from `peer` may be in transit.
+    pub fn has_pending_page(&self, peer: &PublicKey) -> bool {
+        self.sent.values().any(|sent| sent.peer == *peer && sent.is_page_pending)
     }
 
     /// The requests that have neither a response nor a timeout.
@@ -140,7 +159,13 @@ impl Requests {
     /// Returns the requests whose deadline has just passed or whose peer has disconnected.
     pub fn take_timeouts(&mut self, context: &Context) -> Vec<SentRequest> {
         let now = context.now.monotonic;
-        self.sent.retain(|_, sent| !sent.has_timed_out || now < sent.deadline + RECORD_LIFETIME);
+        self.sent.retain(|_, sent| {
+            sent.is_page_pending =
+                sent.is_page_pending && context.transport.is_connected(&sent.peer);
+            let lifetime =
+                if sent.is_page_pending { BLOCK_REQUEST_LIFETIME } else { RECORD_LIFETIME };
+            !sent.has_timed_out || now < sent.deadline + lifetime
+        });
         self.backoffs.retain(|_, backoff| now < backoff.skipped_until + RECORD_LIFETIME);
         self.verification_budgets.remove_full_budgets(now);
         let mut timeouts = Vec::new();

@@ -18,7 +18,7 @@ use crate::retention::Retention;
 use crate::synchronizer::LocalState;
 use crate::{Attestation, CatchUpRequest, Message, Offer, Request, Response};
 
-const BLOCK_PAGE_BYTES: usize = SPLIT_PAGE_BYTES;
+pub const BLOCK_PAGE_BYTES: usize = SPLIT_PAGE_BYTES;
 /// About 110 KB, and 0.3 s of verification.
 pub const HANDOFF_PAGE_LENGTH: usize = 256;
 
@@ -157,6 +157,7 @@ impl Server {
     ) -> Result<Option<Response>, StorageError> {
         let Storage { history, blobs, .. } = &self.storage;
         Ok(match request {
+            Request::CatchUp(CatchUpRequest { max_page_bytes: 0, .. }) => Some(Response::Busy),
             Request::CatchUp(request) => {
                 let response = self.build_catch_up(&request)?;
                 if let Some(Response::Offer(offer)) = &response {
@@ -217,8 +218,12 @@ impl Server {
     }
 
     /// Damaged blocks count as absent, since this node has executed them and other peers have them.
-    fn read_blocks(&self, from: Height) -> Result<Option<CommittedBlocks>, StorageError> {
-        match self.storage.journal.read_committed(from, BLOCK_PAGE_BYTES) {
+    fn read_blocks(
+        &self,
+        request: &CatchUpRequest,
+    ) -> Result<Option<CommittedBlocks>, StorageError> {
+        let max_bytes = BLOCK_PAGE_BYTES.min(request.max_page_bytes as usize);
+        match self.storage.journal.read_committed(request.height.next(), max_bytes) {
             Err(error) if error.is_damage() => {
                 tracing::error!(%error, "this node cannot restart until it has pruned a damaged segment");
                 Ok(None)
@@ -235,7 +240,7 @@ impl Server {
         });
         if request.accepts_blocks
             && signed.is_none_or(|(_, snapshot)| !is_far_behind(request, snapshot))
-            && let Some(page) = self.read_blocks(request.height.next())?
+            && let Some(page) = self.read_blocks(request)?
         {
             return Ok(Some(Response::Blocks(Box::new(page))));
         }

@@ -221,3 +221,33 @@ fn a_handoff_of_a_retired_key_stops_a_node_only_with_more_than_a_third_of_the_st
     assert!(!detect_fork_of_servers(2, 1));
     assert!(detect_fork_of_servers(2, 2));
 }
+
+/// Catches up on a link of 100 kB/s, within `max_factor` times the transmission time of the blocks.
+fn fetch_blocks_on_slow_link(block_count: u64, transfer_count: u64, max_factor: u64) {
+    let mut cluster = Cluster::new(1, 50);
+    (0..block_count).for_each(|_| cluster.commit_transfers(transfer_count));
+    cluster.publish_blocks();
+    cluster.client_bytes_per_s = Some(100_000);
+    let blocks = cluster.chain.history.iter();
+    let byte_count: usize = blocks.map(|(block, _)| get_encoded_size(block)).sum();
+    cluster.run_until(max_factor * byte_count as u64 / 100, Cluster::is_client_current);
+}
+
+#[test]
+fn a_slow_link_carries_small_blocks_in_three_times_their_transmission_time() {
+    fetch_blocks_on_slow_link(80, 250, 3);
+}
+
+#[test]
+fn a_slow_link_carries_at_most_one_copy_of_a_large_block_from_each_peer() {
+    fetch_blocks_on_slow_link(4, 6000, CLIENT as u64 + 1);
+}
+
+#[test]
+fn a_slow_link_carries_a_snapshot() {
+    let mut cluster = Cluster::new(1, 50);
+    cluster.run_epochs(2);
+    cluster.client_bytes_per_s = Some(100_000);
+    // The balances take 15 s to transmit.
+    cluster.run_until(60_000, |cluster| cluster.installed_count == 1);
+}

@@ -106,6 +106,10 @@ pub struct Cluster {
     pub served_counts: BTreeMap<usize, usize>,
     /// Delivery time, sender, recipient and message.
     in_transit: VecDeque<(Duration, usize, usize, Vec<u8>)>,
+    /// The rate of the client's link, which the servers that are sending share equally.
+    pub client_bytes_per_s: Option<usize>,
+    /// Each server's messages that wait for that link, with their untransmitted byte counts.
+    link_queues: [VecDeque<(usize, Vec<u8>)>; CLIENT],
     pub round_trip: Duration,
     seed: u64,
 }
@@ -130,6 +134,8 @@ impl Cluster {
             has_contradicting_evidence: false,
             served_counts: BTreeMap::new(),
             in_transit: VecDeque::new(),
+            client_bytes_per_s: None,
+            link_queues: Default::default(),
             round_trip: Duration::from_millis(round_trip_ms),
             seed,
         };
@@ -277,11 +283,30 @@ impl Cluster {
                     bytes = Message::ArchiveReport(report).to_bytes();
                 }
                 let recipient = self.identities.iter().position(|it| *it == identity).unwrap();
+                if recipient == CLIENT && self.client_bytes_per_s.is_some() {
+                    self.link_queues[sender].push_back((bytes.len(), bytes));
+                    continue;
+                }
                 let due = self.elapsed + self.round_trip / 2;
                 self.in_transit.push_back((due, sender, recipient, bytes));
             }
         }
+        self.transmit_queued_bytes();
         self.elapsed += TICK;
+    }
+
+    fn transmit_queued_bytes(&mut self) {
+        let Some(bytes_per_s) = self.client_bytes_per_s else { return };
+        let sender_count = self.link_queues.iter().filter(|queue| !queue.is_empty()).count();
+        let share_bytes = bytes_per_s * TICK.as_millis() as usize / 1000 / sender_count.max(1);
+        let due = self.elapsed + self.round_trip / 2;
+        for (sender, queue) in self.link_queues.iter_mut().enumerate() {
+            let transmitted = queue.pop_front_if(|(remaining_bytes, _)| {
+                *remaining_bytes = remaining_bytes.saturating_sub(share_bytes);
+                *remaining_bytes == 0
+            });
+            self.in_transit.extend(transmitted.map(|(_, bytes)| (due, sender, CLIENT, bytes)));
+        }
     }
 
     pub fn run_for(&mut self, duration_ms: u64) {

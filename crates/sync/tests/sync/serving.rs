@@ -91,6 +91,7 @@ fn server_answers_exactly_the_mutated_requests_that_decode() {
                 log_size: number,
                 epoch,
                 accepts_blocks: true,
+                max_page_bytes: 1 << 22,
             }),
             Request::Chunk { height, id },
             Request::LogPage { from: Position(number), size: 80, is_exact: number == 1 },
@@ -125,8 +126,13 @@ fn a_request_for_a_damaged_block_gets_a_snapshot_offer() {
     let path = disk.list_paths().into_iter().find(|path| path.ends_with(".segment")).unwrap();
     disk.edit_file(&path, |bytes| bytes[1000] ^= 1);
     let (height, epoch) = (Height(0), Epoch(0));
-    let request =
-        Request::CatchUp(CatchUpRequest { height, log_size: 0, epoch, accepts_blocks: true });
+    let request = Request::CatchUp(CatchUpRequest {
+        height,
+        log_size: 0,
+        epoch,
+        accepts_blocks: true,
+        max_page_bytes: u32::MAX,
+    });
     let (sender, bytes) = (cluster.identities[1], Message::Request { id: 1, request }.to_bytes());
     let response = deliver_bytes(&mut cluster, sender, &bytes);
     assert!(matches!(response, Some(Message::Response { response: Response::Offer(_), .. })));
