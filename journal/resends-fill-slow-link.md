@@ -33,10 +33,16 @@ The tester's script then passed three of three runs without a failed read, and t
 **Tests.** `a_burst_of_submissions_does_not_stall_the_reads_of_an_observer_on_a_slow_link` and `an_observer_on_a_slow_link_recovers_from_a_burst_of_blocks` in
 `crates/simulator/tests/scenarios/links.rs`.
 
-## What is still open
+## A burst of blocks
 
-If the burst goes to a validator, its blocks exceed the observer's link for 2.4 s. The observer still receives several copies, and its reads failed for 4, 4 and 18 s in the script's control runs.
-`a_burst_of_blocks_delays_an_observer_by_at_most_twice_its_transmission_time` is expected to fail.
+If the burst went to a validator, its blocks exceeded the observer's link for 2.4 s, and its reads failed for 4, 4 and 18 s in the script's control runs.
 
-An observer cannot tell its own slow link from an upstream that delays the commits. Keeping a late upstream while it delivers many bytes was considered and not built,
-since a faulty upstream could then delay reads on any busy chain.
+**Cause.** An observer cannot tell its own slow link from an upstream that delays the commits, so it replaced the upstream. It then discarded that validator's pages,
+which were still arriving, and fetched the same blocks several times.
+
+**Fix.** It accepts the pages of a replaced validator for 60 s. In the simulator, the outage fell from 9 s to none, and no large block was sent twice. Keeping a late
+upstream was rejected, since a faulty one could then delay reads. A fetch timeout of 8 s alone left an outage of 6 s.
+
+**Cost.** For that minute, a faulty former upstream shares the queue of pages with the present one. A page that it displaces is fetched again.
+
+**Test.** `a_burst_of_blocks_delays_an_observer_by_at_most_twice_its_transmission_time`.

@@ -176,7 +176,8 @@ impl Replica {
             }
             Message::Subscribe => self.observers.add_subscriber(identity, now, host),
             Message::Committed(page)
-                if self.observers.is_upstream(&sender.peer) || self.feeds.is_source(&identity) =>
+                if self.observers.is_present_or_former_upstream(&sender.peer)
+                    || self.feeds.is_source(&identity) =>
             {
                 self.execution.add_page(*page, Origin::Upstream(identity))
             }

@@ -3,7 +3,7 @@
 //! An observer subscribes to one validator, which passes on each commit with its proof, and says
 //! who proposes. The observer moves to another validator when commits stop or lag.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use handoff_types::{
@@ -23,6 +23,9 @@ const UPSTREAM_SAMPLE_COUNT: usize = 16;
 /// An observer looks for a much nearer upstream after this long, at first.
 const IMPROVEMENT_DELAY: Duration = Duration::from_secs(1);
 const MIN_IMPROVEMENT: Duration = Duration::from_millis(15);
+/// An observer accepts the pages of this many failed upstreams, each for [`FORMER_UPSTREAM_LIFETIME`].
+const MAX_FORMER_UPSTREAMS: usize = 64;
+const FORMER_UPSTREAM_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_ANNOUNCED_PROPOSERS: usize = 8;
 /// An answer may have megabytes and the link may be slow, so an observer sends no further request
 /// for blocks within this time of an unanswered one. The synchronizer covers a lost request.
@@ -45,6 +48,8 @@ pub(super) struct Observers {
     /// The proposers of which the subscribers were last told.
     announced_proposers: Vec<PublicKey>,
     upstream: Option<Upstream>,
+    /// The last upstreams that have failed, newest first, each with the time of its failure.
+    former_upstreams: VecDeque<(PublicKey, Duration)>,
     /// The number of nearer upstreams that failed, each of which doubles the wait for the next.
     failed_improvement_count: u32,
     /// The peer that has yet to answer the last request for blocks, and the deadline of that request.
@@ -86,6 +91,13 @@ impl Observers {
 
     pub fn is_upstream(&self, peer: &Peer) -> bool {
         self.upstream.as_ref().is_some_and(|it| peer.get_identities().contains(&it.identity))
+    }
+
+    /// If this node's own link has delayed an upstream, its pages still arrive before any other copy.
+    pub fn is_present_or_former_upstream(&self, peer: &Peer) -> bool {
+        let mut former = self.former_upstreams.iter();
+        self.is_upstream(peer)
+            || former.any(|(identity, _)| peer.get_identities().contains(identity))
     }
 
     /// Lists the proposers that the upstream expects, which commits would show only later.
@@ -141,6 +153,7 @@ impl Replica {
         let mut sets = std::iter::once(validators).chain(state.get_next_validators());
         if sets.any(|set| self.keyring.find_membership(set).is_some()) {
             self.observers.upstream = None;
+            self.observers.former_upstreams.clear();
             return;
         }
         // Under load, a proposer has no capacity left for a copy of every block.
@@ -158,6 +171,14 @@ impl Replica {
                 || !host.is_connected(&upstream.identity)
                 || now >= heard_at.max(upstream.chosen_at) + max_silence
         });
+        observers
+            .former_upstreams
+            .retain(|(_, failed_at)| now < *failed_at + FORMER_UPSTREAM_LIFETIME);
+        if let Some(failed) = &failed {
+            observers.former_upstreams.retain(|(identity, _)| *identity != failed.identity);
+            observers.former_upstreams.push_front((failed.identity, now));
+            observers.former_upstreams.truncate(MAX_FORMER_UPSTREAMS);
+        }
         observers.failed_improvement_count +=
             u32::from(failed.as_ref().is_some_and(|it| it.is_improvement));
         let delay = IMPROVEMENT_DELAY * (1 << observers.failed_improvement_count.min(6));

@@ -110,9 +110,7 @@ fn an_observer_on_a_slow_link_recovers_from_a_burst_of_blocks() {
     assert!(outage_s <= 25, "reads have failed for {outage_s} s");
 }
 
-/// This is an open bug: `journal/resends-fill-slow-link.md` describes it.
 #[test]
-#[should_panic(expected = "reads have failed for")]
 fn a_burst_of_blocks_delays_an_observer_by_at_most_twice_its_transmission_time() {
     let outage_s = measure_read_outage_s(0);
     assert!(outage_s <= 5, "reads have failed for {outage_s} s");
