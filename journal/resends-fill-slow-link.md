@@ -42,6 +42,7 @@ which were still arriving, and fetched the same blocks several times.
 
 **Fix.** It accepts the pages of a replaced validator for 60 s. In the simulator, the outage fell from 9 s to none, and no large block was sent twice. Keeping a late
 upstream was rejected, since a faulty one could then delay reads. A fetch timeout of 8 s alone left an outage of 6 s.
+In three control runs of the script with a development build, reads failed for 3, 3 and 0 s. The observer still received 12 to 14 MB.
 
 **Cost.** For that minute, a faulty former upstream shares the queue of pages with the present one. A page that it displaces is fetched again.
 

@@ -16,17 +16,16 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - Many validators that return together stopped commits for 5 to 10 s on a machine that they starved ([mass restarts](mass-restarts.md)). With their own simulated cores, the return of 88 of 150
   validators in five regions left a longest gap of 130 ms, in one run.
 - A remote signer signs false checkpoints for a compromised node, and an application that omits `ProvenKeys::verify` exposes the group secret ([review](dkg-proof-review.md)).
-- Observers behind one address share a sync budget.
 
 ## From the code
 
+- A node that is restored from a backup of a discarded later epoch may serve that history to a validator with an empty disk.
 - The TypeScript light client took 103 s for 760 handoffs with four nodes, and 30 s for 539 with one.
 
 ## Seen by testers and fixers
 
 - With syncs of 1.5 s on a validator that the quorum needs, [every read that needs a barrier gets `stale`](slow-disk-unreported-during-view-changes.md).
 - `slow_leader_is_replaced` failed once at a load average of 120 on 32 cores. A slow pace deposes no leader while the nodes wake late, which is the likely cause.
-- In 3 of 10 runs, a reconnected node on a link of 100 kB/s verified no snapshot offer within 40 s. The tester's rate limiter may be the cause.
 - A relay that is slower than the chain's traffic stops the chain.
 - Seven overloaded validators on one core that other busy programs also used fell to about 3,000 entries/s, and most reads failed. That happened once with a release build and once with a development build.
   Beside one busy loop, two runs each before and after the admission of batches in parts kept 8,900 entries/s or more after their first 5 s.
@@ -42,6 +41,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 | `journal/bounds` assumes that an overwrite needs no free space | A failed overwrite stops the node like any failed write, and the older value stays true. Every start also rewrites its unsynced data, so the runbook says that a copy-on-write file system needs free space |
 | `export` without reports ignores a lost `journal/bounds` | That loss does not show that a block is missing, and such an export is never called lossless |
 | `recover report` rewrites a lost `journal/bounds` | It first makes the safety record cover no key, so the node starts as restored |
+| Observers behind one address share a sync budget | That is intended: identities are free, so only the address distinguishes unstaked peers. A refused peer asks another node, or the same one after 50 ms |
 | A validator exhausts a shared sync budget | Each validator has its own |
 | A second restart with the same `--trusted-hash` finds the trust expired | That is intended: a forgotten flag must not renew a later epoch. The runbook says to repeat both steps |
 
