@@ -8,7 +8,12 @@ Beside 12 busy processes on one core, it failed in three of three runs.
 **Failed attempt.** A poll could wait for its turn until its `wait_ms` had elapsed. The test then passed under that load. But a model tester showed that 1,000 readers
 of the log kept the shared queue above 1 s, so 88 to 100% of the receipts and 42 to 82% of the batches got 429. That is worse, so the change was undone.
 
-**Fix.** Woken polls of the log, of an account and of the handoffs take one of six permits, and hold it until their page is encoded. So they add at most six jobs to the shared
-queue. The others wait as long polls, within that limit of 1,024 and their `wait_ms`. A request whose first item already exists takes no permit.
+**Second failed attempt.** Six woken polls at a time entered the shared queue. Another model tester showed that 900 polls then took up to 26 s beside 256 readers of the log, instead of 0.6 s.
 
-**Test.** Beside 24 busy processes on one core, that test failed in two of two runs before the fix, and passed in three of three after it.
+**Fix.** Woken polls of the log, of an account and of the handoffs queue for three blocking threads of their own, and keep one until their page is encoded. They wait as long polls,
+within that limit of 1,024 and their `wait_ms`. A request whose first item already exists uses the shared queue. In that tester's script, the slowest poll took 0.4 s.
+
+**Cost.** The API can keep seven blocking threads busy instead of four.
+
+**Tests.** Beside 24 busy processes on one core, that test failed in two of two runs before the fix, and passed in two of two after it.
+`woken_long_polls_do_not_queue_behind_readers_of_the_log` fails with the second attempt.

@@ -48,7 +48,7 @@ const VOTE_COUNTER_INTERVAL: Duration = Duration::from_secs(1);
 /// counter is then as old as after a crash.
 const VOTE_COUNTER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Threads that read the disk for HTTP requests.
-const MAX_HTTP_BLOCKING_THREADS: usize = 4;
+const MAX_HTTP_BLOCKING_THREADS: usize = 7;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {

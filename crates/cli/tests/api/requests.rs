@@ -1,5 +1,7 @@
 //! Bad input and limits.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -125,6 +127,40 @@ async fn long_polls_past_the_limit_are_refused_and_the_others_are_answered() -> 
     for result in polls.join_all().await {
         assert_eq!(result?.next_position, Position(1));
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn woken_long_polls_do_not_queue_behind_readers_of_the_log() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let node = NodeClient::with_protocol(cluster.get_node(0).get_url(), Protocol::Http2)?;
+    cluster.commit_transfers(0..1000).await?;
+    let poll_log = |node: NodeClient| async move {
+        node.get_log(Position(1000), 1, Duration::from_secs(30)).await
+    };
+    node.check_liveness().await?;
+    let mut polls: JoinSet<_> = vec![node.clone(); 1025].into_iter().map(poll_log).collect();
+    // The refusal of one poll shows that the others are waiting.
+    polls.join_next().await;
+    let page_count = Arc::new(AtomicUsize::new(0));
+    let read_pages = |(node, page_count): (NodeClient, Arc<AtomicUsize>)| async move {
+        loop {
+            let result = node.get_bytes("/v1/log?limit=1000").await;
+            page_count.fetch_add(result.is_ok().into(), Ordering::Relaxed);
+        }
+    };
+    let readers = vec![(cluster.get_node(0).clone(), page_count.clone()); 32];
+    let _readers: JoinSet<()> = readers.into_iter().map(read_pages).collect();
+    let transfer = sign_transfer(1000, 1, 200_000);
+    let client = cluster.client.clone();
+    tokio::spawn(async move { client.submit_transaction(&transfer).await });
+    polls.join_next().await;
+    page_count.store(0, Ordering::Relaxed);
+    // On a starved host, `wait_ms` can end first, and such a poll may get `overloaded`.
+    let mut pages = polls.join_all().await.into_iter().flatten();
+    assert!(pages.all(|page| page.next_position == Position(1001)));
+    let page_count = page_count.load(Ordering::Relaxed);
+    assert!(page_count < 4 * 1024, "{page_count} pages overtook the last of 1,024 polls");
     Ok(())
 }
 

@@ -44,13 +44,13 @@ use crate::NodeHandle;
 /// Each transaction of a batch counts as one.
 const MAX_REQUESTS: usize = 32_768;
 const MAX_LONG_POLLS: usize = 1024;
-/// One commit may wake every long poll. Only this many at a time queue for the blocking threads.
-const MAX_WOKEN_POLLS: usize = 2 * MAX_BLOCKING_JOBS;
+/// One commit may wake every long poll. They queue for this many blocking threads of their own.
+const MAX_WOKEN_POLLS: usize = 3;
 /// Each stream costs 50 small writes a second.
 const MAX_HEARTBEAT_STREAMS: usize = 256;
 /// Of batches that are being received, parsed or verified.
 const MAX_INCOMING_BATCH_BYTES: usize = 32 << 20;
-/// One less than the runtime's blocking threads, so that signature verification always has one.
+/// With [`MAX_WOKEN_POLLS`], it leaves one of the runtime's blocking threads to signature verification.
 const MAX_BLOCKING_JOBS: usize = 3;
 /// How long a request may wait for its turn on a blocking thread.
 const BLOCKING_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -91,7 +91,7 @@ struct Api {
     oldest_position: AtomicU64,
     requests: Limit,
     long_polls: Limit,
-    woken_polls: Semaphore,
+    woken_polls: Arc<Semaphore>,
     heartbeat_streams: Limit,
     incoming_batch_bytes: Limit,
     memory: MemoryBudget,
@@ -103,6 +103,8 @@ struct Api {
 }
 
 type ApiState = axum::extract::State<Arc<Api>>;
+/// The right to one blocking thread. A job shares it, since it may outlive its request.
+type ThreadPermit = Arc<OwnedSemaphorePermit>;
 
 impl Api {
     /// Runs `job` on a blocking thread. Use it for disk reads and for more than 100 µs of CPU.
@@ -110,9 +112,26 @@ impl Api {
         self: &Arc<Self>,
         job: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.run_with_permit(None, job).await
+    }
+
+    async fn acquire_thread_permit(&self) -> Result<ThreadPermit> {
         let acquisition = self.blocking_jobs.semaphore.clone().acquire_owned();
         let Ok(Ok(permit)) = tokio::time::timeout(BLOCKING_QUEUE_TIMEOUT, acquisition).await else {
             return Err(self.blocking_jobs.describe_overload());
+        };
+        Ok(permit.into())
+    }
+
+    /// Like [`Api::run_blocking`], but a woken long poll's `permit` replaces the wait for a turn.
+    async fn run_with_permit<T: Send + 'static>(
+        self: &Arc<Self>,
+        permit: Option<ThreadPermit>,
+        job: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let permit = match permit {
+            Some(permit) => permit,
+            None => self.acquire_thread_permit().await?,
         };
         let api = self.clone();
         let task = tokio::task::spawn_blocking(move || {
@@ -149,7 +168,7 @@ pub async fn serve(
         oldest_position: AtomicU64::default(),
         requests: Limit::new("requests in progress", MAX_REQUESTS),
         long_polls: Limit::new("long polls", MAX_LONG_POLLS),
-        woken_polls: Semaphore::new(MAX_WOKEN_POLLS),
+        woken_polls: Arc::new(Semaphore::new(MAX_WOKEN_POLLS)),
         heartbeat_streams: Limit::new("heartbeat streams", MAX_HEARTBEAT_STREAMS),
         incoming_batch_bytes: Limit::new("bytes of incoming batches", MAX_INCOMING_BATCH_BYTES),
         memory: MemoryBudget::default(),

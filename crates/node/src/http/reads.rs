@@ -13,10 +13,10 @@ use handoff_api::{Commit, ErrorCode, TransactionStatus};
 use handoff_chain::Snapshot;
 use handoff_engine::{RecoveryState, ReplicaStatus};
 use handoff_types::{Epoch, LogEntry, Position, TransactionId};
-use tokio::sync::{OnceCell, SemaphorePermit, watch};
+use tokio::sync::{OnceCell, watch};
 
 use super::request::Query;
-use super::{Api, Error, Result};
+use super::{Api, Error, Result, ThreadPermit};
 use crate::diagnosis::is_catching_up;
 use crate::handle::ReadError;
 
@@ -139,12 +139,12 @@ impl Api {
     pub(super) async fn wait_for_wakeup<T>(
         &self,
         event: impl Future<Output = T>,
-    ) -> (T, Option<SemaphorePermit<'_>>) {
+    ) -> (T, Option<ThreadPermit>) {
         let mut event = pin!(event);
         if let Some(output) = event.as_mut().now_or_never() {
             return (output, None);
         }
-        (event.await, self.woken_polls.acquire().await.ok())
+        (event.await, self.woken_polls.clone().acquire_owned().await.ok().map(Arc::new))
     }
 
     /// Waits for an `event` of the chain. It fails early on a stale node, which would miss the event.

@@ -11,11 +11,10 @@ use handoff_chain::Snapshot;
 use handoff_ledger::{LedgerQueries, prove_balance, rewind_balance};
 use handoff_storage::AccountPage;
 use handoff_types::{AccountId, BalanceProof, SignedCheckpoint};
-use tokio::sync::SemaphorePermit;
 
 use crate::http::activity::wait_for_activity;
 use crate::http::request::{PathAccount, PathParameter, Query};
-use crate::http::{Api, ApiState, Error, Result};
+use crate::http::{Api, ApiState, Error, Result, ThreadPermit};
 
 const SIGNED_STATE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -26,10 +25,13 @@ impl Api {
         account: AccountId,
         from: u64,
         limit: usize,
+        permit: Option<ThreadPermit>,
     ) -> Result<AccountPage> {
         let end = *self.node.latest.archived_log_size.borrow();
-        self.run_blocking(move |api| Ok(api.node.accounts.read_page(&account, from..end, limit)?))
-            .await
+        self.run_with_permit(permit, move |api| {
+            Ok(api.node.accounts.read_page(&account, from..end, limit)?)
+        })
+        .await
     }
 
     /// Repeats the read until `page` has an entry. It may be cancelled at any time.
@@ -38,12 +40,12 @@ impl Api {
         page: &mut AccountPage,
         account: AccountId,
         limit: usize,
-    ) -> Result<Option<SemaphorePermit<'_>>> {
+    ) -> Result<Option<ThreadPermit>> {
         let mut feed = self.activity.subscribe();
         loop {
             let activity = wait_for_activity(&mut feed, &account, page.next_position.0);
             let (from, permit) = self.wait_for_wakeup(activity).await;
-            *page = self.read_account_page(account, from, limit).await?;
+            *page = self.read_account_page(account, from, limit, permit.clone()).await?;
             if !page.entries.is_empty() {
                 return Ok(permit);
             }
@@ -110,19 +112,21 @@ pub async fn get_account_entries(
     query: Query,
 ) -> Result<Response> {
     let limit = query.get_page_size();
-    let mut page = api.read_account_page(account, query.from.unwrap_or(0), limit).await?;
-    let _permit;
+    let mut page = api.read_account_page(account, query.from.unwrap_or(0), limit, None).await?;
+    let mut permit = None;
     if page.entries.is_empty() {
         // After an error the poll ends, and the read below meets that error again.
-        _permit =
-            api.run_long_poll(&query, api.poll_account_page(&mut page, account, limit)).await?;
+        permit = api
+            .run_long_poll(&query, api.poll_account_page(&mut page, account, limit))
+            .await?
+            .and_then(|result| result.ok().flatten());
     }
     if page.entries.is_empty() {
         api.wait_for_history(api.read_present_state().await?.get_log_size()).await?;
-        page = api.read_account_page(account, page.next_position.0, limit).await?;
+        page = api.read_account_page(account, page.next_position.0, limit, None).await?;
     }
     let state = api.read_fee_state(&page.entries).await?;
-    api.run_blocking(move |api| {
+    api.run_with_permit(permit, move |api| {
         let AccountPage { entries, next_position } = page;
         let entries = entries.into_iter().map(|entry| api.describe_entry(&state, entry)).collect();
         api.encode_large_response(&AccountEntries { entries, next_position })

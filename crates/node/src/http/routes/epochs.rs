@@ -299,9 +299,10 @@ pub async fn get_handoffs(State(api): ApiState, query: Query) -> Result<Response
     let has_started = |state: &Snapshot| state.get_view().get_epoch() >= from;
     let mut latest = api.node.latest.snapshot.subscribe();
     let epoch_start = latest.wait_for(|it| it.as_ref().is_some_and(has_started)).map(drop);
-    let _permit = api.run_long_poll(&query, api.wait_for_wakeup(epoch_start)).await?;
+    let wakeup = api.run_long_poll(&query, api.wait_for_wakeup(epoch_start)).await?;
+    let permit = wakeup.and_then(|((), permit)| permit);
     let state = api.read_epoch_state(Epoch(0), from).await?;
-    api.run_blocking(move |api| {
+    api.run_with_permit(permit, move |api| {
         let summaries = state.iter_epoch_summaries(from).take(query.get_page_size());
         let handoffs = summaries.filter_map(|summary| summary.handoff.as_ref()).map(Into::into);
         api.encode_large_response(&HandoffPage { handoffs: handoffs.collect() })

@@ -70,20 +70,23 @@ pub async fn get_log(State(api): ApiState, query: Query) -> Result<Response> {
     let from = Position(query.from.unwrap_or(0));
     let mut log_size = api.node.latest.archived_log_size.subscribe();
     let new_entry = log_size.wait_for(|size| *size > from.0).map(drop);
-    let _permit = api.run_long_poll(&query, api.wait_for_wakeup(new_entry)).await?;
+    let wakeup = api.run_long_poll(&query, api.wait_for_wakeup(new_entry)).await?;
+    let permit = wakeup.and_then(|((), permit)| permit);
     let has_entries = api.locate_position(from).await?;
     let mut entries = Vec::new();
     if has_entries {
         let page_size = query.get_page_size();
         entries = api
-            .run_blocking(move |api| Ok(api.node.storage.history.read_entries(from, page_size)?))
+            .run_with_permit(permit.clone(), move |api| {
+                Ok(api.node.storage.history.read_entries(from, page_size)?)
+            })
             .await?;
         if entries.is_empty() {
             return Err(handoff_storage::ReadError::Gap { position: from }.into());
         }
     }
     let state = api.read_fee_state(&entries).await?;
-    api.run_blocking(move |api| {
+    api.run_with_permit(permit, move |api| {
         let next_position = entries.last().map_or(from, |entry| entry.position.next());
         let entries = entries.into_iter().map(|entry| api.describe_entry(&state, entry)).collect();
         api.encode_large_response(&LogPage { entries, next_position })
