@@ -27,5 +27,5 @@ owner with a second validator that leaves and joins around the change can still 
 `changes_of_an_inactive_member_block_its_displacement_only_until_the_next_freeze` in `crates/ledger/tests/ledger/displacement.rs`. It replaces an
 expected failure that required both the change and the join to succeed for the same epoch, which the limit on unproven stake forbids.
 
-A further model tester evaded the rejection by raising the member's stake above the second smallest, since only the stake after the change counted. Now the lower of both counts, as
-`inactive_smallest_member_cannot_repeat_its_change_by_an_increase` shows. An inactive member that is not the smallest at the freeze still needs a vote to remove it.
+A further model tester evaded the rejection by raising the member's stake above the second smallest, since only the stake after the change counted. Another did so by a leave and a join, and under a new owner.
+Now its stake at the latest freeze counts too, and the rejection follows a change of owner. The two tests that begin with `inactive_smallest_member_cannot` show it. An inactive member that is not the smallest at the freeze still needs a vote to remove it.

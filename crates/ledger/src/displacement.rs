@@ -44,6 +44,17 @@ impl PendingChanges {
         self.departing_accounts.insert(account);
     }
 
+    /// Gives `new_owner` the records of `old_owner`, except for a departure.
+    pub fn copy_records(&mut self, old_owner: &AccountId, new_owner: AccountId) {
+        for accounts in
+            [&mut self.changed_accounts, &mut self.throttled_accounts, &mut self.joined_accounts]
+        {
+            if accounts.contains(old_owner) {
+                accounts.insert(new_owner);
+            }
+        }
+    }
+
     /// Returns whether `account` was departing.
     pub fn remove_account(&mut self, account: &AccountId) -> bool {
         self.changed_accounts.remove(account);
@@ -86,7 +97,8 @@ impl Staking {
         let parameters = self.value.governance.get_stake_parameters(context);
         let iter_others =
             || self.iter_remaining_members().filter(|other| other.account != member.account);
-        let old = self.value.pending_set.get(&member.account).unwrap_or(member);
+        let latest_set = EpochSet::get_latest(context.epoch_state);
+        let old = self.get_owners().find_member(latest_set, &member.account).unwrap_or(member);
         let is_blocking = self.value.pending_changes.throttled_accounts.contains(&member.account)
             && parameters.has_stake_limits
             && self.is_inactive_owner(context.epoch_state, &member.account)

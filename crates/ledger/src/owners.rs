@@ -154,9 +154,7 @@ impl Ledger {
         move_value(&mut value.extension.displacements, old_owner, new_owner);
         move_value(&mut value.governance.unreachable_counts, old_owner, new_owner);
         value.governance.votes.remove(old_owner);
-        if value.pending_changes.joined_accounts.contains(old_owner) {
-            value.pending_changes.joined_accounts.insert(new_owner);
-        }
+        value.pending_changes.copy_records(old_owner, new_owner);
         if value.pending_changes.remove_account(old_owner) {
             value.pending_changes.record_departure(context, new_owner);
         }

@@ -136,6 +136,22 @@ fn inactive_smallest_member_cannot_repeat_its_change_by_an_increase() {
 }
 
 #[test]
+fn inactive_smallest_member_cannot_increase_its_stake_by_a_join_or_under_a_new_owner() {
+    let rejection = Outcome::Rejected(Rejection::TooMuchUnprovenStake);
+    let mut chain = start_chain_with_inactive_member();
+    chain.finish_epoch();
+    assert_eq!(chain.commit_action(0, Action::Leave {}), expect_change(2));
+    assert_eq!(chain.commit_action(0, build_join(0, 0, 101)), rejection);
+    for epoch in [1, 2] {
+        let mut chain = start_chain_with_inactive_member();
+        (1..epoch).for_each(|_| chain.finish_epoch());
+        assert_eq!(change_owner(&mut chain, 0, 8), expect_change(epoch));
+        (epoch..2).for_each(|_| chain.finish_epoch());
+        assert_eq!(chain.commit_action(8, set_stake(101)), rejection, "epoch {epoch}");
+    }
+}
+
+#[test]
 fn inactive_member_cannot_repeat_its_change_by_a_leave_and_a_join() {
     let mut chain = start_chain_with_inactive_member();
     chain.finish_epoch();
