@@ -353,7 +353,8 @@ class Replay:
             if owner in self.joined_accounts
             or any(frozen.get(owner, {}).get(name) != self.pending[owner][name] for name in ("keys", "address"))
         ]
-        stake, total_stake = (sum(int(current[owner]["stake"]) for owner in group) for group in (owners, current))
+        remaining = set(owners) - self.departing_accounts
+        stake, total_stake = (sum(int(current[owner]["stake"]) for owner in group) for group in (remaining, current))
         self.findings.require("P4", 3 * stake > 2 * total_stake, f"replaced epoch {epoch}'s set without a quorum")
         return [self.pending[owner] for owner in owners]
 

@@ -178,7 +178,10 @@ impl Ledger {
             if !is_unchanged && let Some(current) = owners.find_member(current_set, &member.account)
             {
                 members.push(member.clone());
-                current_stake += u128::from(current.stake.0);
+                // Otherwise the next freeze could leave the pending set to a minority, or empty.
+                if !self.staking.is_departing(&member.account) {
+                    current_stake += u128::from(current.stake.0);
+                }
             }
         }
         (current_stake >= current_set.validators.get_required_stake(Threshold::TwoThirds))

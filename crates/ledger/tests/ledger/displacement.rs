@@ -228,3 +228,25 @@ fn replacement_of_a_frozen_set_includes_a_member_that_joined_again_with_the_same
         assert_eq!(sets, [[0, 1, 2, 3, owner]; 2]);
     }
 }
+
+/// The next freeze would leave the pending set empty.
+#[test]
+fn departing_members_alone_cannot_replace_a_frozen_set() {
+    let parameters = Parameters { min_validators: 1, max_validators: 4, ..build_parameters() };
+    let mut chain = start_chain(Parameters { has_stake_limits: false, ..parameters });
+    (0..2).for_each(|_| chain.finish_epoch());
+    chain.advance_phase();
+    chain.time_ms += 5000;
+    for (seed, joiner) in [(0, 5), (1, 6), (2, 7)] {
+        change_address(&mut chain, seed);
+        assert_eq!(chain.commit_action(seed, set_stake(50)), expect_change(4));
+        let outcome = chain.commit_action(joiner, build_join(joiner, joiner, 60));
+        assert_eq!(outcome, expect_displacement(4, seed));
+    }
+    for joiner in 5..=7 {
+        assert_eq!(pass_proposal(&mut chain, propose_removal(joiner)), expect_pass(4));
+    }
+    let proposal = Proposal::Drop { epoch: Epoch(3), accounts: vec![Proposal::ALL_MEMBERS] };
+    let outcome = commit_vote(&mut chain, 0, &proposal);
+    assert_eq!(outcome, Outcome::Rejected(Rejection::TooFewValidators));
+}
