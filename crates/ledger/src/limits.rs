@@ -180,7 +180,14 @@ impl Staking {
         let (removed, remaining): (Vec<_>, Vec<_>) = (self.value.pending_set.values())
             .filter(has_proven_stake)
             .partition(|member| removed_owners.contains(&member.account));
-        require(removed.is_empty() || !remaining.is_empty(), Rejection::TooMuchUnprovenStake)
+        require(removed.is_empty() || !remaining.is_empty(), Rejection::TooMuchUnprovenStake)?;
+        let are_all_departing = |members: &[&Validator]| {
+            members.iter().all(|member| self.is_departing(&member.account))
+        };
+        require(
+            are_all_departing(&removed) || !are_all_departing(&remaining),
+            Rejection::TooMuchUnprovenStake,
+        )
     }
 
     /// Checks that its owner may take `member` out of the pending set, by a leave or a withdrawal.

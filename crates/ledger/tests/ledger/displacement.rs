@@ -250,3 +250,15 @@ fn departing_members_alone_cannot_replace_a_frozen_set() {
     let outcome = commit_vote(&mut chain, 0, &proposal);
     assert_eq!(outcome, Outcome::Rejected(Rejection::TooFewValidators));
 }
+
+#[test]
+fn removal_cannot_leave_proven_stake_only_to_a_departing_member() {
+    let parameters = Parameters { min_validators: 1, max_validators: 4, ..build_parameters() };
+    let mut chain = start_chain(parameters);
+    assert_eq!(chain.commit_action(0, set_stake(90)), expect_change(1));
+    assert_eq!(chain.commit_action(5, build_join(5, 5, 91)), expect_displacement(1, 0));
+    let mut accounts: Vec<_> = (1..4).map(derive_account).collect();
+    accounts.sort();
+    let outcome = commit_vote(&mut chain, 0, &Proposal::Remove { accounts });
+    assert_eq!(outcome, Outcome::Rejected(Rejection::TooMuchUnprovenStake));
+}
