@@ -12,6 +12,9 @@ A refusal at admission would not cover valid proofs or a peer's stream.
 **Cost.** The chain commits 160 joins and rotations a second. Any stake change may wait behind them, so it becomes eligible after *n* blocks instead of *n* / 4.
 With 150 validators, a leader can thus censor one for 2.8 s longer. A separate queue would avoid that, but would reorder a sender's stake changes.
 
-**Limits.** A block with 16 proofs is still valid, so a Byzantine leader can cause the old load in its own term. With a `block_interval_ms` of 5, the executor used 70% of a core.
+A model tester then made a vote expire behind one join from each of 3,000 accounts on every node. Other stake changes now overtake a node's unsent key proofs, as
+`a_stake_change_overtakes_the_unsent_key_proofs_of_many_senders` shows.
+
+**Limits.** An honest join or rotation still waits behind such a burst, and may expire. A block with 16 proofs is still valid, so a Byzantine leader can cause the old load in its own term. With a `block_interval_ms` of 5, the executor used 70% of a core.
 
 **Tests.** `a_block_has_at_most_four_key_proofs_and_keeps_the_order_of_a_lane` in `crates/mempool/tests/mempool.rs`. The test after it checks that the limit causes no complaint.

@@ -139,7 +139,7 @@ impl ProposalQueue {
     }
 }
 
-fn count_key_proofs(item: &Item) -> usize {
+pub(crate) fn count_key_proofs(item: &Item) -> usize {
     let action = item.get_transaction().map(|transaction| &transaction.body.action);
     usize::from(matches!(action, Some(Action::Join { .. } | Action::RotateKeys { .. })))
 }

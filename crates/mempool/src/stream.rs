@@ -13,6 +13,7 @@ use handoff_types::{AccountId, TransactionId, compute_transfer_time};
 
 use crate::item::ItemId;
 use crate::proposed::ProposedBlocks;
+use crate::queue::count_key_proofs;
 use crate::window::CreditWindow;
 use crate::{
     BlockArrivals, Class, CommittedState, Conditions, FlowTuning, InclusionBound, Item, Lateness,
@@ -220,7 +221,10 @@ impl Stream {
         let (id, class) = (item.get_id(), item.get_class(!is_submitted));
         let is_light = is_submitted
             && match class {
-                Class::StakeChange => self.count_for_sender(&item) == 0,
+                // A backlog of key proofs drains slowly, and must not delay a vote.
+                Class::StakeChange => {
+                    self.count_for_sender(&item) == 0 && count_key_proofs(&item) == 0
+                }
                 _ => self.is_sender_light(&item),
             };
         let entry = self.entries.entry(id).or_insert_with(|| {

@@ -656,3 +656,13 @@ fn key_proofs_in_two_lanes_of_every_node_make_no_stake_change_overdue() {
         assert_eq!(report.lateness, Lateness::Timely, "round {round}");
     }
 }
+
+#[test]
+fn a_stake_change_overtakes_the_unsent_key_proofs_of_many_senders() {
+    let mut mempool = create_mempool(1000);
+    let rotations = (1..=100).flat_map(|seed| sign_actions(seed, 0..1, &build_rotation()));
+    let leave = sign_actions(0, 0..1, &Action::Leave {}).remove(0);
+    mempool.submit_transactions(rotations.chain([leave.clone()]).collect(), FUNDED);
+    let sent = take_segment(&mut mempool, Duration::ZERO).transactions;
+    assert!(sent.contains(leave.get_transaction()));
+}
