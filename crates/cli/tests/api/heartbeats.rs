@@ -1,8 +1,5 @@
 //! The heartbeat stream of a real node, and the failover that it causes.
 
-use std::collections::HashSet;
-use std::sync::{Arc, Mutex};
-
 use anyhow::Result;
 use handoff_client::api::{ErrorCode, Heartbeat, Status};
 use handoff_client::{Attempt, AttemptResult, Client, NodeClient, Protocol};
@@ -47,40 +44,25 @@ async fn pending_transfers_leave_a_paused_node_and_commit_once() -> Result<()> {
         client.submit_transaction(transfer).await?;
     }
     cluster.send_signal(&[0, 3], Signal::STOP)?;
-    let answered_nonces = Arc::new(Mutex::new(HashSet::new()));
     let submit = |transfer: &Transaction| {
         let (client, transfer) = (client.clone(), transfer.clone());
-        let (paused_url, answered_nonces) = (urls[0].to_owned(), answered_nonces.clone());
+        let paused_url = urls[0].to_owned();
         async move {
-            let (mut start_times, mut failure_times) = (Vec::new(), Vec::new());
-            let record_attempt = |attempt: Attempt<'_>| {
-                if attempt.node_url != paused_url {
-                    start_times.push(attempt.started_at);
-                    answered_nonces.lock().unwrap().insert(transfer.body.nonce.0);
-                } else if matches!(attempt.result, AttemptResult::Failed(_)) {
-                    failure_times.push(attempt.finished_at);
-                }
+            let check_attempt = |attempt: Attempt<'_>| {
+                let has_failed = matches!(attempt.result, AttemptResult::Failed(_));
+                assert!(!has_failed || attempt.node_url != paused_url, "{attempt:?}");
             };
-            let result = client.submit_with_observer(&transfer, record_attempt).await;
-            (result, start_times.into_iter().min(), failure_times)
+            client.submit_with_observer(&transfer, check_attempt).await
         }
     };
     let submissions: JoinSet<_> = transfers[2..].iter().map(submit).collect();
-    // Node 1 soon becomes stale. It then answers every transfer, and admits no further one.
-    let has_all_transfers = |status: Status| {
-        let answered_count = answered_nonces.lock().unwrap().len();
-        status.pending_transaction_count.max(answered_count) as u64 == TRANSFER_COUNT
-    };
+    let has_all_transfers =
+        |status: Status| status.pending_transaction_count as u64 == TRANSFER_COUNT;
     wait_until(async || cluster.get_node(1).get_status().await.is_ok_and(has_all_transfers))
         .await?;
     cluster.send_signal(&[3], Signal::CONT)?;
-    let (results, mut positions) = (submissions.join_all().await, Vec::new());
-    let last_failover_at = results.iter().filter_map(|(_, failover_at, _)| *failover_at).max();
-    for (result, _, failure_times) in results {
-        // The paused node's keep-alive timeout may precede the commits, but no failover.
-        for failed_at in failure_times {
-            assert!(Some(failed_at) > last_failover_at, "a failover followed a failed attempt");
-        }
+    let mut positions = Vec::new();
+    for result in submissions.join_all().await {
         positions.push(result?.position.0);
     }
     positions.sort_unstable();
