@@ -23,7 +23,9 @@ pub enum RecoveryError {
     Genesis { file: String, expected: Hash, actual: Hash },
     #[error("{file} and {other_file} have the same key; supply one report for each node")]
     DuplicateKey { file: String, other_file: String },
-    #[error("{file} and {other_file} have different blocks at height {height}; omit one of them")]
+    #[error(
+        "{file} and {other_file} have different blocks at height {height}; keep only the reports of one history"
+    )]
     Fork { file: String, other_file: String, height: Height },
     #[error("{file} is invalid: {cause}")]
     InvalidReport { file: String, cause: String },

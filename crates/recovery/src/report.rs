@@ -14,6 +14,13 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) const REPORT_FORMAT_VERSION: u32 = 2;
 
+/// The first bytes of a block's hash. Only a difference proves anything.
+pub(crate) type Fingerprint = [u8; 8];
+
+pub(crate) fn get_fingerprint(hash: Hash) -> Fingerprint {
+    std::array::from_fn(|index| hash.0[index])
+}
+
 #[derive(Clone, Serialize, Deserialize, BorshSerialize)]
 #[serde(deny_unknown_fields)]
 pub struct Report {
@@ -37,6 +44,9 @@ pub struct Report {
     pub(crate) epoch_term_count: Option<u64>,
     /// The root of the log at `state.head`. Earlier releases omit it.
     pub(crate) log_root: Option<Hash>,
+    /// The fingerprints of the newest committed blocks in the journal, from `state.head` downward.
+    #[serde(default, with = "hex_encoded")]
+    pub(crate) block_fingerprints: Vec<Fingerprint>,
     /// The description of the conflict that the data directory records.
     pub(crate) conflict: Option<String>,
     #[serde(with = "hex_encoded")]
@@ -123,6 +133,11 @@ impl Report {
     /// Whether the two reports alone prove that this head is neither that of `later` nor its ancestor.
     /// The height of `later` must not be lower.
     pub(crate) fn is_fork_of(&self, later: &Self) -> bool {
+        let distance = (later.get_height().0 - self.get_height().0) as usize;
+        let ancestor = later.block_fingerprints.get(distance);
+        if ancestor.is_some_and(|ancestor| self.has_other_head(*ancestor)) {
+            return true;
+        }
         let (state, later) = (&self.state, &later.state);
         if state.head.height == later.head.height {
             return state.head.block_hash != later.head.block_hash;
@@ -133,6 +148,13 @@ impl Report {
             || state.log_size > later.log_size
             || state.handoffs.len() > later.handoffs.len()
             || handoffs.any(|(left, right)| left.statement != right.statement)
+    }
+
+    /// Whether the head is not the block with `fingerprint`, which has the same height.
+    pub(crate) fn has_other_head(&self, fingerprint: Fingerprint) -> bool {
+        // Before an epoch's first block, `head` has the hash of the block that began the epoch.
+        let head = self.state.head;
+        head.round > Round(0) && get_fingerprint(head.block_hash) != fingerprint
     }
 
     /// Describes the recorded conflict as a possible loss. `name` identifies the report.
@@ -248,6 +270,7 @@ mod tests {
             last_vote_at_ms: None,
             epoch_term_count: None,
             log_root: None,
+            block_fingerprints: Vec::new(),
             conflict: None,
             state: state.clone(),
         };

@@ -18,11 +18,12 @@ use handoff_node::files::{
 use handoff_node::list_identities;
 use handoff_storage::{JournalRecord, OsDisk, Recovered, RecoveryMetadata, Storage, StorageError};
 use handoff_types::{
-    ChainHead, Hash, Phase, PublicKey, Randomness, Round, SafetyRecord, SignedCheckpoint, decode,
+    ChainHead, Hash, Height, Phase, PublicKey, Randomness, SafetyRecord, SignedCheckpoint, decode,
 };
 
 use crate::report::{
-    DiskState, REPORT_FORMAT_VERSION, compute_epoch_term_count, list_uncovered_ranges,
+    DiskState, Fingerprint, REPORT_FORMAT_VERSION, compute_epoch_term_count, get_fingerprint,
+    list_uncovered_ranges,
 };
 use crate::{Plan, RecoveryError, Report};
 
@@ -30,6 +31,8 @@ use crate::{Plan, RecoveryError, Report};
 const NONCE_FILE: &str = "recovery-nonce.json";
 /// The file in the data directory that holds the hash of the last plan whose application has begun.
 const PLAN_HASH_FILE: &str = "recovery-plan-hash.json";
+/// They take at most 1 MiB of a report's file.
+const MAX_FINGERPRINT_COUNT: usize = 1 << 16;
 
 /// It holds the lock of the data directory, so the node cannot start meanwhile.
 pub struct StoppedNode {
@@ -66,12 +69,13 @@ impl StoppedNode {
     }
 
     /// Fails if a report's head is not above this node's, and differs from this node's log or blocks.
-    /// A report holds no committed blocks, so only the disk of the higher node can show that.
+    /// Below the blocks that a report names, only the disk of the higher node can show that.
     pub(crate) fn check_reported_heads(&self, plan: &Plan) -> Result<(), RecoveryError> {
         for (file, report) in plan.files.iter().zip(&plan.reports) {
             let height = report.get_height();
             if height <= self.chain.get_head().height
-                && (self.has_other_log(report)? || self.has_other_block(&report.state.head)?)
+                && (self.has_other_log(report)?
+                    || self.read_fingerprint(height)?.is_some_and(|own| report.has_other_head(own)))
             {
                 let other_file = self.config.data_directory.display().to_string();
                 return Err(RecoveryError::Fork { file: file.clone(), other_file, height });
@@ -94,15 +98,18 @@ impl StoppedNode {
         Ok(root.is_some() && root != report.log_root)
     }
 
-    fn has_other_block(&self, head: &ChainHead) -> Result<bool, StorageError> {
-        let page = match self.storage.journal.read_committed(head.height, 0) {
+    /// Returns `None` if the journal has no intact committed block at `height`.
+    fn read_fingerprint(&self, height: Height) -> Result<Option<Fingerprint>, StorageError> {
+        let page = match self.storage.journal.read_committed(height, 0) {
             Err(error) if error.is_damage() => None,
             result => result?,
         };
-        // Before an epoch's first block, `head` has the hash of the block that began the epoch.
-        let block = page.as_ref().and_then(|page| page.blocks.first());
-        Ok(head.round > Round(0)
-            && block.is_some_and(|block| block.header.compute_hash() != head.block_hash))
+        Ok(page.and_then(|page| Some(get_fingerprint(page.blocks.first()?.header.compute_hash()))))
+    }
+
+    fn list_fingerprints(&self) -> Result<Vec<Fingerprint>, StorageError> {
+        let heights = (1..=self.chain.get_head().height.0).rev().take(MAX_FINGERPRINT_COUNT);
+        heights.map_while(|height| self.read_fingerprint(Height(height)).transpose()).collect()
     }
 
     fn read_conflict(&self) -> Result<Option<String>, StorageError> {
@@ -134,6 +141,7 @@ impl StoppedNode {
             identity_keys,
             is_intact,
             log_ranges,
+            block_fingerprints: self.list_fingerprints()?,
             ..self.build_anonymous_report()?
         };
         self.cover_keys(&mut report.state.record, &report.identity_keys);
@@ -204,6 +212,7 @@ impl StoppedNode {
             last_vote_at_ms: last_vote_at_ms.filter(|_| last_vote_at_ms <= written_at_ms),
             epoch_term_count: Some(compute_epoch_term_count(self.chain.get_parameters())),
             log_root: Some(self.chain.get_frontier().compute_root()),
+            block_fingerprints: Vec::new(),
             conflict: self.read_conflict()?,
             state: DiskState {
                 epoch: state.get_epoch(),

@@ -46,6 +46,7 @@ impl Fixture {
             last_vote_at_ms: None,
             epoch_term_count: None,
             log_root: None,
+            block_fingerprints: Vec::new(),
             conflict: None,
             state: DiskState {
                 epoch: Epoch(0),

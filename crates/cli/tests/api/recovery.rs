@@ -739,6 +739,16 @@ async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
     std::fs::write(report_path, report)?;
 
     let directory = &cluster.nodes[1].directory;
+    assert_failure(directory, &format!("recover plan {REPORTS}"), 7, "have different blocks")
+        .await?;
+
+    // The journals may be pruned above the lower head.
+    for index in 1..4 {
+        let path = cluster.directory.path().join(format!("{index}.json"));
+        let mut report: serde_json::Map<String, Value> = read_json(&path)?;
+        report.remove("block_fingerprints").context("the report names no blocks")?;
+        write_json(&path, &report, WriteMode::Replace)?;
+    }
     let plan = run_command(directory, &format!("recover plan {REPORTS}"), 0).await?;
     for command in [format_apply_command(&plan), format!("{EXPORT_COMMAND} {REPORTS}")] {
         let arguments = format!("{command} --accept-loss");
