@@ -1,14 +1,17 @@
-# A node on a copy of a validator's directory was not ready while that validator was down
+# A node on a copy of a validator's directory is not ready while that validator is down
 
 **Symptom.** A model tester started an API node with `--restored` on the copy of a stopped validator's data directory. It followed the chain, but was not ready, and
 reported that it had run that validator.
 
-**Cause.** `journal/validator` is copied with the directory, and was dropped only once the source was connected.
+**Cause.** `journal/validator` is copied with the directory, and is dropped only once the source is connected.
 
-**Fix.** The record also keeps the validator's former identity keys. A start with `--restored` drops it, with a warning, if the node has none of its present or former
-keys. The present keys alone would not do: a validator that restores a key file from before a rotation would be ready without voting.
+**State.** The bug is open. Deleting that file from the copy avoids it.
 
-**Cost.** A validator that starts with `--restored` and a key that its directory has never recorded has the same files as such a copy. It now runs as an observer, as it
-would on an empty directory.
+Dropping the record at `--restored`, if the key file has none of its keys, was considered and not built. A validator that restores a key file from before a rotation
+has the same files. It would then be ready without voting, which the record exists to prevent.
 
-**Tests.** `a_node_on_a_copy_of_a_stopped_validators_directory_is_ready` and `a_restored_validator_with_a_key_file_from_before_a_rotation_is_not_ready`.
+An attempt also recorded the validator's former keys, and dropped the record only if the node had none of them. A model tester then replaced a disk after a rotation, and restored
+the old key file. That validator was ready and reported `has_retired` while its stake did not vote. That is worse, so the attempt was undone. A look-up of the node's keys in the
+sets of earlier epochs was not tried.
+
+**Test.** `a_node_on_a_copy_of_a_stopped_validators_directory_is_ready` in `crates/cli/tests/api/health.rs` is marked `should_panic`.

@@ -103,7 +103,7 @@ fn build_validator_record(
     let keys: BTreeSet<_> = members.map(|member| member.identity_key).collect();
     let account = *accounts.last()?;
     let address = find_unique_address(&pending, account);
-    Some(ValidatorRecord::new(account, keys.into_iter().collect(), address, previous))
+    Some(ValidatorRecord { account, identity_keys: keys.into_iter().collect(), address })
 }
 
 /// Any member can copy an address, which must not keep a leaver's node from retiring.
@@ -305,22 +305,8 @@ pub(crate) struct DirectoryMonitor {
 }
 
 impl DirectoryMonitor {
-    pub(crate) fn new(
-        node: NodeHandle,
-        data_directory: PathBuf,
-        is_restored: bool,
-    ) -> Result<Self, StorageError> {
-        let mut record = node.storage.read_validator_record()?;
-        let identities = node.latest.identities.borrow().clone();
-        if let Some(copied) =
-            record.take_if(|record| is_restored && record.is_of_other_node(&identities))
-        {
-            tracing::warn!(
-                validator = %copied.account,
-                "the data directory is a copy from a validator whose keys this node lacks"
-            );
-            node.storage.write_validator_record(None)?;
-        }
+    pub(crate) fn new(node: NodeHandle, data_directory: PathBuf) -> Result<Self, StorageError> {
+        let record = node.storage.read_validator_record()?;
         node.latest.findings.send_modify(|findings| findings.validator = record);
         let mut monitor =
             Self { node, disk: DiskMonitor::new(data_directory), check_count: Arc::default() };

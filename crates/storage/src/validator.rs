@@ -7,7 +7,6 @@ use crate::frame::Format;
 use crate::{Storage, StorageError};
 
 const PATH: &str = "journal/validator";
-const MAX_FORMER_KEY_COUNT: usize = 1024;
 
 /// The owner and the keys of a validator can each change, so either one identifies it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,41 +18,14 @@ pub struct ValidatorRecord {
     /// Its address in the pending set, unless it is leaving or another member has that address too.
     /// It identifies the validator if the node misses a change of both the owner and the keys.
     pub address: Option<String>,
-    /// The last [`MAX_FORMER_KEY_COUNT`] keys that have left `identity_keys`, newest first.
-    former_keys: Vec<PublicKey>,
-}
-
-impl ValidatorRecord {
-    /// `previous` is the record that the result replaces.
-    pub fn new(
-        account: AccountId,
-        identity_keys: Vec<PublicKey>,
-        address: Option<String>,
-        previous: Option<&Self>,
-    ) -> Self {
-        let former_keys = (previous.into_iter().flat_map(Self::iter_known_keys))
-            .filter(|key| !identity_keys.contains(key))
-            .take(MAX_FORMER_KEY_COUNT)
-            .collect();
-        Self { account, identity_keys, address, former_keys }
-    }
-
-    fn iter_known_keys(&self) -> impl Iterator<Item = PublicKey> {
-        self.identity_keys.iter().chain(&self.former_keys).copied()
-    }
-
-    /// Whether the record names keys, of which none, present or former, is among `identities`.
-    pub fn is_of_other_node(&self, identities: &[PublicKey]) -> bool {
-        !self.identity_keys.is_empty()
-            && !self.iter_known_keys().any(|key| identities.contains(&key))
-    }
 }
 
 impl Storage {
     /// Returns what [`Storage::write_validator_record`] stored. A corrupt file counts as absent.
     pub fn read_validator_record(&self) -> Result<Option<ValidatorRecord>, StorageError> {
         // Up to version 4, the file has only the account.
-        let migrate = |account| ValidatorRecord::new(account, Vec::new(), None, None);
+        let migrate =
+            |account| ValidatorRecord { account, identity_keys: Vec::new(), address: None };
         Ok(self.read_validator_file()?.or(self.read_validator_file()?.map(migrate)))
     }
 
@@ -81,7 +53,7 @@ mod tests {
         let (storage, _) = Storage::open(std::sync::Arc::new(crate::MemoryDisk::new()))?;
         let account = AccountId::default();
         storage.volume.write_value(PATH, Format::Validator, &Some(account))?;
-        let expected = ValidatorRecord::new(account, Vec::new(), None, None);
+        let expected = ValidatorRecord { account, identity_keys: Vec::new(), address: None };
         assert_eq!(storage.read_validator_record()?, Some(expected));
         Ok(())
     }
