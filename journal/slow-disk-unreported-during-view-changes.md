@@ -7,7 +7,11 @@ A reproduction showed that every such refusal fell in one stop of 29 s, right af
 
 **Fix.** While no vote waits, a sync that takes longer than the processing margin counts as a sample too. The stop then lasted 9 s, or 13 s if the fourth validator was paused instead of killed.
 
-**Test.** `a_validator_reports_a_slow_disk_although_none_of_its_votes_completes` in `crates/simulator/tests/scenarios/leaders.rs`.
+A second model tester found that this fix kept a slow sample indefinitely if certificates overtook all of the validator's votes, since no fast sync counted. A failover then took 8.6 s
+instead of 0.6 s. After a slow sync, fast ones now count until they have replaced it.
+
+**Tests.** `a_validator_reports_a_slow_disk_although_none_of_its_votes_completes` and
+`a_validator_whose_votes_are_overtaken_stops_reporting_a_disk_that_has_recovered` in `crates/simulator/tests/scenarios/leaders.rs`.
 
 **Limits.** Submissions still get `stale` during that stop. A transfer then takes up to 10 s, so every read that needs a barrier gets `stale` after 3 s.
 A longer wait would break the guarantee that a node without a barrier answers within 5 s.

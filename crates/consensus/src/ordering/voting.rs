@@ -48,6 +48,8 @@ pub(crate) struct OwnVotes {
     recent_waits: [Duration; WAIT_SAMPLE_COUNT],
     /// The end of the last of those waits. Votes that began waiting earlier are not measured.
     measured_at: Duration,
+    /// The number of samples until the last slow sync has left `recent_waits`. Fast syncs count meanwhile.
+    remaining_sample_count: usize,
     /// An overtaken or abandoned vote, and since when it is kept. It tells a slow disk or signer from a failed
     /// one, and is never sent.
     probe: Option<(Reservation, Duration)>,
@@ -200,14 +202,20 @@ impl OwnVotes {
             false
         });
         // While terms time out before this node's votes are durable, only its syncs show the delay.
-        let slow_sync = previous_sync.filter(|(_, since)| {
-            previous_sync != self.pending_sync
+        let completed_sync = previous_sync.filter(|_| previous_sync != self.pending_sync);
+        if completed_sync
+            .is_some_and(|(_, since)| now >= since + core.context.tuning.processing_margin)
+        {
+            self.remaining_sample_count = 1 + WAIT_SAMPLE_COUNT;
+        }
+        let sampled_sync = completed_sync.filter(|(_, since)| {
+            self.remaining_sample_count > 0
                 && *since >= self.measured_at
-                && now >= *since + core.context.tuning.processing_margin
                 && self.reserved.iter().all(|vote| vote.waiting_since.is_none())
         });
-        if let Some(since) = wait_start.or(slow_sync.map(|(_, since)| since)) {
+        if let Some(since) = wait_start.or(sampled_sync.map(|(_, since)| since)) {
             self.measured_at = now;
+            self.remaining_sample_count = self.remaining_sample_count.saturating_sub(1);
             self.recent_waits.rotate_right(1);
             self.recent_waits[0] = now.saturating_sub(since).min(MAX_SYNC_DELAY);
             let mut waits = self.recent_waits;

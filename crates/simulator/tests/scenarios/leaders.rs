@@ -333,3 +333,30 @@ fn validators_with_hung_disks_say_that_they_cannot_sign_although_the_chain_has_s
     assert_eq!(Vec::from_iter(answers), [(0, true), (1, true), (2, false), (3, false)]);
     Ok(())
 }
+
+/// With syncs of 70 ms, a certificate overtakes each of the validator's votes.
+#[test]
+fn a_validator_whose_votes_are_overtaken_stops_reporting_a_disk_that_has_recovered() -> Outcome {
+    let mut config = crate::admission::create_lan_config(4);
+    config.hardware = Some(crate::Hardware::default());
+    let mut simulation = start_configured_network(config)?;
+    let delay_ms = filter_with_state(&mut simulation, |delay_ms: &mut u16, packet| {
+        if let Some(ConsensusMessage::Pong { sync_delay_ms, .. }) =
+            packet.content.get_consensus_message()
+            && packet.sender == 3
+        {
+            *delay_ms = *sync_delay_ms;
+        }
+        Verdict::Deliver
+    });
+    for (sync_ms, expected_ms) in [(1237, 1237..5001), (70, 0..250)] {
+        simulation.get_hardware_mut(3).sync_ms = sync_ms;
+        simulation.run_for(10 * SECOND)?;
+        let actual_ms = *delay_ms.borrow();
+        assert!(
+            expected_ms.contains(&actual_ms),
+            "it reports {actual_ms} ms for syncs of {sync_ms} ms"
+        );
+    }
+    Ok(())
+}
