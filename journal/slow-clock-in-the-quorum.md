@@ -20,6 +20,9 @@ The voting rule is unchanged: no peer can move a node's time, only let it keep o
 **Cost.** The peer protocol has two more messages. After a quorum's clocks were fast, chain time keeps advancing until 2/3 of the stake has corrected them, instead of 1/3.
 A restart, or 10 s without commits or confirmations, still adopts the slow clock.
 
+Model testers found three more open cases, for which no fix has been tried: the other running validators hold at most 1/3 of the stake, the clock was more than 2 s fast before
+its jump, or it falls behind by drift or in steps of at most 0.5 s.
+
 **Tests.** In `crates/simulator/tests/scenarios/clocks.rs`, `handoffs_continue_if_the_quorum_needs_a_validator_with_a_slow_clock` failed before the fix, and
 `fast_clocks_that_are_corrected_one_after_another_stop_advancing_chain_time` checks the opposite case.
 `transfers_commit_if_the_quorum_needs_a_validator_with_a_slow_clock` shows the open part, and is marked `should_panic`.
