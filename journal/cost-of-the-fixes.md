@@ -1,6 +1,6 @@
-# An earlier measurement of the fixes' cost
+# Other measurements of the fixes' cost
 
-[The performance page](../docs/performance.md#the-cost-of-050s-fixes) has the latest figures. This measurement preceded them, and showed a higher cost.
+[The performance page](../docs/performance.md#the-cost-of-050s-fixes) has the latest comparison with `6d5550b`. This one preceded it, and showed a higher cost.
 We did not trace the difference.
 
 `handoff-bench run scenarios/faulty_dealers.toml` ran alternately on two commits, with 150 processes on 32 AMD EPYC cores that ran nothing else. No run had a violation or an
@@ -17,3 +17,15 @@ unacknowledged transfer.
 
 The steady p50 is higher in every pair, by 12 to 83 ms. The two highest handoff p99s are from the runs with the longest waits for the host, so these runs do not
 show how much the fixes add to it. Both commits use the same CPU time, within 4%.
+
+## The fixes from `ecb9fca` to `f2bac21`
+
+Three more alternating pairs of `faulty_dealers.toml` showed no further cost. None had a violation or an unacknowledged transfer.
+
+| | `ecb9fca` | `f2bac21` |
+| --- | --- | --- |
+| Steady p50, ms | 191, 146, 145 | 166, 151, 145 |
+| Handoff p99, ms | 1,124, 990, 429 | 579, 601, 471 |
+| Longest gate, ms | 6,079, 5,567, 4,879 | 5,956, 5,802, 5,009 |
+
+The two highest handoff p99s are from the only runs in which a killed node was the leader.

@@ -135,3 +135,17 @@ Another model, which wrote none of them, read the remaining changes up to `69f90
 | Two planted bugs have new context lines | As strict | The mutations are the same |
 
 After that review, the relayer's test again requires the mined replacement, and the checker's test replays both forms of the drop. `5430333` was undone, which restores the two tests that it had changed.
+
+## After `ecb9fca`
+
+The model testers of these fixes read the changed tests. None of them wrote a change.
+
+| Change | Verdict | Outcome |
+| --- | --- | --- |
+| A replacement of `a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider` (`6b1ee0d`) | Weaker | The original is back as an expected failure. The fix stays, because the wrong answer that it prevents is worse than the failed updates that it causes |
+| The relayer's test "between failures of eth_getLogs" (`1df89f4`) | Weaker, since a new retry absorbed the fault | `e417f39` fails every such request of the step |
+| A replacement of `pending_transfers_leave_a_paused_node_and_commit_once` (`7f665a2`) | Weaker | [Undone](paused-node-test-on-a-starved-host.md) |
+| Several tests lost `should_panic`, two simulator tests share helpers, and a planted bug has new context | As strict | The assertions are the same |
+
+Three new tests changed before their first commit. The window of the validator's slow-link test went from 5 to 10 s, and the test of a recovered disk from syncs of 2,000 ms, of which none was
+sampled, to 1,237 ms. Both still fail without their fixes. The test of small blocks on a slow link allows three times the transmission time instead of two, after a measurement of 2.6.
