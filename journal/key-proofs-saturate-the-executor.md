@@ -18,3 +18,5 @@ A model tester then made a vote expire behind one join from each of 3,000 accoun
 **Limits.** An honest join or rotation still waits behind such a burst, and may expire. A block with 16 proofs is still valid, so a Byzantine leader can cause the old load in its own term. With a `block_interval_ms` of 5, the executor used 70% of a core.
 
 **Tests.** `a_block_has_at_most_four_key_proofs_and_keeps_the_order_of_a_lane` in `crates/mempool/tests/mempool.rs`. The test after it checks that the limit causes no complaint.
+Two expected failures in `crates/simulator/tests/scenarios/` show the limits: `a_funded_join_commits_behind_a_burst_of_unfunded_joins`, with 1,000 senders and a lifetime of 3 s,
+and `a_byzantine_leader_cannot_commit_more_than_four_invalid_key_proofs_in_a_block`, which counts the proofs instead of measuring the load.

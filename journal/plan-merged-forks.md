@@ -18,3 +18,5 @@ first on a node with the plan's height, which no command enforces. That node mis
 
 **Tests.** `a_lower_head_with_a_later_round_time_or_log_is_a_fork`, `different_handoffs_to_one_epoch_are_a_fork`,
 `a_lock_that_does_not_extend_the_newest_head_is_a_fork` and `a_node_refuses_a_lower_report_of_another_fork`.
+`the_lower_node_applies_no_plan_of_a_fork_whose_journals_are_pruned` in `crates/cli/tests/api/recovery.rs` shows the limit, and is an expected failure.
+It removes the named blocks from the reports instead of pruning the journals.

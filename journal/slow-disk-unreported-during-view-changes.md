@@ -15,3 +15,4 @@ instead of 0.6 s. After a slow sync, fast ones now count until they have replace
 
 **Limits.** Submissions still get `stale` during that stop. A transfer then takes up to 10 s, so every read that needs a barrier gets `stale` after 3 s.
 A longer wait would break the guarantee that a node without a barrier answers within 5 s.
+`submissions_are_accepted_while_the_timeouts_adapt_to_a_slow_disk` and `reads_are_answered_if_the_quorum_needs_a_validator_with_a_slow_disk`, in the same file, are expected failures.

@@ -25,7 +25,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 ## Seen by testers and fixers
 
 - Under load on a link of 6 Mbit/s, a validator still failed reads 20 to 25 s after a pause of 2 s ([block fetches](validator-fetches-fill-link.md)).
-- With syncs of 1.5 s on a validator that the quorum needs, [every read that needs a barrier gets `stale`](slow-disk-unreported-during-view-changes.md).
 - `slow_leader_is_replaced` failed once at a load average of 120 on 32 cores. A slow pace deposes no leader while the nodes wake late, which is the likely cause.
 - A relay that is slower than the chain's traffic stops the chain.
 - Seven overloaded validators on one core that other busy programs also used fell to about 3,000 entries/s, and most reads failed. That happened once with a release build and once with a development build.

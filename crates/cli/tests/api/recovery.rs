@@ -712,8 +712,8 @@ async fn a_plan_detects_an_outdated_report_without_the_vote_counters() {
     assert_eq!(plan["is_lossless"], false, "a lossless plan omits an acknowledged transfer");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
+/// Returns stopped nodes with their reports. Node 0 has one fork, and the others have a higher one.
+async fn create_reported_forks() -> Result<Cluster> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     cluster.commit_transfers(1..2).await?;
     back_up_nodes(&cluster).await?;
@@ -722,6 +722,10 @@ async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
     let height = plan_recovery(&cluster, &[0]).await?["height"].as_u64().context("no height")?;
     let report_path = cluster.directory.path().join("0.json");
     let report = std::fs::read(&report_path)?;
+    let lower_node = &cluster.nodes[0];
+    let counter_path = lower_node.directory.join("node.key.counter");
+    let counter = std::fs::read(&counter_path)?;
+    copy_directory(&lower_node.data_directory, &lower_node.directory.join("lower-fork"))?;
 
     restore_backups(&cluster.nodes)?;
     for local in &cluster.nodes {
@@ -737,24 +741,55 @@ async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
     }
     plan_recovery(&cluster, &[1]).await?;
     std::fs::write(report_path, report)?;
+    std::fs::write(counter_path, counter)?;
+    std::fs::rename(lower_node.directory.join("lower-fork"), lower_node.directory.join("backup"))?;
+    restore_backups(&cluster.nodes[..1])?;
+    Ok(cluster)
+}
 
-    let directory = &cluster.nodes[1].directory;
-    assert_failure(directory, &format!("recover plan {REPORTS}"), 7, "have different blocks")
-        .await?;
-
-    // The journals may be pruned above the lower head.
+/// Edits the reports of nodes 1 to 3 as if their journals were pruned above the head of node 0.
+fn remove_block_fingerprints(cluster: &Cluster) -> Result<()> {
     for index in 1..4 {
         let path = cluster.directory.path().join(format!("{index}.json"));
         let mut report: serde_json::Map<String, Value> = read_json(&path)?;
         report.remove("block_fingerprints").context("the report names no blocks")?;
         write_json(&path, &report, WriteMode::Replace)?;
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
+    let cluster = create_reported_forks().await?;
+    let directory = &cluster.nodes[1].directory;
+    assert_failure(directory, &format!("recover plan {REPORTS}"), 7, "have different blocks")
+        .await?;
+
+    remove_block_fingerprints(&cluster)?;
     let plan = run_command(directory, &format!("recover plan {REPORTS}"), 0).await?;
     for command in [format_apply_command(&plan), format!("{EXPORT_COMMAND} {REPORTS}")] {
         let arguments = format!("{command} --accept-loss");
         assert_failure(directory, &arguments, 7, "have different blocks").await?;
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lower node has applied a plan of another fork")]
+async fn the_lower_node_applies_no_plan_of_a_fork_whose_journals_are_pruned() {
+    let cluster = create_reported_forks().await.unwrap();
+    remove_block_fingerprints(&cluster).unwrap();
+    let run_unless_refused = async |arguments: String| {
+        let mut command = build_command(&cluster.nodes[0].directory, &arguments);
+        let output = command.arg("--json").output().await.unwrap();
+        let is_refused = String::from_utf8_lossy(&output.stdout).contains("have different blocks");
+        assert!(output.status.success() || is_refused, "{arguments}: {output:?}");
+        output.status.success().then_some(output.stdout)
+    };
+    let Some(plan) = run_unless_refused(format!("recover plan {REPORTS}")).await else { return };
+    let command = format_apply_command(&serde_json::from_slice(&plan).unwrap());
+    let output = run_unless_refused(format!("{command} --accept-loss")).await;
+    assert!(output.is_none(), "the lower node has applied a plan of another fork");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -152,6 +152,20 @@ fn inactive_smallest_member_cannot_increase_its_stake_by_a_join_or_under_a_new_o
 }
 
 #[test]
+#[should_panic(expected = "the change of owner blocks the join for a second epoch")]
+fn owner_change_of_an_inactive_member_does_not_delay_its_displacement() {
+    let mut chain = start_chain_with_inactive_member();
+    chain.finish_epoch();
+    // The ledger may accept or reject this change.
+    change_owner(&mut chain, 0, 8);
+    let outcome = chain.commit_action(5, build_join(5, 5, 110));
+    assert!(
+        matches!(outcome, Outcome::Displaced { effective_epoch: Epoch(2), .. }),
+        "the change of owner blocks the join for a second epoch: {outcome:?}"
+    );
+}
+
+#[test]
 fn inactive_member_cannot_repeat_its_change_by_a_leave_and_a_join() {
     let mut chain = start_chain_with_inactive_member();
     chain.finish_epoch();

@@ -170,3 +170,38 @@ fn false_claims_of_30_percent_of_stake_cause_no_refusal_in_five_regions() -> Out
     let config = Config { regions: Some(Regions::load_benchmark()), ..create_lan_config(20) };
     check_refusals(config, &[0, 1, 5, 6, 10, 11])
 }
+
+/// The chain commits 160 joins a second, so a join with a longer lifetime needs a larger burst.
+#[test]
+#[should_panic(expected = "the funded join has expired behind the unfunded joins")]
+fn a_funded_join_commits_behind_a_burst_of_unfunded_joins() {
+    let mut simulation = start_configured_network(create_lan_config(4)).unwrap();
+    let derive_key = |index: u32| SigningKey::from_seed(&hash_parts(&[&index.to_le_bytes()]).0);
+    let senders: Vec<_> = (0..1000).map(derive_key).collect();
+    let sign_deposit = |key: &SigningKey| {
+        let (recipient, reference) = (key.get_public_key(), String::new());
+        let action = Action::Transfer { recipient, amount: Amount(1), reference };
+        sign_action(&simulation, simulation.get_owner_key(0), (0, 60_000), action)
+    };
+    let deposits = senders.iter().map(sign_deposit).collect();
+    simulation.submit_transactions(1, deposits);
+    simulation.run_for(2 * SECOND).unwrap();
+
+    let joiner = simulation.add_observer().unwrap();
+    let keys = simulation.prove_keys(joiner, 0);
+    let build_join = |stake| Action::Join {
+        stake: handoff_types::Stake(stake),
+        keys: keys.clone(),
+        address: "joiner.invalid:1".into(),
+    };
+    let burst = senders.iter().map(|key| sign_action(&simulation, key, (0, 60_000), build_join(2)));
+    simulation.submit_transactions(1, burst.collect());
+    let join = sign_action(&simulation, simulation.get_owner_key(joiner), (0, 3000), build_join(1));
+    let id = join.get_id();
+    simulation.submit_transactions(1, vec![join]);
+    simulation.run_for(4 * SECOND).unwrap();
+    assert!(
+        simulation.get_model().positions.contains_key(&id),
+        "the funded join has expired behind the unfunded joins"
+    );
+}

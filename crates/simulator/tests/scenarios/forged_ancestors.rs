@@ -440,3 +440,29 @@ fn check_repeated_justification(is_regrouped: bool) -> Outcome {
     );
     Ok(())
 }
+
+/// Each proof takes about 1 ms of every executor, so an honest leader proposes at most four.
+#[test]
+#[should_panic(expected = "one block has executed 16 invalid key proofs")]
+fn a_byzantine_leader_cannot_commit_more_than_four_invalid_key_proofs_in_a_block() {
+    let mut leader = ScriptedLeader::start_term().unwrap();
+    // The proofs are valid only for another owner.
+    let keys = leader.simulation.prove_keys(HONEST_NODE, 1);
+    let sign_rotation = |nonce| {
+        let key = leader.simulation.get_owner_key(BYZANTINE_NODE);
+        let action = Action::RotateKeys { keys: keys.clone() };
+        admission::sign_action(&leader.simulation, key, (nonce, 60_000), action)
+    };
+    let rotations: Vec<_> = (0..16).map(sign_rotation).collect();
+    let ids: Vec<_> = rotations.iter().map(VerifiedTransaction::get_id).collect();
+    let transactions = rotations.into_iter().map(VerifiedTransaction::into_transaction).collect();
+    let payload = Arc::new(Payload { transactions, ..Payload::default() });
+    let block = leader.create_child(&leader.parent, leader.round.next(), payload);
+    leader.broadcast_message(&create_proposal_message(block.header, block.payload));
+    for _ in 0..100 {
+        leader.simulation.run_for(Duration::from_millis(3)).unwrap();
+        leader.certify_votes();
+    }
+    let proof_count = count_committed(&leader.simulation, &ids);
+    assert!(proof_count <= 4, "one block has executed {proof_count} invalid key proofs");
+}

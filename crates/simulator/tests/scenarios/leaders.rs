@@ -268,6 +268,40 @@ fn a_validator_reports_a_slow_disk_although_none_of_its_votes_completes() -> Out
     Ok(())
 }
 
+/// Node 3 is down, so the quorum needs node 1, whose syncs now take 1.5 s on average.
+fn start_quorum_with_slow_disk(seed: u64) -> Result<Simulation, Violation> {
+    let mut simulation = start_default_network(seed, vec![1; 4])?;
+    let slow_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: 3 * SECOND };
+    simulation.inject_fault(&[1], slow_disk, INDEFINITELY)?;
+    simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
+    Ok(simulation)
+}
+
+#[test]
+#[should_panic(expected = "a slow disk delays reads beyond the API's barrier timeout of 3 s")]
+fn reads_are_answered_if_the_quorum_needs_a_validator_with_a_slow_disk() {
+    let mut simulation = start_quorum_with_slow_disk(1).unwrap();
+    simulation.run_for(30 * SECOND).unwrap();
+    let summary = simulation.check_latency(&[0, 2], 30 * SECOND, 60 * SECOND).unwrap();
+    assert!(
+        summary.reads.max <= 3 * SECOND,
+        "a slow disk delays reads beyond the API's barrier timeout of 3 s: {summary}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "nodes refuse submissions after a disk has become slow")]
+fn submissions_are_accepted_while_the_timeouts_adapt_to_a_slow_disk() {
+    for seed in 1..=4 {
+        let mut simulation = start_quorum_with_slow_disk(seed).unwrap();
+        let summary = simulation.check_latency(&[0, 2], 20 * SECOND, 60 * SECOND).unwrap();
+        assert_eq!(
+            summary.refusal_count, 0,
+            "seed {seed}: nodes refuse submissions after a disk has become slow: {summary}"
+        );
+    }
+}
+
 #[test]
 fn the_backoff_covers_a_slow_disk_that_no_ping_reveals() -> Outcome {
     let hung_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: INDEFINITELY };
