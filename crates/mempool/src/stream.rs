@@ -59,10 +59,12 @@ impl Entry {
 
 #[derive(Default)]
 struct ClassQueue {
-    /// The ids of the other senders and of the light ones, each with the time at which it was
-    /// queued. The two take turns. An id is skipped if its item is no longer unsent.
-    unsent: [VecDeque<(ItemId, Duration)>; 2],
+    /// The ids of the other senders, of the light ones, and of the light ones' key proofs, each with
+    /// the time at which it was queued. The last two share every second turn. An id is skipped if its
+    /// item is no longer unsent.
+    unsent: [VecDeque<(ItemId, Duration)>; 3],
     is_light_turn: bool,
+    is_key_proof_turn: bool,
     window: CreditWindow,
     /// Until then, the class counts as congested, because an item has waited too long for credit.
     congested_until: Duration,
@@ -96,8 +98,10 @@ impl ClassQueue {
 
     fn pop_unsent(&mut self) -> Option<ItemId> {
         self.is_light_turn ^= true;
-        let mut indices = [self.is_light_turn, !self.is_light_turn].map(usize::from).into_iter();
-        indices.find_map(|index| self.unsent[index].pop_front()).map(|(id, _)| id)
+        self.is_key_proof_turn ^= self.is_light_turn;
+        let mut indices = if self.is_key_proof_turn { [0, 2, 1] } else { [0, 1, 2] };
+        indices.rotate_left(usize::from(self.is_light_turn));
+        indices.into_iter().find_map(|index| self.unsent[index].pop_front()).map(|(id, _)| id)
     }
 }
 
@@ -221,14 +225,13 @@ impl Stream {
         let (id, class) = (item.get_id(), item.get_class(!is_submitted));
         let is_light = is_submitted
             && match class {
-                // A backlog of key proofs drains slowly, and must not delay a vote.
-                Class::StakeChange => {
-                    self.count_for_sender(&item) == 0 && count_key_proofs(&item) == 0
-                }
+                Class::StakeChange => self.count_for_sender(&item) == 0,
                 _ => self.is_sender_light(&item),
             };
+        // A backlog of key proofs drains slowly, and must not delay a vote.
+        let queue_index = if is_light { 1 + count_key_proofs(&item) } else { 0 };
         let entry = self.entries.entry(id).or_insert_with(|| {
-            self.queues[class as usize].unsent[usize::from(is_light)].push_back((id, now));
+            self.queues[class as usize].unsent[queue_index].push_back((id, now));
             Box::new(Entry {
                 item,
                 class,

@@ -666,3 +666,15 @@ fn a_stake_change_overtakes_the_unsent_key_proofs_of_many_senders() {
     let sent = take_segment(&mut mempool, Duration::ZERO).transactions;
     assert!(sent.contains(leave.get_transaction()));
 }
+
+#[test]
+fn the_first_key_proof_of_a_sender_overtakes_the_backlogs_of_other_senders() {
+    let mut mempool = create_mempool(1000);
+    let backlogs = (1..=4).flat_map(|seed| sign_actions(seed, 0..16, &build_rotation()));
+    mempool.submit_transactions(backlogs.collect(), FUNDED);
+    let rotation = sign_actions(0, 0..1, &build_rotation()).remove(0);
+    mempool.submit_transactions(vec![rotation.clone()], FUNDED);
+    let sent = take_segment(&mut mempool, Duration::ZERO).transactions;
+    let index = sent.iter().position(|transaction| transaction == rotation.get_transaction());
+    assert!(index.is_some_and(|index| index <= 2 * 4), "index {index:?} of {}", sent.len());
+}
