@@ -31,3 +31,4 @@ A further model tester evaded the rejection by raising the member's stake above 
 Now its stake at the latest freeze counts too, and the rejection follows a change of owner. The two tests that begin with `inactive_smallest_member_cannot` show it. An inactive member that is not the smallest at the freeze still needs a vote to remove it.
 
 `owner_change_of_an_inactive_member_does_not_delay_its_displacement` shows that a change of owner still delays a join, and is an expected failure.
+With a further `set_address`, a model tester's join waited for three freezes, in one run.

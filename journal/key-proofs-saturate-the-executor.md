@@ -16,7 +16,7 @@ A model tester then made a vote expire behind one join from each of 3,000 accoun
 `a_stake_change_overtakes_the_unsent_key_proofs_of_many_senders` shows.
 
 That change first put every key proof behind the senders' backlogs, so another model tester delayed a rotation by 54 s with 125 accounts. A sender's first proof now has a queue
-of its own, as `the_first_key_proof_of_a_sender_overtakes_the_backlogs_of_other_senders` shows.
+of its own, as `the_first_key_proof_of_a_sender_overtakes_the_backlogs_of_other_senders` shows. The tester's rotation then took 2.5 s.
 
 **Limits.** An honest join or rotation still waits behind such a burst, and may expire. A block with 16 proofs is still valid, so a Byzantine leader can cause the old load in its own term. With a `block_interval_ms` of 5, the executor used 70% of a core.
 
