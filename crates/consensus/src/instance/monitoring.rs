@@ -334,6 +334,10 @@ impl Consensus {
             .get_pending_takeover_time()
             .map(|since| since + split_timeout * monitor.backoff_factor);
         // A successor whose handover timed out has already used the term's first round.
+        let cannot_propose = tip.is_none()
+            && self.outbox.is_own(self.get_leader())
+            && self.core.store.get_certified_term() < term
+            && self.last_proposal.is_some_and(|last| last.round.get_term() >= term);
         let is_resigned =
             |index| !self.outbox.is_own(index) && self.view_change.has_complaint(index);
         let has_resigned = tip.is_none() && self.get_leader().is_some_and(is_resigned);
@@ -356,7 +360,7 @@ impl Consensus {
                 expects_proposals && now >= monitor.get_term_deadline(condition),
                 LeaderFault::OutOfTurn,
             ),
-            (cannot_vote, LeaderFault::CannotVote),
+            (cannot_vote || cannot_propose, LeaderFault::CannotVote),
         ];
         faults.into_iter().find_map(|(is_present, fault)| is_present.then_some(fault))
     }

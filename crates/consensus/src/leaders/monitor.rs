@@ -32,7 +32,8 @@ pub(crate) enum LeaderFault {
     StillChainTime,
     /// The leader has exceeded its term, or has a term that another candidate should lead.
     OutOfTurn,
-    /// This node's safety record keeps it from voting until the term ends.
+    /// This node's safety record keeps it from voting until the term ends, or its earlier proposals
+    /// keep it from leading the term.
     CannotVote,
 }
 

@@ -8,6 +8,13 @@ fn a_slice_of_seeds_has_no_violation() {
     }
 }
 
+/// In this seed, a successor proposes after a handover that it disputes, and so does not vote. The
+/// handover times out, and the successor is the next leader.
+#[test]
+fn a_successor_that_proposed_without_voting_resigns_after_a_timeout() -> Outcome {
+    run_seed(27_100_026, None).map(drop)
+}
+
 #[test]
 fn a_seed_determines_every_message() {
     for seeds in [[20, 20, 22], [21, 21, 23]] {
