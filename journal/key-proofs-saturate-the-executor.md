@@ -23,3 +23,6 @@ of its own, as `the_first_key_proof_of_a_sender_overtakes_the_backlogs_of_other_
 **Tests.** `a_block_has_at_most_four_key_proofs_and_keeps_the_order_of_a_lane` in `crates/mempool/tests/mempool.rs`. The test after it checks that the limit causes no complaint.
 Two expected failures in `crates/simulator/tests/scenarios/` show the limits: `a_funded_join_commits_behind_a_burst_of_unfunded_joins`, with 1,000 senders and a lifetime of 3 s,
 and `a_byzantine_leader_cannot_commit_more_than_four_invalid_key_proofs_in_a_block`, which counts the proofs instead of measuring the load.
+
+A third model tester made a vote expire behind joins and leaves from 3,600 accounts. Each leave ahead of it waits for up to three proofs, where it waited for one before the third queue,
+and the vote took 28 s. That queue stays, since 250 accounts made a rotation expire without it. `a_stake_change_commits_behind_a_burst_of_joins_and_leaves` is the expected failure.

@@ -175,18 +175,7 @@ fn false_claims_of_30_percent_of_stake_cause_no_refusal_in_five_regions() -> Out
 #[test]
 #[should_panic(expected = "the funded join has expired behind the unfunded joins")]
 fn a_funded_join_commits_behind_a_burst_of_unfunded_joins() {
-    let mut simulation = start_configured_network(create_lan_config(4)).unwrap();
-    let derive_key = |index: u32| SigningKey::from_seed(&hash_parts(&[&index.to_le_bytes()]).0);
-    let senders: Vec<_> = (0..1000).map(derive_key).collect();
-    let sign_deposit = |key: &SigningKey| {
-        let (recipient, reference) = (key.get_public_key(), String::new());
-        let action = Action::Transfer { recipient, amount: Amount(1), reference };
-        sign_action(&simulation, simulation.get_owner_key(0), (0, 60_000), action)
-    };
-    let deposits = senders.iter().map(sign_deposit).collect();
-    simulation.submit_transactions(1, deposits);
-    simulation.run_for(2 * SECOND).unwrap();
-
+    let (mut simulation, senders) = start_network_with_senders(1000);
     let joiner = simulation.add_observer().unwrap();
     let keys = simulation.prove_keys(joiner, 0);
     let build_join = |stake| Action::Join {
@@ -204,4 +193,41 @@ fn a_funded_join_commits_behind_a_burst_of_unfunded_joins() {
         simulation.get_model().positions.contains_key(&id),
         "the funded join has expired behind the unfunded joins"
     );
+}
+
+#[test]
+#[should_panic(expected = "the stake change has expired behind the joins and leaves")]
+fn a_stake_change_commits_behind_a_burst_of_joins_and_leaves() {
+    let (mut simulation, senders) = start_network_with_senders(2000);
+    let joiner = simulation.add_observer().unwrap();
+    let (stake, keys) = (handoff_types::Stake(2), simulation.prove_keys(joiner, 0));
+    let actions =
+        [Action::Join { stake, keys, address: "joiner.invalid:1".into() }, Action::Leave {}];
+    let burst = (senders.iter().zip(actions.into_iter().cycle()))
+        .map(|(key, action)| sign_action(&simulation, key, (0, 60_000), action));
+    simulation.submit_transactions(1, burst.collect());
+    let leave = sign_action(&simulation, simulation.get_owner_key(3), (0, 4000), Action::Leave {});
+    let id = leave.get_id();
+    simulation.submit_transactions(1, vec![leave]);
+    simulation.run_for(5 * SECOND).unwrap();
+    assert!(
+        simulation.get_model().positions.contains_key(&id),
+        "the stake change has expired behind the joins and leaves"
+    );
+}
+
+/// Starts a network, and returns it with `sender_count` accounts that have a balance of 1.
+fn start_network_with_senders(sender_count: u32) -> (Simulation, Vec<SigningKey>) {
+    let mut simulation = start_configured_network(create_lan_config(4)).unwrap();
+    let derive_key = |index: u32| SigningKey::from_seed(&hash_parts(&[&index.to_le_bytes()]).0);
+    let senders: Vec<_> = (0..sender_count).map(derive_key).collect();
+    let sign_deposit = |key: &SigningKey| {
+        let (recipient, reference) = (key.get_public_key(), String::new());
+        let action = Action::Transfer { recipient, amount: Amount(1), reference };
+        sign_action(&simulation, simulation.get_owner_key(0), (0, 60_000), action)
+    };
+    let deposits = senders.iter().map(sign_deposit).collect();
+    simulation.submit_transactions(1, deposits);
+    simulation.run_for(2 * SECOND).unwrap();
+    (simulation, senders)
 }
