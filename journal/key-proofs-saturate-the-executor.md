@@ -18,11 +18,12 @@ A model tester then made a vote expire behind one join from each of 3,000 accoun
 That change first put every key proof behind the senders' backlogs, so another model tester delayed a rotation by 54 s with 125 accounts. A sender's first proof now has a queue
 of its own, as `the_first_key_proof_of_a_sender_overtakes_the_backlogs_of_other_senders` shows. The tester's rotation then took 2.5 s.
 
-**Limits.** An honest join or rotation still waits behind such a burst, and may expire. A block with 16 proofs is still valid, so a Byzantine leader can cause the old load in its own term. With a `block_interval_ms` of 5, the executor used 70% of a core.
+A third model tester made a vote expire behind joins and leaves, so [other queues](stake-changes-behind-rejections.md) replaced these.
+
+At first only honest leaders kept the limit, and a Byzantine one could cause the old load in its own term. The verifier now rejects a payload with more than four proofs.
+Blocks of earlier releases are unaffected, since execution has no such limit and no validator votes for their payloads.
+
+**Limits.** With a `block_interval_ms` of 5, the executor used 70% of a core.
 
 **Tests.** `a_block_has_at_most_four_key_proofs_and_keeps_the_order_of_a_lane` in `crates/mempool/tests/mempool.rs`. The test after it checks that the limit causes no complaint.
-Two expected failures in `crates/simulator/tests/scenarios/` show the limits: `a_funded_join_commits_behind_a_burst_of_unfunded_joins`, with 1,000 senders and a lifetime of 3 s,
-and `a_byzantine_leader_cannot_commit_more_than_four_invalid_key_proofs_in_a_block`, which counts the proofs instead of measuring the load.
-
-A third model tester made a vote expire behind joins and leaves from 3,600 accounts. Each leave ahead of it waits for up to three proofs, where it waited for one before the third queue,
-and the vote took 28 s. That queue stays, since 250 accounts made a rotation expire without it. `a_stake_change_commits_behind_a_burst_of_joins_and_leaves` is the expected failure.
+`a_byzantine_leader_cannot_commit_more_than_four_invalid_key_proofs_in_a_block` counts the proofs instead of measuring the load.

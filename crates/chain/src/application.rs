@@ -56,6 +56,12 @@ pub trait Application: Any + Send + Sync {
         None
     }
 
+    /// Whether execution would reject a stake change or vote, as far as checks without a key proof
+    /// show. A node queues those separately. The result has no effect on execution.
+    fn predict_rejection(&self, _context: &ExecutionContext, _body: &TransactionBody) -> bool {
+        false
+    }
+
     /// Runs once for each block, after a freeze and before the transactions.
     fn begin_block(&mut self, _context: &ExecutionContext) {}
 

@@ -111,6 +111,11 @@ impl Snapshot {
         self.application.get_spending(&self.get_context(), &transaction.body)
     }
 
+    /// See [`Application::predict_rejection`].
+    pub fn predict_rejection(&self, transaction: &Transaction) -> bool {
+        self.application.predict_rejection(&self.get_context(), &transaction.body)
+    }
+
     /// Returns `None` if `epoch` has not started.
     pub fn get_epoch_summary(&self, epoch: Epoch) -> Option<&EpochSummary> {
         self.get_context().get_epoch_summary(epoch)

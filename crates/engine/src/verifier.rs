@@ -10,7 +10,8 @@ use std::time::Duration;
 use handoff_epoch::{CommandError, verify_command};
 use handoff_mempool::Batch;
 use handoff_types::limits::{
-    MAX_BARRIERS_PER_BLOCK, MAX_PAYLOAD_BYTES, MAX_STAKE_CHANGES_PER_BLOCK,
+    MAX_BARRIERS_PER_BLOCK, MAX_KEY_PROOFS_PER_BLOCK, MAX_PAYLOAD_BYTES,
+    MAX_STAKE_CHANGES_PER_BLOCK,
 };
 use handoff_types::{
     Block, ChainId, Epoch, EpochState, Hash, HashedTransaction, Payload, PublicKey, Randomness,
@@ -114,11 +115,13 @@ impl Verifier {
             return Err(PayloadError::LegacyRules);
         }
         let actions = payload.transactions.iter().map(|transaction| &transaction.body.action);
+        let key_proof_count = actions.clone().filter(|action| action.has_key_proof()).count();
         let stake_change_count = actions.filter(|action| action.is_stake_change()).count();
         for (name, actual, limit) in [
             ("bytes", get_encoded_size(payload), MAX_PAYLOAD_BYTES),
             ("barriers", payload.barriers.len(), MAX_BARRIERS_PER_BLOCK),
             ("stake changes", stake_change_count, MAX_STAKE_CHANGES_PER_BLOCK),
+            ("key proofs", key_proof_count, MAX_KEY_PROOFS_PER_BLOCK),
         ] {
             if actual > limit {
                 return Err(PayloadError::Limit { name, actual, limit });

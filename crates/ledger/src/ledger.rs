@@ -91,6 +91,25 @@ impl Application for Ledger {
         Some(Spending { max_debit: Amount(paid_amount + fee), balance_after_fee })
     }
 
+    /// The owners are few, so their actions other than a join are not examined.
+    fn predict_rejection(&self, context: &ExecutionContext, body: &TransactionBody) -> bool {
+        let (sender, staking) = (&body.sender, &self.staking);
+        match &body.action {
+            Action::Join { stake, .. } => {
+                // The balance comes first, since the other checks scan the pending set.
+                self.check_balance(sender, stake.0).is_err()
+                    || self.check_join_eligibility(context, sender, *stake).is_err()
+            }
+            Action::AcceptOwnership { account } => {
+                staking.get_owners().offers.get(account) != Some(sender)
+            }
+            _ => {
+                !staking.value.pending_set.contains_key(sender)
+                    && !staking.is_in_epoch_set(context.epoch_state, sender)
+            }
+        }
+    }
+
     fn begin_block(&mut self, context: &ExecutionContext) {
         if context.rules_version >= RulesVersion::Revision3 {
             self.migrate_state(context);

@@ -241,6 +241,28 @@ impl Ledger {
         Ok(Outcome::StakeChanged { effective_epoch })
     }
 
+    /// Returns whether a vote has approved the join, and the member that it displaces.
+    pub(crate) fn check_join_eligibility(
+        &self,
+        context: &ExecutionContext,
+        account: &AccountId,
+        stake: Stake,
+    ) -> Result<(bool, Option<&Validator>), Rejection> {
+        let StakingValue { pending_set, governance, .. } = &**self.staking.value;
+        let parameters = governance.get_stake_parameters(context);
+        require(!pending_set.contains_key(account), Rejection::AlreadyValidator)?;
+        require(stake >= parameters.min_stake, Rejection::StakeTooLow)?;
+        require(stake >= self.staking.compute_min_stake(context), Rejection::StakeBelowMeanShare)?;
+        let is_approved = governance.admissions.get(account).is_some_and(|max| stake <= *max);
+        require(is_approved || !parameters.requires_join_approval, Rejection::JoinNotApproved)?;
+        let mut displaced = None;
+        if self.staking.iter_remaining_members().count() >= parameters.max_validators.into() {
+            displaced = self.staking.select_displaced_member(context, stake);
+            require(displaced.is_some(), Rejection::TooManyValidators)?;
+        }
+        Ok((is_approved, displaced))
+    }
+
     /// An approved join is exempt from the limit on unproven stake, so that a small set can grow.
     fn join_set(
         &mut self,
@@ -248,19 +270,8 @@ impl Ledger {
         member: Validator,
         keys: &ProvenKeys,
     ) -> Result<Outcome, Rejection> {
-        let StakingValue { pending_set, governance, .. } = &**self.staking.value;
         let (account, stake, state) = (member.account, member.stake, context.epoch_state);
-        let parameters = governance.get_stake_parameters(context);
-        require(!pending_set.contains_key(&account), Rejection::AlreadyValidator)?;
-        require(stake >= parameters.min_stake, Rejection::StakeTooLow)?;
-        require(stake >= self.staking.compute_min_stake(context), Rejection::StakeBelowMeanShare)?;
-        let is_approved = governance.admissions.get(&account).is_some_and(|max| stake <= *max);
-        require(is_approved || !parameters.requires_join_approval, Rejection::JoinNotApproved)?;
-        let mut displaced = None;
-        if self.staking.iter_remaining_members().count() >= parameters.max_validators.into() {
-            displaced = self.staking.select_displaced_member(context, stake);
-            require(displaced.is_some(), Rejection::TooManyValidators)?;
-        }
+        let (is_approved, displaced) = self.check_join_eligibility(context, &account, stake)?;
         self.check_balance(&account, stake.0)?;
         let is_deferred = context.rules_version >= RulesVersion::Revision4
             && displaced.is_some_and(|member| self.staking.has_pending_change(state, member));
@@ -304,7 +315,11 @@ impl Ledger {
         Ok(Outcome::Displaced { effective_epoch, account: displaced_account })
     }
 
-    fn check_balance(&self, account: &AccountId, increase: u64) -> Result<(), Rejection> {
+    pub(crate) fn check_balance(
+        &self,
+        account: &AccountId,
+        increase: u64,
+    ) -> Result<(), Rejection> {
         let is_funded = self.accounts.get_balance(account).0 >= increase.into();
         require(is_funded, Rejection::InsufficientBalance)
     }

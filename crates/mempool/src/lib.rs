@@ -90,6 +90,11 @@ pub trait CommittedState {
     fn get_spending(&self, _transaction: &Transaction) -> Option<Spending> {
         None
     }
+
+    /// See [`handoff_chain::Application::predict_rejection`].
+    fn predict_rejection(&self, _transaction: &Transaction) -> bool {
+        false
+    }
 }
 
 /// This node's present situation.

@@ -6,8 +6,10 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use handoff_types::limits::{MAX_BARRIERS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOCK};
-use handoff_types::{Action, Barrier, Payload, TransactionId, get_encoded_size};
+use handoff_types::limits::{
+    MAX_BARRIERS_PER_BLOCK, MAX_KEY_PROOFS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOCK,
+};
+use handoff_types::{Barrier, Payload, TransactionId, get_encoded_size};
 
 use crate::fair_queue::{Capacity, FairQueue};
 use crate::item::ItemId;
@@ -98,7 +100,7 @@ impl ProposalQueue {
     /// its verification.
     pub fn fill_payload(&mut self, payload: &mut Payload, max_bytes: usize) -> Vec<TransactionId> {
         let mut free_bytes = max_bytes.saturating_sub(get_encoded_size(payload));
-        let (mut ids, mut free_proof_count) = (Vec::new(), self.tuning.max_key_proof_count);
+        let (mut ids, mut free_proof_count) = (Vec::new(), MAX_KEY_PROOFS_PER_BLOCK);
         for (queue, max_count) in
             [(&mut self.stake_changes, MAX_STAKE_CHANGES_PER_BLOCK), (&mut self.others, usize::MAX)]
         {
@@ -139,9 +141,8 @@ impl ProposalQueue {
     }
 }
 
-pub(crate) fn count_key_proofs(item: &Item) -> usize {
-    let action = item.get_transaction().map(|transaction| &transaction.body.action);
-    usize::from(matches!(action, Some(Action::Join { .. } | Action::RotateKeys { .. })))
+fn count_key_proofs(item: &Item) -> usize {
+    usize::from(item.get_transaction().is_some_and(|change| change.body.action.has_key_proof()))
 }
 
 fn count_encoded_bytes(item: &Item) -> usize {

@@ -8,12 +8,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use handoff_types::limits::MAX_STAKE_CHANGES_PER_BLOCK;
-use handoff_types::{AccountId, TransactionId, compute_transfer_time};
+use handoff_types::limits::{MAX_KEY_PROOFS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOCK};
+use handoff_types::{AccountId, Action, TransactionId, compute_transfer_time};
 
 use crate::item::ItemId;
 use crate::proposed::ProposedBlocks;
-use crate::queue::count_key_proofs;
 use crate::window::CreditWindow;
 use crate::{
     BlockArrivals, Class, CommittedState, Conditions, FlowTuning, InclusionBound, Item, Lateness,
@@ -57,14 +56,38 @@ impl Entry {
     }
 }
 
+/// The subqueues of a class are served round-robin, so a backlog in one does not delay another.
+#[derive(Clone, Copy)]
+enum Subqueue {
+    /// Barriers, adopted and orphaned items, and the transfers of senders that are not light.
+    General,
+    LightTransfer,
+    /// The stake changes and votes that have no key proof.
+    StakeChange,
+    KeyRotation,
+    Join,
+    /// The stake changes that [`CommittedState::predict_rejection`] took out of the previous three.
+    PredictedRejection,
+}
+
+const SUBQUEUE_COUNT: usize = Subqueue::PredictedRejection as usize + 1;
+
+impl Subqueue {
+    fn from_stake_change(action: &Action) -> Self {
+        match action {
+            Action::Join { .. } => Self::Join,
+            Action::RotateKeys { .. } => Self::KeyRotation,
+            _ => Self::StakeChange,
+        }
+    }
+}
+
 #[derive(Default)]
 struct ClassQueue {
-    /// The ids of the other senders, of the light ones, and of the light ones' key proofs, each with
-    /// the time at which it was queued. The last two share every second turn. An id is skipped if its
+    /// The ids in each [`Subqueue`], with the time at which each was queued. An id is skipped if its
     /// item is no longer unsent.
-    unsent: [VecDeque<(ItemId, Duration)>; 3],
-    is_light_turn: bool,
-    is_key_proof_turn: bool,
+    unsent: [VecDeque<(ItemId, Duration)>; SUBQUEUE_COUNT],
+    last_served_index: usize,
     window: CreditWindow,
     /// Until then, the class counts as congested, because an item has waited too long for credit.
     congested_until: Duration,
@@ -96,12 +119,22 @@ impl ClassQueue {
         is_backlogged
     }
 
-    fn pop_unsent(&mut self) -> Option<ItemId> {
-        self.is_light_turn ^= true;
-        self.is_key_proof_turn ^= self.is_light_turn;
-        let mut indices = if self.is_key_proof_turn { [0, 2, 1] } else { [0, 1, 2] };
-        indices.rotate_left(usize::from(self.is_light_turn));
-        indices.into_iter().find_map(|index| self.unsent[index].pop_front()).map(|(id, _)| id)
+    /// An id for which `predict_rejection` holds moves to [`Subqueue::PredictedRejection`], without
+    /// using the turn of its subqueue.
+    fn pop_unsent(&mut self, predict_rejection: impl Fn(&ItemId) -> bool) -> Option<ItemId> {
+        let rejection_index = Subqueue::PredictedRejection as usize;
+        for offset in 1..=SUBQUEUE_COUNT {
+            let index = (self.last_served_index + offset) % SUBQUEUE_COUNT;
+            let is_checked = (Subqueue::StakeChange as usize..rejection_index).contains(&index);
+            while let Some((id, queued_at)) = self.unsent[index].pop_front() {
+                if !(is_checked && predict_rejection(&id)) {
+                    self.last_served_index = index;
+                    return Some(id);
+                }
+                self.unsent[rejection_index].push_back((id, queued_at));
+            }
+        }
+        self.unsent[rejection_index].pop_front().map(|(id, _)| id)
     }
 }
 
@@ -119,6 +152,9 @@ pub(crate) struct Stream {
     entries: HashMap<ItemId, Box<Entry>>,
     /// It is indexed by [`Class`].
     queues: [ClassQueue; 3],
+    /// Each sender's submitted stake changes that have never been sent, oldest first. Only the oldest
+    /// is in a subqueue, so they keep their order, and the senders take turns. No list is empty.
+    unsent_changes: HashMap<AccountId, VecDeque<(ItemId, Subqueue)>>,
     proposed_ids: Vec<ItemId>,
     /// The number of submitted transactions, for each sender and in all.
     sender_counts: HashMap<SenderKey, usize>,
@@ -135,6 +171,7 @@ impl Stream {
             tuning,
             entries: HashMap::default(),
             queues: Default::default(),
+            unsent_changes: HashMap::default(),
             proposed_ids: Vec::new(),
             sender_counts: HashMap::default(),
             submitted_count: 0,
@@ -223,15 +260,21 @@ impl Stream {
     /// A transaction that no client submitted is adopted from an appeal.
     pub fn add_item(&mut self, item: Item, is_submitted: bool, now: Duration) {
         let (id, class) = (item.get_id(), item.get_class(!is_submitted));
-        let is_light = is_submitted
-            && match class {
-                Class::StakeChange => self.count_for_sender(&item) == 0,
-                _ => self.is_sender_light(&item),
-            };
-        // A backlog of key proofs drains slowly, and must not delay a vote.
-        let queue_index = if is_light { 1 + count_key_proofs(&item) } else { 0 };
+        let is_light = is_submitted && self.is_sender_light(&item);
         let entry = self.entries.entry(id).or_insert_with(|| {
-            self.queues[class as usize].unsent[queue_index].push_back((id, now));
+            let subqueue = match item.get_transaction() {
+                Some(change) if is_submitted && class == Class::StakeChange => {
+                    let subqueue = Subqueue::from_stake_change(&change.body.action);
+                    let changes = self.unsent_changes.entry(change.body.sender).or_default();
+                    changes.push_back((id, subqueue));
+                    (changes.len() == 1).then_some(subqueue)
+                }
+                _ if is_light => Some(Subqueue::LightTransfer),
+                _ => Some(Subqueue::General),
+            };
+            if let Some(subqueue) = subqueue {
+                self.queues[class as usize].unsent[subqueue as usize].push_back((id, now));
+            }
             Box::new(Entry {
                 item,
                 class,
@@ -250,9 +293,28 @@ impl Stream {
         }
     }
 
+    /// Removes `id` from [`Stream::unsent_changes`], and queues its successor if it was the oldest.
+    fn remove_unsent_change(&mut self, key: Option<SenderKey>, id: &ItemId, now: Duration) {
+        if let Some((sender, true)) = key
+            && let Some(changes) = self.unsent_changes.get_mut(&sender)
+            && let Some(index) = changes.iter().position(|(other, _)| other == id)
+        {
+            changes.remove(index);
+            match changes.front() {
+                Some(&(next_id, subqueue)) if index == 0 => {
+                    let queue = &mut self.queues[Class::StakeChange as usize];
+                    queue.unsent[subqueue as usize].push_back((next_id, now));
+                }
+                Some(_) => {}
+                None => _ = self.unsent_changes.remove(&sender),
+            }
+        }
+    }
+
     /// Returns the id of the transaction, if a client submitted it.
     pub fn remove_item(&mut self, id: &ItemId, now: Duration) -> Option<TransactionId> {
         let entry = self.entries.remove(id)?;
+        self.remove_unsent_change(get_sender_key(&entry.item), id, now);
         if let Stage::InFlight { sequence } = entry.stage {
             self.queues[entry.class as usize].window.acknowledge_item(sequence, now);
         }
@@ -368,12 +430,17 @@ impl Stream {
     ) -> Vec<(Class, Item)> {
         let (Conditions { state, now, .. }, mut items) = (conditions, Vec::new());
         while let Some(index) = self.find_sendable_class(conditions) {
-            let id = self.queues[index].pop_unsent().expect("the class has an unsent item");
+            let id = self.queues[index].pop_unsent(|id| {
+                let change = self.entries.get(id).and_then(|entry| entry.item.get_transaction());
+                change.is_some_and(|change| state.predict_rejection(change))
+            });
+            let id = id.expect("the class has an unsent item");
             let is_unsent = self.entries.get(&id).is_some_and(|entry| entry.stage == Stage::Unsent);
             if !is_unsent || self.evict_if_invalid(id, state, now) {
                 continue;
             }
             let entry = self.entries.get_mut(&id).expect("the item is unsent");
+            let sender_key = get_sender_key(&entry.item);
             if proposed.contains(&id) && !entry.requires_commit() {
                 entry.stage = Stage::Proposed;
                 self.proposed_ids.push(id);
@@ -383,6 +450,7 @@ impl Stream {
                 entry.stage = Stage::InFlight { sequence };
                 items.push((entry.class, entry.item.clone()));
             }
+            self.remove_unsent_change(sender_key, &id, now);
         }
         items
     }
@@ -423,7 +491,7 @@ impl Stream {
             if index == Class::StakeChange as usize {
                 // The stake changes of all other lanes may have key proofs.
                 window.quota_byte_time *=
-                    (MAX_STAKE_CHANGES_PER_BLOCK / self.tuning.max_key_proof_count) as u32;
+                    (MAX_STAKE_CHANGES_PER_BLOCK / MAX_KEY_PROOFS_PER_BLOCK) as u32;
             }
             let Some((_, timer, eligible_at)) = window.find_oldest() else { continue };
             let (is_resend_due, lateness) = timer.assess_delay(eligible_at, bound, arrivals);

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use handoff_types::limits::{MAX_PAYLOAD_BYTES, MAX_STAKE_CHANGES_PER_BLOCK, MAX_VALIDATORS};
+use handoff_types::limits::{
+    MAX_KEY_PROOFS_PER_BLOCK, MAX_PAYLOAD_BYTES, MAX_STAKE_CHANGES_PER_BLOCK, MAX_VALIDATORS,
+};
 
-/// None of these numbers affects safety. All nodes should agree on the first four.
+/// None of these numbers affects safety. All nodes should agree on the first three.
 #[derive(Clone, Copy, Debug)]
 pub struct FlowTuning {
     /// A leader may always fill a block to this size, so the quotas are shares of it.
@@ -15,9 +17,6 @@ pub struct FlowTuning {
     /// The sum of the validators' base credits. It covers one wide-area round trip at 100,000
     /// transfers/s, so an even load never waits for credit.
     pub total_credit_bytes: usize,
-    /// The number of joins and key rotations that a leader puts in a block. Each proof takes about 1 ms
-    /// of every executor, even if it is invalid.
-    pub max_key_proof_count: usize,
     /// The limit of an unstaked node's base credit. Its link may be slow, and its barriers and
     /// subscriptions wait there behind a copy of its window for each proposer.
     pub max_unstaked_credit_bytes: usize,
@@ -94,7 +93,6 @@ impl FlowTuning {
         min_block_bytes: 128 << 10,
         total_quota_bytes: 32 << 10,
         total_credit_bytes: 4 << 20,
-        max_key_proof_count: 4,
         max_unstaked_credit_bytes: 64 << 10,
         unstaked_resend_length: 32,
         max_queue_bytes: 32 << 20,
@@ -149,7 +147,7 @@ impl FlowTuning {
         assert!(self.total_quota_bytes >= MAX_VALIDATORS);
         assert!(self.total_credit_bytes >= self.min_block_bytes);
         assert!(self.total_credit_bytes <= self.max_lane_bytes);
-        assert!(MAX_STAKE_CHANGES_PER_BLOCK.is_multiple_of(self.max_key_proof_count));
+        assert!(MAX_STAKE_CHANGES_PER_BLOCK.is_multiple_of(MAX_KEY_PROOFS_PER_BLOCK));
         assert!(2 * self.max_lane_bytes <= self.max_queue_bytes);
         assert!(self.unstaked_share_divisor >= 2 && self.initial_unstaked_allowance > 0);
         assert!(self.max_job_length > 0 && self.appeal_length > 0 && self.max_barrier_count > 0);

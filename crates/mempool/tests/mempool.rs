@@ -678,3 +678,61 @@ fn the_first_key_proof_of_a_sender_overtakes_the_backlogs_of_other_senders() {
     let index = sent.iter().position(|transaction| transaction == rotation.get_transaction());
     assert!(index.is_some_and(|index| index <= 2 * 4), "index {index:?} of {}", sent.len());
 }
+
+/// Acknowledges every segment in a block, and returns the transactions in the order of their sending.
+fn drain_stream(mempool: &mut Mempool, conditions: Conditions) -> Vec<Transaction> {
+    let segments = (1_u32..).map_while(|round| {
+        let (now, mut segment) = (round * BOUND.block_interval, Segment::default());
+        segment.extend(mempool.take_sendable(Conditions { now, ..conditions }).0);
+        mempool.record_proposal(&build_block(round.into(), segment.clone()), None, now);
+        (segment.count_items() > 0).then_some(segment.transactions)
+    });
+    segments.flatten().collect()
+}
+
+#[test]
+fn a_node_sends_the_stake_changes_of_a_sender_in_the_order_of_their_submission() {
+    let mut mempool = create_mempool(1000);
+    let others = (1..=100).flat_map(|seed| sign_actions(seed, 0..1, &build_rotation()));
+    let own = [sign_actions(0, 1..3, &build_rotation()), sign_actions(0, 3..4, &Action::Leave {})];
+    mempool.submit_transactions(others.chain(own.concat()).collect(), FUNDED);
+    let nonces = drain_stream(&mut mempool, FUNDED).into_iter().map(|sent| sent.body.nonce.0);
+    assert_eq!(nonces.filter(|nonce| *nonce > 0).collect::<Vec<_>>(), [1, 2, 3]);
+}
+
+/// A state that refuses odd nonces, and predicts the rejection of every other transaction.
+struct RejectingState;
+
+impl CommittedState for RejectingState {
+    fn get_chain_time_ms(&self) -> u64 {
+        0
+    }
+
+    fn find_position(&self, _: &TransactionId) -> Option<Position> {
+        None
+    }
+
+    fn check_transaction(&self, transaction: &Transaction) -> Result<(), Refusal> {
+        if transaction.body.nonce.0.is_multiple_of(2) { Ok(()) } else { Err(REFUSAL) }
+    }
+
+    fn predict_rejection(&self, _: &Transaction) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_stake_change_is_sent_despite_a_predicted_rejection_and_an_evicted_predecessor() {
+    let conditions = Conditions { state: &RejectingState, ..FUNDED };
+    for has_snapshot in [false, true] {
+        let mut mempool = create_mempool(1000);
+        mempool.submit_transactions(sign_actions(0, 1..8, &Action::Leave {}), FUNDED);
+        if has_snapshot {
+            mempool.record_snapshot(Default::default(), conditions);
+        }
+        let sent = drain_stream(&mut mempool, conditions);
+        assert_eq!(Vec::from_iter(sent.iter().map(|change| change.body.nonce.0)), [2, 4, 6]);
+        mempool.submit_transactions(sign_actions(0, 8..9, &Action::Leave {}), FUNDED);
+        assert_eq!(take_segment(&mut mempool, BOUND.timeout).count_items(), 1);
+    }
+}

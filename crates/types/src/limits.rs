@@ -10,8 +10,11 @@ pub const MAX_TRANSACTIONS_PER_BLOCK: usize = MAX_PAYLOAD_BYTES / 113;
 pub const MAX_PLACEMENT_BYTES: usize = 512 << 10;
 /// Largest encoded switch command.
 pub const MAX_SWITCH_BYTES: usize = 1 << 10;
-/// Most stake changes in a block. Each may cost a pairing check on the commit path.
+/// Most stake changes in a block.
 pub const MAX_STAKE_CHANGES_PER_BLOCK: usize = 16;
+/// Most joins and key rotations in a block. Each proof takes about 1 ms of every executor, even if
+/// it is invalid.
+pub const MAX_KEY_PROOFS_PER_BLOCK: usize = 4;
 /// Most accounts in one proposal.
 pub const MAX_PROPOSAL_ACCOUNTS: usize = 32;
 /// Most barriers in a block.

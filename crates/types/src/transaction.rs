@@ -90,6 +90,10 @@ impl Action {
         !matches!(self, Self::Transfer { .. })
     }
 
+    pub fn has_key_proof(&self) -> bool {
+        matches!(self, Self::Join { .. } | Self::RotateKeys { .. })
+    }
+
     /// Whether a validator's owner pays no fee for this action, so that no fee and no empty balance
     /// can prevent a decision or the replacement of a key.
     pub fn is_free_for_validators(&self) -> bool {

@@ -69,6 +69,10 @@ impl CommittedState for ChainState<'_> {
     fn get_spending(&self, transaction: &Transaction) -> Option<Spending> {
         self.0.get_spending(transaction)
     }
+
+    fn predict_rejection(&self, transaction: &Transaction) -> bool {
+        self.0.predict_rejection(transaction)
+    }
 }
 
 impl PayloadActor {

@@ -3,7 +3,10 @@ use std::convert::Infallible;
 use handoff_chain::{Chain, Refusal};
 use handoff_ledger::Ledger;
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
-use handoff_types::{Action, Outcome, Rejection};
+use handoff_types::{Action, Epoch, Outcome, Parameters, Proposal, Rejection};
+
+use crate::governance::start_chain;
+use crate::staking::build_join;
 
 #[test]
 fn only_a_sender_without_a_credit_stake_or_unbonding_is_refused() {
@@ -22,5 +25,32 @@ fn only_a_sender_without_a_credit_stake_or_unbonding_is_refused() {
         let expected = (!is_known).then(|| Refusal::UnknownSender(derive_account(sender)));
         assert_eq!(chain.ledger.check_transaction(&transaction).err(), expected);
         assert_eq!(restored.check_transaction(&transaction).err(), expected);
+    }
+}
+
+#[test]
+fn a_rejection_is_predicted_for_ineligible_joins_and_for_senders_without_a_validator() {
+    let parameters = Parameters { min_validators: 4, max_validators: 5, ..build_parameters() };
+    let mut chain = start_chain(parameters);
+    let acceptance = Action::AcceptOwnership { account: derive_account(1) };
+    for (sender, action, expected) in [
+        (5, Action::Leave {}, Some(Rejection::NotValidator)),
+        (5, build_join(5, 5, u64::MAX), Some(Rejection::InsufficientBalance)),
+        (5, build_join(5, 5, 50), None),
+        (6, build_join(6, 6, 50), Some(Rejection::TooManyValidators)),
+        (5, Action::SetAddress { address: "moved.invalid:1".into() }, None),
+        (6, acceptance.clone(), Some(Rejection::NoOwnershipOffer)),
+        (1, Action::SetOwner { owner: derive_account(6) }, None),
+        (6, acceptance, None),
+        (6, Action::Leave {}, None),
+        (6, Action::Vote { proposal: Proposal::FreezeNow { epoch: Epoch(0) }.into() }, None),
+    ] {
+        let transaction = chain.build_transaction(sender, action.clone());
+        assert_eq!(chain.ledger.predict_rejection(&transaction), expected.is_some(), "{action:?}");
+        let rejection = match chain.commit_action(sender, action) {
+            Outcome::Rejected(rejection) => Some(rejection),
+            _ => None,
+        };
+        assert_eq!(rejection, expected);
     }
 }

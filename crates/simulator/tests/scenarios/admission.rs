@@ -173,7 +173,6 @@ fn false_claims_of_30_percent_of_stake_cause_no_refusal_in_five_regions() -> Out
 
 /// The chain commits 160 joins a second, so a join with a longer lifetime needs a larger burst.
 #[test]
-#[should_panic(expected = "the funded join has expired behind the unfunded joins")]
 fn a_funded_join_commits_behind_a_burst_of_unfunded_joins() {
     let (mut simulation, senders) = start_network_with_senders(1000);
     let joiner = simulation.add_observer().unwrap();
@@ -196,7 +195,6 @@ fn a_funded_join_commits_behind_a_burst_of_unfunded_joins() {
 }
 
 #[test]
-#[should_panic(expected = "the stake change has expired behind the joins and leaves")]
 fn a_stake_change_commits_behind_a_burst_of_joins_and_leaves() {
     let (mut simulation, senders) = start_network_with_senders(2000);
     let joiner = simulation.add_observer().unwrap();

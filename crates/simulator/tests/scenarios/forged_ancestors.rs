@@ -443,7 +443,6 @@ fn check_repeated_justification(is_regrouped: bool) -> Outcome {
 
 /// Each proof takes about 1 ms of every executor, so an honest leader proposes at most four.
 #[test]
-#[should_panic(expected = "one block has executed 16 invalid key proofs")]
 fn a_byzantine_leader_cannot_commit_more_than_four_invalid_key_proofs_in_a_block() {
     let mut leader = ScriptedLeader::start_term().unwrap();
     // The proofs are valid only for another owner.
