@@ -31,4 +31,8 @@ A further model tester evaded the rejection by raising the member's stake above 
 Now its stake at the latest freeze counts too, and the rejection follows a change of owner. The two tests that begin with `inactive_smallest_member_cannot` show it. An inactive member that is not the smallest at the freeze still needs a vote to remove it.
 
 `owner_change_of_an_inactive_member_does_not_delay_its_displacement` shows that a change of owner still delays a join, and is an expected failure.
-With a further `set_address`, a model tester's join waited for three freezes, in one run.
+With a further `set_address`, a model tester's join waited for three freezes, because a change of owner was not recorded as a change. Now it is, as
+`owner_change_of_an_inactive_smallest_member_counts_as_its_change_for_that_epoch` shows.
+
+An attempt also rejected the change of owner, and passed the expected failure. It was undone: an owner whose key has leaked could then not move its stake for
+an epoch, and a thief that had the same key could keep it. That loss is worse than a join that waits for one more epoch. The other two answers break P4 or the limit on unproven stake, as above.

@@ -32,8 +32,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - `verify --state --trusted-hash` rejected an ancestor's hash that `verify-balance` accepts.
 - The TypeScript light client's history stayed empty while its preferred node corrupted a signature, although a second node was honest.
 - With `epoch_duration_ms = 1`, a restarted observer installed snapshots for 70 s and never became ready.
-- A `drop` vote just after a replacement got `no_effect` where the manual says `too_few_validators`.
-- A departing member that left got `too_many_validators` when it joined again, so a replacement vote was rejected.
 - A node with a slow disk answered `stale` for an ended epoch.
 - Under load on a link of 6 Mbit/s, a validator still failed reads 20 to 25 s after a pause of 2 s ([block fetches](validator-fetches-fill-link.md)).
 - `slow_leader_is_replaced` failed once at a load average of 120 on 32 cores. A slow pace deposes no leader while the nodes wake late, which is the likely cause.
@@ -47,6 +45,8 @@ Models saw each of these once, or suspect it from the code. None has a script or
 | Lead | Reason |
 | --- | --- |
 | A validator whose nonce commits in an epoch's tail is ready although it cannot vote in the next | Such a nonce makes no node current, and readiness needs that. `a_node_whose_nonce_committed_in_the_tail_is_not_current_before_its_next_nonce` covers it |
+| A `drop` vote just after a replacement gets `no_effect` | That is the answer in the deciding vote's block, as [the manual](../docs/governance.md#replacing-the-frozen-set) says. The test in the next row covers both answers |
+| A departing member that has left gets `too_many_validators`, so a replacement vote fails | Its joiner has the slot, and its stake did not count toward the replacement before it left either. It bonds more, or a vote removes a member, as in `departing_member_that_has_left_enters_a_replacement_once_a_vote_frees_its_slot` |
 | A double-signer can evade evidence | [The manual](../docs/participation.md#conflicting-votes) states that limit. A signer chooses who receives each vote, so no honest node need ever hold both |
 | `Busy` blocks a snapshot's installation | It needs more than 1/3 of the stake to be connected and never answer |
 | `wait --disk-removable` times out on a large log | It has no timeout by default |

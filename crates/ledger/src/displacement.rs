@@ -74,7 +74,7 @@ impl Staking {
     }
 
     /// Whether the pending validator `member` has an accepted change that no freeze has included.
-    /// The comparison finds a new owner, and the changes that earlier rules did not record.
+    /// The comparison finds the changes that earlier rules did not record.
     pub fn has_pending_change(&self, state: &EpochState, member: &Validator) -> bool {
         let StakingValue { pending_changes, extension, .. } = &**self.value;
         pending_changes.changed_accounts.contains(&member.account)

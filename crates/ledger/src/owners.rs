@@ -155,6 +155,7 @@ impl Ledger {
         move_value(&mut value.governance.unreachable_counts, old_owner, new_owner);
         value.governance.votes.remove(old_owner);
         value.pending_changes.copy_records(old_owner, new_owner);
+        value.pending_changes.record_change(context, new_owner);
         if value.pending_changes.remove_account(old_owner) {
             value.pending_changes.record_departure(context, new_owner);
         }

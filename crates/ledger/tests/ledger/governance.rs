@@ -7,10 +7,10 @@ use handoff_ledger::testing::{
 use handoff_ledger::{Ledger, LedgerQueries};
 use handoff_types::{
     Action, Amount, Epoch, Outcome, ParameterChanges, Parameters, Phase, Position, Proposal,
-    Rejection, Stake, Term, TransactionError, ValidatorSet, decode, encode,
+    Rejection, Stake, Term, TransactionError, UNKNOWN_ROUND_TRIP_MS, ValidatorSet, decode, encode,
 };
 
-use crate::limits::set_stake;
+use crate::limits::{commit_placement, set_stake};
 use crate::owners::{build_acceptance, build_offer, change_owner};
 use crate::staking::build_join;
 
@@ -443,4 +443,47 @@ fn one_vote_replaces_a_frozen_set_of_more_than_32_members_and_advances_its_unbon
     let unbondings = chain.ledger.get_account(&derive_account(0)).unbondings;
     let actual: Vec<_> = unbondings.iter().map(|it| (it.amount, it.effective_epoch)).collect();
     assert_eq!(actual, [(Amount(10), Epoch(1))]);
+}
+
+#[test]
+fn owner_change_of_an_inactive_smallest_member_counts_as_its_change_for_that_epoch() {
+    let mut chain = start_chain(Parameters { max_validators: 4, ..build_parameters() });
+    assert_eq!(chain.commit_action(0, set_stake(90)), expect_change(1));
+    chain.finish_epoch();
+    (0..2).for_each(|_| commit_placement(&mut chain, [UNKNOWN_ROUND_TRIP_MS, 1, 1, 1]));
+    assert_eq!(change_owner(&mut chain, 0, 8), expect_change(2));
+    chain.finish_epoch();
+    let outcome = chain.commit_action(8, Action::SetAddress { address: "moved.invalid:1".into() });
+    assert_eq!(outcome, Outcome::Rejected(Rejection::TooMuchUnprovenStake));
+    let expected = Outcome::Displaced { effective_epoch: Epoch(3), account: derive_account(8) };
+    assert_eq!(chain.commit_action(5, build_join(5, 5, 110)), expected);
+}
+
+#[test]
+fn departing_member_that_has_left_enters_a_replacement_once_a_vote_frees_its_slot() {
+    let parameters = Parameters { min_validators: 1, max_validators: 4, ..build_parameters() };
+    let mut chain = start_chain(parameters);
+    chain.advance_phase();
+    chain.time_ms += 5000;
+    assert_eq!(chain.commit_action(0, set_stake(50)), expect_change(2));
+    let displacement = Outcome::Displaced { effective_epoch: Epoch(2), account: derive_account(0) };
+    assert_eq!(chain.commit_action(5, build_join(5, 5, 60)), displacement);
+    assert_eq!(chain.commit_action(0, Action::Leave {}), expect_change(2));
+    let outcome = chain.commit_action(0, build_join(0, 0, 100));
+    assert_eq!(outcome, Outcome::Rejected(Rejection::TooManyValidators));
+    for seed in [1, 2] {
+        let action = Action::SetAddress { address: format!("moved-{seed}.invalid:1") };
+        assert_eq!(chain.commit_action(seed, action), expect_change(2));
+    }
+    let proposal = Proposal::Drop { epoch: Epoch(1), accounts: vec![Proposal::ALL_MEMBERS] };
+    let too_few = Outcome::Rejected(Rejection::TooFewValidators);
+    assert_eq!(commit_vote(&mut chain, 1, &proposal), too_few);
+
+    assert_eq!(pass_proposal(&mut chain, propose_removal(5)), expect_pass(2));
+    assert_eq!(chain.commit_action(0, build_join(0, 0, 100)), expect_change(2));
+    let vote = Action::Vote { proposal: proposal.clone().into() };
+    let votes = (0..4).map(|seed| chain.build_transaction(seed, vote.clone())).collect();
+    let entries = chain.commit_block(votes, None).entries;
+    assert_eq!([entries[2].outcome, entries[3].outcome], [expect_pass(1), NO_EFFECT]);
+    assert_eq!(commit_vote(&mut chain, 3, &proposal), too_few);
 }
