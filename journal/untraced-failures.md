@@ -32,7 +32,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - `verify --state --trusted-hash` rejected an ancestor's hash that `verify-balance` accepts.
 - The TypeScript light client's history stayed empty while its preferred node corrupted a signature, although a second node was honest.
 - With `epoch_duration_ms = 1`, a restarted observer installed snapshots for 70 s and never became ready.
-- A node with a slow disk answered `stale` for an ended epoch.
 - Under load on a link of 6 Mbit/s, a validator still failed reads 20 to 25 s after a pause of 2 s ([block fetches](validator-fetches-fill-link.md)).
 - `slow_leader_is_replaced` failed once at a load average of 120 on 32 cores. A slow pace deposes no leader while the nodes wake late, which is the likely cause.
 - A relay that is slower than the chain's traffic stops the chain.

@@ -70,7 +70,8 @@ pub struct EpochStart {
     pub validators: Vec<Validator>,
     pub total_stake: Amount,
     pub start_position: Position,
-    pub start_timestamp_ms: u64,
+    /// Epoch 0 starts at its first block, so this is null on a node that lacks that block.
+    pub start_timestamp_ms: Option<u64>,
     pub transcript_hash: Hash,
     pub transcript_bytes: usize,
     pub dealers: Vec<AccountId>,
@@ -87,7 +88,7 @@ impl From<EpochInfo> for EpochStart {
             validators: info.validators,
             total_stake: info.total_stake,
             start_position: info.start_position,
-            start_timestamp_ms: info.start_timestamp_ms,
+            start_timestamp_ms: Some(info.start_timestamp_ms).filter(|time_ms| *time_ms > 0),
             transcript_hash: info.transcript_hash,
             transcript_bytes: info.transcript_bytes,
             dealers: info.dealers,

@@ -93,9 +93,7 @@ async fn read_status_on_copied_directory() -> Result<Status> {
     process.terminate(TIMEOUT).await.map(|_| status)
 }
 
-/// This is an open bug: `journal/copied-directory-not-ready.md` describes it.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the node reports the source's key as its own")]
 async fn a_node_on_a_copy_of_a_stopped_validators_directory_is_ready() {
     let status = read_status_on_copied_directory().await.expect("the set-up succeeds");
     assert!(status.is_ready, "the node reports the source's key as its own");
@@ -103,6 +101,16 @@ async fn a_node_on_a_copy_of_a_stopped_validators_directory_is_ready() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_validator_with_a_key_file_from_before_a_rotation_is_not_ready() -> Result<()> {
+    check_restore_of_old_key_file(false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_validator_with_a_key_file_older_than_its_disk_is_not_ready() -> Result<()> {
+    check_restore_of_old_key_file(true).await
+}
+
+/// If `is_disk_replaced`, the data directory has never been used with the old key.
+async fn check_restore_of_old_key_file(is_disk_replaced: bool) -> Result<()> {
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
     let (local, seed) = (&cluster.nodes[0], Seed::generate());
     let path = Config::read(&local.directory.join(CONFIG_FILE))?.key_file;
@@ -115,6 +123,16 @@ async fn a_restored_validator_with_a_key_file_from_before_a_rotation_is_not_read
     let epoch = Epoch(cluster.get_node(0).get_status().await?.local_epoch.0 + 4);
     wait_for_status(cluster.get_node(0), |status| status.local_epoch >= epoch).await?;
     local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    if is_disk_replaced {
+        new_file.seeds.drain(..old_file.seeds.len());
+        new_file.write(&path, WriteMode::Replace)?;
+        let data_directory = Config::read(&local.directory.join(CONFIG_FILE))?.data_directory;
+        std::fs::remove_dir_all(&data_directory)?;
+        local.start_process().await?;
+        wait_for_status(cluster.get_node(0), |status| status.is_ready).await?;
+        wait_until(async || data_directory.join("journal/validator").exists()).await?;
+        local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    }
 
     old_file.write(&path, WriteMode::Replace)?;
     let command = [&local.command[..], &["--restored".into()]].concat();
@@ -258,27 +276,39 @@ int fdatasync(int descriptor) {
 }
 "#;
 
+/// Restarts node 0 with `library_source` preloaded. Returns the process and its `SLOW_SYNC_FLAG`.
 #[cfg(target_os = "linux")]
-#[tokio::test(flavor = "multi_thread")]
-async fn a_validator_whose_syncs_take_seconds_is_not_ready() -> Result<()> {
+async fn restart_with_library(
+    cluster: &Cluster,
+    library_source: &str,
+) -> Result<(tokio::process::Child, std::path::PathBuf)> {
     use tokio::process::Command;
-    use tokio::time::{Duration, timeout};
 
-    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
     let [source, library, flag] = ["slow.c", "slow.so", "slow"].map(|it| local.directory.join(it));
-    std::fs::write(&source, SLOW_SYNC_SOURCE)?;
+    std::fs::write(&source, library_source)?;
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "-Wall", "-Werror", "-o"]).args([&library, &source]);
     assert!(compiler.status().await?.success());
     local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
-    let _child = Command::new(&local.command[0])
+    let child = Command::new(&local.command[0])
         .args(&local.command[1..])
         .envs([("LD_PRELOAD", &library), ("SLOW_SYNC_FLAG", &flag)])
         .stderr(std::fs::File::create(local.get_log_path())?)
         .kill_on_drop(true)
         .spawn()?;
     wait_for_status(node, |status| status.is_ready).await?;
+    Ok((child, flag))
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_whose_syncs_take_seconds_is_not_ready() -> Result<()> {
+    use tokio::time::{Duration, timeout};
+
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let node = cluster.get_node(0);
+    let (_child, flag) = restart_with_library(&cluster, SLOW_SYNC_SOURCE).await?;
     std::fs::write(&flag, "")?;
     wait_for_status(node, |status| {
         status.not_ready_reason.as_ref().is_some_and(|reason| reason.contains("signs no votes"))
@@ -311,4 +341,64 @@ async fn a_displaced_validator_retires_although_the_absent_joiner_names_its_addr
     let commit = cluster.client.submit_transaction(&join).await?;
     cluster.wait_for_epoch(commit.effective_epoch.context("the join was rejected")?).await?;
     wait_for_status(cluster.get_node(0), |status| status.has_retired).await.map(drop)
+}
+
+/// Blocks the syncs of `blobs/` while the file `SLOW_SYNC_FLAG` exists.
+#[cfg(target_os = "linux")]
+const BLOCKED_BLOB_SYNC_SOURCE: &str = r#"
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+    char link[64], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    int is_blob = readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/blobs");
+    while (is_blob && access(getenv("SLOW_SYNC_FLAG"), F_OK) == 0) usleep(10000);
+    return syscall(SYS_fsync, descriptor);
+}
+"#;
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_a_slow_disk_serves_an_ended_epoch_without_a_barrier() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let node = cluster.get_node(0);
+    let (_child, flag) = restart_with_library(&cluster, BLOCKED_BLOB_SYNC_SOURCE).await?;
+    std::fs::write(&flag, "")?;
+    for owner_index in 0..4 {
+        let proposal = handoff_types::Proposal::FreezeNow { epoch: Epoch(0) }.into();
+        let (key, chain_id) = (KEYS.derive_owner_key(owner_index), &cluster.local.network.chain_id);
+        let (vote, randomness) = (Action::Vote { proposal }, &mut Randomness::from_os());
+        let vote = handoff_client::sign_action(chain_id, &key, vote, randomness);
+        cluster.client.submit_transaction(&vote).await?;
+    }
+    wait_for_status(node, |status| status.local_epoch == Epoch(1)).await?;
+    for local in &cluster.nodes[1..] {
+        local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    }
+    assert!(node.get_epoch(Epoch(0)).await?.end_timestamp_ms.is_some());
+    assert_eq!(node.get_weights(Epoch(1)).await?.epoch, Epoch(1));
+    assert_eq!(get_error_code(node.get_epoch(Epoch(1)).await), Some(ErrorCode::Stale));
+    let page = cluster.send_request("GET /v1/handoffs", b"").await?.parse_json()?;
+    assert_eq!(page["handoffs"].as_array().map(Vec::len), Some(1));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn epoch_0_has_no_start_time_on_a_node_without_its_first_block() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let node = cluster.get_node(0);
+    cluster.nodes[0].start_process().await?;
+    wait_for_status(node, |_| true).await?;
+    let mut expected: serde_json::Value = node.get_json("/v1/epochs/0/start").await?;
+    assert_eq!(expected.get("start_timestamp_ms"), Some(&serde_json::Value::Null));
+    for local in &cluster.nodes[1..] {
+        local.start_process().await?;
+    }
+    let status = wait_for_status(node, |status| status.is_ready).await?;
+    expected["start_timestamp_ms"] = status.epoch_start_timestamp_ms.into();
+    assert_eq!(node.get_json::<serde_json::Value>("/v1/epochs/0/start").await?, expected);
+    Ok(())
 }

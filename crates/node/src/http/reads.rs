@@ -108,10 +108,13 @@ impl Api {
         epoch: Epoch,
         sufficient_epoch: Epoch,
     ) -> Result<Snapshot> {
-        let mut state = self.node.get_snapshot();
-        if state.get_view().get_epoch() < sufficient_epoch {
-            state = self.read_present_state().await?;
-        }
+        // Either state may be the newer one: the snapshot waits for the disk.
+        let head_state = Snapshot::clone(&self.node.get_replica_status().head_state);
+        let is_sufficient = |state: &Snapshot| state.get_view().get_epoch() >= sufficient_epoch;
+        let state = match [head_state, self.node.get_snapshot()].into_iter().find(is_sufficient) {
+            Some(state) => state,
+            None => self.read_present_state().await?,
+        };
         let current_epoch = state.get_view().get_epoch();
         if current_epoch < epoch {
             let message =

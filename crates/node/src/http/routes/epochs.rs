@@ -184,12 +184,7 @@ pub async fn get_epoch_start(
     State(api): ApiState,
     PathParameter(epoch): PathParameter<Epoch>,
 ) -> Result<Response> {
-    // The chain may have stopped before the first checkpoint of the head's epoch.
-    let head_state = api.node.get_replica_status().head_state;
-    let state = match head_state.get_view().get_epoch() == epoch {
-        true => Snapshot::clone(&head_state),
-        false => api.read_epoch_state(epoch, epoch).await?,
-    };
+    let state = api.read_epoch_state(epoch, epoch).await?;
     api.encode_epoch(state, epoch, |reader| reader.read_info().map(EpochStart::from)).await
 }
 
@@ -298,7 +293,9 @@ pub async fn get_handoffs(State(api): ApiState, query: Query) -> Result<Response
     let from = Epoch(query.from.unwrap_or(1).max(1));
     let has_started = |state: &Snapshot| state.get_view().get_epoch() >= from;
     let mut latest = api.node.latest.snapshot.subscribe();
-    let epoch_start = latest.wait_for(|it| it.as_ref().is_some_and(has_started)).map(drop);
+    let is_known = has_started(&api.node.get_replica_status().head_state);
+    let epoch_start =
+        latest.wait_for(|state| is_known || state.as_ref().is_some_and(has_started)).map(drop);
     let wakeup = api.run_long_poll(&query, api.wait_for_wakeup(epoch_start)).await?;
     let permit = wakeup.and_then(|((), permit)| permit);
     let state = api.read_epoch_state(Epoch(0), from).await?;
