@@ -293,6 +293,43 @@ fn a_leader_out_of_turn_cannot_evade_the_complaints_by_handing_over_again() {
     }
 }
 
+#[test]
+fn a_successor_whose_disputed_handover_times_out_resigns_only_if_it_has_proposed() {
+    for has_proposed in [false, true] {
+        let mut committee = Committee::start_with_record(SafetyRecord::default(), OWN_INDEX);
+        committee.safety.recover_with_nonce(Epoch(0), false);
+        // The leader of term 2 is no candidate, so the node withholds its vote for the next handover.
+        let candidates = committee.node.get_schedule().list_candidates(Term(2), 0);
+        let leader = (0..OWN_INDEX).find(|index| !candidates.contains(index)).unwrap();
+        let [first, handover] = build_short_term(None, Term(1), (0, leader));
+        assert!(committee.request_vote(&first, None) && committee.request_vote(&handover, None));
+        let [first, handover] = build_short_term(Some(&handover), Term(2), (leader, OWN_INDEX));
+        assert!(committee.request_vote(&first, None));
+        committee.deliver_certificate(VoteKind::Prepare, &first);
+        assert!(!committee.request_vote(&handover, None));
+        assert!(committee.node.get_proposal_slot(&committee.safety).is_some());
+        if has_proposed {
+            committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now);
+            committee.run_node();
+        }
+        let record = committee.safety.get_record().get_voting_record(EPOCH).unwrap();
+        assert_eq!(record.last_voted_round, first.header.round);
+
+        committee.deliver_timeout_certificate(2, Some(&first));
+        assert_eq!(committee.node.get_leader(), Some(OWN_INDEX));
+        assert_eq!(committee.node.get_proposal_slot(&committee.safety).is_none(), has_proposed);
+        // The clock has not advanced, so no timer causes this complaint.
+        let has_resigned = committee.poll_node().iter().any(|effect| {
+            matches!(
+                effect,
+                Effect::Send(Recipients::AllValidators, ConsensusMessage::Complaint(complaint))
+                    if complaint.term == Term(3)
+            )
+        });
+        assert_eq!(has_resigned, has_proposed, "expected a complaint only after a proposal");
+    }
+}
+
 /// Returns whether the node complains about blocks with a payload that are `gaps_ms` apart, each of
 /// which commits after `commit_delay_ms`.
 fn has_complaint_at_pace(gaps_ms: &[u64], commit_delay_ms: u64) -> bool {
