@@ -108,12 +108,30 @@ fn start_chain_with_inactive_member() -> TestChain {
     chain
 }
 
+/// The member and the joiner are both unproven, beside a proven stake of 300.
+#[test]
+fn change_of_an_inactive_member_blocks_only_a_join_that_leaves_a_third_of_the_stake_unproven() {
+    let rejection = Outcome::Rejected(Rejection::TooMuchUnprovenStake);
+    for (stake, joiner_stake, expected) in [
+        (20, 21, expect_displacement(1, 0)),
+        (58, 91, expect_displacement(1, 0)),
+        (59, 91, rejection),
+        (74, 75, expect_displacement(1, 0)),
+        (74, 76, rejection),
+    ] {
+        let mut chain = start_chain_with_inactive_member();
+        assert_eq!(chain.commit_action(0, set_stake(stake)), expect_change(1));
+        let outcome = chain.commit_action(5, build_join(5, 5, joiner_stake));
+        assert_eq!(outcome, expected, "stake {stake}, joiner_stake {joiner_stake}");
+    }
+}
+
 #[test]
 fn changes_of_an_inactive_member_block_its_displacement_only_until_the_next_freeze() {
     let rejection = Outcome::Rejected(Rejection::TooMuchUnprovenStake);
     let relocation = Action::SetAddress { address: "moved.invalid:1".into() };
     let rotation = Action::RotateKeys { keys: TestChain::prove_keys(0, 9) };
-    for change in [set_stake(90), set_stake(74), relocation, rotation] {
+    for change in [set_stake(90), set_stake(80), set_stake(74), relocation, rotation] {
         for phase_count in 1..=2 {
             let mut chain = start_chain_with_inactive_member();
             assert_eq!(chain.commit_action(5, build_join(5, 5, 91)), rejection);

@@ -1,8 +1,8 @@
 use handoff_ledger::LedgerQueries;
 use handoff_ledger::testing::{TestChain, build_parameters, derive_account};
 use handoff_types::{
-    Action, Amount, Epoch, Outcome, Parameters, Phase, Proposal, Rejection, Stake, Term,
-    UNKNOWN_ROUND_TRIP_MS,
+    Action, Amount, Epoch, Outcome, Parameters, Phase, Proposal, Rejection, RulesVersion, Stake,
+    Term, UNKNOWN_ROUND_TRIP_MS,
 };
 
 use crate::governance::{expect_change, list_seeds, pass_proposal, start_chain};
@@ -101,6 +101,33 @@ fn join_displaces_the_smallest_member_that_a_freeze_has_included() {
     chain.finish_epoch();
     assert_eq!(list_seeds(chain.ledger.get_view().get_validators()), [0, 1, 2, 3, 5, 6]);
     assert_eq!(chain.ledger.compute_supply(), supply);
+}
+
+#[test]
+fn join_displaces_the_smallest_member_despite_its_pending_change() {
+    // Only revision 4 keeps member 4 for the epoch in which its change takes effect.
+    for (rules_version, is_deferred) in
+        [(RulesVersion::Revision3, false), (RulesVersion::Revision4, true)]
+    {
+        let mut chain = start_chain(build_parameters());
+        chain.rules_version = rules_version;
+        let (supply, account) = (chain.ledger.compute_supply(), derive_account(4));
+        chain.commit_action(4, build_join(4, 4, 10));
+        chain.commit_action(5, build_join(5, 5, 11));
+        chain.finish_epoch();
+        let relocation = Action::SetAddress { address: "moved.invalid:1".into() };
+        assert_eq!(chain.commit_action(4, relocation), expect_change(2));
+        let expected = Outcome::Displaced { effective_epoch: Epoch(2), account };
+        assert_eq!(chain.commit_action(6, build_join(6, 6, 150)), expected);
+        if is_deferred {
+            chain.finish_epoch();
+            assert_eq!(list_seeds(chain.ledger.get_view().get_validators()), [0, 1, 2, 3, 4, 5, 6]);
+        }
+        assert_eq!(chain.ledger.get_account(&account).unbondings[0].amount, Amount(10));
+        chain.finish_epoch();
+        assert_eq!(list_seeds(chain.ledger.get_view().get_validators()), [0, 1, 2, 3, 5, 6]);
+        assert_eq!(chain.ledger.compute_supply(), supply);
+    }
 }
 
 #[test]

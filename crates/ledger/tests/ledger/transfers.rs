@@ -148,6 +148,23 @@ fn genesis_rejects_invalid_balances() {
     assert_eq!(load_balances(&[(7, u128::MAX - 400)]).unwrap(), Amount(u128::MAX));
 }
 
+/// One unit passes through 1,000 new accounts, and returns to its owner.
+#[test]
+#[should_panic(expected = "empty accounts remain at no cost")]
+fn an_account_cannot_grow_the_state_at_no_cost_with_the_default_parameters() {
+    let mut chain = TestChain::with_current_rules(10, Parameters::default());
+    let initial_count = chain.ledger.get_account_count();
+    for recipient in 100..1100 {
+        for (sender, recipient) in [(5, recipient), (recipient, 5)] {
+            let transfer = chain.build_transaction(sender, build_transfer(recipient, 1));
+            chain.commit_block(vec![transfer], None);
+        }
+    }
+    let added_count = chain.ledger.get_account_count() - initial_count;
+    let has_paid = chain.ledger.get_balance(&derive_account(5)) < GENESIS_BALANCE;
+    assert!(has_paid || added_count < 1000, "{added_count} empty accounts remain at no cost");
+}
+
 /// Passes `amount` through `count` new accounts and back to account 5. It keeps no history.
 fn create_empty_accounts(chain: &mut TestChain, amount: u128, count: u64) {
     let first_seed = 100 + chain.ledger.get_account_count() as u64;
@@ -189,4 +206,18 @@ fn an_account_cannot_grow_the_state_without_limit_with_the_default_parameters() 
     pass_proposal(&mut chain, Proposal::SetParameters { changes });
     chain.finish_epoch();
     assert_eq!(chain.commit_action(5, build_transfer(96, 1)), Outcome::Transferred);
+}
+
+/// The balance of 1,000,000 covers the 20 minimums from 1 to 2^19.
+#[test]
+fn a_whole_balance_creates_3_million_accounts_beyond_those_at_the_upgrade() {
+    let mut chain = TestChain::with_current_rules(10, Parameters::default());
+    chain.rules_version = RulesVersion::Revision3;
+    create_empty_accounts(&mut chain, 1, 5000);
+    chain.rules_version = RulesVersion::default();
+    create_empty_accounts(&mut chain, GENESIS_BALANCE.0, 3_010_000);
+    assert_eq!(chain.ledger.get_account_count(), 3_005_010);
+    let transfer = chain.build_transaction(5, build_transfer(99, GENESIS_BALANCE.0));
+    let refusal = chain.ledger.check_transaction(&transfer).unwrap_err().to_string();
+    assert!(refusal.contains("at least 1048576"), "{refusal}");
 }
