@@ -1,12 +1,16 @@
-# A failover test depends on two timeouts of the product
+# The status had an outdated count of pending transactions
 
-**Symptom.** A model saw `pending_transfers_leave_a_paused_node_and_commit_once` in `crates/cli/tests/api/heartbeats.rs` fail once with a keep-alive timeout. Beside 16 to 40 busy
-processes on one or two cores, it failed in seven of eight runs.
+**Symptom.** A model saw `pending_transfers_leave_a_paused_node_and_commit_once` in `crates/cli/tests/api/heartbeats.rs` fail once with a keep-alive timeout. Beside 24 busy
+processes on one core, it failed in three of four runs.
 
-**Cause.** The test forbids any failed attempt at the paused node, but the client closes that connection after 6 s, and a starved chain
-resumes later than that. It also waits until all transfers are pending on the other node, which admits none once the stop has made it stale.
+**Cause.** A current replica reports its status only after a commit, and that report copied the count of pending transactions. On the test's stopped chain, `/v1/status` therefore showed
+the transfers only after 3.5 s, when the node became stale, although they were pending after 0.1 s. The test waits for that count before it resumes the chain. Every transfer then needed
+a retry, and the client closes the paused node's connection after 6 s.
 
-**Failed attempt.** A replacement required only that every transfer was sent to the other node before any attempt at the paused one failed, and accepted `stale` in place of a pending
-transfer. It passed twelve of twelve runs beside 16 or 24 busy processes. A model's review found it less strict, since a client that waits for the paused attempt would pass, so it was undone.
+**Fix.** The status and the metric read the mempool's counter when they are requested.
 
-**State.** The test can still fail on a starved host. Beside 5 or 12 busy processes on one core, it passed three of three runs.
+**Tests.** `the_status_counts_a_pending_transfer_without_a_further_commit` failed before the fix. The first test is unchanged. Beside those 24 processes it passed eight of eight runs,
+in which the sampled transfers committed within 2.6 s. It still needs a host that admits 1,000 transfers in 3.5 s.
+
+**Failed attempt.** A replacement of the test accepted `stale`, and failed attempts that followed the failover. A model's review found it less strict, since a client that waits for the
+paused attempt would pass, so it was undone.

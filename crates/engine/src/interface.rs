@@ -5,6 +5,7 @@
 //! An error from either call is fatal: the runner stops the whole node.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use handoff_chain::{ChainReader, ExecutedBlock, Snapshot};
@@ -58,7 +59,8 @@ pub struct ReplicaStatus {
     pub last_commit_at: Option<Duration>,
     /// The highest height that any peer has claimed lately. Unverified.
     pub peer_height: Height,
-    pub pending_transaction_count: usize,
+    /// The payload actor updates it, because a current replica reports no status between commits.
+    pub(crate) pending_transaction_count: Arc<AtomicUsize>,
     /// The terms that a timeout certificate has ended since the start.
     pub timeout_count: u64,
     /// The takeovers by a standby that have committed since the start.
@@ -66,6 +68,10 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
+    pub fn get_pending_transaction_count(&self) -> usize {
+        self.pending_transaction_count.load(Ordering::Relaxed)
+    }
+
     /// Yields the members of the current set, and then those of the frozen set.
     pub fn iter_live_members(&self) -> impl Iterator<Item = MemberIdentity> {
         let sets = [self.view.get_validators()].into_iter().chain(self.view.get_next_validators());

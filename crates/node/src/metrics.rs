@@ -191,7 +191,7 @@ impl Metrics {
             ("peers", "Other validators of this node's epoch that it reaches", connected_validators.count() as f64),
             ("connections", "Direct connections to peers, also to observers", node.get_peer_count() as f64),
             ("relayed_peers", "Validators that this node reaches only through other validators", node.network.get_relayed_peer_count() as f64),
-            ("pending_transactions", "Transactions of this node's clients that await their commit", status.pending_transaction_count as f64),
+            ("pending_transactions", "Transactions of this node's clients that await their commit", status.get_pending_transaction_count() as f64),
             ("commit_age_seconds", "Since the last commit, or since the start", commit_age.as_secs_f64()),
             ("checkpoint_age_seconds", "Since the newest verified checkpoint, or since the start", checkpoint_ms.map_or(now.monotonic.as_secs_f64(), compute_age)),
             ("delay_seconds", "Since the freeze of the running handoff, or 0", summary.freeze_timestamp_ms.map_or(0.0, compute_age)),

@@ -4,7 +4,7 @@ use anyhow::Result;
 use handoff_client::api::{ErrorCode, Heartbeat, Status};
 use handoff_client::{Attempt, AttemptResult, Client, NodeClient, Protocol};
 use handoff_devnet::Signal;
-use handoff_types::Transaction;
+use handoff_types::{Parameters, Transaction};
 use tokio::task::JoinSet;
 
 use crate::cluster::*;
@@ -67,5 +67,25 @@ async fn pending_transfers_leave_a_paused_node_and_commit_once() -> Result<()> {
     }
     positions.sort_unstable();
     assert!(positions.into_iter().eq(2..TRANSFER_COUNT + 2));
+    Ok(())
+}
+
+/// With this `min_round_timeout_ms`, the node stays current for over 40 s after its last commit.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_counts_a_pending_transfer_without_a_further_commit() -> Result<()> {
+    let parameters = Parameters { min_round_timeout_ms: 20_000, ..Parameters::default() };
+    let cluster = Cluster::start_with_parameters(parameters).await?;
+    let (node, transfers) = (cluster.get_node(1).clone(), sign_transfers(0..2));
+    cluster.commit_transfers(2..3).await?;
+    cluster.send_signal(&[0, 3], Signal::STOP)?;
+    let mut submissions = JoinSet::new();
+    // A commit that was in flight at the pause may update the first count.
+    for transfer in transfers {
+        let client = node.clone();
+        submissions.spawn(async move { client.submit_transaction(&transfer).await });
+        let has_count = |status: Status| status.pending_transaction_count == submissions.len();
+        wait_until(async || node.get_status().await.is_ok_and(has_count)).await?;
+    }
+    assert!(node.get_status().await?.is_ready, "the count changed only once the node was stale");
     Ok(())
 }

@@ -4,7 +4,6 @@
 //! advertise decides whom the synchronizer asks, but never prevents a request.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use handoff_types::{
@@ -269,7 +268,7 @@ impl Replica {
             is_clock_confirmed: self.clock_check.is_confirmed(live.state.get_validators()),
             last_commit_at: self.progress.last_commit_at,
             peer_height: peer_height.unwrap_or_default().max(head.height),
-            pending_transaction_count: self.pending_count.load(Ordering::Relaxed),
+            pending_transaction_count: self.pending_count.clone(),
             timeout_count: self.timeout_count,
             takeover_count: self.takeover_count,
         }));

@@ -142,7 +142,7 @@ impl Api {
             missing_entry_count: sync.missing_entry_count,
             checkpoint_epoch: milestones.checkpoint_epoch,
             checkpoint_height,
-            pending_transaction_count: replica.pending_transaction_count,
+            pending_transaction_count: replica.get_pending_transaction_count(),
             validator: replica.own_index.map(|index| replica.view.get_validators()[index].account),
             is_next_validator: milestones.is_next_validator,
             has_retired: milestones.has_retired,
