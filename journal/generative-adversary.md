@@ -75,7 +75,7 @@ with default terms a scripted adversary rarely leads, and took 16 odd seeds once
 - A fixed allowance of 500 honest pairings a second failed in 5 of 1,552 seeds on the new consensus. The one that was examined showed
   the repeated sums. The allowance is now 200 a second, and four for each node and block.
 - "No term times out unless an adversary has led" failed in about 0.7% of seeds. Some timeouts came from the set-up, and the others from
-  the last finding above. The protocol bounds such a delay and does not promise to avoid it, so the summary counts them instead.
+  the last finding above. The protocol bounds such a delay and does not promise to avoid it, so the summary counted them instead. The check was [restored](prolonged-faults.md#checks-that-had-been-relaxed) later.
 - Pausing leaders until the adversary led took up to 25 simulated seconds when it was not a preferred leader. Now the new leader
   becomes the adversary.
 

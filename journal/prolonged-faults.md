@@ -21,5 +21,5 @@ moment of the leader's crash hid the outdated sync delay, probably because queue
 
 - "A commit vote follows a known prepare certificate" is restored. Without a known certificate, the voter must have been able to form one from the observed
   prepare votes, its own and those of the Byzantine nodes.
-- "No term times out unless an adversary has led" is not restored. Such timeouts are only counted, and a timeout without any adversary fails the seed.
+- "No term times out unless an adversary has led" is restored, and found [a bug](aggregator-withholds-in-the-tail.md). As at first, it covers the generative adversaries and not the scripted ones.
 - The scenario for silent voters was replaced, as [test changes](test-changes.md) describes. The version that pauses them now runs beside it.

@@ -124,7 +124,7 @@ impl Simulation {
     }
 
     /// Requires that the clients of the honest nodes get their answers in time and at a bounded cost.
-    /// If the network `is_settled`, no term may time out without an adversary.
+    /// If the network `is_settled`, no term may time out unless an adversary has led.
     pub(crate) fn check_bounds(
         &mut self,
         byzantine_nodes: &[NodeIndex],
@@ -152,16 +152,14 @@ impl Simulation {
         );
         self.recovery_times.insert("a commit beside generative adversaries", commit_gap);
         let timeout_count = self.count_timeouts() - initial_timeout_count;
-        if is_settled && timeout_count > 0 {
-            require!(
-                !byzantine_nodes.is_empty(),
-                BoundedLatency,
-                "expected no timeout without a faulty validator, found {timeout_count}"
-            );
-            if byzantine_nodes.iter().all(|node| self.has_generator_led(*node) == Some(false)) {
-                self.count_event("generative: timeouts under honest leaders");
-            }
-        }
+        // Only a generative adversary records whether it has led.
+        require!(
+            timeout_count == 0
+                || !is_settled
+                || byzantine_nodes.iter().any(|node| self.has_generator_led(*node) != Some(false)),
+            BoundedLatency,
+            "expected no timeout under honest leaders, found {timeout_count}"
+        );
         let block_count = self.checker.blocks.len() - initial_block_count;
         let (duration, peer_count) = (self.now - started_at, byzantine_nodes.len() as u64);
         honest_nodes

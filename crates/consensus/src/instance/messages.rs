@@ -185,7 +185,14 @@ impl Consensus {
             && let Some(route) = self.router.find_route(target.round)
             && !route.list_collectors(sender, target.round).iter().any(is_addressee)
         {
-            self.health[sender].bypassed_at = Some(now);
+            let bypassed_at = self.health[sender].bypassed_at.replace(now);
+            // The voter gets new certificates from now on, but no proposal will carry the earlier ones.
+            if !is_within(bypassed_at, self.condition.get_commit_timeout(), now)
+                && self.has_reached_boundary()
+            {
+                let certificates = Box::new(self.core.get_certificates().clone());
+                self.outbox.send_message([sender], ConsensusMessage::Certificates(certificates));
+            }
         }
         // The proposal that has yet to arrive may name this node.
         if self.is_aggregating() || !self.core.is_known_target(&target) {

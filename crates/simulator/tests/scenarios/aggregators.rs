@@ -6,8 +6,9 @@ use handoff_types::{Barrier, Channel, Payload, encode};
 
 use crate::{
     Conditions, Config, Content, Duration, Fault, INDEFINITELY, LatencySummary, Misbehavior,
-    NodeIndex, Outcome, Regions, SECOND, Simulation, TIMEOUT, Verdict, Violation,
-    filter_with_state, get_count, list_nodes, start_configured_network, wait_for_handoffs,
+    NodeIndex, Outcome, Regions, SECOND, Simulation, Stage, TIMEOUT, Verdict, Violation, drop_if,
+    filter_with_state, find_votes, get_count, list_nodes, start_configured_network,
+    wait_for_handoffs, wait_for_phase,
 };
 
 const VALIDATOR_COUNT: usize = 20;
@@ -207,6 +208,35 @@ fn a_leader_that_is_alone_in_its_region_and_that_the_quorum_needs_hands_off_with
         println!("{summary}");
         assert_eq!(count_timeouts(&simulation), expected_count, "{validator_count} validators");
         assert!(summary.transfers.p99 <= SECOND, "{summary}");
+    }
+    Ok(())
+}
+
+/// The aggregator alone carries the leader's vote to the other region. That region then gets
+/// certificates only in proposals, and none follows an epoch's last block.
+#[test]
+fn an_aggregator_that_begins_to_withhold_its_sums_during_a_handoff_causes_no_timeout() -> Outcome {
+    for delay_ms in (0..300).step_by(50) {
+        let mut config = Config::with_default_parameters(delay_ms, vec![1; 4]);
+        let regions = "region,a,b\na,2,60\nb,60,2".parse().unwrap();
+        (config.regions, config.chain.epoch_duration_ms) = (Some(regions), 2000);
+        let mut simulation = start_configured_network(config)?;
+        wait_for_phase(&mut simulation, 1, Stage::Frozen)?;
+        simulation.run_for(Duration::from_millis(delay_ms))?;
+        let leader = simulation.find_leader().unwrap();
+        let aggregator = (leader + 2) % 4;
+        let dropped_count = filter_with_state(&mut simulation, move |count: &mut usize, packet| {
+            let is_dropped = packet.sender == aggregator
+                && packet.recipient != leader
+                && !matches!(packet.content, Content::Keys(_));
+            *count += usize::from(is_dropped && find_votes(packet).is_some());
+            drop_if(is_dropped)
+        });
+        let expected_count = count_timeouts(&simulation, 0..4);
+        wait_for_phase(&mut simulation, 2, Stage::Frozen)?;
+        assert!(*dropped_count.borrow() > 0);
+        let timeout_count = count_timeouts(&simulation, 0..4);
+        assert_eq!(timeout_count, expected_count, "seed and delay_ms: {delay_ms}");
     }
     Ok(())
 }
