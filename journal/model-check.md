@@ -140,3 +140,17 @@ and 30 s, keys that arrive at run time and payload availability are not modelled
 journal ends below it, and that false answers cannot stop an intact quorum. Six changed rules each have a counterexample.
 
 It omits the time limits, changes of the set, handoffs as evidence, and answers that precede their sender's evidence. The simulator's `rollback_evidence.rs` tests the limits and handoffs.
+
+## Proofs across epochs
+
+`floor_proofs.rs` has four validators whose journals end in any of three epochs, and a lost history of four. It checks that nobody resumes below a floor that it or an answering peer has
+verified, in 207,148 states and under 1 s. Five weakened rules have counterexamples of 3 to 6 steps. They restate [bugs of the product](floor-proof-covers-one-epoch.md), and the model was written
+with those known. It omits the time limits, the limit of 4,096 statements, lost syncs and changes of the set.
+
+## The trusted hash
+
+`trusted_hash.rs` has every combination of leaves, rotations and Byzantine members of four validators, and a joiner. Its two checks have 63,714 and 73,495 states, and seven changed rules have
+counterexamples. It omits clocks, the journaled statement, hashes that are several epochs ahead, and the light client.
+
+The model showed that the rule for blocks needs the old set's bound too. If Byzantine members hold half of the old set and under 1/3 of the new one, one honest commit vote completes a certificate
+for an abandoned tail. That is outside the fault model, and `docs/safety.md` now states the assumption.

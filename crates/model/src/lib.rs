@@ -6,9 +6,11 @@
 //! weakened variants, which the checker must refute.
 
 pub mod consensus;
+pub mod floor_proofs;
 pub mod governance;
 pub mod resume;
 pub mod switch;
+pub mod trusted_hash;
 
 use std::fmt::Debug;
 use std::hash::Hash;
