@@ -149,3 +149,15 @@ The model testers of these fixes read the changed tests. None of them wrote a ch
 
 Three new tests changed before their first commit. The window of the validator's slow-link test went from 5 to 10 s, and the test of a recovered disk from syncs of 2,000 ms, of which none was
 sampled, to 1,237 ms. Both still fail without their fixes. The test of small blocks on a slow link allows three times the transmission time instead of two, after a measurement of 2.6.
+
+## Restored cases
+
+Each row only adds cases. Each mutation of the product was temporary, and made the added test fail.
+
+| Weaker test | Addition | Mutation |
+| --- | --- | --- |
+| Free accounts | The original is back as an expected failure. Another test spends a whole balance through 20 minimums, after an upgrade with 5,010 accounts | No limit; a minimum that stops at 4, which the replacement missed; a count that ignores the accounts at the upgrade |
+| The displacement of the smallest member lost that member's change of address | That input runs under revisions 3 and 4 | A join displaces a larger member that has no change. Otherwise only the replay of recorded blocks caught it |
+| An inactive member's change may block a join for one freeze | The join must succeed at once if less than 1/3 of the stake is then unproven, checked on both sides of that limit. The stake of 80 is back | An inactive member with a change is not displaced without an admission |
+
+The old input of the last row cannot return: it requires a set with 38% of unproven stake.

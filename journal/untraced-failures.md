@@ -37,7 +37,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - A relay that is slower than the chain's traffic stops the chain.
 - Seven overloaded validators on one core that other busy programs also used fell to about 3,000 entries/s, and most reads failed. That happened once with a release build and once with a development build.
   Beside one busy loop, two runs each before and after the admission of batches in parts kept 8,900 entries/s or more after their first 5 s.
-- `pending_transfers_leave_a_paused_node_and_commit_once` [fails on a starved host](paused-node-test-on-a-starved-host.md).
 
 ## Ruled out by reading
 
