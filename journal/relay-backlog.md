@@ -28,3 +28,19 @@ A larger set with one key each gains nothing from the batch, and was not run.
 
 `slow_relays_keep_their_routes_while_all_validators_broadcast` and `overloaded_relays_keep_their_routes_and_have_no_backlog_afterwards` lose 138 and 17 routes
 in arrival order, and none with the queue.
+
+## What is still open
+
+A model connected two halves of ten validators by one link, with one key each, in a development build. With 25 to 47% of a core for each relay thread, every transfer was acknowledged.
+With 9%, beside a busy loop, no block committed in 50 s. Commits resumed within 10 s of the loop's end.
+
+`transfers_commit_through_a_relay_that_is_slower_than_the_traffic` is the expected failure, in which 13 of 20 transfers did not commit. Progress probes, pings, their answers and
+timeouts were over 80% of its messages.
+
+| Attempt | Result |
+| --- | --- |
+| The queue drops `consensus` messages after 0.2 s instead of 1 s | No block committed on the real nodes |
+| The test's filter drops every progress probe | 2 of 20 transfers did not commit |
+| It also drops every ping | All committed, but the inclusion bound needs the probes, and the timeouts need the pings |
+
+A backoff of both for relayed peers, or a priority for votes, was not tried. A relay sees only a message's channel.

@@ -25,6 +25,7 @@ That passed the test, but a model's review of the code found a worse fault. Neit
 | One commit | It keeps one fee in its account across that commit, and all of its transfers enter a block unpaid, as before |
 
 So the origin must also take such a transfer out of its window, by a rule that lets no leader censor it. That changes the inclusion bound.
+Eviction at the origin, with a reservation against the committed balance at the proposer, was considered and not built. It would pass the test, but not stop a sender that empties its account in an uncommitted block.
 
 A second model tester found that the first version reserved an overdraft's whole amount, and so refused the sender's funded transfers. An overdraft now reserves only its fee, which is the
 third case of the API's test. That tester also evaded the reservation with transfers that expire up to 2 s too late, followed by one that empties the account. [That is fixed](late-expiry-evades-fee-reservation.md).

@@ -115,3 +115,32 @@ fn a_burst_of_blocks_delays_an_observer_by_at_most_twice_its_transmission_time()
     let outage_s = measure_read_outage_s(0);
     assert!(outage_s <= 5, "reads have failed for {outage_s} s");
 }
+
+/// The filter models the relay threads at the only link between two halves, which handle 500 messages
+/// a second and drop those that would wait for 1 s.
+#[test]
+#[should_panic(expected = "transfers have not committed through the slow relay")]
+fn transfers_commit_through_a_relay_that_is_slower_than_the_traffic() {
+    let mut simulation = start_configured_network(create_lan_config(20)).unwrap();
+    let mut busy_until = simulation.get_time();
+    simulation.set_filter(move |packet| {
+        if (packet.sender < 10) == (packet.recipient < 10) {
+            return Verdict::Deliver;
+        }
+        let delay = busy_until.saturating_sub(packet.sent_at) + SECOND / 500;
+        if delay > SECOND {
+            return Verdict::Drop;
+        }
+        busy_until = packet.sent_at + delay;
+        Verdict::Delay(delay)
+    });
+    simulation.run_for(20 * SECOND).unwrap();
+    let mut ids = Vec::new();
+    for node in 0..20 {
+        ids.extend(simulation.submit_transfers(node, 1));
+        simulation.run_for(SECOND).unwrap();
+    }
+    simulation.run_for(10 * SECOND).unwrap();
+    ids.retain(|id| !simulation.get_model().positions.contains_key(id));
+    assert!(ids.is_empty(), "{} transfers have not committed through the slow relay", ids.len());
+}
