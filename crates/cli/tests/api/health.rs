@@ -402,3 +402,31 @@ async fn epoch_0_has_no_start_time_on_a_node_without_its_first_block() -> Result
     assert_eq!(node.get_json::<serde_json::Value>("/v1/epochs/0/start").await?, expected);
     Ok(())
 }
+
+/// Discards the data of `sendmsg`, which only peer connections use, while the file `SLOW_SYNC_FLAG` exists.
+#[cfg(target_os = "linux")]
+const OUTBOUND_LOSS_SOURCE: &str = r#"
+#include <stdlib.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t sendmsg(int descriptor, const struct msghdr *message, int flags) {
+    if (access(getenv("SLOW_SYNC_FLAG"), F_OK) == 0) return message->msg_iov->iov_len;
+    return syscall(SYS_sendmsg, descriptor, message, flags);
+}
+"#;
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unwaited_submission_of_an_unknown_sender_waits_for_one_barrier_timeout() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (_child, flag) = restart_with_library(&cluster, OUTBOUND_LOSS_SOURCE).await?;
+    let (key, chain_id) = (KEYS.derive_owner_key(1000), &cluster.local.network.chain_id);
+    let leave =
+        handoff_client::sign_action(chain_id, &key, Action::Leave {}, &mut Randomness::from_os());
+    std::fs::write(&flag, "")?;
+    let submission = cluster.get_node(0).enqueue_transaction(&leave);
+    let result = tokio::time::timeout(std::time::Duration::from_secs(5), submission).await?;
+    assert_eq!(get_error_code(result), Some(ErrorCode::Stale));
+    Ok(())
+}

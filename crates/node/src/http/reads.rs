@@ -21,7 +21,7 @@ use crate::diagnosis::is_catching_up;
 use crate::handle::ReadError;
 
 const MIN_POSITION_TIMEOUT: Duration = Duration::from_secs(1);
-const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
 const STALENESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_millis(750);
 

@@ -18,7 +18,7 @@ use handoff_types::{
 };
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::http::reads::SharedBarrier;
+use crate::http::reads::{BARRIER_TIMEOUT, SharedBarrier};
 use crate::http::request::{PathParameter, Query, parse_json, read_body};
 use crate::http::{Api, ApiState, Error, Result};
 use crate::submissions::{Submission, SubmissionState};
@@ -45,15 +45,19 @@ impl Api {
             SubmissionState::Admitted => !should_wait,
             SubmissionState::Resolved(_) => true,
         };
+        // An admission waits for one barrier at most, if the sender is unknown.
+        let timeout = if should_wait { COMMIT_TIMEOUT } else { BARRIER_TIMEOUT };
         for submission in submissions {
-            submission.wait_for_states(COMMIT_TIMEOUT, is_sufficient).await;
+            submission.wait_for_states(timeout, is_sufficient).await;
         }
         let submitted_at = submissions[0].submitted_at;
         let iter_states = || submissions.iter().flat_map(|submission| submission.get_states());
 
         // If the node became stale during that wait, the barrier would wait for the same commit.
-        let is_stale =
-            iter_states().any(|state| state == SubmissionState::Resolved(Resolution::Stale));
+        let is_stale = iter_states().any(|state| {
+            state == SubmissionState::Resolved(Resolution::Stale)
+                || (state == SubmissionState::Undecided && !should_wait)
+        });
         let elapsed = if is_stale { submitted_at.elapsed() } else { Duration::ZERO };
         let barrier = SharedBarrier::new(elapsed);
         let read_chain_time_ms =
@@ -73,6 +77,9 @@ impl Api {
                     Ok(time_ms) if id.get_expiry_ms() <= time_ms => None,
                     result => Some(result.map(|_| TransactionStatus::Pending { id })),
                 },
+                SubmissionState::Undecided if !should_wait => {
+                    Some(Err(self.describe_stale_submission()))
+                }
                 SubmissionState::Undecided | SubmissionState::Admitted => {
                     let message = format!(
                         "transaction {id} did not commit in {COMMIT_TIMEOUT:?}, and still may"
