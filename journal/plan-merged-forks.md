@@ -13,10 +13,9 @@ certified transfers. A report now also names the last 65,536 committed blocks of
 
 **Cost.** A report grows by up to 1 MiB.
 
-**Limit.** Reports are written independently, so `plan` alone misses a fork that is lower in all these respects and below every named block. `apply` therefore runs
-first on a node with the plan's height, which no command enforces. That node misses the fork only if it holds neither that block nor that part of the log.
+**Limit.** Reports are written independently, so `plan` alone misses a fork that is lower in all these respects and below every named block. `apply` on a node
+with the plan's height then refuses it, and the lower nodes [keep their locks](apply-overwrote-lock.md) for the next plan. The higher node misses the fork only if it
+holds neither that block nor that part of the log.
 
 **Tests.** `a_lower_head_with_a_later_round_time_or_log_is_a_fork`, `different_handoffs_to_one_epoch_are_a_fork`,
 `a_lock_that_does_not_extend_the_newest_head_is_a_fork` and `a_node_refuses_a_lower_report_of_another_fork`.
-`the_lower_node_applies_no_plan_of_a_fork_whose_journals_are_pruned` in `crates/cli/tests/api/recovery.rs` shows the limit, and is an expected failure.
-It removes the named blocks from the reports instead of pruning the journals.

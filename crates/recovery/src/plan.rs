@@ -401,7 +401,7 @@ fn check_lock(
         return Ok(());
     }
     let (other_file, _) = (reports.iter())
-        .find(|(_, report)| report.state.iter_certificates().any(|certificate| certificate == lock))
+        .find(|(_, report)| report.iter_certificates().any(|certificate| certificate == lock))
         .expect("the lock is from a report");
     let (file, other_file) = (file.clone(), other_file.clone());
     Err(RecoveryError::Fork { file, other_file, height: head.height })
@@ -452,7 +452,7 @@ impl<'a> Evidence<'a> {
     ) -> Result<(VotingRecord, Vec<Block>), RecoveryError> {
         let (mut record, mut blocks) = (VotingRecord::default(), Vec::new());
         for (file, report) in self.reports {
-            for certificate in report.state.iter_certificates() {
+            for certificate in report.iter_certificates() {
                 if let Some(validators) = validators
                     && certificate.get_target().epoch == epoch
                     && certificate.get_round() > record.get_lock_round()
@@ -473,7 +473,8 @@ impl<'a> Evidence<'a> {
                 .min(MAX_TERM),
         );
         for (file, report) in self.reports {
-            let actual = report.state.get_highest_term(epoch);
+            let actual =
+                report.state.get_highest_term(epoch).max(record.get_lock_round().get_term());
             if actual > max {
                 return Err(RecoveryError::TermTooHigh { file: file.clone(), epoch, max, actual });
             }

@@ -47,6 +47,10 @@ pub struct Report {
     /// The fingerprints of the newest committed blocks in the journal, from `state.head` downward.
     #[serde(default, with = "hex_encoded")]
     pub(crate) block_fingerprints: Vec<Fingerprint>,
+    /// The locks above `state.head` that earlier plans have replaced by one at least as high. The
+    /// blocks up to that one may be on a disk that is lost since, or belong to another fork.
+    #[serde(default, with = "hex_encoded")]
+    pub(crate) replaced_locks: Vec<Certificate>,
     /// The description of the conflict that the data directory records.
     pub(crate) conflict: Option<String>,
     #[serde(with = "hex_encoded")]
@@ -128,6 +132,10 @@ impl DiskState {
 impl Report {
     pub fn get_height(&self) -> Height {
         self.state.head.height
+    }
+
+    pub(crate) fn iter_certificates(&self) -> impl Iterator<Item = &Certificate> {
+        self.state.iter_certificates().chain(&self.replaced_locks)
     }
 
     /// Whether the two reports alone prove that this head is neither that of `later` nor its ancestor.
@@ -271,6 +279,7 @@ mod tests {
             epoch_term_count: None,
             log_root: None,
             block_fingerprints: Vec::new(),
+            replaced_locks: Vec::new(),
             conflict: None,
             state: state.clone(),
         };

@@ -1,8 +1,8 @@
 //! The files of a node that is not running.
 //!
-//! A plan is applied in this order: its hash, the first trusted epoch, the journal, the history, the vote
-//! counter, then the removal of the nonce. After a crash in between, applying the same plan again
-//! completes it.
+//! A plan is applied in this order: its hash, the replaced locks, the first trusted epoch, the journal,
+//! the history, the vote counter, then the removal of the nonce. After a crash in between, applying the
+//! same plan again completes it.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -18,8 +18,10 @@ use handoff_node::files::{
 use handoff_node::list_identities;
 use handoff_storage::{JournalRecord, OsDisk, Recovered, RecoveryMetadata, Storage, StorageError};
 use handoff_types::{
-    ChainHead, Hash, Height, Phase, PublicKey, Randomness, SafetyRecord, SignedCheckpoint, decode,
+    Certificate, ChainHead, Hash, Height, Phase, PublicKey, Randomness, SafetyRecord,
+    SignedCheckpoint, decode, hex_encoded,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::report::{
     DiskState, Fingerprint, REPORT_FORMAT_VERSION, compute_epoch_term_count, get_fingerprint,
@@ -31,8 +33,14 @@ use crate::{Plan, RecoveryError, Report};
 const NONCE_FILE: &str = "recovery-nonce.json";
 /// The file in the data directory that holds the hash of the last plan whose application has begun.
 const PLAN_HASH_FILE: &str = "recovery-plan-hash.json";
+/// The file in the data directory that holds [`ReplacedLocks`].
+const REPLACED_LOCKS_FILE: &str = "recovery-replaced-locks.json";
 /// They take at most 1 MiB of a report's file.
 const MAX_FINGERPRINT_COUNT: usize = 1 << 16;
+
+/// The source of [`Report::replaced_locks`].
+#[derive(Serialize, Deserialize)]
+struct ReplacedLocks(#[serde(with = "hex_encoded")] Vec<Certificate>);
 
 /// It holds the lock of the data directory, so the node cannot start meanwhile.
 pub struct StoppedNode {
@@ -66,6 +74,33 @@ impl StoppedNode {
     fn read_nonce(&self) -> Result<Option<Hash>, FileError> {
         let path = self.get_nonce_path();
         path.exists().then(|| read_json(&path)).transpose()
+    }
+
+    /// Omits the locks that the head has reached.
+    fn read_replaced_locks(&self) -> Result<Vec<Certificate>, FileError> {
+        let path = self.config.data_directory.join(REPLACED_LOCKS_FILE);
+        if !path.exists() {
+            return Ok(Vec::new());
+        }
+        let ReplacedLocks(mut locks) = read_json(&path)?;
+        let head_round = (self.chain.get_view().get_epoch(), self.chain.get_head().round);
+        locks.retain(|lock| (lock.get_target().epoch, lock.get_round()) > head_round);
+        Ok(locks)
+    }
+
+    /// Stores the certificates of `report` up to the locks of `record`. The operators have accepted
+    /// the loss of any higher one, so no later plan may restore it.
+    fn write_replaced_locks(
+        &self,
+        report: &Report,
+        record: &SafetyRecord,
+    ) -> Result<(), FileError> {
+        let locks = report.iter_certificates().filter(|lock| {
+            (record.get_voting_record(lock.get_target().epoch))
+                .is_none_or(|planned| lock.get_round() <= planned.get_lock_round())
+        });
+        let path = self.config.data_directory.join(REPLACED_LOCKS_FILE);
+        write_json(&path, &ReplacedLocks(locks.cloned().collect()), WriteMode::Replace)
     }
 
     /// Fails if a report's head is not above this node's, and differs from this node's log or blocks.
@@ -213,6 +248,7 @@ impl StoppedNode {
             epoch_term_count: Some(compute_epoch_term_count(self.chain.get_parameters())),
             log_root: Some(self.chain.get_frontier().compute_root()),
             block_fingerprints: Vec::new(),
+            replaced_locks: self.read_replaced_locks()?,
             conflict: self.read_conflict()?,
             state: DiskState {
                 epoch: state.get_epoch(),
@@ -257,6 +293,7 @@ impl StoppedNode {
             }
             self.check_reported_heads(plan)?;
             write_json(&plan_hash_path, &plan.summary.plan_hash, WriteMode::Replace)?;
+            self.write_replaced_locks(report, &record)?;
             if let Some(first_trusted_epoch) = plan.summary.first_trusted_epoch {
                 let metadata = self.storage.read_recovery_metadata()?;
                 self.storage.write_recovery_metadata(&RecoveryMetadata {

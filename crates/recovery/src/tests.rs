@@ -47,6 +47,7 @@ impl Fixture {
             epoch_term_count: None,
             log_root: None,
             block_fingerprints: Vec::new(),
+            replaced_locks: Vec::new(),
             conflict: None,
             state: DiskState {
                 epoch: Epoch(0),
@@ -442,4 +443,21 @@ fn different_handoffs_to_one_epoch_are_a_fork() {
         (report.state.epoch, report.state.head) = (Epoch(1), chain.ledger.get_head());
     }
     fixture.assert_refusal("0.json and 1.json have different blocks");
+}
+
+#[test]
+fn a_lock_that_a_plan_of_a_later_epoch_replaced_keeps_its_blocks_and_its_term()
+-> Result<(), RecoveryError> {
+    let mut fixture = Fixture::new();
+    for report in &mut fixture.reports {
+        report.state.record.forget_epochs_before(Epoch(2));
+    }
+    fixture.reports[0].replaced_locks = vec![fixture.certify_block(1, 3)];
+    fixture.reports[0].state.blocks = fixture.blocks.to_vec();
+    let plan = fixture.compute_plan()?;
+    assert_eq!(
+        (plan.summary.certified_transaction_count, plan.records[0].abandoned_term),
+        (2, Term(5))
+    );
+    Ok(())
 }

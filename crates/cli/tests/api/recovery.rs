@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use handoff_client::api::{Commit, Recovery};
 use handoff_devnet::{GENESIS_FILE, LocalNode, NodePool, Process, Signal};
 use handoff_node::files::{Config, WriteMode, read_balances, read_json, write_json};
-use handoff_types::{Amount, Epoch, Parameters, Position};
+use handoff_storage::{JournalRecord, OsDisk, Storage};
+use handoff_types::{Amount, CommittedBlocks, Epoch, Height, Parameters, Position};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
@@ -712,13 +713,60 @@ async fn a_plan_detects_an_outdated_report_without_the_vote_counters() {
     assert_eq!(plan["is_lossless"], false, "a lossless plan omits an acknowledged transfer");
 }
 
-/// Returns stopped nodes with their reports. Node 0 has one fork, and the others have a higher one.
-async fn create_reported_forks() -> Result<Cluster> {
+/// Rewrites the stopped node's journal as after a crash before it recorded the commit of `position`.
+/// Only its lock then certifies that block and the later ones.
+fn remove_commit_records(local: &LocalNode, position: Position) -> Result<()> {
+    let source_directory = local.directory.join("complete-journal");
+    std::fs::rename(&local.data_directory, &source_directory)?;
+    std::fs::create_dir(&local.data_directory)?;
+    let (source, recovered) = Storage::open(Arc::new(OsDisk::open(&source_directory)?))?;
+    let (destination, _) = Storage::open(Arc::new(OsDisk::open(&local.data_directory)?))?;
+    let mut record = recovered.safety.context("the journal has no safety record")?;
+    let (mut height, mut log_size) = (Height(0), 0);
+    while let Some(CommittedBlocks { blocks, proof }) =
+        source.journal.read_committed(height.next(), 0)?
+    {
+        let block_hash = blocks.last().context("the page is empty")?.header.compute_hash();
+        for block in blocks {
+            height = block.header.height;
+            log_size += block.payload.transactions.len() as u64;
+            destination.journal.append(&JournalRecord::Block(block))?;
+        }
+        record.epochs[0].lock = Some(proof.get_commit().0);
+        if log_size <= position.0 {
+            destination.journal.append(&JournalRecord::Commit { height, block_hash, proof })?;
+        }
+    }
+    for block in recovered.blocks {
+        destination.journal.append(&JournalRecord::Block(block))?;
+    }
+    destination.journal.append(&JournalRecord::Safety(record))?;
+    Ok(destination.journal.sync()?)
+}
+
+/// Commits a transfer with `nonce` and stops all nodes. Node 0 stops first, and holds that transfer
+/// only under its lock.
+async fn stop_with_locked_transfer(cluster: &Cluster, nonce: u64) -> Result<Commit> {
+    let commit = cluster.commit_transfers(nonce..nonce + 1).await?[0];
+    let node = cluster.get_node(0);
+    wait_for_status(node, |status| status.log_size > commit.position.0).await?;
+    let height = node.get_status().await?.height;
+    wait_for_status(node, |status| status.height > height).await?;
+    cluster.nodes[0].take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    let height = cluster.get_node(1).get_status().await?.height;
+    wait_for_status(cluster.get_node(1), |status| status.height.0 > height.0 + 20).await?;
+    cluster.local.stop_nodes().await?;
+    remove_commit_records(&cluster.nodes[0], commit.position).map(|()| commit)
+}
+
+/// Returns stopped nodes with their reports, and the last commit of the fork of node 0. The other
+/// nodes have a higher fork.
+async fn create_reported_forks() -> Result<(Cluster, Commit)> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     cluster.commit_transfers(1..2).await?;
     back_up_nodes(&cluster).await?;
     cluster.commit_transfers(2..5).await?;
-    cluster.commit_transfers(5..6).await?;
+    let commit = stop_with_locked_transfer(&cluster, 5).await?;
     let height = plan_recovery(&cluster, &[0]).await?["height"].as_u64().context("no height")?;
     let report_path = cluster.directory.path().join("0.json");
     let report = std::fs::read(&report_path)?;
@@ -744,7 +792,7 @@ async fn create_reported_forks() -> Result<Cluster> {
     std::fs::write(counter_path, counter)?;
     std::fs::rename(lower_node.directory.join("lower-fork"), lower_node.directory.join("backup"))?;
     restore_backups(&cluster.nodes[..1])?;
-    Ok(cluster)
+    Ok((cluster, commit))
 }
 
 /// Edits the reports of nodes 1 to 3 as if their journals were pruned above the head of node 0.
@@ -760,7 +808,7 @@ fn remove_block_fingerprints(cluster: &Cluster) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
-    let cluster = create_reported_forks().await?;
+    let (cluster, _) = create_reported_forks().await?;
     let directory = &cluster.nodes[1].directory;
     assert_failure(directory, &format!("recover plan {REPORTS}"), 7, "have different blocks")
         .await?;
@@ -775,21 +823,41 @@ async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lower node has applied a plan of another fork")]
-async fn the_lower_node_applies_no_plan_of_a_fork_whose_journals_are_pruned() {
-    let cluster = create_reported_forks().await.unwrap();
-    remove_block_fingerprints(&cluster).unwrap();
-    let run_unless_refused = async |arguments: String| {
-        let mut command = build_command(&cluster.nodes[0].directory, &arguments);
-        let output = command.arg("--json").output().await.unwrap();
-        let is_refused = String::from_utf8_lossy(&output.stdout).contains("have different blocks");
-        assert!(output.status.success() || is_refused, "{arguments}: {output:?}");
-        output.status.success().then_some(output.stdout)
-    };
-    let Some(plan) = run_unless_refused(format!("recover plan {REPORTS}")).await else { return };
-    let command = format_apply_command(&serde_json::from_slice(&plan).unwrap());
-    let output = run_unless_refused(format!("{command} --accept-loss")).await;
-    assert!(output.is_none(), "the lower node has applied a plan of another fork");
+async fn a_plan_of_a_fork_with_pruned_journals_loses_no_transfer_of_the_lower_node() -> Result<()> {
+    let (cluster, commit) = create_reported_forks().await?;
+    remove_block_fingerprints(&cluster)?;
+    let nodes = &cluster.nodes;
+    let plan = run_command(&nodes[0].directory, &format!("recover plan {REPORTS}"), 0).await?;
+    let arguments = format!("{} --accept-loss", format_apply_command(&plan));
+    run_command(&nodes[0].directory, &arguments, 0).await?;
+    assert_failure(&nodes[1].directory, &arguments, 7, "have different blocks").await?;
+    assert_first_node_recovers_commit(&cluster, commit).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lower_node_keeps_its_locked_transfer_if_the_higher_disks_fail_after_apply() -> Result<()>
+{
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let commit = stop_with_locked_transfer(&cluster, 1).await?;
+    // The second plan must retain the lock that the first one replaced.
+    for _ in 0..2 {
+        let plan = plan_recovery(&cluster, &[1, 2, 3]).await?;
+        run_command(&cluster.nodes[0].directory, &format_apply_command(&plan), 0).await?;
+    }
+    assert_first_node_recovers_commit(&cluster, commit).await
+}
+
+/// Checks that a recovery and an export from the data directory of node 0 alone keep `commit`.
+async fn assert_first_node_recovers_commit(cluster: &Cluster, commit: Commit) -> Result<()> {
+    let nodes = &cluster.nodes;
+    nodes[1..].iter().try_for_each(|local| std::fs::remove_dir_all(&local.data_directory))?;
+    let plan = plan_recovery(cluster, &[]).await?;
+    assert_ne!(plan["certified_transaction_count"], 0, "{plan}");
+    let arguments = format!("{EXPORT_COMMAND} --accept-loss");
+    let summary = run_command(&nodes[0].directory, &arguments, 0).await?;
+    assert_eq!(summary["log_size"], commit.position.0 + 1, "{summary}");
+    resume_chain(cluster, &format!("{} --accept-loss", format_apply_command(&plan))).await?;
+    assert_commits_kept(cluster, &[commit]).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
