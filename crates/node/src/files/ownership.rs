@@ -8,6 +8,9 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, fchown, lchown};
 use std::path::Path;
 
+pub(super) use handoff_storage::find_inherited_owner;
+use handoff_storage::inherit_owner;
+
 use super::get_directory;
 
 /// Gives `file` the user and the group of `model`.
@@ -18,12 +21,6 @@ pub(super) fn copy_owner(model: &Metadata, file: &File) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns the metadata of `directory` if this process is root and another user owns it.
-pub(super) fn find_inherited_owner(directory: &Path) -> io::Result<Option<Metadata>> {
-    let metadata = directory.metadata()?;
-    Ok((rustix::process::geteuid().is_root() && metadata.uid() != 0).then_some(metadata))
-}
-
 /// Creates `directory` and its missing ancestors durably, each with its inherited owner.
 pub fn create_directories(directory: &Path) -> io::Result<()> {
     if directory.is_dir() {
@@ -32,9 +29,7 @@ pub fn create_directories(directory: &Path) -> io::Result<()> {
     let parent = get_directory(directory);
     create_directories(parent)?;
     std::fs::create_dir_all(directory)?;
-    if let Some(owner) = find_inherited_owner(parent)? {
-        lchown(directory, Some(owner.uid()), Some(owner.gid()))?;
-    }
+    inherit_owner(directory)?;
     File::open(parent)?.sync_all()
 }
 

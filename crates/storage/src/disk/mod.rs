@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use memory::MemoryDisk;
-pub use os::OsDisk;
+pub use os::{OsDisk, find_inherited_owner, inherit_owner};
 
 pub(crate) const DIRECTORIES: [&str; 4] = ["blobs", "history", "journal", "snapshots"];
 

@@ -1,9 +1,9 @@
 //! A data directory of the operating system, locked against a second process.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Metadata, TryLockError};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -26,15 +26,16 @@ impl OsDisk {
     pub fn open(data_directory: impl AsRef<Path>) -> Result<Self, StorageError> {
         let name = data_directory.as_ref().display().to_string();
         let root = std::path::absolute(data_directory).with_path(&name)?;
-        fs::create_dir_all(&root).with_path(&name)?;
+        create_owned_directories(&root).with_path(&name)?;
         let lock = File::create(root.join("lock")).with_path(&name)?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(StorageError::Locked(name)),
             Err(TryLockError::Error(error)) => return Err(StorageError::Io { path: name, error }),
         }
+        inherit_owner(&root.join("lock")).ok();
         for directory in DIRECTORIES {
-            fs::create_dir_all(root.join(directory)).with_path(&name)?;
+            create_owned_directories(&root.join(directory)).with_path(&name)?;
         }
         sync_directories(&root).with_path(&name)?;
         Ok(Self { root, lock })
@@ -46,6 +47,26 @@ impl Drop for OsDisk {
     fn drop(&mut self) {
         let _ = self.lock.unlock();
     }
+}
+
+/// Returns the metadata of `directory` if this process is root and another user owns it.
+pub fn find_inherited_owner(directory: &Path) -> io::Result<Option<Metadata>> {
+    let metadata = directory.metadata()?;
+    Ok((rustix::process::geteuid().is_root() && metadata.uid() != 0).then_some(metadata))
+}
+
+/// Gives `path` the user and the group of its parent directory, if this process is root.
+pub fn inherit_owner(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let owner = path.parent().map_or(Ok(None), find_inherited_owner)?;
+    owner.map_or(Ok(()), |owner| lchown(&path, Some(owner.uid()), Some(owner.gid())))
+}
+
+fn create_owned_directories(path: &Path) -> io::Result<()> {
+    let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
+    fs::create_dir_all(path)?;
+    missing.into_iter().rev().try_for_each(inherit_owner).ok();
+    Ok(())
 }
 
 /// Syncs `path` and its ancestors.
@@ -74,7 +95,11 @@ impl Disk for OsDisk {
     }
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(File::create_new(self.root.join(path))?))
+        let path = self.root.join(path);
+        let file = File::create_new(&path)?;
+        // Root may lack `CAP_CHOWN`, as in a container, and can use the file all the same.
+        inherit_owner(&path).ok();
+        Ok(Arc::new(file))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
@@ -139,4 +164,24 @@ impl DiskFile for File {
 
     #[cfg(not(target_os = "linux"))]
     fn start_writeback(&self, _: Range<u64>) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{MetadataExt, chown};
+
+    use super::{Disk, OsDisk};
+
+    #[test]
+    fn created_files_belong_to_the_owner_of_the_parent_directory() {
+        let parent = tempfile::tempdir().unwrap();
+        if rustix::process::geteuid().is_root() {
+            chown(&parent, Some(54_321), None).unwrap();
+        }
+        OsDisk::open(parent.path().join("data")).unwrap().create_file("journal/1").unwrap();
+        let get_owner = |path| parent.path().join(path).metadata().unwrap().uid();
+        for path in ["data", "data/lock", "data/journal", "data/journal/1"] {
+            assert_eq!(get_owner(path), get_owner("."), "{path}");
+        }
+    }
 }
