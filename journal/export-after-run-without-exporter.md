@@ -12,5 +12,8 @@ No check in `export` can close the rest: its inputs are the same bytes whether o
 if they did not. Only a report that disables its node for ever would prove it. With a way to withdraw that report, the same sequence is possible
 again. Without one, a rehearsal of the documented procedure would end the chain.
 
+A second model checked this argument. A challenge from the exporting node only moves the reports, and the other nodes can run after their answers, or after the export itself.
+Never printing `true` would withdraw the documented result for current reports, which `reports_of_half_the_stake_prove_that_an_export_is_lossless` requires.
+
 **Test.** `an_export_is_not_lossless_after_a_run_without_the_exporting_node` in `crates/cli/tests/api/recovery.rs` asserts the right
 behavior, and is marked `should_panic`.

@@ -11,3 +11,6 @@ loses a handoff, an absent validator's remote signer refuses every epoch until i
 **Test.** `a_signer_with_a_lost_handoff_follows_the_recovered_chain_or_names_its_record`.
 `a_signer_with_a_lost_handoff_follows_the_recovered_chain` asserts that no such step is needed, and is expected to fail. A recovered chain and a fork by leaked keys both
 reach the signer as validly signed handoffs from an earlier epoch, and a plan has no signature. So only an input from the signer's operator can separate them.
+
+A second model checked a narrower rule: follow a longer chain of handoffs if it forks within the trusting period, when retired keys count as secret. It is unsafe without any leak.
+The lost history is public and may be the longer one, so a compromised node could lead a participant's signer from the recovered chain back onto it, where other sets and certificates decide its lock.
