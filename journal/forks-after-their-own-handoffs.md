@@ -10,7 +10,7 @@ last common key. If that succeeds, it asks every validator. It records a conflic
 
 **Cost.** A validator that sends invalid offers can cause one signature verification for each 256 epochs every 30 s.
 
-**Limit.** Only the node that is behind requests offers. A fork with at most 1/3 of that node's current stake looks the same as Byzantine
+**Limit.** The node that is ahead needs [another trigger](discarded-epoch-served.md). A fork with at most 1/3 of that node's current stake looks the same as Byzantine
 validators with a leaked key, and stops nothing.
 
 **Tests.** `forks_that_have_each_passed_a_handoff_detect_their_conflict` and

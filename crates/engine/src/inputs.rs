@@ -128,6 +128,8 @@ pub enum SyncInput {
         head: ChainHead,
         peer_ahead: Option<PublicKey>,
     },
+    /// A validator reports an earlier epoch or a lower height, while the replica sees no commits.
+    ValidatorBehind(PublicKey),
     /// The state at a checkpoint height.
     Snapshot(Box<Snapshot>),
     Checkpoint(Box<SignedCheckpoint>),

@@ -70,6 +70,9 @@ impl Actor for SyncActor {
             SyncInput::Progress { epoch_state, head, peer_ahead } => {
                 synchronizer.update_head(&epoch_state, head, peer_ahead);
             }
+            SyncInput::ValidatorBehind(peer) => {
+                synchronizer.compare_handoffs(peer, host.get_time(), host);
+            }
             SyncInput::Snapshot(snapshot) => synchronizer.update_snapshot(*snapshot),
             SyncInput::Checkpoint(checkpoint) => synchronizer.update_checkpoint(*checkpoint),
             SyncInput::SnapshotWritten { log_size } => {

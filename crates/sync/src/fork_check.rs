@@ -1,8 +1,9 @@
 //! Detecting a fork that began before this node's epoch, so that none of its offers verifies.
 //!
-//! A validator whose offer is refused is asked for its earlier handoffs. The first one that differs
-//! from this node's has the signature of a retired key, which may have leaked. So it is a conflict
-//! only if validators with more than 1/3 of the current stake, and thus an honest one, serve one.
+//! A validator whose offer is refused, or that is behind this node during a stall, is asked for its
+//! earlier handoffs. The first one that differs from this node's has the signature of a retired key,
+//! which may have leaked. So it is a conflict only if validators with more than 1/3 of the current
+//! stake, and thus an honest one, serve one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -197,6 +197,13 @@ impl Synchronizer {
         self.catch_up.record_claim(peer_ahead);
     }
 
+    /// Checks whether the validator `peer` is on another history. One that is behind offers nothing
+    /// that would show it.
+    pub fn compare_handoffs(&mut self, peer: PublicKey, now: Time, transport: &mut dyn Transport) {
+        let context = &mut Context { now, transport, validators: self.local.view.get_validators() };
+        self.catch_up.fork_check.start_check(peer, &self.local, &mut self.requests, context);
+    }
+
     pub fn handle_message(
         &mut self,
         peer: &Peer,

@@ -890,3 +890,30 @@ async fn a_second_plan_with_the_same_safety_record_is_refused() -> Result<()> {
     let arguments = format!("{} --accept-loss", format_apply_command(&plan));
     assert_failure(directory, &arguments, 3, "no report matches").await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_a_backup_of_a_discarded_later_epoch_stops() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let recover_until = async |epoch| {
+        let plan = plan_recovery(&cluster, &[]).await?;
+        resume_chain(&cluster, &format!("{} --accept-loss", format_apply_command(&plan))).await?;
+        cluster.wait_for_epoch(epoch).await?;
+        cluster.local.stop_nodes().await
+    };
+    back_up_nodes(&cluster).await?;
+    // Each recovery with a loss causes one handoff.
+    recover_until(Epoch(1)).await?;
+    recover_until(Epoch(2)).await?;
+    let local = &cluster.nodes[3];
+    let discarded_directory = local.directory.join("discarded");
+    copy_directory(&local.data_directory, &discarded_directory)?;
+    restore_backups(&cluster.nodes)?;
+    recover_until(Epoch(1)).await?;
+
+    std::fs::rename(discarded_directory, local.directory.join("backup"))?;
+    restore_backups(&cluster.nodes[3..])?;
+    start_nodes(&cluster.nodes).await?;
+    wait_for_log_line(local, "serve signed handoffs that differ from this node's").await?;
+    assert!(local.data_directory.join("history/conflict").exists());
+    wait_for_status(cluster.get_node(0), |status| status.is_ready).await.map(drop)
+}

@@ -1,5 +1,7 @@
 //! Decoding peers' messages and routing each to the component that owns it.
 
+use std::time::Duration;
+
 use handoff_consensus::{ConsensusError, ConsensusMessage};
 use handoff_types::{Epoch, Peer, Term, ValidatorIndex, decode};
 
@@ -7,7 +9,10 @@ use super::Replica;
 use super::execution::Origin;
 use super::recovery::Answer;
 use crate::penalties::Sender;
-use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message};
+use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message, SyncInput};
+
+/// After a stall of this length, a validator that is still behind this node may be on another history.
+const FORK_CHECK_DELAY: Duration = Duration::from_secs(2);
 
 /// The followed term and leader of each live epoch. Early messages are retried when it changes.
 pub(super) type Leaderships = [Option<(Epoch, Term, Option<ValidatorIndex>)>; 2];
@@ -164,6 +169,16 @@ impl Replica {
                 let previous_index = state.session.dealers.find_peer(&sender.peer);
                 let is_ahead = certificates.get_epoch() > state.get_epoch()
                     || height > self.chain.get_head().height;
+                let is_behind = certificates.get_epoch() < state.get_epoch()
+                    || height < self.chain.get_head().height;
+                if let Some(index) = index.filter(|_| is_behind)
+                    && self.recovery.measure_stall(&self.epochs.current, now)
+                        >= Some(FORK_CHECK_DELAY)
+                {
+                    host.post(SyncInput::ValidatorBehind(
+                        state.get_validators()[index].keys.identity_key,
+                    ));
+                }
                 self.recovery.record_peer_report(&sender.peer, is_ahead, now);
                 self.recovery.record_answer(
                     index.filter(|_| certificates.get_epoch() == state.get_epoch()),

@@ -251,3 +251,20 @@ fn a_slow_link_carries_a_snapshot() {
     // The balances take 15 s to transmit.
     cluster.run_until(60_000, |cluster| cluster.installed_count == 1);
 }
+
+/// A recovery has discarded the history of node 3, which the key of genesis has signed too.
+#[test]
+#[should_panic(expected = "the node downloads a discarded history")]
+fn an_empty_node_that_reaches_only_a_discarded_history_does_not_download_it() {
+    let (mut cluster, mut discarded) = (Cluster::new(1, 20), Cluster::new(1, 20));
+    cluster.run_epochs(1);
+    discarded.commit_transfers(1);
+    discarded.run_epochs(3);
+    cluster.nodes[3] = discarded.nodes.remove(3);
+    cluster.silent_nodes = vec![0, 1, 2];
+    for _ in 0..2000 {
+        cluster.run_for(5);
+        let epoch = cluster.get_client_status().verified_epoch;
+        assert_eq!(epoch, Epoch(0), "the node downloads a discarded history");
+    }
+}

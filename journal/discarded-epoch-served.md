@@ -1,0 +1,17 @@
+# A restored node spread a discarded later epoch
+
+**Symptom.** A model tester suspected this from the code, and another model reproduced it with real processes. After a recovery with a loss, one node was restored from a backup of the
+discarded epoch 3 while the chain was in epoch 1. A validator with an empty disk installed its snapshot. Neither became ready, but both still served lost entries 35 s later.
+
+**Cause.** The [fork check](forks-after-their-own-handoffs.md) began only after a refused offer. Peers in an earlier epoch send such a node no offer until they are far ahead in height.
+
+**Fix.** After 2 s without a commit, a node also checks each validator that reports an earlier epoch or a lower height. So both nodes record the conflict and stop.
+That still takes conflicting handoffs from more than 1/3 of the node's stake.
+
+**Cost.** During a stall, a validator that stays behind sends each node up to 256 handoffs every 30 s.
+
+**Open case.** An empty node can still install the discarded history from a peer that has yet to stop, and serves it until its own check ends. Both histories have valid signatures from
+genesis, and no statement records a recovery. A node that reaches only such a peer therefore receives the same bytes as one whose only seed is honest, which must catch up.
+
+**Tests.** `a_node_with_a_backup_of_a_discarded_later_epoch_stops` in `crates/cli/tests/api/recovery.rs`.
+`an_empty_node_that_reaches_only_a_discarded_history_does_not_download_it` in `crates/sync/tests/sync/catch_up.rs` shows the open case, and is marked `should_panic`.
