@@ -5,6 +5,7 @@
 //! its block tree, so a slow executor fills the window instead of a queue.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use handoff_chain::Chain;
@@ -23,12 +24,16 @@ use crate::{
     MAX_REPLICA_MESSAGE_BYTES, Notification,
 };
 
+const MAX_EARLY_PAGES: usize = 1024;
+
 /// Where committed blocks come from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Origin {
     Consensus,
     /// The validator to which this observer subscribes.
     Upstream(PublicKey),
+    /// A former upstream, or the source of a validator's feed.
+    OtherPeer(PublicKey),
     /// Its blocks may have committed long ago.
     Synchronizer,
 }
@@ -43,18 +48,31 @@ pub(super) struct ExecutionQueue {
     pub lacks_commit_record: bool,
     /// The pages that wait for the executor or the storage, each with its size in bytes.
     pages: VecDeque<(CommittedBlocks, Origin, usize)>,
+    /// The newest pages of later epochs, which may continue the snapshot that is being fetched.
+    early_pages: VecDeque<(CommittedBlocks, Origin, usize)>,
     pub fetched_chain: Option<Box<Chain>>,
 }
 
 impl ExecutionQueue {
-    /// The page is dropped if a full message of its origin is waiting. It is then fetched again.
+    /// The page is dropped if a full message from the same variant of `origin` is waiting. It is then
+    /// fetched again.
     pub fn add_page(&mut self, page: CommittedBlocks, origin: Origin) {
-        let is_fetched = |origin: Origin| origin == Origin::Synchronizer;
         let waiting =
-            self.pages.iter().filter(|(_, other, _)| is_fetched(*other) == is_fetched(origin));
+            self.pages.iter().filter(|(_, other, _)| discriminant(other) == discriminant(&origin));
         if waiting.map(|(.., bytes)| bytes).sum::<usize>() < MAX_REPLICA_MESSAGE_BYTES {
             let bytes = get_encoded_size(&page);
             self.pages.push_back((page, origin, bytes));
+        }
+    }
+
+    /// The oldest pages are dropped beyond [`MAX_EARLY_PAGES`] or the size of one message.
+    fn hold_early_page(&mut self, entry: (CommittedBlocks, Origin, usize)) {
+        self.early_pages.push_back(entry);
+        while self.early_pages.len() > MAX_EARLY_PAGES
+            || self.early_pages.iter().map(|(.., bytes)| bytes).sum::<usize>()
+                > MAX_REPLICA_MESSAGE_BYTES
+        {
+            self.early_pages.pop_front();
         }
     }
 
@@ -87,13 +105,19 @@ impl Replica {
             return false;
         }
         let now = host.get_time();
-        while let Some((page, origin, _)) = self.execution.pages.pop_front() {
+        while let Some((page, origin, bytes)) = self.execution.pages.pop_front() {
+            if origin != Origin::Synchronizer
+                && page.proof.certificate.target.epoch > self.get_state().get_epoch()
+            {
+                self.execution.hold_early_page((page, origin, bytes));
+                continue;
+            }
             match (self.verify_page(page, origin, now), origin) {
                 (Ok(Some(committed)), _) => {
                     self.execute_committed(committed, origin, host);
                     return true;
                 }
-                (Err(error), Origin::Upstream(peer)) => {
+                (Err(error), Origin::Upstream(peer) | Origin::OtherPeer(peer)) => {
                     self.execution.pages.retain(|(_, other, _)| *other != origin);
                     self.penalize_identity(peer, &error, now.monotonic)
                 }
@@ -180,7 +204,7 @@ impl Replica {
         self.observers.feed_subscribers(&committed, host);
         for block in &committed.blocks {
             self.recent_blocks.add_block(block.clone());
-            if matches!(origin, Origin::Upstream(_)) {
+            if matches!(origin, Origin::Upstream(_) | Origin::OtherPeer(_)) {
                 self.block_sizer
                     .record_block(block.payload.transactions.len(), host.get_time().monotonic);
             }
@@ -265,6 +289,8 @@ impl Replica {
         host.post(KeysInput::EpochState(self.chain.get_view().clone()));
         self.adopt_chain_state(host);
         host.post(ArchiveInput::Installed(Box::new(self.chain.take_snapshot())));
+        let ExecutionQueue { pages, early_pages, .. } = &mut self.execution;
+        early_pages.drain(..).rev().for_each(|entry| pages.push_front(entry));
         // A skipped block may have had the nonce.
         self.recovery.nonce = None;
     }

@@ -189,12 +189,19 @@ impl Replica {
             Message::Proposers(proposers) if self.observers.is_upstream(&sender.peer) => {
                 self.observers.set_upstream_proposers(proposers)
             }
-            Message::Subscribe => self.observers.add_subscriber(identity, now, host),
+            Message::Subscribe => {
+                let validators = self.epochs.current.state.get_validators();
+                let is_validator = |peer: &_| validators.find_identity(peer).is_some();
+                self.observers.add_subscriber(identity, is_validator, now, host)
+            }
+            Message::Committed(page) if self.observers.is_upstream(&sender.peer) => {
+                self.execution.add_page(*page, Origin::Upstream(identity))
+            }
             Message::Committed(page)
                 if self.observers.is_present_or_former_upstream(&sender.peer)
                     || self.feeds.is_source(&identity) =>
             {
-                self.execution.add_page(*page, Origin::Upstream(identity))
+                self.execution.add_page(*page, Origin::OtherPeer(identity))
             }
             // A joiner's locality must be known when its first proposal is due.
             Message::Locality(anchor) => {

@@ -4,6 +4,7 @@
 //! who proposes. The observer moves to another validator when commits stop or lag.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use handoff_types::{
@@ -15,6 +16,8 @@ use super::progress::sample_peer;
 use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message};
 
 const MAX_SUBSCRIBERS: usize = 16;
+/// The source of every validator's subscription. No connection has this address.
+const VALIDATOR_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) const SUBSCRIPTION_DURATION: Duration = Duration::from_millis(1500);
 /// An observer subscribes to the nearest of this many sampled peers.
@@ -72,10 +75,22 @@ impl Observers {
     }
 
     /// When all slots are taken, `peer` gets one from a source address that has more than its own.
-    pub fn add_subscriber(&mut self, peer: PublicKey, now: Duration, transport: &dyn Transport) {
+    /// All validators count as one address.
+    pub fn add_subscriber(
+        &mut self,
+        peer: PublicKey,
+        is_validator: impl Fn(&PublicKey) -> bool,
+        now: Duration,
+        transport: &dyn Transport,
+    ) {
         let subscribers = &mut self.subscribed_until;
         if subscribers.len() >= MAX_SUBSCRIBERS && !subscribers.contains_key(&peer) {
-            let sources = subscribers.keys().chain([&peer]).map(|it| transport.get_source(it));
+            let sources = subscribers.keys().chain([&peer]).map(|subscriber| {
+                match is_validator(subscriber) {
+                    true => Some(VALIDATOR_ADDRESS.into()),
+                    false => transport.get_source(subscriber),
+                }
+            });
             let evicted = select_evicted_index(sources).and_then(|it| subscribers.keys().nth(it));
             let Some(&evicted) = evicted else { return };
             subscribers.remove(&evicted);
@@ -223,8 +238,6 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use handoff_types::{Barrier, Block, CommitProof, Header, Height, Payload};
-    use std::net::IpAddr;
-
     use handoff_types::{Channel, PeerSource};
 
     use super::*;
@@ -255,7 +268,7 @@ mod tests {
             for index in 0..identity_count {
                 let mut peer = PublicKey([index; 32]);
                 peer.0[0] = address;
-                observers.add_subscriber(peer, Duration::ZERO, &AddressedTransport);
+                observers.add_subscriber(peer, |_| false, Duration::ZERO, &AddressedTransport);
             }
         }
         let addresses: Vec<_> = observers.list_subscribers().iter().map(|it| it.0[0]).collect();

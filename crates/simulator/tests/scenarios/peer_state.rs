@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use handoff_engine::Message;
+use handoff_engine::{ActorId, Message};
 use handoff_simulator::{Flood, FloodSource, create_proposal_message};
 use handoff_types::{Channel, Header, PublicKey, Randomness, encode};
 
@@ -187,5 +187,106 @@ fn invalid_pages_of_an_upstream_cost_an_observer_bounded_work() -> Outcome {
     simulation.run_for(SECOND / 10)?;
     let pairing_count = simulation.take_usage(observer).unwrap().work.pairing_count;
     assert!((1..20).contains(&pairing_count), "{pairing_count} pairings");
+    Ok(())
+}
+
+/// Returns how many blocks an observer with a slow executor fetches in 5 s, while a former upstream
+/// sends it `page_count` copies of an old page of 1 MiB every 10 ms.
+fn count_fetches_beside_former_upstream(page_count: usize) -> Result<usize, Violation> {
+    let mut simulation = start_default_network(1, vec![1; 4])?;
+    let observer = simulation.add_observer()?;
+    simulation.run_for(3 * SECOND)?;
+    let state =
+        filter_with_state(&mut simulation, move |state: &mut (Option<_>, usize), packet| {
+            let (captured, fetch_count) = state;
+            match packet.content {
+                Content::Consensus(Message::Committed(page)) => drop_if(
+                    captured.get_or_insert((packet.sender, page.clone())).0 == packet.sender,
+                ),
+                Content::Consensus(Message::FetchBlocks { .. }) if packet.sender == observer => {
+                    *fetch_count += 1;
+                    Verdict::Deliver
+                }
+                _ => Verdict::Deliver,
+            }
+        });
+    simulation.run_for(5 * SECOND)?;
+    let (former_upstream, mut page) = state.borrow().0.clone().unwrap();
+    page.proof.descendants = vec![Header::default(); (1 << 20) / encode(&Header::default()).len()];
+    let bytes = encode(&Message::Committed(page));
+    let fault = Fault::SlowActor { actor_id: ActorId::Executor, max_delay: SECOND / 25 };
+    simulation.inject_fault(&[observer], fault, 10 * SECOND)?;
+    simulation.start_probes(&[0], SECOND / 50);
+    state.borrow_mut().1 = 0;
+    for _ in 0..500 {
+        for _ in 0..page_count {
+            simulation.inject_message(former_upstream, observer, Channel::Consensus, bytes.clone());
+        }
+        simulation.run_for(SECOND / 100)?;
+    }
+    Ok(state.take().1)
+}
+
+#[test]
+fn pages_of_a_former_upstream_displace_none_of_the_present_one() -> Outcome {
+    assert_eq!(count_fetches_beside_former_upstream(0)?, 0);
+    assert_eq!(count_fetches_beside_former_upstream(2)?, 0);
+    Ok(())
+}
+
+#[test]
+fn an_observer_that_every_validator_refuses_still_answers() -> Outcome {
+    let mut simulation = start_default_network(1, vec![1; 4])?;
+    let observer = simulation.add_observer()?;
+    simulation.run_for(3 * SECOND)?;
+    simulation.set_filter(|packet| {
+        drop_if(matches!(packet.content, Content::Consensus(Message::Subscribe)))
+    });
+    simulation.check_latency(&[observer], 20 * SECOND, 2 * SECOND).map(drop)
+}
+
+#[test]
+fn an_observer_answers_while_a_minority_subscribes_to_every_validator() -> Outcome {
+    let mut simulation = start_default_network(1, [[1; 16].as_slice(), &[20; 3]].concat())?;
+    let observer = simulation.add_observer()?;
+    simulation.run_for(3 * SECOND)?;
+    // The observer's subscription expires during the pause.
+    simulation.inject_fault(&[observer], Fault::Pause, 2 * SECOND)?;
+    simulation
+        .set_filter(move |packet| drop_if(packet.sender < 16 && packet.recipient == observer));
+    let bytes = encode(&Message::Subscribe);
+    for step in 0..150 {
+        for sender in 0..16 {
+            for recipient in (0..19).filter(|recipient| *recipient != sender) {
+                simulation.inject_message(sender, recipient, Channel::Consensus, bytes.clone());
+            }
+        }
+        if step == 50 {
+            simulation.start_probes(&[observer], SECOND / 10);
+        }
+        simulation.run_for(SECOND / 10)?;
+    }
+    simulation.finish_probes(2 * SECOND).map(drop)
+}
+
+#[test]
+fn a_distant_observer_catches_up_with_epochs_that_are_shorter_than_its_round_trip() -> Outcome {
+    let mut config = crate::admission::create_lan_config(4);
+    config.chain.epoch_duration_ms = 1;
+    let mut simulation = start_configured_network(config)?;
+    let observer = simulation.add_observer()?;
+    simulation.run_for(SECOND)?;
+    simulation.inject_fault(&[observer], Fault::Kill, 2 * SECOND)?;
+    simulation.set_filter(move |packet| {
+        match [packet.sender, packet.recipient].contains(&observer) {
+            true => Verdict::Delay(SECOND / 10),
+            false => Verdict::Deliver,
+        }
+    });
+    simulation.run_for(10 * SECOND)?;
+    for _ in 0..50 {
+        simulation.run_for(SECOND / 10)?;
+        assert!(simulation.get_status(observer).unwrap().is_current);
+    }
     Ok(())
 }
