@@ -19,10 +19,8 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 ## From the code
 
-- A node that is restored from a backup of a discarded later epoch may serve that history to a validator with an empty disk.
 - The TypeScript light client took 103 s for 760 handoffs with four nodes, and 30 s for 539 with one.
 - A cached `Ready` of a joiner that has since stopped may complete a late handoff. An intact boundary voter may count as `BeforeBoundary` after a snapshot, journal pruning and a second restart.
-- Faulty former upstreams may fill an observer's page queue, and validators' subscriptions may displace those of observers.
 - The relayer exits once a halt is in one EVM block, which a reorganization may undo. A gap between its searched ranges may hide a fork point, and lagging RPC backends may starve it.
 - A light client's `not_found` may count although that provider's checkpoint request failed, and may hide `TrustExpired`.
 - `handoff transaction` does not name the node that answered `expired`.
@@ -31,7 +29,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 - `verify --state --trusted-hash` rejected an ancestor's hash that `verify-balance` accepts.
 - The TypeScript light client's history stayed empty while its preferred node corrupted a signature, although a second node was honest.
-- With `epoch_duration_ms = 1`, a restarted observer installed snapshots for 70 s and never became ready.
 - Under load on a link of 6 Mbit/s, a validator still failed reads 20 to 25 s after a pause of 2 s ([block fetches](validator-fetches-fill-link.md)).
 - `slow_leader_is_replaced` failed once at a load average of 120 on 32 cores. A slow pace deposes no leader while the nodes wake late, which is the likely cause.
 - Seven overloaded validators on one core that other busy programs also used fell to about 3,000 entries/s, and most reads failed. That happened once with a release build and once with a development build.
