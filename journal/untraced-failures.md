@@ -23,6 +23,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - A cached `Ready` of a joiner that has since stopped may complete a late handoff. An intact boundary voter may count as `BeforeBoundary` after a snapshot, journal pruning and a second restart.
 - The relayer exits once a halt is in one EVM block, which a reorganization may undo. A gap between its searched ranges may hide a fork point, and lagging RPC backends may starve it.
 - A light client's `not_found` may count although that provider's checkpoint request failed, and may hide `TrustExpired`.
+- `recover plan` names only a gap's own receipts as lost, although earlier entries may then have no proofs either.
 - `handoff transaction` does not name the node that answered `expired`.
 
 ## Seen by testers and fixers
