@@ -32,7 +32,7 @@ pub use interface::{
     MemberIdentity, Notification, Options, RecoveryState, ReplicaStatus, Setup,
 };
 pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, RecordState, hash_proposal};
-pub use open::{open_engine, read_chain, suspend_voting};
+pub use open::{load_snapshot, open_engine, read_chain, suspend_voting};
 pub use overflow::{MAX_BACKLOG_BYTES, OverflowPolicy, QueuedInput};
 pub use relay_plan::RelayPlan;
 pub use verifier::{PayloadError, VerificationJob, VerificationResult, VerifiedBatches};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_chain::Chain;
 use handoff_consensus::{Certificates, ConsensusMessage, Proposal};
 use handoff_crypto::Signature;
 use handoff_dissemination::{Manifest, Shard};
@@ -10,8 +11,8 @@ use handoff_mempool::Segment;
 use handoff_sync::ProgressEvidence;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
-    Barrier, Block, Channel, CommittedBlocks, Domain, Epoch, Hash, Height, Payload, PublicKey,
-    ReconfigurationCommand, RoundTripReport, encode,
+    Barrier, Block, Certificate, Channel, CommittedBlocks, Domain, Epoch, Hash, Height, Payload,
+    PublicKey, ReconfigurationCommand, RoundTripReport, encode,
 };
 
 use crate::{Host, RelayPlan};
@@ -130,6 +131,19 @@ impl Message {
             }
             Self::Consensus(message) => Some(message.get_epoch()),
             _ => None,
+        }
+    }
+
+    /// Returns a message that claims the head of `chain`. It counts toward no resumption.
+    pub fn advertise_head(chain: &Chain) -> Self {
+        let view = chain.get_view();
+        let highest = Certificate::for_epoch_start(view.get_epoch(), view.start_block_hash);
+        Self::Progress {
+            height: chain.get_head().height,
+            certificates: Box::new(Certificates { highest, commit: None, timeout: None }),
+            next_certificates: None,
+            stalled_challenge: None,
+            record_state: RecordState::Missing,
         }
     }
 

@@ -183,7 +183,7 @@ fn prune_without_archives(
 }
 
 /// A damaged snapshot counts as absent: the node then catches up from its peers.
-fn load_snapshot<A: Application>(
+pub fn load_snapshot<A: Application>(
     storage: &Storage,
     genesis: &Genesis,
 ) -> Result<Option<(Chain, SignedCheckpoint)>, EngineError> {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use handoff_chain::Application;
-use handoff_engine::read_chain;
+use handoff_engine::{Message, load_snapshot, read_chain};
 use handoff_network::{Event, Network, Settings};
 use handoff_signer::Keyring;
 use handoff_storage::{Disk, Storage};
 use handoff_sync::{PruningPolicy, Synchronizer};
-use handoff_types::{Channel, Genesis, Randomness, Time};
+use handoff_types::{Channel, Genesis, Randomness, Time, Transport, encode};
 
 use crate::NodeError;
 use crate::files::{Config, read_balances};
@@ -47,6 +47,7 @@ pub fn prune_full_disk<A: Application>(
     let load_balances = || read_balances(&config.balances_file).map_err(|error| error.to_string());
     let mut randomness = Randomness::from_os();
     let chain = read_chain::<A>(&storage, genesis, &load_balances, &mut randomness)?;
+    let offer = load_snapshot::<A>(&storage, genesis)?;
     let mut synchronizer = Synchronizer::new(
         genesis,
         storage,
@@ -55,6 +56,9 @@ pub fn prune_full_disk<A: Application>(
         None,
         randomness,
     );
+    if let Some((state, checkpoint)) = offer {
+        synchronizer.restore_offer(state.take_snapshot(), checkpoint);
+    }
     synchronizer
         .enable_pruning(PruningPolicy { retained_log_entries, archives: select_archives(config) });
     // The chain is shorter than the snapshot's if that is damaged.
@@ -71,10 +75,14 @@ pub fn prune_full_disk<A: Application>(
         members.map(|member| (member.keys.identity_key, member.address.clone())).collect(),
     );
 
+    let advertisement = encode(&Message::advertise_head(&chain));
     let started_at = Instant::now();
     let get_time =
         || Time { monotonic: started_at.elapsed(), wall_ms: chain.get_head().timestamp_ms };
     while is_full() && synchronizer.run_pruning_round(get_time(), &mut network)? {
+        // An archive that is behind requests blocks only after a peer has claimed to be ahead.
+        let peers = network.list_peers();
+        network.send(&peers, Channel::Consensus, advertisement.clone());
         let deadline = Instant::now() + POLL_INTERVAL;
         while let Some(timeout) = deadline.checked_duration_since(Instant::now())
             && let Ok(event) = events.recv_timeout(timeout)

@@ -216,13 +216,8 @@ fn prune_as_on_full_disk(local: &LocalNode, archives: Option<Vec<String>>) -> Re
     Ok(Storage::open(disk)?.0.history.get_first_retained())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_full_disk_is_pruned_only_after_the_archives_confirm() -> Result<()> {
-    let set_interval = |config: &mut Config| config.limits.snapshot_interval = 100;
-    let cluster = Cluster::start_with_config(LONG_EPOCH_MS, set_interval).await?;
-    cluster.commit_transfers(0..300).await?;
-    let (local, archive) = (&cluster.nodes[0], &cluster.nodes[3]);
-    let height = cluster.get_node(0).get_status().await?.height;
+async fn wait_for_next_snapshot(local: &LocalNode) -> Result<()> {
+    let height = local.node.client.get_status().await?.height;
     wait_until(async || {
         let files = local.data_directory.join("snapshots").read_dir().into_iter().flatten();
         let parse_height = |name: &str| name.strip_suffix(".snapshot")?.parse().ok();
@@ -230,7 +225,16 @@ async fn a_full_disk_is_pruned_only_after_the_archives_confirm() -> Result<()> {
             .flatten()
             .any(|file| file.file_name().to_str().and_then(parse_height) > Some(height.0))
     })
-    .await?;
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_disk_is_pruned_only_after_the_archives_confirm() -> Result<()> {
+    let set_interval = |config: &mut Config| config.limits.snapshot_interval = 100;
+    let cluster = Cluster::start_with_config(LONG_EPOCH_MS, set_interval).await?;
+    cluster.commit_transfers(0..300).await?;
+    let (local, archive) = (&cluster.nodes[0], &cluster.nodes[3]);
+    wait_for_next_snapshot(local).await?;
     stop_node(local).await?;
     stop_node(archive).await?;
     let archives = vec![archive.node.peer_address.clone()];
@@ -240,4 +244,29 @@ async fn a_full_disk_is_pruned_only_after_the_archives_confirm() -> Result<()> {
     local.start_process().await?;
     archive.start_process().await?;
     cluster.commit_transfers(300..310).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_catches_up_from_a_node_with_a_full_disk() -> Result<()> {
+    let set_interval = |config: &mut Config| config.limits.snapshot_interval = 100;
+    let cluster = Cluster::start_with_config(SHORT_EPOCH_MS, set_interval).await?;
+    let (local, archive) = (&cluster.nodes[0], &cluster.nodes[3]);
+    stop_node(archive).await?;
+    // An archive that is two epochs behind needs the snapshot.
+    let epoch = cluster.get_node(0).get_status().await?.local_epoch;
+    wait_for_status(cluster.get_node(0), |status| status.local_epoch > epoch.next()).await?;
+    cluster.commit_transfers(0..300).await?;
+    wait_for_status(cluster.get_node(0), |status| status.log_size == 300).await?;
+    wait_for_next_snapshot(local).await?;
+    cluster.local.stop_nodes().await?;
+    archive.start_process().await?;
+    wait_for_status(cluster.get_node(3), |_| true).await?;
+    let archives = vec![archive.node.peer_address.clone()];
+    // A service restarts the node if the archive needs longer than one attempt.
+    let mut first_retained = Position(0);
+    for _ in 0..4 {
+        first_retained = prune_as_on_full_disk(local, Some(archives.clone()))?;
+    }
+    assert_eq!(first_retained, Position(290));
+    Ok(())
 }
