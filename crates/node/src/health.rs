@@ -15,10 +15,7 @@ use handoff_engine::{MemberIdentity, ReplicaStatus};
 use handoff_ledger::Ledger;
 use handoff_network::DuplicateProcess;
 use handoff_storage::{StorageError, ValidatorRecord};
-use handoff_types::{
-    AccountId, ClockFault, Epoch, PublicKey, Transport, Validator, ValidatorIndex, ValidatorSet,
-    decode,
-};
+use handoff_types::{AccountId, ClockFault, PublicKey, Transport, Validator, ValidatorIndex};
 
 use crate::NodeHandle;
 use crate::diagnosis::DiagnosisMonitor;
@@ -28,8 +25,6 @@ use crate::handle::Node;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the replica, the journal or the history may make no progress on its work.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// The number of validator sets that one check reads from the disk.
-const MAX_SCANNED_SETS_PER_CHECK: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HealthFault {
@@ -42,12 +37,6 @@ pub enum HealthFault {
          {identity_key} is neither in the key file nor on a connected peer"
     )]
     MissingKey { account: AccountId, identity_key: PublicKey },
-    #[error(
-        "the restored data directory belongs to validator {account}, whose identity key \
-         {identity_key} is not in the key file; this node becomes an observer once it is current, \
-         unless the set of some epoch names one of its keys"
-    )]
-    UnverifiedRecord { account: AccountId, identity_key: PublicKey },
     #[error(
         "another process, at {}, runs the same identity key {}, so this one signs nothing with \
          that key: stop it, or stop the other and restart it",
@@ -75,9 +64,6 @@ pub struct Findings {
     pub key_file_error: Option<String>,
     /// The validator whose keys this node has or had, until it leaves or runs elsewhere.
     pub validator: Option<ValidatorRecord>,
-    /// While `validator` may have been copied from another node: the first epoch whose set has not
-    /// been searched for this node's keys.
-    pub next_scanned_epoch: Option<Epoch>,
     pub stalled_component: Option<&'static str>,
     pub has_failed: bool,
     pub disk_usage: Option<DiskUsage>,
@@ -158,15 +144,11 @@ impl Node {
         &self,
         replica: &ReplicaStatus,
         record: &ValidatorRecord,
-        is_verified: bool,
     ) -> Option<HealthFault> {
         let member @ MemberIdentity { account, identity_key } =
             replica.iter_live_members().find(|member| is_recorded_validator(member, record))?;
         let is_missing = !self.has_identity(&member) && !self.is_running_elsewhere(&member);
-        is_missing.then_some(match is_verified {
-            true => HealthFault::MissingKey { account, identity_key },
-            false => HealthFault::UnverifiedRecord { account, identity_key },
-        })
+        is_missing.then_some(HealthFault::MissingKey { account, identity_key })
     }
 
     fn find_second_validator(&self, replica: &ReplicaStatus) -> Option<AccountId> {
@@ -192,14 +174,8 @@ impl Node {
 
     /// Returns why this node is not ready, whatever `replica.is_current` says.
     pub(crate) fn find_health_fault(&self, replica: &ReplicaStatus) -> Option<HealthFault> {
-        let Findings {
-            key_file_error,
-            validator,
-            next_scanned_epoch,
-            stalled_component,
-            has_failed,
-            ..
-        } = self.latest.findings.borrow().clone();
+        let Findings { key_file_error, validator, stalled_component, has_failed, .. } =
+            self.latest.findings.borrow().clone();
         let has_invalid_shares = self.latest.dkg_status.borrow().has_valid_shares == Some(false);
         let duplicate = self.network.find_duplicate_validator(replica.view.get_validators());
         let duplicate = duplicate.filter(|other| other.has_priority);
@@ -207,7 +183,7 @@ impl Node {
             .or(has_failed.then_some(HealthFault::Failed))
             .or(key_file_error.map(HealthFault::KeyFile))
             .or_else(|| self.signer.as_ref()?.get_status().fault.map(HealthFault::Signer))
-            .or_else(|| self.find_missing_key(replica, &validator?, next_scanned_epoch.is_none()))
+            .or_else(|| self.find_missing_key(replica, &validator?))
             .or(has_invalid_shares.then_some(HealthFault::InvalidShares))
             .or(stalled_component.map(HealthFault::Stalled))
             .or_else(|| self.find_second_validator(replica).map(HealthFault::SecondValidator))
@@ -329,19 +305,9 @@ pub(crate) struct DirectoryMonitor {
 }
 
 impl DirectoryMonitor {
-    pub(crate) fn new(
-        node: NodeHandle,
-        data_directory: PathBuf,
-        is_restored: bool,
-    ) -> Result<Self, StorageError> {
+    pub(crate) fn new(node: NodeHandle, data_directory: PathBuf) -> Result<Self, StorageError> {
         let record = node.storage.read_validator_record()?;
-        let is_own_key = |key| node.latest.identities.borrow().contains(key);
-        let may_be_copy = is_restored
-            && record.as_ref().is_some_and(|record| !record.identity_keys.iter().any(is_own_key));
-        node.latest.findings.send_modify(|findings| {
-            findings.validator = record;
-            findings.next_scanned_epoch = may_be_copy.then_some(Epoch(0));
-        });
+        node.latest.findings.send_modify(|findings| findings.validator = record);
         let mut monitor =
             Self { node, disk: DiskMonitor::new(data_directory), check_count: Arc::default() };
         monitor.update_disk_usage();
@@ -354,7 +320,6 @@ impl DirectoryMonitor {
             self.update_disk_usage();
             let replica = self.node.latest.replica_status.borrow().clone();
             if let Some(replica) = replica {
-                self.scan_validator_sets(&replica);
                 self.track_account(&replica);
             }
             self.check_count.fetch_add(1, Ordering::Relaxed);
@@ -367,36 +332,6 @@ impl DirectoryMonitor {
         // No long poll waits for this field, so none is woken.
         self.node.latest.findings.send_if_modified(|findings| {
             findings.disk_usage = usage;
-            false
-        });
-    }
-
-    /// Drops a restored record if no epoch's set names a key of this node. The record's own keys do
-    /// not suffice, since a validator may restore a key file from before a rotation.
-    fn scan_validator_sets(&self, replica: &ReplicaStatus) {
-        let Node { latest, storage, .. } = &*self.node;
-        let mut next_epoch = latest.findings.borrow().next_scanned_epoch;
-        let Some(first_epoch) = next_epoch else { return };
-        let (state, identities) = (&replica.head_state, latest.identities.borrow().clone());
-        for summary in state.iter_epoch_summaries(first_epoch).take(MAX_SCANNED_SETS_PER_CHECK) {
-            // The next check reads the set again, which the backfill may have fetched by then.
-            let Ok(Some(bytes)) = storage.blobs.get(summary.validator_set_hash) else { break };
-            let Ok(set) = decode::<ValidatorSet>(&bytes) else { break };
-            if identities.iter().any(|identity| set.find_identity(identity).is_some()) {
-                next_epoch = None;
-                break;
-            }
-            next_epoch = Some(summary.epoch.next());
-        }
-        if replica.is_current && next_epoch > Some(state.get_view().get_epoch()) {
-            tracing::warn!(
-                "no epoch names a key of this node, so it drops the restored validator record"
-            );
-            self.store_record(None);
-            next_epoch = None;
-        }
-        latest.findings.send_if_modified(|findings| {
-            findings.next_scanned_epoch = next_epoch;
             false
         });
     }
@@ -423,14 +358,10 @@ impl DirectoryMonitor {
             _ => previous.clone(),
         };
         if record != previous {
-            self.store_record(record);
-        }
-    }
-
-    fn store_record(&self, record: Option<ValidatorRecord>) {
-        self.node.latest.findings.send_modify(|findings| findings.validator.clone_from(&record));
-        if let Err(error) = self.node.storage.write_validator_record(record.as_ref()) {
-            tracing::warn!(%error, "cannot record which validator this node runs");
+            node.latest.findings.send_modify(|findings| findings.validator.clone_from(&record));
+            if let Err(error) = node.storage.write_validator_record(record.as_ref()) {
+                tracing::warn!(%error, "cannot record which validator this node runs");
+            }
         }
     }
 }

@@ -224,8 +224,7 @@ pub fn run_application_node<A: Application>(
         writer_node.participation.run_writer(&writer_node.chain_id);
         Ok::<_, Infallible>(())
     })?;
-    let directory_monitor =
-        DirectoryMonitor::new(node.clone(), config.data_directory.clone(), options.is_restored)?;
+    let directory_monitor = DirectoryMonitor::new(node.clone(), config.data_directory.clone())?;
     let monitor = HealthMonitor::new(node.clone(), &directory_monitor);
     spawn_thread("disk-health".into(), &failures, move || directory_monitor.run_checks())?;
     spawn_thread("health".into(), &failures, move || monitor.run_checks())?;
