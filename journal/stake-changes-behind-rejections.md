@@ -13,3 +13,12 @@ The tester's vote now commits in 3.5 s, as in the control.
 
 **Tests.** `a_stake_change_commits_behind_a_burst_of_joins_and_leaves` and `a_funded_join_commits_behind_a_burst_of_unfunded_joins` were expected failures.
 `a_rejection_is_predicted_for_ineligible_joins_and_for_senders_without_a_validator` compares the prediction with execution.
+
+## Two further cases
+
+A second model tester found both on real nodes, and both scripts now pass.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| With 19,500 unfunded joins on each node, every transfer got 429 | Stake changes could fill the whole queue, at 160 a second | Predicted rejections are refused at half of the queue, and other joins at 3/4 | `predicted_rejections_leave_room_for_transfers_and_other_stake_changes` |
+| A corrected join got 429 until it expired | Its sender's expired join stayed in the backlog | A submission first evicts its sender's invalid unsent changes. An unexpired one still precedes it | `an_invalid_unsent_stake_change_does_not_block_the_next_one_of_its_sender` |

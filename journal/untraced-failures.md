@@ -19,6 +19,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 ## From the code
 
+- If a leaver is the only relay between two groups, the chain may stop two epochs later, since observers do not relay.
 - The TypeScript light client took 103 s for 760 handoffs with four nodes, and 30 s for 539 with one.
 - A cached `Ready` of a joiner that has since stopped may complete a late handoff. An intact boundary voter may count as `BeforeBoundary` after a snapshot, journal pruning and a second restart.
 - The relayer exits once a halt is in one EVM block, which a reorganization may undo. A gap between its searched ranges may hide a fork point, and lagging RPC backends may starve it.
@@ -28,6 +29,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 ## Seen by testers and fixers
 
+- Three funded transfers got the retryable "can no longer pay the fee". Their node was probably replaying blocks, and passed a state in which the sender could not.
 - `verify --state --trusted-hash` rejected an ancestor's hash that `verify-balance` accepts.
 - The TypeScript light client's history stayed empty while its preferred node corrupted a signature, although a second node was honest.
 - Under load on a link of 6 Mbit/s, a validator still failed reads 20 to 25 s after a pause of 2 s ([block fetches](validator-fetches-fill-link.md)).

@@ -159,6 +159,8 @@ pub(crate) struct Stream {
     /// The number of submitted transactions, for each sender and in all.
     sender_counts: HashMap<SenderKey, usize>,
     pub submitted_count: usize,
+    /// The part of `submitted_count` that is stake changes.
+    stake_change_count: usize,
     /// The most that the submitted transactions may debit from each sender. No value is 0.
     reserved_amounts: HashMap<AccountId, u128>,
     /// The answers that clients are owed.
@@ -175,6 +177,7 @@ impl Stream {
             proposed_ids: Vec::new(),
             sender_counts: HashMap::default(),
             submitted_count: 0,
+            stake_change_count: 0,
             reserved_amounts: HashMap::default(),
             resolutions: Vec::new(),
         }
@@ -206,6 +209,12 @@ impl Stream {
         max_count: usize,
         conditions: Conditions,
     ) -> Result<(), Resolution> {
+        // An expired change would otherwise block its sender until its subqueue has drained.
+        if let Some((sender, true)) = get_sender_key(&item) {
+            for (id, _) in self.unsent_changes.get(&sender).cloned().unwrap_or_default() {
+                self.evict_if_invalid(id, conditions.state, conditions.now);
+            }
+        }
         self.check_room(&item, max_count, conditions)?;
         let (id, mut reserved_amount) = (item.get_id(), 0);
         if let Some(transaction) = item.get_transaction()
@@ -241,8 +250,17 @@ impl Stream {
         let class = item.get_class(false);
         let is_long = self.queues[class as usize].is_backlogged(&self.tuning, conditions)
             || self.submitted_count >= max_count - max_count / RESERVE_DIVISOR;
-        let is_within_share = match class {
-            Class::StakeChange => {
+        let is_within_share = match item.get_transaction() {
+            Some(change) if class == Class::StakeChange => {
+                // Stake changes drain slowly, and must leave room for transfers and owners' actions.
+                let class_limit = match change.body.action {
+                    _ if conditions.state.predict_rejection(change) => max_count / 2,
+                    Action::Join { .. } => max_count - max_count / 4,
+                    _ => max_count,
+                };
+                if self.stake_change_count > class_limit && !self.contains(&item.get_id()) {
+                    return Err(Resolution::Overloaded);
+                }
                 let limit = if is_long { 1 } else { MAX_STAKE_CHANGES_PER_BLOCK };
                 self.count_for_sender(item) < limit
             }
@@ -289,6 +307,7 @@ impl Stream {
         {
             entry.is_submitted = true;
             self.submitted_count += 1;
+            self.stake_change_count += usize::from(key.1);
             *self.sender_counts.entry(key).or_default() += 1;
         }
     }
@@ -320,6 +339,7 @@ impl Stream {
         }
         if let Some(key) = get_sender_key(&entry.item).filter(|_| entry.is_submitted) {
             self.submitted_count -= 1;
+            self.stake_change_count -= usize::from(key.1);
             if let Some(total) = self.reserved_amounts.remove(&key.0)
                 && total > entry.reserved_amount
             {

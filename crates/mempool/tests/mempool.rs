@@ -736,3 +736,24 @@ fn a_stake_change_is_sent_despite_a_predicted_rejection_and_an_evicted_predecess
         assert_eq!(take_segment(&mut mempool, BOUND.timeout).count_items(), 1);
     }
 }
+
+#[test]
+fn predicted_rejections_leave_room_for_transfers_and_other_stake_changes() {
+    let mut mempool = create_mempool(160);
+    let burst = (1..=200).flat_map(|seed| sign_actions(seed, 0..1, &Action::Leave {}));
+    mempool.submit_transactions(burst.collect(), Conditions { state: &RejectingState, ..FUNDED });
+    assert_eq!(take_admissions(&mut mempool).last(), Some(&Err(Resolution::Overloaded)));
+    let others = [sign_transfers(0, 0..1), sign_actions(0, 0..1, &Action::Leave {})];
+    mempool.submit_transactions(others.concat(), FUNDED);
+    assert_eq!(take_admissions(&mut mempool), [Ok(()); 2]);
+}
+
+#[test]
+fn an_invalid_unsent_stake_change_does_not_block_the_next_one_of_its_sender() {
+    let mut mempool = create_mempool(1000);
+    mempool.submit_transactions(sign_actions(0, 1..2, &Action::Leave {}), FUNDED);
+    let conditions = Conditions { state: &RejectingState, now: TUNING.max_queue_delay, ..FUNDED };
+    mempool.submit_transactions(sign_actions(0, 2..3, &Action::Leave {}), conditions);
+    assert_eq!(take_admissions(&mut mempool), [Ok(()); 2]);
+    assert_eq!((mempool.take_resolutions().len(), mempool.count_pending()), (1, 1));
+}
