@@ -12,6 +12,7 @@ import {
   parseGwei,
   parseTransaction,
   toFunctionSelector,
+  toHex,
   zeroHash,
 } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
@@ -597,4 +598,47 @@ test("deploy fails if another contract's creation takes its nonce", OPTIONS, asy
   });
   await evm.rpc.mine({ blocks: 1 });
   await rejection;
+});
+
+test(
+  "a fork point in blocks that passed during an RPC outage is found",
+  OPTIONS,
+  async (context) => {
+    const bridge = await startForkBridge(context);
+    const { evm, first, startRelayer, isHalted } = bridge;
+    const second = signHandoff(first);
+    const third = signHandoff(second);
+    await relayHandoffs(bridge, first, [second, third]);
+    let [hasListedEvents, hasRecovered, refusalCount] = [false, false, 0];
+    const { url } = await startProxy(context, evm.url, (method) => {
+      hasListedEvents ||= method === "eth_getLogs";
+      if (method !== "eth_blockNumber" || !hasListedEvents || hasRecovered) return undefined;
+      refusalCount++;
+      return INTERNAL_ERROR;
+    });
+    const epochs = [first, second];
+    const nodeUrl = await startForkNode(context, epochs);
+    const relayer = startRelayer([nodeUrl], "--rpc", url, "--monitored-blocks", "10");
+    await waitUntil("the outage has started", () => refusalCount > 0);
+    await relayHandoffs(bridge, third, [signHandoff(third)]);
+    await evm.rpc.mine({ blocks: 35 });
+    epochs.push(third, signHandoff(third));
+    hasRecovered = true;
+    assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
+  },
+);
+
+test("a provider with a lagging backend relays handoffs", OPTIONS, async (context) => {
+  const { evm, first, startRelayer, getLatestEpoch } = await startForkBridge(context);
+  let [blockNumber, callCount] = [Number(await evm.rpc.getBlockNumber()), 0];
+  await evm.rpc.mine({ blocks: 30 });
+  // Each step sees a new block, and every second call reaches a backend that lacks the last two.
+  const { url } = await startProxy(context, evm.url, (method, [, block]) => {
+    if (method === "eth_blockNumber") return { result: toHex(++blockNumber) };
+    return method === "eth_call" && ++callCount % 2 === 0 && Number(block) > blockNumber - 2
+      ? { error: { code: -32000, message: "header not found" } }
+      : undefined;
+  });
+  startRelayer([await startForkNode(context, [first, signHandoff(first)])], "--rpc", url);
+  await waitUntil("the contract is at epoch 2", async () => (await getLatestEpoch()) === 2);
 });

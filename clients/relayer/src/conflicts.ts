@@ -94,7 +94,11 @@ export class HistoryMonitor {
     if (accepted === undefined) return [];
     return collectResults(nodes, getUrl, async (node) => {
       const sharedCount = await countSharedHandoffs(node, accepted);
-      if (sharedCount === 0) events.requestOlderBlocks();
+      const lastShared = accepted[sharedCount - 1];
+      const nextKnownEpoch = accepted[sharedCount]?.epoch ?? latestEpoch + 1;
+      // The known events have a gap if more than one window of blocks has passed between two steps.
+      if (lastShared?.epoch !== nextKnownEpoch - 1)
+        events.requestOlderBlocks(lastShared?.blockNumber ?? 0n);
       const report = await this.#buildReport(view, node, accepted.slice(sharedCount));
       this.#searchedNodes.add(node);
       return report;

@@ -34,6 +34,8 @@ export interface CheckpointSummary {
 export class ContractView {
   /** A simulation has reverted with `FutureTimestamp`, which follows the signature check. */
   hasRefusedTimestamp = false;
+  /** `readState` has succeeded, so the provider has this block. */
+  hasReadState = false;
 
   constructor(
     readonly rpc: PublicClient,
@@ -53,6 +55,7 @@ export class ContractView {
       this.rpc.readContract({ ...contract, functionName: "TRUSTING_PERIOD_MS" }),
       this.rpc.readContract({ ...contract, functionName: "progress" }),
     ]);
+    this.hasReadState = true;
     return {
       chainId: chainId.slice(2),
       trustingPeriodMs: Number(trustingPeriodMs),

@@ -9,9 +9,9 @@ const WINDOW_TIMEOUT_MS = 10_000;
 
 export class HandoffEvents {
   readonly #handoffs = new Map<number, AcceptedHandoff>();
-  /** The search for older events continues at this block. */
-  #nextOlderBlock = -1n;
-  #needsOlderBlocks = false;
+  /** The block at which each search for older events continues, by its `minBlock`. */
+  readonly #nextOlderBlocks = new Map<bigint, bigint>();
+  readonly #requestedMinBlocks = new Set<bigint>();
   /** Providers limit the blocks of one request, so each failure halves this. Each step doubles it. */
   #pageSize: bigint;
 
@@ -19,27 +19,28 @@ export class HandoffEvents {
     this.#pageSize = windowBlockCount;
   }
 
-  /** Makes the next `fetchHandoffs` search one more window of blocks. */
-  requestOlderBlocks(): void {
-    this.#needsOlderBlocks = true;
+  /** Makes the next `fetchHandoffs` search one more window of blocks, toward `minBlock`. */
+  requestOlderBlocks(minBlock: bigint): void {
+    this.#requestedMinBlocks.add(minBlock);
   }
 
   /** Returns the handoffs of the newest window and those of earlier calls, oldest first. */
   async fetchHandoffs(view: ContractView): Promise<AcceptedHandoff[]> {
     const nextBlock = await this.#fetchWindow(view, view.blockNumber);
     let hasFailed = false;
-    if (this.#needsOlderBlocks) {
-      // The search repeats after block 0, in case the provider has omitted an event.
-      if (this.#nextOlderBlock < 0n) this.#nextOlderBlock = nextBlock;
+    for (const minBlock of this.#requestedMinBlocks) {
+      // The search repeats after `minBlock`, in case the provider has omitted an event.
+      const savedBlock = this.#nextOlderBlocks.get(minBlock) ?? nextBlock;
+      const lastBlock = savedBlock < minBlock ? nextBlock : savedBlock;
       try {
-        this.#nextOlderBlock = await this.#fetchWindow(view, this.#nextOlderBlock);
+        this.#nextOlderBlocks.set(minBlock, await this.#fetchWindow(view, lastBlock));
       } catch (error) {
         // The provider may have pruned these logs, and the known events may suffice for a report.
         hasFailed = true;
         logFailure(view.rpc.name, error);
       }
-      this.#needsOlderBlocks = false;
     }
+    this.#requestedMinBlocks.clear();
     if (!hasFailed && this.#pageSize < this.windowBlockCount) this.#pageSize *= 2n;
     return [...this.#handoffs.values()].sort((first, second) => first.epoch - second.epoch);
   }

@@ -13,6 +13,8 @@ import type { Relayer } from "./relayer.js";
 
 /** A worker has stalled if it completes no step at a new block for this long and two poll intervals. */
 const STALL_TIMEOUT_MS = 30_000;
+/** A provider's backends may lag behind its newest block, so this many steps try to read one block. */
+const MAX_BLOCK_ATTEMPTS = 4;
 
 export class Worker {
   evmChainId: number | undefined;
@@ -20,6 +22,8 @@ export class Worker {
   fatalError: FatalError | undefined;
   progressTimeMs = performance.now();
   #blockNumber: bigint | undefined;
+  #view: ContractView | undefined;
+  #blockAttemptCount = 0;
 
   constructor(
     readonly rpc: PublicClient,
@@ -27,11 +31,21 @@ export class Worker {
     private readonly relayer: Relayer,
   ) {}
 
+  #selectView(newestBlockNumber: bigint): ContractView {
+    if (this.#view?.hasReadState !== false || this.#blockAttemptCount >= MAX_BLOCK_ATTEMPTS) {
+      this.#view = new ContractView(this.rpc, this.address, newestBlockNumber);
+      this.#blockAttemptCount = 0;
+    }
+    this.#blockAttemptCount++;
+    return this.#view;
+  }
+
   async runStep(): Promise<void> {
     try {
       this.evmChainId ??= await this.rpc.getChainId();
-      const blockNumber = await this.rpc.getBlockNumber({ cacheTime: 0 });
-      await this.relayer.runStep(new ContractView(this.rpc, this.address, blockNumber));
+      const view = this.#selectView(await this.rpc.getBlockNumber({ cacheTime: 0 }));
+      const { blockNumber } = view;
+      await this.relayer.runStep(view);
       if (blockNumber !== this.#blockNumber) this.progressTimeMs = performance.now();
       [this.#blockNumber, this.fatalError] = [blockNumber, undefined];
     } catch (error) {
