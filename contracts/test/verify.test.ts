@@ -12,6 +12,7 @@ import { promisify } from "node:util";
 import { lightClientVectors } from "@handoff/client/test-vectors";
 
 import { startServer } from "./bridge.js";
+import { VECTOR_GENESIS } from "./providers.js";
 
 const TOOL_PATH = fileURLToPath(new URL("../tools/verify.js", import.meta.url));
 
@@ -34,4 +35,16 @@ test("verify refuses a state with a recorded conflict", async (context) => {
       stderr: /state\.json\.evidence\.json records a conflict/,
     });
   }
+});
+
+test("verify waits more than 15 s for a checkpoint", async (context) => {
+  let startTimeMs: number | undefined;
+  const url = await startServer(context, (_, response) => {
+    startTimeMs ??= performance.now();
+    const retryable = performance.now() - startTimeMs < 16_000;
+    const code = retryable ? "history_unavailable" : "pruned";
+    response.writeHead(retryable ? 503 : 410).end(JSON.stringify({ code, retryable }));
+  });
+  const args = [TOOL_PATH, "--api", url, "--genesis", VECTOR_GENESIS, "--position", "0"];
+  await assert.rejects(promisify(execFile)(process.execPath, args), { stderr: /pruned/ });
 });

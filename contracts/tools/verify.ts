@@ -27,7 +27,8 @@ import { DeployedContract } from "./evm.js";
 
 const USAGE =
   "usage: npm run verify -- --api URL... (--genesis FILE | --state FILE) --position N [--json]";
-const RETRY_TIMEOUT_MS = 15_000;
+/** It exceeds the longest `checkpoint_interval_ms`, since a new entry needs the next checkpoint. */
+const RETRY_TIMEOUT_MS = 65_000;
 /** As for `handoff verify`. */
 const EXIT_RECORDED_CONFLICT = 7;
 

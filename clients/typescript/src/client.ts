@@ -215,6 +215,8 @@ export class Client {
     return this.#pool.runOperation(
       (node) => this.#chainCheck.requestJson<T>(node, path, undefined, waitMs),
       (error) => hasApiErrorCode(error, "not_found") || this.#chainCheck.isFinalError(error),
+      // These describe the request, so an unavailable node would repeat them.
+      (error) => hasApiErrorCode(error, "invalid_request") || hasApiErrorCode(error, "too_large"),
     );
   }
 

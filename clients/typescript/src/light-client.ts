@@ -136,8 +136,7 @@ async function fetchHandoffs(
  * the first signature after `trusted`, because a call that fails saves no progress.
  */
 async function checkChain(node: NodeClient, trusted: TrustedState, nowMs: number): Promise<void> {
-  const checkpoint = await node.getCheckpoint().catch(() => undefined);
-  if (checkpoint === undefined) return;
+  const checkpoint = await node.getCheckpoint();
   const { handoffs } = await fetchHandoffs(node, trusted, checkpoint, nowMs, 1);
   if (handoffs.length === 0) verifyCheckpoint(trusted, checkpoint, nowMs);
 }
@@ -222,6 +221,7 @@ export class LightClient {
   updateState(): Promise<Update> {
     const fetchUpdate = async (node: NodeClient) => {
       const checkpoint = await node.getCheckpoint();
+      const ageMs = this.getTimeMs() - decodeCheckpoint(checkpoint.message).timestamp_ms;
       const { state, handoffs } = await fetchHandoffs(
         node,
         this.#state,
@@ -232,7 +232,6 @@ export class LightClient {
       // A node that lags changes nothing, and cannot prove anything about a longer log.
       if (verified.checkpoint !== state.checkpoint) await checkLog(node, state, checkpoint);
       const update = { state: verified, handoffs };
-      const ageMs = this.getTimeMs() - decodeCheckpoint(checkpoint.message).timestamp_ms;
       if (ageMs > MAX_CHECKPOINT_AGE_MS) throw new OutdatedUpdateError(update);
       return update;
     };
@@ -292,22 +291,36 @@ export class LightClient {
     );
   }
 
-  /** A failure leaves the update valid, and the next call tries again. */
-  async #completeHistory(nodes: Iterable<NodeClient>): Promise<void> {
-    for (const node of nodes) {
-      if (this.#isHistoryComplete) return;
-      if (this.#nodesWithInvalidHistory.has(node)) continue;
+  /**
+   * Asks `validNodes`, and then each other node once. A failure leaves the update valid, and the next
+   * call tries again.
+   */
+  async #completeHistory(validNodes: ReadonlySet<NodeClient>): Promise<void> {
+    if (this.#isHistoryComplete) return;
+    const fetchHistory = async (node: NodeClient) => {
+      if (this.#nodesWithInvalidHistory.has(node)) return undefined;
       try {
-        this.#state = await fetchOlderHistory(node, this.#state, this.getTimeMs());
-        this.#isHistoryComplete = true;
+        return await fetchOlderHistory(node, this.#state, this.getTimeMs());
       } catch (error) {
         if (
           error instanceof VerificationError &&
           ["invalid_signature", "malformed"].includes(error.code)
         )
           this.#nodesWithInvalidHistory.add(node);
+        return undefined;
       }
-    }
+    };
+    const fetchFromOtherNode = async (node: NodeClient) => {
+      const result = validNodes.has(node) ? undefined : await fetchHistory(node);
+      if (result === undefined) throw new Error(`${node.url} supplied no valid history`);
+      return result;
+    };
+    let state: TrustedState | undefined;
+    for (const node of validNodes) state ??= await fetchHistory(node);
+    state ??= await this.client
+      .runWithFailover(fetchFromOtherNode, isFinalError, () => true)
+      .catch(() => undefined);
+    if (state !== undefined) [this.#state, this.#isHistoryComplete] = [state, true];
   }
 
   #applyUpdate<T extends Update>(fetchUpdate: (node: NodeClient) => Promise<T>): Promise<T> {

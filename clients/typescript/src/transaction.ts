@@ -8,7 +8,7 @@ import { isDialableAddress } from "./address.js";
 import {
   type Hex,
   type Uint64,
-  type Reader,
+  Reader,
   bytesToHex,
   concatBytes,
   createMalformedError,
@@ -233,6 +233,9 @@ function checkForm({ expires_at_ms, action }: TransactionBody): void {
   if ("proposal" in action) checkProposalForm(action.proposal);
   if (action.type !== "transfer") return;
   if (BigInt(action.amount) === 0n) throw createMalformedError("amount must be positive");
+  if (/\p{Surrogate}/u.test(action.reference)) {
+    throw createMalformedError("reference has an unpaired surrogate, which UTF-8 cannot encode");
+  }
   const byteCount = utf8ToBytes(action.reference).length;
   if (byteCount > MAX_REFERENCE_BYTES) {
     throw createMalformedError(
@@ -253,7 +256,9 @@ export function signTransaction(
   if (body.sender.toLowerCase() !== account) {
     throw createMalformedError(`sender is ${body.sender}, but seed belongs to ${account}`);
   }
-  return { body, signature: bytesToHex(ed25519.sign(digest, seed)) };
+  // Decoding gives each integer the one JSON type that a node accepts for it.
+  const encoding = concatBytes(encodeTransactionBody(body), ed25519.sign(digest, seed));
+  return Reader.decode("the transaction", bytesToHex(encoding), readTransaction);
 }
 
 /** Builds and signs a transfer from the account of `seed`, without I/O. */
@@ -263,6 +268,8 @@ export function signTransfer(
   options: TransferOptions,
 ): Transaction {
   const { recipient, amount, reference = "" } = options;
+  // A JavaScript caller may pass a `number`, which `String` rounds from 2^53 on.
+  encodeInteger("amount", amount, 16);
   return signTransaction(chainId, seed, {
     sender: deriveAccount(seed),
     nonce: String(options.nonce ?? BigInt(`0x${bytesToHex(randomBytes(8))}`)),

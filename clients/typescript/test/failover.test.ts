@@ -255,17 +255,21 @@ interface ServedProofs {
   handoffs: SignedMessage[];
 }
 
+function startProofServer(context: TestContext, proofs: ServedProofs): Promise<string> {
+  return startServer(context, ({ pathname, searchParams }) => {
+    if (pathname === "/v1/genesis") return [200, JSON.parse(readVectorFile("genesis.json"))];
+    const handoffs = proofs.handoffs.slice(Number(searchParams.get("from")) - 1);
+    return [200, pathname === "/v1/checkpoint" ? proofs.checkpoint : { handoffs }];
+  });
+}
+
 /** The only provider serves the present content of `proofs`, whose handoffs begin at epoch 1. */
 async function startLightClient(
   context: TestContext,
   proofs: ServedProofs,
   state = lightClientVectors.initial_state,
 ): Promise<LightClient> {
-  const url = await startServer(context, ({ pathname, searchParams }) => {
-    if (pathname === "/v1/genesis") return [200, JSON.parse(readVectorFile("genesis.json"))];
-    const handoffs = proofs.handoffs.slice(Number(searchParams.get("from")) - 1);
-    return [200, pathname === "/v1/checkpoint" ? proofs.checkpoint : { handoffs }];
-  });
+  const url = await startProofServer(context, proofs);
   const client = new Client([url], { retryTimeoutMs: 0 });
   return new LightClient(state, client, () => NOW_MS);
 }
@@ -751,3 +755,62 @@ test(
     assert.deepEqual(await client.getJson("/v1/log/0"), commit);
   },
 );
+
+test("not_found does not count if the node's checkpoint request fails", async (context) => {
+  const url = await startServer(context, ({ pathname }) =>
+    pathname === "/v1/checkpoint" ? createError(429, "overloaded") : createError(404, "not_found"),
+  );
+  const client = new Client([url], { retryTimeoutMs: 0 });
+  const light = new LightClient(lightClientVectors.initial_state, client, () => NOW_MS);
+  await assert.rejects(light.fetchReceipt(0), { code: "overloaded" });
+});
+
+test("another node supplies the history if the preferred one corrupts it", async (context) => {
+  const [first, second] = [getHandoff("epoch_1"), getHandoff("epoch_2")];
+  const startNode = (...handoffs: SignedMessage[]) =>
+    startProofServer(context, { checkpoint: getCheckpoint("epoch_2"), handoffs });
+  const urls = [
+    await startNode({ ...first, signature: second.signature }, second),
+    await startNode(first, second),
+  ];
+  const nowMs = decodeCheckpoint(getCheckpoint("epoch_2").message).timestamp_ms;
+  const hash = describeEpoch(second.message).statement_hash;
+  const state = restoreTrust(lightClientVectors.initial_state, [first, second], hash, nowMs);
+  const light = new LightClient(state, new Client(urls), () => nowMs);
+  assert.equal((await light.updateState()).state.history?.records.length, 2);
+});
+
+test("a long catch-up is not repeated on every node", async (context) => {
+  const checkpoint = getCheckpoint("epoch_2");
+  let pageCount = 0;
+  const createReply = ({ pathname }: URL): Reply => {
+    if (pathname === "/v1/checkpoint") return [200, checkpoint];
+    pageCount++;
+    return [200, { handoffs: [getHandoff("epoch_1"), getHandoff("epoch_2")] }];
+  };
+  const urls = [await startServer(context, createReply), await startServer(context, createReply)];
+  const getTimeMs = () => decodeCheckpoint(checkpoint.message).timestamp_ms + 10_000 * pageCount;
+  await new LightClient(
+    lightClientVectors.initial_state,
+    new Client(urls),
+    getTimeMs,
+  ).updateState();
+  assert.equal(pageCount, 1);
+});
+
+test("a stopped node is not retried after another has refused the request", async (context) => {
+  for (const code of ["invalid_request", "too_large"]) {
+    let requestCount = 0;
+    const disconnectClient = ({ pathname }: URL): Reply => {
+      if (pathname !== "/v1/status") requestCount++;
+      return "disconnect";
+    };
+    const urls = [
+      await startServer(context, disconnectClient),
+      await startServer(context, () => createError(400, code)),
+    ];
+    const client = new Client(urls, { retryTimeoutMs: 3000 });
+    await assert.rejects(client.getBalance("11".repeat(32), 0), { code });
+    assert.equal(requestCount, 1);
+  }
+});

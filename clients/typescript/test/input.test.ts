@@ -43,3 +43,25 @@ test("only an address that a peer can dial is signed", () => {
     assert.throws(() => signAddress(address), { code: "malformed" }, address);
   }
 });
+
+test("a reference with an unpaired surrogate is not signed", () => {
+  const signReference = (reference: string) =>
+    signTransfer(CHAIN_ID, SEED, { recipient: ACCOUNT, amount: 1n, reference });
+  assert.doesNotThrow(() => signReference("\u{1f600}"));
+  assert.throws(() => signReference("\u{1f600}".slice(0, 1)), { code: "malformed" });
+});
+
+test("a signed transaction has the JSON types that a node parses", () => {
+  const { body } = signTransaction(CHAIN_ID, SEED, {
+    sender: deriveAccount(SEED),
+    nonce: "0",
+    expires_at_ms: 1,
+    action: { type: "withdraw", epoch: "5" },
+  });
+  assert.deepEqual(body.action, { type: "withdraw", epoch: 5 });
+});
+
+test("an amount that a number has rounded is not signed", () => {
+  const options = { recipient: ACCOUNT, amount: (2 ** 60) as unknown as bigint };
+  assert.throws(() => signTransfer(CHAIN_ID, SEED, options), { code: "malformed" });
+});
