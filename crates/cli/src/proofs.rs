@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use handoff_client::api::{ErrorCode, Handoff, MAX_PAGE_SIZE, ReceiptInfo};
-use handoff_client::verifier::{Evidence, TrustedState, VerifyError};
+use handoff_client::verifier::{Evidence, HandoffHistory, TrustedState, VerifyError};
 use handoff_client::{
     AuditError, AuditedEpoch, ClientError, LightClient, LightClientError, NodeClient, PageReader,
     audit_chain, audit_to_epoch, get_unix_time_ms,
@@ -150,6 +150,13 @@ impl TrustSource {
         }
     }
 
+    fn load_history(&self) -> Result<HandoffHistory> {
+        match &self.state {
+            Some(path) => StateFile::new(path)?.read_history(),
+            None => Ok(HandoffHistory::default()),
+        }
+    }
+
     /// Runs `request` with a light client of `nodes`, and records a conflict beside `--state`.
     pub async fn run_light_client<T>(
         &self,
@@ -157,10 +164,8 @@ impl TrustSource {
         request: impl AsyncFnOnce(&mut LightClient) -> Result<T, LightClientError>,
     ) -> Result<T> {
         let file = self.state.as_deref().map(StateFile::new).transpose()?;
-        let mut client = LightClient::new(self.load_state()?, nodes.create_linked_clients()?);
-        if let Some(file) = &file {
-            client = client.with_history(file.read_history()?);
-        }
+        let mut client = LightClient::new(self.load_state()?, nodes.create_linked_clients()?)
+            .with_history(self.load_history()?);
         if let Some(hash) = self.trusted_hash {
             client.restore_trust(hash).await?;
         }
@@ -187,7 +192,13 @@ impl Verify {
         let handoffs = handoffs.iter().map(Handoff::decode).collect::<Result<Vec<_>, _>>()?;
         let now_ms = get_unix_time_ms();
         if let Some(hash) = self.trust.trusted_hash {
-            state = state.restore_trust(&handoffs, hash, now_ms)?;
+            let has_ancestor = |mut history: HandoffHistory| {
+                history.retain_trusted(&state, now_ms);
+                history.has_predecessor(hash)
+            };
+            if !has_ancestor(self.trust.load_history()?) && !has_ancestor(state.history.clone()) {
+                state = state.restore_trust(&handoffs, hash, now_ms)?;
+            }
         }
         let thread_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         let (state, decoded) =

@@ -6,7 +6,7 @@
 //! Only proofs whose signatures this client has verified are returned or compared.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
@@ -119,6 +119,8 @@ pub struct LightClient {
     /// Once it is set, every call fails with it.
     conflict: Option<Evidence>,
     providers: Vec<NodeClient>,
+    /// By provider URL, the last checkpoint whose log was proved to be a prefix of the trusted log.
+    proven_checkpoints: BTreeMap<String, SignedCheckpoint>,
 }
 
 pub(crate) fn get_thread_count() -> NonZeroUsize {
@@ -251,11 +253,14 @@ impl LightClient {
             state,
             conflict: None,
             providers,
+            proven_checkpoints: BTreeMap::new(),
         }
     }
 
     /// Replaces the providers of later calls.
     pub fn set_providers(&mut self, providers: Vec<NodeClient>) {
+        self.proven_checkpoints
+            .retain(|url, _| providers.iter().any(|provider| provider.get_url() == url));
         self.providers = providers;
     }
 
@@ -323,6 +328,10 @@ impl LightClient {
         Ok(self.adopt_highest(fetch_proof).await?.1)
     }
 
+    fn get_trusted_size(&self) -> u64 {
+        self.state.checkpoint.as_ref().map_or(0, get_log_size)
+    }
+
     fn check_conflict(&self) -> Result<()> {
         self.conflict.clone().map_or(Ok(()), |evidence| Err(LightClientError::Conflict(evidence)))
     }
@@ -340,8 +349,19 @@ impl LightClient {
         if !self.is_history_complete {
             self.complete_history(&mut results).await;
         }
+        let mut checkpoints: BTreeMap<_, _> = (results.iter())
+            .filter_map(|(update, _)| {
+                Some((update.provider.get_url().to_owned(), update.checkpoint.clone()?))
+            })
+            .collect();
         match self.select_update(results).await {
             Ok((Update { handoffs, state, .. }, proof)) => {
+                // Only with a trusted log has `check_shorter_logs` required every proof.
+                let selected = proof.get_checkpoint();
+                if self.get_trusted_size() > 0 && state.checkpoint.as_ref() == Some(selected) {
+                    checkpoints.retain(|_, signed| get_log_size(signed) <= get_log_size(selected));
+                    self.proven_checkpoints.extend(checkpoints);
+                }
                 self.history.append_handoffs(&self.state, &handoffs);
                 self.state = TrustedState { history: self.history.clone(), ..state };
                 Ok((handoffs, proof))
@@ -500,18 +520,22 @@ impl LightClient {
 
     /// A provider may lack an entry or an account because it has another history. So its newest
     /// checkpoint is added to `update`, to be compared in place of the refused proof. If that
-    /// checkpoint does not verify, the cause replaces a `not_found`.
+    /// checkpoint is unavailable or invalid, the cause replaces a `not_found`.
     async fn diagnose_refusal(
         &self,
         update: &mut Update<'_>,
         error: LightClientError,
     ) -> LightClientError {
-        if let LightClientError::Request(ClientError::Api(refusal)) = &error
-            && let Ok(checkpoint) = update.provider.get_checkpoint().await
-            && let Ok(signed) = checkpoint.decode()
-            && let Err(cause) = update.advance_to_checkpoint(&signed).await
-        {
-            let cause = self.diagnose_failure(update.provider, &signed, cause).await;
+        let LightClientError::Request(ClientError::Api(refusal)) = &error else { return error };
+        let provider = update.provider;
+        let verification = async {
+            let signed = provider.get_checkpoint().await?.decode()?;
+            if let Err(cause) = update.advance_to_checkpoint(&signed).await {
+                return Err(self.diagnose_failure(provider, &signed, cause).await);
+            }
+            Ok(())
+        };
+        if let Err(cause) = verification.await {
             update.is_not_found_discarded = refusal.code == ErrorCode::NotFound;
             if update.is_not_found_discarded || matches!(cause, LightClientError::Conflict(_)) {
                 return cause;
@@ -575,7 +599,10 @@ impl LightClient {
                 return Err(LightClientError::Conflict(evidence));
             }
         }
-        if results.iter().any(|(_, result)| is_not_found(result)) {
+        if results
+            .iter()
+            .any(|(update, result)| !update.is_not_found_discarded && is_not_found(result))
+        {
             results.retain(|(update, _)| !update.is_not_found_discarded);
         }
         results.sort_by_key(|(update, _)| {
@@ -607,25 +634,26 @@ impl LightClient {
     ///
     /// A fork's provider can claim to have pruned any proof. That is tolerated only without a trusted
     /// log, where a lagging provider's checkpoint may be of any epoch. `fetch_update` has compared the
-    /// log of the trusted size.
+    /// log of the trusted size, which extends those of `proven_checkpoints`.
     async fn check_shorter_logs(
         &self,
         update: &Update<'_>,
         checkpoints: &[SignedCheckpoint],
     ) -> Result<()> {
         let Some(longer) = &update.checkpoint else { return Ok(()) };
-        let trusted_size = self.state.checkpoint.as_ref().map_or(0, get_log_size);
+        let trusted_size = self.get_trusted_size();
         let mut checks = Vec::new();
         for shorter in checkpoints {
             if get_log_size(shorter) >= get_log_size(longer) {
                 continue;
             }
+            let is_proven = self.proven_checkpoints.values().any(|proven| proven == shorter);
             checks.push(async move {
                 check_log(update.provider, shorter, longer).await.err().filter(
                     |error| match error {
                         LightClientError::Conflict(_) => true,
                         LightClientError::PrunedLog { .. } if trusted_size == 0 => false,
-                        _ => get_log_size(shorter) != trusted_size,
+                        _ => !is_proven && get_log_size(shorter) != trusted_size,
                     },
                 )
             });

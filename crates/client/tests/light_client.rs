@@ -740,3 +740,55 @@ async fn a_discarded_not_found_does_not_override_that_of_a_valid_provider() {
     let Err(LightClientError::Request(error)) = result else { panic!("{result:?}") };
     assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
 }
+
+#[tokio::test]
+async fn not_found_without_a_checkpoint_is_no_answer_and_hides_no_expiry() {
+    let (_, state, honest) = build_chain();
+    let create_refusal = |status, code| async move || (status, Json(ApiError::new(code, "mock")));
+    let refuse_checkpoint = create_refusal(StatusCode::TOO_MANY_REQUESTS, ErrorCode::Overloaded);
+    let router = Router::new()
+        .route("/v1/checkpoint", get(refuse_checkpoint))
+        .fallback(create_refusal(StatusCode::NOT_FOUND, ErrorCode::NotFound));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
+    let url = format!("http://{}", listener.local_addr().expect("the socket is bound"));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let unverified = NodeClient::new(&url).expect("the URL is valid");
+
+    let mut client = LightClient::new(state.clone(), vec![unverified.clone()]);
+    let result = client.fetch_balance(&derive_account(0), None).await;
+    let Err(LightClientError::Request(error)) = result else { panic!("{result:?}") };
+
+    let (lacking, _) = start_provider(&Proofs { lacks_account: true, ..honest }).await;
+    let expired_state = TrustedState { trusted_at_ms: 0, ..state };
+    let mut client = LightClient::new(expired_state, vec![unverified, lacking]);
+    let result = client.fetch_balance(&derive_account(0), None).await;
+    let has_expired =
+        matches!(result, Err(LightClientError::Verify(VerifyError::TrustExpired { .. })));
+    assert_eq!((error.get_code(), has_expired), (Some(ErrorCode::Overloaded), true));
+}
+
+#[tokio::test]
+async fn a_checkpoint_that_was_compared_before_the_pruning_blocks_no_update() {
+    let (chain, state, base) = build_chain();
+    let [first, other_first, second] = [1, 2, 3].map(|byte| merkle::hash_leaf(&[byte]));
+    let logs = [(1, first), (1, other_first), (2, merkle::hash_node(&first, &second))];
+    let [old, fork, mut trusted] = logs.map(|(log_size, log_root)| {
+        fork_checkpoint(&chain, &base, |checkpoint| {
+            checkpoint.height = Height(log_size);
+            (checkpoint.log_size, checkpoint.log_root) = (log_size, log_root);
+        })
+    });
+    trusted.consistency_proof = vec![first, second];
+    let (stopped_provider, stopped_proofs) = start_provider(&old).await;
+    let (pruning_provider, pruning_proofs) = start_provider(&trusted).await;
+    let mut client = LightClient::new(state, vec![stopped_provider, pruning_provider]);
+    for _ in 0..2 {
+        client.update_state().await.expect("the provider serves the proof");
+    }
+    pruning_proofs.lock().consistency_proof.clear();
+    for _ in 0..2 {
+        client.update_state().await.expect("the old checkpoint has been compared");
+    }
+    *stopped_proofs.lock() = fork;
+    client.update_state().await.expect_err("another root of that size needs its own proof");
+}

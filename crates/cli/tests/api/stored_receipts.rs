@@ -64,3 +64,19 @@ async fn an_error_in_a_receipt_names_the_field() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_accepts_the_trusted_hash_of_an_ancestor_of_its_state() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
+    let (commit, url) = (cluster.commit_transfers(0..1).await?[0], node.get_url());
+    cluster.wait_for_epoch(Epoch(commit.epoch.0 + 3)).await?;
+    let update = "light-client --genesis genesis.json --state state.json --once";
+    run_command(directory, &format!("{update} --node {url}"), 0).await?;
+    run_command(directory, &format!("receipt 0 --output receipt.json --node {url}"), 0).await?;
+    let verify = "verify receipt.json --state state.json --trusted-hash";
+    let genesis_hash = node.get_genesis().await?.compute_hash();
+    run_command(directory, &format!("{verify} {genesis_hash}"), 0).await?;
+    let unknown_hash = "11".repeat(32);
+    assert_failure(directory, &format!("{verify} {unknown_hash}"), 7, &unknown_hash).await
+}
