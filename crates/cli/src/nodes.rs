@@ -248,8 +248,13 @@ impl Nodes {
 }
 
 /// Prefers a retryable error, because an unavailable node may have what the others have pruned.
+/// It would repeat an error that describes the request, so those come first.
 fn select_error(errors: Vec<ClientError>) -> ClientError {
-    let get_priority =
-        |error: &ClientError| (error.is_retryable(), error.get_code() == Some(ErrorCode::Pruned));
+    let get_priority = |error: &ClientError| {
+        let code = error.get_code();
+        let describes_request =
+            matches!(code, Some(ErrorCode::InvalidRequest | ErrorCode::TooLarge));
+        (describes_request, error.is_retryable(), code == Some(ErrorCode::Pruned))
+    };
     errors.into_iter().max_by_key(get_priority).expect("--node has at least one value")
 }

@@ -2,7 +2,9 @@
 //!
 //! A transaction's id is printed before it leaves, so an unknown outcome can be looked up.
 
+use std::collections::VecDeque;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,6 +16,7 @@ use handoff_types::{
     TransactionId,
 };
 use serde_json::json;
+use tokio::sync::Semaphore;
 
 use crate::exit::Exit;
 use crate::genesis::read_json_files;
@@ -156,19 +159,27 @@ async fn submit_transactions(
     output: &Output,
 ) -> Result<()> {
     let mut errors = Vec::new();
-    for batch in transactions.chunks(MAX_CONCURRENT_SUBMISSIONS) {
-        let start_submission = |transaction: &Transaction| {
-            let id = transaction.body.compute_id(chain_id);
-            print_progress(format_args!("submitting transaction {id}"));
-            let remaining =
-                Duration::from_millis(id.get_expiry_ms().saturating_sub(get_unix_time_ms()));
-            let client = client.with_timeout(remaining.min(DEFAULT_EXPIRY) + EXPIRY_GRACE_PERIOD);
-            let transaction = transaction.clone();
-            (id, tokio::spawn(async move { client.submit_transaction(&transaction).await }))
-        };
-        for (id, submission) in batch.iter().map(start_submission).collect::<Vec<_>>() {
+    let semaphore = Arc::new(Semaphore::new(MAX_CONCURRENT_SUBMISSIONS));
+    let mut submissions = VecDeque::new();
+    for transaction in transactions {
+        let permit = semaphore.clone().acquire_owned().await?;
+        let id = transaction.body.compute_id(chain_id);
+        print_progress(format_args!("submitting transaction {id}"));
+        let remaining =
+            Duration::from_millis(id.get_expiry_ms().saturating_sub(get_unix_time_ms()));
+        let client = client.with_timeout(remaining.min(DEFAULT_EXPIRY) + EXPIRY_GRACE_PERIOD);
+        let submission = tokio::spawn(async move {
+            let _permit = permit;
+            client.submit_transaction(&transaction).await
+        });
+        submissions.push_back((id, submission));
+        let finished_count = submissions.iter().take_while(|(_, task)| task.is_finished()).count();
+        for (id, submission) in submissions.drain(..finished_count) {
             errors.extend(report_outcome(id, submission.await?, output).err());
         }
+    }
+    for (id, submission) in submissions {
+        errors.extend(report_outcome(id, submission.await?, output).err());
     }
     errors.sort_by_key(|error| crate::exit::classify_error(error) == Exit::OutcomeUnknown);
     let last_error = errors.pop();

@@ -488,3 +488,24 @@ async fn an_overloaded_node_is_retried_beside_a_node_that_never_answers() {
     });
     tokio::join!(submission, end_overload).0.expect("the second node commits");
 }
+
+#[tokio::test]
+async fn a_silent_node_is_abandoned_after_unknown_account() {
+    let refusal = Behavior::Refuse(ErrorCode::UnknownAccount);
+    for behaviors in [[Behavior::Pause, refusal], [refusal, Behavior::Pause]] {
+        let (_nodes, client) = start_nodes(behaviors).await;
+        // It is below the timeout of one request.
+        let client = client.with_timeout(Duration::from_secs(14));
+        let result = client.submit_transaction(&build_transaction(0)).await;
+        let Err(SubmitError::Unresolved(error)) = result else { panic!("{result:?}") };
+        assert_eq!(error.get_code(), Some(ErrorCode::UnknownAccount));
+    }
+}
+
+#[tokio::test]
+async fn the_largest_timeout_does_not_overflow_the_deadline() {
+    let (_nodes, client) = start_nodes([COMMIT]).await;
+    for result in submit_single_and_batch(&client.with_timeout(Duration::MAX)).await {
+        result.expect("the node commits");
+    }
+}

@@ -454,3 +454,45 @@ async fn a_stopped_chain_can_be_audited() -> Result<()> {
     assert!(result["epoch"].as_u64() >= Some(node.get_checkpoint().await?.epoch.0), "{result}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unavailable_node_does_not_hide_the_refusal_of_a_request() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    cluster.commit_transfers(0..1).await?;
+    let node = cluster.get_node(0);
+    let stake = node.get_genesis().await?.spec.validators[0].stake;
+    assert_eq!(cluster.commit_stake(stake.0 + 1).await?.reason, None);
+    let unavailable_url = start_static_routes(Vec::new()).await?;
+    let (account, url) = (cluster.nodes[0].node.account, node.get_url());
+    let arguments = format!("balance {account} --log-size 0 --node {url},{unavailable_url}");
+    assert_failure(cluster.directory.path(), &arguments, 3, "does not show how it changed").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_retried_until_its_timeout_does_not_delay_later_files() -> Result<()> {
+    let cluster = Cluster::start_with_config(SHORT_EPOCH_MS, |config| {
+        (config.retained_log_entries, config.limits.snapshot_interval) = (Some(10), 100);
+        config.archives = Some(Vec::new());
+    })
+    .await?;
+    let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
+    cluster.commit_transfers(0..1).await?;
+    let old_transaction = sign_transfer(0, 2, 1);
+    cluster.commit_transfers(1..300).await?;
+    let is_pruned = async || {
+        get_error_code(node.submit_transaction(&old_transaction).await) == Some(ErrorCode::Pruned)
+    };
+    wait_until(is_pruned).await?;
+    // The unavailable node may be an archive, so the first file is retried for 15 s.
+    let unavailable_url = start_static_routes(Vec::new()).await?;
+    let mut arguments = format!("submit --node {},{unavailable_url}", node.get_url());
+    let transfers = (300..600).map(|nonce| sign_transfer(nonce, 1, 14_000));
+    for (index, transaction) in [old_transaction].into_iter().chain(transfers).enumerate() {
+        std::fs::write(directory.join(format!("{index}.json")), serde_json::to_vec(&transaction)?)?;
+        arguments += &format!(" {index}.json");
+    }
+    let output = build_command(directory, &arguments).output().await?;
+    assert_eq!(String::from_utf8(output.stdout)?.matches("success").count(), 300);
+    assert_eq!(output.status.code(), Some(6));
+    Ok(())
+}

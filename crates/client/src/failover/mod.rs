@@ -182,7 +182,8 @@ impl Client {
     /// Replaces the timeout of a whole submission, 75 s by default.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        // A deadline must fit an `Instant`.
+        Self { timeout: timeout.min(Duration::from_secs(u32::MAX.into())), ..self.clone() }
     }
 
     /// Replaces the list of nodes. Attempts in flight continue.
@@ -302,13 +303,22 @@ struct Request {
     started_at: Instant,
 }
 
+impl Request {
+    const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+
+    fn is_silent(&self, now: Instant) -> bool {
+        !self.is_live() && now >= self.started_at + Self::SILENCE_TIMEOUT
+    }
+
+    fn is_live(&self) -> bool {
+        self.node.is_available() && self.node.get_last_heartbeat().is_some()
+    }
+}
+
 /// Requests to silent nodes do not count, or they would keep a submission from every live node.
 fn has_reached_attempt_limit(in_flight: &[Request]) -> bool {
-    let is_live = |request: &&Request| {
-        request.node.is_available() && request.node.get_last_heartbeat().is_some()
-    };
     in_flight.len() >= MAX_CONCURRENT_ATTEMPTS
-        && in_flight.iter().filter(is_live).count() >= MAX_CONCURRENT_ATTEMPTS
+        && in_flight.iter().filter(|request| request.is_live()).count() >= MAX_CONCURRENT_ATTEMPTS
 }
 
 struct Submission<'a, Observer> {
@@ -331,6 +341,12 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
         let (mut responses, mut replacement) = (FuturesUnordered::new(), None);
         loop {
             let now = Instant::now();
+            if self.refusals.get_last_error().is_some()
+                && self.in_flight.iter().all(|request| request.is_silent(now))
+            {
+                let silent_nodes = self.in_flight.iter().map(|request| &request.node);
+                self.refusals.check_responsive_nodes(&self.state.lock().pool, silent_nodes)?;
+            }
             if let Some(node) = replacement.take().or_else(|| self.select_node(now)) {
                 let monitor = self.state.lock().pool.start_monitor(&node);
                 let (request, body) = (Request { node, started_at: now }, body.clone());

@@ -72,6 +72,23 @@ impl Refusals {
         is_overloaded || !pool.has_alternative(node, &self.failed_nodes)
     }
 
+    /// Fails after `unknown_account` if only `silent_nodes` are left to ask. That refusal follows a
+    /// read barrier, so they would repeat it.
+    pub fn check_responsive_nodes<'a>(
+        &'a self,
+        pool: &Pool,
+        silent_nodes: impl Iterator<Item = &'a Arc<Node>>,
+    ) -> Result<(), SubmitError> {
+        if let Some(refusal) = &self.last_refusal
+            && refusal.get_code() == Some(ErrorCode::UnknownAccount)
+            && !pool
+                .has_other_node(&Vec::from_iter(silent_nodes.chain(&self.failed_nodes).cloned()))
+        {
+            return Err(SubmitError::Unresolved(refusal.clone()));
+        }
+        Ok(())
+    }
+
     /// Fails if no node of `pool` is left to ask.
     ///
     /// An unavailable node may be the only one with the whole log, so it is retried. It would
