@@ -11,11 +11,15 @@ A first fix exempted checkpoints older than 10 minutes, so a fork still hid from
 
 **Cost and limits.** If a listed provider stays at a checkpoint of the state's epoch, and all others have pruned that position, every update fails until
 that provider is removed or an archive is added. The error says so. It takes a retention below one epoch plus the update interval: the shortest documented one is a day, and
-the default epoch has two hours. No client can avoid this cost. In both cases it holds two signed roots and a refusal, and whether one is a prefix of the other depends on
+the default epoch has two hours. No client that sees the old checkpoint only after the pruning can avoid this cost. In both cases it holds two signed roots and a refusal, and whether one is a prefix of the other depends on
 hashes that only the refusing provider had. A checkpoint of a retired key is still only `stale`, and gets no consistency proof.
 
 A model tester reproduced the stall, which lasted until the trust expired. Tolerating `pruned` once the update retires the old checkpoint's key would end it at the next
 handoff. That was rejected on paper, because a fork could then hide again by handing off.
+
+**Second fix.** The tester's client had verified that very proof before the pruning. A client now remembers each provider's last checkpoint that was proved to be
+a prefix of the trusted log, and needs no second proof of it. That memory is not saved, so a restart, `--once` and a state that another process has changed still stall.
+Saving it would need a file format that binds it to the state, which was not attempted. `a_checkpoint_that_was_compared_before_the_pruning_blocks_no_update` failed before this fix.
 
 **Test.** `an_update_fails_if_a_trusted_fork_withholds_the_proof_from_an_old_checkpoint` in `crates/client/tests/light_client.rs` failed before the fix.
 `a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider` requires the opposite result for indistinguishable input, and is an expected failure.
