@@ -20,18 +20,13 @@ Models saw each of these once, or suspect it from the code. None has a script or
 ## From the code
 
 - If a leaver is the only relay between two groups, the chain may stop two epochs later, since observers do not relay.
-- The TypeScript light client took 103 s for 760 handoffs with four nodes, and 30 s for 539 with one.
 - A cached `Ready` of a joiner that has since stopped may complete a late handoff. An intact boundary voter may count as `BeforeBoundary` after a snapshot, journal pruning and a second restart.
-- The relayer exits once a halt is in one EVM block, which a reorganization may undo. A gap between its searched ranges may hide a fork point, and lagging RPC backends may starve it.
-- A light client's `not_found` may count although that provider's checkpoint request failed, and may hide `TrustExpired`.
 - `recover plan` names only a gap's own receipts as lost, although earlier entries may then have no proofs either.
-- `handoff transaction` does not name the node that answered `expired`.
+- `--dry-run` may accept a wrong `--chain-name`, and an expiry that is too far ahead.
 
 ## Seen by testers and fixers
 
 - Three funded transfers got the retryable "can no longer pay the fee". Their node was probably replaying blocks, and passed a state in which the sender could not.
-- `verify --state --trusted-hash` rejected an ancestor's hash that `verify-balance` accepts.
-- The TypeScript light client's history stayed empty while its preferred node corrupted a signature, although a second node was honest.
 - Under load on a link of 6 Mbit/s, a validator still failed reads 20 to 25 s after a pause of 2 s ([block fetches](validator-fetches-fill-link.md)).
 - `slow_leader_is_replaced` failed once at a load average of 120 on 32 cores. A slow pace deposes no leader while the nodes wake late, which is the likely cause.
 - Seven overloaded validators on one core that other busy programs also used fell to about 3,000 entries/s, and most reads failed. That happened once with a release build and once with a development build.
@@ -51,6 +46,8 @@ Models saw each of these once, or suspect it from the code. None has a script or
 | `export` without reports ignores a lost `journal/bounds` | That loss does not show that a block is missing, and such an export is never called lossless |
 | `recover report` rewrites a lost `journal/bounds` | It first makes the safety record cover no key, so the node starts as restored |
 | Observers behind one address share a sync budget | That is intended: identities are free, so only the address distinguishes unstaked peers. A refused peer asks another node, or the same one after 50 ms |
+| The relayer exits once a halt is in one EVM block, which a reorganization may undo | That is intended: the exit tells the operator to stop the bridge, and the conflict stays real. Waiting for finality would delay that signal. The log has the report's call |
+| `handoff transaction` does not name the node that answered `expired` | That answer follows a read barrier and the chain check, so every honest node of the chain agrees. One `--node` selects the source |
 | A validator exhausts a shared sync budget | Each validator has its own |
 | A second restart with the same `--trusted-hash` finds the trust expired | That is intended: a forgotten flag must not renew a later epoch. The runbook says to repeat both steps |
 
