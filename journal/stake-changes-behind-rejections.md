@@ -22,3 +22,6 @@ A second model tester found both on real nodes, and both scripts now pass.
 | --- | --- | --- | --- |
 | With 19,500 unfunded joins on each node, every transfer got 429 | Stake changes could fill the whole queue, at 160 a second | Predicted rejections are refused at half of the queue, and other joins at 3/4 | `predicted_rejections_leave_room_for_transfers_and_other_stake_changes` |
 | A corrected join got 429 until it expired | Its sender's expired join stayed in the backlog | A submission first evicts its sender's invalid unsent changes. An unexpired one still precedes it | `an_invalid_unsent_stake_change_does_not_block_the_next_one_of_its_sender` |
+
+That tester also made a funded join expire on a node that had briefly lagged, because a prediction was final. Each turn of that queue now evaluates 64 of its items again, as
+`a_stake_change_leaves_the_backlog_once_its_rejection_is_no_longer_predicted` shows. That script then passed in one run.

@@ -24,6 +24,8 @@ const RESERVE_DIVISOR: usize = 16;
 /// Once an item has been in this many orphaned blocks, only its commit acknowledges it. A leader
 /// could otherwise meet the inclusion bound with blocks that it never commits.
 const MAX_ORPHAN_COUNT: u8 = 2;
+/// The number of predicted rejections that are evaluated again in each turn of their subqueue.
+const RECHECKS_PER_TURN: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -88,6 +90,8 @@ struct ClassQueue {
     /// item is no longer unsent.
     unsent: [VecDeque<(ItemId, Duration)>; SUBQUEUE_COUNT],
     last_served_index: usize,
+    /// The index in [`Subqueue::PredictedRejection`] that was last evaluated again.
+    recheck_index: usize,
     window: CreditWindow,
     /// Until then, the class counts as congested, because an item has waited too long for credit.
     congested_until: Duration,
@@ -119,12 +123,33 @@ impl ClassQueue {
         is_backlogged
     }
 
+    /// Removes an id whose rejection was predicted from a state that has since changed.
+    fn take_misprediction(
+        &mut self,
+        predict_rejection: impl Fn(&ItemId) -> bool,
+    ) -> Option<ItemId> {
+        let ids = &mut self.unsent[Subqueue::PredictedRejection as usize];
+        for _ in 0..ids.len().min(RECHECKS_PER_TURN) {
+            self.recheck_index = (self.recheck_index + 1) % ids.len();
+            if !predict_rejection(&ids[self.recheck_index].0) {
+                return ids.remove(self.recheck_index).map(|(id, _)| id);
+            }
+        }
+        None
+    }
+
     /// An id for which `predict_rejection` holds moves to [`Subqueue::PredictedRejection`], without
     /// using the turn of its subqueue.
     fn pop_unsent(&mut self, predict_rejection: impl Fn(&ItemId) -> bool) -> Option<ItemId> {
         let rejection_index = Subqueue::PredictedRejection as usize;
         for offset in 1..=SUBQUEUE_COUNT {
             let index = (self.last_served_index + offset) % SUBQUEUE_COUNT;
+            if index == rejection_index
+                && let Some(id) = self.take_misprediction(&predict_rejection)
+            {
+                self.last_served_index = index;
+                return Some(id);
+            }
             let is_checked = (Subqueue::StakeChange as usize..rejection_index).contains(&index);
             while let Some((id, queued_at)) = self.unsent[index].pop_front() {
                 if !(is_checked && predict_rejection(&id)) {

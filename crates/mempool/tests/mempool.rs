@@ -700,8 +700,8 @@ fn a_node_sends_the_stake_changes_of_a_sender_in_the_order_of_their_submission()
     assert_eq!(nonces.filter(|nonce| *nonce > 0).collect::<Vec<_>>(), [1, 2, 3]);
 }
 
-/// A state that refuses odd nonces, and predicts the rejection of every other transaction.
-struct RejectingState;
+/// A state that refuses odd nonces, and predicts the rejection of every nonce except its own.
+struct RejectingState(Option<Nonce>);
 
 impl CommittedState for RejectingState {
     fn get_chain_time_ms(&self) -> u64 {
@@ -716,14 +716,14 @@ impl CommittedState for RejectingState {
         if transaction.body.nonce.0.is_multiple_of(2) { Ok(()) } else { Err(REFUSAL) }
     }
 
-    fn predict_rejection(&self, _: &Transaction) -> bool {
-        true
+    fn predict_rejection(&self, transaction: &Transaction) -> bool {
+        Some(transaction.body.nonce) != self.0
     }
 }
 
 #[test]
 fn a_stake_change_is_sent_despite_a_predicted_rejection_and_an_evicted_predecessor() {
-    let conditions = Conditions { state: &RejectingState, ..FUNDED };
+    let conditions = Conditions { state: &RejectingState(None), ..FUNDED };
     for has_snapshot in [false, true] {
         let mut mempool = create_mempool(1000);
         mempool.submit_transactions(sign_actions(0, 1..8, &Action::Leave {}), FUNDED);
@@ -741,7 +741,10 @@ fn a_stake_change_is_sent_despite_a_predicted_rejection_and_an_evicted_predecess
 fn predicted_rejections_leave_room_for_transfers_and_other_stake_changes() {
     let mut mempool = create_mempool(160);
     let burst = (1..=200).flat_map(|seed| sign_actions(seed, 0..1, &Action::Leave {}));
-    mempool.submit_transactions(burst.collect(), Conditions { state: &RejectingState, ..FUNDED });
+    mempool.submit_transactions(
+        burst.collect(),
+        Conditions { state: &RejectingState(None), ..FUNDED },
+    );
     assert_eq!(take_admissions(&mut mempool).last(), Some(&Err(Resolution::Overloaded)));
     let others = [sign_transfers(0, 0..1), sign_actions(0, 0..1, &Action::Leave {})];
     mempool.submit_transactions(others.concat(), FUNDED);
@@ -752,8 +755,25 @@ fn predicted_rejections_leave_room_for_transfers_and_other_stake_changes() {
 fn an_invalid_unsent_stake_change_does_not_block_the_next_one_of_its_sender() {
     let mut mempool = create_mempool(1000);
     mempool.submit_transactions(sign_actions(0, 1..2, &Action::Leave {}), FUNDED);
-    let conditions = Conditions { state: &RejectingState, now: TUNING.max_queue_delay, ..FUNDED };
+    let conditions =
+        Conditions { state: &RejectingState(None), now: TUNING.max_queue_delay, ..FUNDED };
     mempool.submit_transactions(sign_actions(0, 2..3, &Action::Leave {}), conditions);
     assert_eq!(take_admissions(&mut mempool), [Ok(()); 2]);
     assert_eq!((mempool.take_resolutions().len(), mempool.count_pending()), (1, 1));
+}
+
+#[test]
+fn a_stake_change_leaves_the_backlog_once_its_rejection_is_no_longer_predicted() {
+    let mut mempool = create_mempool(1000);
+    let burst = (1..=200).flat_map(|seed| sign_actions(seed, 0..1, &Action::Leave {}));
+    let changes = burst.chain(sign_actions(0, 2..3, &Action::Leave {}));
+    mempool.submit_transactions(changes.collect(), FUNDED);
+    mempool.take_sendable(Conditions { state: &RejectingState(None), ..FUNDED });
+    let conditions = Conditions { state: &RejectingState(Some(Nonce(2))), ..FUNDED };
+    let mut in_flight = Segment::default();
+    in_flight.extend(mempool.list_in_flight());
+    mempool.record_proposal(&build_block(0, in_flight), None, Duration::ZERO);
+    let sent = drain_stream(&mut mempool, conditions);
+    let index = sent.iter().position(|change| change.body.nonce == Nonce(2));
+    assert!(index.is_some_and(|index| index <= 4), "index {index:?} of {}", sent.len());
 }
