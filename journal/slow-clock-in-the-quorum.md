@@ -20,8 +20,14 @@ The voting rule is unchanged: no peer can move a node's time, only let it keep o
 **Cost.** The peer protocol has two more messages. After a quorum's clocks were fast, chain time keeps advancing until 2/3 of the stake has corrected them, instead of 1/3.
 A restart, or 10 s without commits or confirmations, still adopts the slow clock.
 
-Model testers found three more open cases, for which no fix has been tried: the other running validators hold at most 1/3 of the stake, the clock was more than 2 s fast before
-its jump, or it falls behind by drift or in steps of at most 0.5 s.
+Model testers found three more cases.
+
+- The clock was more than 2 s fast before its jump, so no peer confirmed it. That is fixed: a peer's clock may be up to 10 s behind, like chain time.
+  `handoffs_continue_after_a_backward_jump_of_a_slightly_fast_clock` failed before.
+- The other running validators hold at most 1/3 of the stake. Fewer witnesses could all be Byzantine, and keep a fast clock from being corrected.
+  `handoffs_continue_after_a_backward_jump_that_a_third_of_the_stake_contradicts` is marked `should_panic`.
+- The clock falls behind by drift, or in steps of at most 0.5 s. Drift also affects the monotonic clock, so the node is in the state of the open part. No fix has been built for the steps.
+  `handoffs_continue_if_a_clock_falls_behind_in_small_steps` is marked `should_panic`.
 
 **Tests.** In `crates/simulator/tests/scenarios/clocks.rs`, `handoffs_continue_if_the_quorum_needs_a_validator_with_a_slow_clock` failed before the fix, and
 `fast_clocks_that_are_corrected_one_after_another_stop_advancing_chain_time` checks the opposite case.

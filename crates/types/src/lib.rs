@@ -57,4 +57,4 @@ pub use transaction_verifier::TransactionVerifier;
 pub use transport::*;
 pub use validator::*;
 pub use vote::*;
-pub use wall_clock::{ClockFault, JUMP_PERSISTENCE, WallClock};
+pub use wall_clock::{ClockFault, JUMP_PERSISTENCE, MAX_BLOCK_AGE_MS, WallClock};

@@ -15,7 +15,7 @@ const MAX_CORRECTION_MS: u64 = 500;
 /// Voters refuse a block that is further ahead of their clock.
 const MAX_CHAIN_LEAD_MS: u64 = 2000;
 /// A block that is older than this at its commit indicates a clock fault, not latency.
-const MAX_BLOCK_AGE_MS: u64 = 10_000;
+pub const MAX_BLOCK_AGE_MS: u64 = 10_000;
 /// After a pause or an outage, the first commits are of old blocks. Only a lag that lasts this
 /// long is a fault.
 const LAG_PERSISTENCE: Duration = Duration::from_secs(10);

@@ -7,8 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use handoff_consensus::MAX_CLOCK_DRIFT_MS;
-use handoff_types::{PublicKey, Threshold, ValidatorSet};
+use handoff_types::{MAX_BLOCK_AGE_MS, PublicKey, Threshold, ValidatorSet};
 
 use crate::{Host, Message};
 
@@ -32,11 +31,11 @@ impl ClockCheck {
         }
     }
 
-    /// `system_ms` confirms the filtered time if it is within the clock drift of that time or later,
+    /// `system_ms` confirms the filtered time if it is less than [`MAX_BLOCK_AGE_MS`] behind that time,
     /// and nearer to it than to this node's system clock.
     pub fn record_report(&mut self, validator: PublicKey, system_ms: u64, host: &dyn Host) {
         let now = host.get_time();
-        let max_lag_ms = MAX_CLOCK_DRIFT_MS.min(host.get_clock_jump_ms().min(0).unsigned_abs() / 2);
+        let max_lag_ms = MAX_BLOCK_AGE_MS.min(host.get_clock_jump_ms().min(0).unsigned_abs() / 2);
         if now.wall_ms.saturating_sub(system_ms) < max_lag_ms {
             self.confirmed_at.insert(validator, now.monotonic);
         }

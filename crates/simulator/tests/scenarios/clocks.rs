@@ -30,6 +30,39 @@ fn handoffs_continue_if_the_quorum_needs_a_validator_with_a_slow_clock() {
     assert!(!has_timed_out, "one slow clock stops the handoffs in epoch {epoch}");
 }
 
+/// Sets the skew of node 2 to each of `skews_ms`, one in each `interval`. The quorum needs that node.
+fn assert_handoffs_continue(stakes: Vec<u64>, skews_ms: &[i64], interval: Duration) {
+    let mut config = Config::with_default_parameters(1, stakes);
+    (config.has_clock_filter, config.chain.epoch_duration_ms) = (true, 2000);
+    let mut simulation = start_configured_network(config).unwrap();
+    for &skew_ms in skews_ms {
+        simulation.inject_fault(&[2], Fault::ClockSkew { skew_ms }, INDEFINITELY).unwrap();
+        simulation.run_for(interval).unwrap();
+    }
+    let epoch = get_phase(&simulation).0;
+    let is_same_epoch = |simulation: &Simulation| get_phase(simulation).0 == epoch;
+    let has_timed_out = simulation.run_while(PROGRESS_TIMEOUT, is_same_epoch).unwrap();
+    assert!(!has_timed_out, "one slow clock stops the handoffs in epoch {epoch}");
+}
+
+#[test]
+fn handoffs_continue_after_a_backward_jump_of_a_slightly_fast_clock() {
+    assert_handoffs_continue(vec![1; 3], &[3000, -HOUR_MS], 15 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "one slow clock stops the handoffs")]
+fn handoffs_continue_if_a_clock_falls_behind_in_small_steps() {
+    let skews_ms: Vec<_> = (1..=150).map(|step_count| -400 * step_count).collect();
+    assert_handoffs_continue(vec![1; 3], &skews_ms, SECOND / 5);
+}
+
+#[test]
+#[should_panic(expected = "one slow clock stops the handoffs")]
+fn handoffs_continue_after_a_backward_jump_that_a_third_of_the_stake_contradicts() {
+    assert_handoffs_continue(vec![1, 1, 4], &[-HOUR_MS], 15 * SECOND);
+}
+
 #[test]
 #[should_panic(expected = "one slow clock stops the transfers")]
 fn transfers_commit_if_the_quorum_needs_a_validator_with_a_slow_clock() {
