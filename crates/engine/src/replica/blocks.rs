@@ -367,6 +367,7 @@ impl Replica {
     }
 
     /// A peer that asks for an older block learns this node's height, and turns to its synchronizer.
+    /// So does a peer whose head one answer cannot reach, since it would discard the blocks.
     pub(super) fn serve_blocks(
         &mut self,
         sender: &Sender,
@@ -374,6 +375,10 @@ impl Replica {
         above: Option<Height>,
         host: &mut dyn Host,
     ) {
+        let lag = above.map_or(0, |above| self.chain.get_head().height.0.saturating_sub(above.0));
+        if lag > MAX_FETCHED_BLOCKS as u64 {
+            return self.answer_probe(sender, Barrier::default(), host);
+        }
         let find_block = |hash: &Hash| {
             let uncommitted =
                 self.epochs.iter().find_map(|live| live.consensus.core.get_block(hash));

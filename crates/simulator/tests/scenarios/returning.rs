@@ -103,3 +103,50 @@ fn a_restarted_validator_on_a_slow_link_catches_up_under_load() -> Outcome {
     }
     Ok(())
 }
+
+/// Each connection to one validator has its own queue, and those that are busy share its link. After
+/// an outage of 2 s under 1,000 transfers/s, the queues must empty within 16 s.
+fn assert_link_recovers(link_kbit_per_s: u64) {
+    let mut simulation = start_configured_network(create_lan_config(4)).unwrap();
+    let origin = simulation.find_leader().unwrap();
+    let slow_node = (origin + 1) % 4;
+    let idle_at =
+        filter_with_state(&mut simulation, move |idle_at: &mut [[Duration; 2]; 4], packet| {
+            let (channel, byte_count) = match packet.content {
+                _ if packet.recipient != slow_node => return Verdict::Deliver,
+                Content::Consensus(message) => (0, get_encoded_size(message)),
+                Content::Sync(message) => (1, message.to_bytes().len()),
+                _ => return Verdict::Deliver,
+            };
+            let start = packet.sent_at.max(std::mem::take(&mut idle_at[packet.sender][channel]));
+            let busy_connections = idle_at.as_flattened().iter().filter(|at| **at > packet.sent_at);
+            let bit_count = (8 * byte_count * (1 + busy_connections.count())) as u64;
+            let end = start + Duration::from_nanos(1_000_000 * bit_count / link_kbit_per_s);
+            idle_at[packet.sender][channel] = end;
+            Verdict::Delay(end - packet.sent_at)
+        });
+    let measure_backlog = |simulation: &mut Simulation, duration_s: u32| {
+        for _ in 0..100 * duration_s {
+            simulation.submit_transfers(origin, 10);
+            simulation.run_for(STEP).unwrap();
+        }
+        let latest_idle_at = *idle_at.borrow().as_flattened().iter().max().unwrap();
+        latest_idle_at.saturating_sub(simulation.get_time())
+    };
+    assert!(measure_backlog(&mut simulation, 4) < STEP, "the link is too slow for the load");
+    idle_at.replace([[simulation.get_time() + 2 * SECOND; 2]; 4]);
+    simulation.inject_fault(&[slow_node], Fault::Pause, 2 * SECOND).unwrap();
+    let backlog = measure_backlog(&mut simulation, 18);
+    assert!(backlog < STEP, "16 s after the outage, the link has a backlog of {backlog:?}");
+}
+
+#[test]
+fn a_link_of_6500_kbit_recovers_from_an_outage_under_load() {
+    assert_link_recovers(6500);
+}
+
+#[test]
+#[should_panic(expected = "after the outage, the link has a backlog")]
+fn a_link_of_5500_kbit_recovers_from_an_outage_under_load() {
+    assert_link_recovers(5500);
+}
