@@ -27,7 +27,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 ## Seen by testers and fixers
 
 - Three funded transfers got the retryable "can no longer pay the fee". Their node was probably replaying blocks, and passed a state in which the sender could not.
-- Under load on a link of 6 Mbit/s, a validator still failed reads 20 to 25 s after a pause of 2 s ([block fetches](validator-fetches-fill-link.md)).
 - `slow_leader_is_replaced` failed once at a load average of 120 on 32 cores. A slow pace deposes no leader while the nodes wake late, which is the likely cause.
 - Seven overloaded validators on one core that other busy programs also used fell to about 3,000 entries/s, and most reads failed. That happened once with a release build and once with a development build.
   Beside one busy loop, two runs each before and after the admission of batches in parts kept 8,900 entries/s or more after their first 5 s.
