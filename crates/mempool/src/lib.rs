@@ -34,7 +34,7 @@ pub use item::{Class, Item, Segment};
 pub use stream::InclusionReport;
 pub use tuning::FlowTuning;
 
-/// The most transactions of unknown senders that wait for a barrier.
+/// The most transactions whose admission waits for a barrier.
 const MAX_UNKNOWN_SENDER_COUNT: usize = 1024;
 
 /// What became of a submitted transaction.
@@ -51,7 +51,7 @@ pub enum Resolution {
     },
     /// The chain's time has passed its expiry. Only the log can tell if it committed before that.
     Expired,
-    /// It expires more than `max_expiry_ms` from now.
+    /// It expires more than `max_expiry_ms` after the chain's time.
     ExpiryTooFar,
     /// The application refuses it, because its sender is unknown or cannot pay.
     Refused(Refusal),
@@ -80,6 +80,11 @@ pub struct Admission {
 pub trait CommittedState {
     fn get_chain_time_ms(&self) -> u64;
 
+    /// Returns the latest expiry that a block with this state's timestamp executes.
+    fn get_latest_expiry_ms(&self) -> u64 {
+        u64::MAX
+    }
+
     /// Knows every committed transaction that has not expired.
     fn find_position(&self, id: &TransactionId) -> Option<Position>;
 
@@ -103,7 +108,7 @@ pub struct Conditions<'a> {
     pub state: &'a dyn CommittedState,
     /// Whether this node has recovered and follows the chain.
     pub is_current: bool,
-    /// The latest expiry that a block may accept soon.
+    /// The latest expiry that a block may accept soon, by this node's clock.
     pub max_expiry_ms: u64,
     /// The part of `max_expiry_ms` that allows for a clock that is ahead of this node's.
     pub max_clock_drift_ms: u64,
@@ -116,6 +121,13 @@ pub struct Conditions<'a> {
 }
 
 impl Conditions<'_> {
+    /// Returns the latest expiry that may enter this node's stream. Unlike `max_expiry_ms`, it does
+    /// not depend on this node's clock. An item that the proposers drop would hold its credit, and
+    /// be overdue under every leader.
+    fn get_stream_expiry_limit_ms(&self) -> u64 {
+        self.state.get_latest_expiry_ms().saturating_add(self.max_clock_drift_ms)
+    }
+
     fn get_base_credit(&self, tuning: &FlowTuning) -> usize {
         tuning.total_credit_bytes / self.validator_count
     }
@@ -142,7 +154,8 @@ pub struct Mempool {
     /// The last appeal of each peer.
     appeals: BTreeMap<PublicKey, receiving::Appeal>,
     /// Another node may have confirmed the sender's first credit already, so a refusal waits until
-    /// the barrier shows that this node is not behind. The number is [`Admission::sequence`].
+    /// the barrier shows that this node is not behind. So does the refusal of an expiry that is too
+    /// late only by the head's timestamp. The number is [`Admission::sequence`].
     unknown_senders: VecDeque<(BarrierIndex, u64, VerifiedTransaction)>,
     next_sequence: u64,
     admissions: Vec<Admission>,
@@ -207,17 +220,22 @@ impl Mempool {
     ) {
         let Conditions { state, is_current, max_expiry_ms, .. } = conditions;
         let (id, item) = (transaction.get_id(), Item::Transaction(transaction));
+        let is_too_late = id.get_expiry_ms() > conditions.get_stream_expiry_limit_ms();
         let result = match (item.check_validity(state), item) {
             (Err(duplicate @ Resolution::Duplicate { .. }), _) => Err(duplicate),
             _ if !is_current => Err(Resolution::Stale),
             _ if id.get_expiry_ms() > max_expiry_ms => Err(Resolution::ExpiryTooFar),
-            (Err(Resolution::Refused(_)), Item::Transaction(transaction)) if !follows_barrier => {
+            (validity, Item::Transaction(transaction))
+                if !follows_barrier
+                    && (is_too_late || matches!(validity, Err(Resolution::Refused(_)))) =>
+            {
                 if self.unknown_senders.len() < MAX_UNKNOWN_SENDER_COUNT {
                     let barrier_index = self.barriers.request_barrier();
                     return self.unknown_senders.push_back((barrier_index, sequence, transaction));
                 }
                 Err(Resolution::SenderOverloaded)
             }
+            _ if is_too_late => Err(Resolution::ExpiryTooFar),
             (Err(resolution), _) => Err(resolution),
             (Ok(()), item) => self.stream.submit_item(item, self.max_pending_count, conditions),
         };

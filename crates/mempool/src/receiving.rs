@@ -52,7 +52,10 @@ impl Mempool {
         // Execution skips a transaction that expires too late, so it would occupy a block without a
         // fee. Only validators get the margin for clocks, since an omission makes them complain.
         let excluded_ms = if route.is_staked { 0 } else { conditions.max_clock_drift_ms };
-        let max_expiry_ms = conditions.max_expiry_ms.saturating_sub(excluded_ms);
+        let mut max_expiry_ms = conditions.max_expiry_ms.saturating_sub(excluded_ms);
+        if route.purpose == Purpose::Adopt {
+            max_expiry_ms = max_expiry_ms.min(conditions.get_stream_expiry_limit_ms());
+        }
         for transactions in [&mut segment.urgent, &mut segment.transactions] {
             transactions.retain(|transaction| transaction.body.expires_at_ms <= max_expiry_ms);
         }

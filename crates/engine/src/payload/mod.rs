@@ -58,6 +58,10 @@ impl CommittedState for ChainState<'_> {
         self.0.get_expiry_floor_ms()
     }
 
+    fn get_latest_expiry_ms(&self) -> u64 {
+        self.0.get_head().timestamp_ms + self.0.get_parameters().max_expiry_ms
+    }
+
     fn find_position(&self, id: &TransactionId) -> Option<Position> {
         self.0.find_position(id)
     }

@@ -229,3 +229,94 @@ fn start_network_with_senders(sender_count: u32) -> (Simulation, Vec<SigningKey>
     simulation.run_for(2 * SECOND).unwrap();
     (simulation, senders)
 }
+
+fn sign_transfer(
+    simulation: &Simulation,
+    owner: NodeIndex,
+    (nonce, lifetime_ms): (u64, u64),
+) -> VerifiedTransaction {
+    let key = simulation.get_owner_key(owner);
+    let (recipient, reference) = (key.get_public_key(), String::new());
+    let action = Action::Transfer { recipient, amount: Amount(1), reference };
+    sign_action(simulation, key, (nonce, lifetime_ms), action)
+}
+
+/// Advances the clock of `node` by more than `max_expiry_ms`, and returns `transfer_count` transfers
+/// that expire after 60 s by that clock.
+fn sign_with_fast_clock(
+    simulation: &mut Simulation,
+    node: NodeIndex,
+    transfer_count: u64,
+) -> Vec<VerifiedTransaction> {
+    let skew_ms = 2 * simulation.get_genesis().spec.parameters.max_expiry_ms;
+    let fault = Fault::ClockSkew { skew_ms: skew_ms as i64 };
+    simulation.inject_fault(&[node], fault, INDEFINITELY).unwrap();
+    simulation.run_for(15 * SECOND).unwrap();
+    (0..transfer_count)
+        .map(|nonce| sign_transfer(simulation, 1, (nonce, skew_ms + 60_000)))
+        .collect()
+}
+
+#[test]
+fn late_expiries_do_not_block_the_stream_of_a_node_with_a_fast_clock() -> Outcome {
+    let mut simulation = start_configured_network(create_lan_config(4))?;
+    let observer = simulation.add_observer()?;
+    simulation.run_until(TIMEOUT, are_all_nodes_current)?;
+    let transfers = sign_with_fast_clock(&mut simulation, observer, 500);
+    simulation.submit_transactions(observer, transfers);
+    simulation.run_for(2 * SECOND)?;
+    let transfer = sign_transfer(&simulation, 0, (0, 25_000));
+    let id = transfer.get_id();
+    simulation.submit_transactions(observer, vec![transfer]);
+    simulation.run_for(2 * SECOND)?;
+    assert!(simulation.get_model().positions.contains_key(&id), "the valid transfer is pending");
+    Ok(())
+}
+
+/// Node 0 has 40% of the stake and a fast clock, so its own terms time out without a transfer too.
+fn check_timeouts_with_fast_clock(send_transfers: fn(&mut Simulation, Vec<VerifiedTransaction>)) {
+    let [baseline_count, actual_count] = [0, 1].map(|transfer_count| {
+        let config = Config {
+            regions: create_lan_config(4).regions,
+            ..Config::with_default_parameters(1, vec![2, 1, 1, 1])
+        };
+        let mut simulation = start_configured_network(config).unwrap();
+        let transfers = sign_with_fast_clock(&mut simulation, 0, transfer_count);
+        send_transfers(&mut simulation, transfers);
+        simulation.run_for(32 * SECOND).unwrap();
+        simulation.get_status(1).unwrap().timeout_count
+    });
+    assert!(
+        actual_count <= baseline_count + 1,
+        "{actual_count} terms timed out with the transfer, and {baseline_count} without it"
+    );
+}
+
+#[test]
+fn a_late_expiry_submitted_to_a_validator_with_a_fast_clock_causes_no_timeouts() {
+    check_timeouts_with_fast_clock(|simulation, transfers| {
+        simulation.submit_transactions(0, transfers)
+    });
+}
+
+#[test]
+fn a_late_expiry_appealed_to_a_validator_with_a_fast_clock_causes_no_timeouts() {
+    check_timeouts_with_fast_clock(|simulation, transfers| {
+        let transactions = transfers.into_iter().map(VerifiedTransaction::into_transaction);
+        let appeal = encode(&Message::Appeal(Vec::from_iter(transactions).into()));
+        simulation.inject_message(3, 0, Channel::Consensus, appeal);
+    });
+}
+
+#[test]
+fn a_resumed_node_with_an_old_head_admits_the_longest_lifetime() -> Outcome {
+    let mut simulation = start_configured_network(create_lan_config(4))?;
+    simulation.inject_fault(&[3], Fault::Pause, 5 * SECOND / 2)?;
+    simulation.run_for(5 * SECOND / 2 - Duration::from_millis(1))?;
+    let lifetime_ms = simulation.get_genesis().spec.parameters.max_expiry_ms;
+    let transfer = sign_transfer(&simulation, 0, (0, lifetime_ms));
+    let id = transfer.get_id();
+    simulation.submit_transactions(3, vec![transfer]);
+    wait_for_commits(&mut simulation, vec![id])?;
+    Ok(())
+}
