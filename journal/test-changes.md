@@ -161,3 +161,7 @@ Each row only adds cases. Each mutation of the product was temporary, and made t
 | An inactive member's change may block a join for one freeze | The join must succeed at once if less than 1/3 of the stake is then unproven, checked on both sides of that limit. The stake of 80 is back | An inactive member with a change is not displaced without an admission |
 
 The old input of the last row cannot return: it requires a set with 38% of unproven stake.
+
+## Timeouts under honest leaders
+
+The simulator's check [missed an adversary that led without a commit](check-missed-a-leading-adversary.md). It now also counts an honest leader's handover to that adversary.

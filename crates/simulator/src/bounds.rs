@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use handoff_consensus::ConsensusMessage;
 use handoff_crypto::VerificationWork;
-use handoff_types::Randomness;
+use handoff_types::{Epoch, Randomness, Term};
 
 use crate::sampler::Sampler;
 use crate::violation::require;
@@ -53,6 +53,12 @@ impl Simulation {
             let leader = status.leader.and_then(|index| members.get(usize::from(index)));
             leader.is_some_and(|leader| leader.account == self.get_account(node))
         })
+    }
+
+    /// Whether an honest leader has handed `first_term` or a later one over to `node`. A status
+    /// changes with a commit, so [`Self::is_followed`] misses a successor that gets none.
+    fn has_received_handover(&self, node: NodeIndex, first_term: (Epoch, Term)) -> bool {
+        self.checker.handover_terms.get(&self.get_account(node)) >= Some(&first_term)
     }
 
     /// Waits, without clients, until every node is current.
@@ -135,6 +141,8 @@ impl Simulation {
         honest_nodes.iter().for_each(|node| _ = self.take_usage(*node));
         let (started_at, initial_timeout_count) = (self.now, self.count_timeouts());
         let initial_block_count = self.checker.blocks.len();
+        let epoch = self.get_model().get_epoch();
+        let first_term = (epoch, self.checker.get_current_term(epoch));
         // On an idle chain, no overdue transfer or read replaces a leader.
         let is_idle = !byzantine_nodes.is_empty() && randomness.sample_chance(40);
         self.clients.is_stopped = is_idle;
@@ -156,7 +164,10 @@ impl Simulation {
         require!(
             timeout_count == 0
                 || !is_settled
-                || byzantine_nodes.iter().any(|node| self.has_generator_led(*node) != Some(false)),
+                || byzantine_nodes.iter().any(|node| {
+                    self.has_generator_led(*node) != Some(false)
+                        || self.has_received_handover(*node, first_term)
+                }),
             BoundedLatency,
             "expected no timeout under honest leaders, found {timeout_count}"
         );

@@ -30,6 +30,8 @@ pub struct Checker {
     timeouts: BTreeMap<(Epoch, Term), Round>,
     /// The highest term of each epoch that a certificate or a timeout certificate leads into.
     current_terms: BTreeMap<Epoch, Term>,
+    /// For each validator, the last term that an honest leader has handed over to it.
+    pub handover_terms: BTreeMap<AccountId, (Epoch, Term)>,
     /// The highest chain time of any executor. The model learns of that block one step later.
     execution_time_ms: u64,
     /// The preferred leaders after each placement of each epoch.
@@ -52,6 +54,7 @@ impl Checker {
             timeouts,
             unsent_certificates: BTreeSet::new(),
             current_terms: BTreeMap::new(),
+            handover_terms: BTreeMap::new(),
             execution_time_ms: 0,
             preferred_leaders,
             checkpoints,
@@ -94,6 +97,17 @@ impl Checker {
             let lock_round = timeout.get_lock_round();
             let lowest_round = self.timeouts.entry((epoch, timeout.term)).or_insert(lock_round);
             *lowest_round = lock_round.min(*lowest_round);
+        }
+    }
+
+    /// Records the successor if `header`, which an honest node has proposed, ends its term.
+    pub fn record_handover(&mut self, header: &Header) {
+        let term = header.round.get_term();
+        if header.round == term.get_last_round()
+            && let Some(record) = self.model.find_epoch(header.epoch)
+        {
+            let successor = record.validators[header.next_leader].account;
+            self.handover_terms.insert(successor, (header.epoch, term.next()));
         }
     }
 

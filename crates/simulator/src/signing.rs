@@ -293,7 +293,10 @@ impl Simulation {
                 .take_if(|_| status.is_some_and(|it| it.recovery == RecoveryState::Recovered));
         }
         match message {
-            Message::Proposal { proposal, .. } => signing.check_proposal(&proposal.header),
+            Message::Proposal { proposal, .. } => {
+                self.checker.record_handover(&proposal.header);
+                signing.check_proposal(&proposal.header)
+            }
             Message::Consensus(message) => signing.check_message(message, own_index, &self.checker),
             _ => Ok(()),
         }

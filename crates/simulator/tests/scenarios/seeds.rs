@@ -15,6 +15,15 @@ fn a_successor_that_proposed_without_voting_resigns_after_a_timeout() -> Outcome
     run_seed(27_100_026, None).map(drop)
 }
 
+/// In these seeds, an honest leader hands over to an adversary, and the term times out before any
+/// status names that adversary.
+#[test]
+fn an_adversary_that_leads_without_a_commit_may_cause_a_timeout() {
+    for seed in [551, 1135, 1369] {
+        run_seed(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
 #[test]
 fn a_seed_determines_every_message() {
     for seeds in [[20, 20, 22], [21, 21, 23]] {
