@@ -322,7 +322,7 @@ impl CatchUp {
             }
             // The validators of an epoch whose trust has expired may all be dishonest.
             if local.build_trust_chain(wall_ms).find_expiry(wall_ms).is_none() {
-                self.fork_check.start_check(peer, local, requests, context);
+                self.fork_check.start_check(peer, Threshold::OneThird, local, requests, context);
             }
             requests.record_invalid_response(sent, now);
             self.restart_attempt();

@@ -3,7 +3,8 @@
 //! A validator whose offer is refused, or that is behind this node during a stall, is asked for its
 //! earlier handoffs. The first one that differs from this node's has the signature of a retired key,
 //! which may have leaked. So it is a conflict only if validators with more than 1/3 of the current
-//! stake, and thus an honest one, serve one.
+//! stake, and thus an honest one, serve one. Validators that are only behind must be a quorum: fewer
+//! can run no chain, and the other validators' offers stop them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +22,8 @@ const CHECK_LIFETIME: Duration = Duration::from_secs(30);
 
 struct PeerCheck {
     expires_at: Duration,
+    /// The stake that must serve conflicting handoffs when this peer's response arrives.
+    threshold: Threshold,
     conflicting_handoff: Option<SignedHandoff>,
 }
 
@@ -52,22 +55,27 @@ fn request_page_ending_at(
 }
 
 impl ForkCheck {
-    /// Asks `peer` for its handoffs, if it is a validator that was not asked recently.
+    /// Asks `peer` for its handoffs, if it is a validator that was not asked recently, or only with a
+    /// higher `threshold`.
     pub fn start_check(
         &mut self,
         peer: PublicKey,
+        threshold: Threshold,
         local: &LocalState,
         requests: &mut Requests,
         context: &mut Context,
     ) {
         let (now, epoch) = (context.now.monotonic, local.snapshot.get_view().get_epoch());
         self.checks.retain(|_, check| now < check.expires_at);
+        let get_stake = |threshold| context.validators.get_required_stake(threshold);
         if epoch > Epoch(0)
-            && !self.checks.contains_key(&peer)
+            && (self.checks.get(&peer))
+                .is_none_or(|check| get_stake(threshold) < get_stake(check.threshold))
             && context.validators.find_identity(&peer).is_some()
             && context.transport.is_connected(&peer)
         {
-            let check = PeerCheck { expires_at: now + CHECK_LIFETIME, conflicting_handoff: None };
+            let expires_at = now + CHECK_LIFETIME;
+            let check = PeerCheck { expires_at, threshold, conflicting_handoff: None };
             self.checks.insert(peer, check);
             request_page_ending_at(epoch, peer, requests, context);
         }
@@ -94,6 +102,11 @@ impl ForkCheck {
             Response::Offer(offer) => offer.handoffs,
             _ => return None,
         };
+        // The peer's epoch precedes this page.
+        if handoffs.is_empty() && requested_epoch > Epoch(0) {
+            request_page_ending_at(requested_epoch, peer, requests, context);
+            return None;
+        }
         let previous_summaries = local.snapshot.iter_epoch_summaries(requested_epoch);
         let summaries = local.snapshot.iter_epoch_summaries(requested_epoch.next());
         let ((previous, own), handoff) =
@@ -111,16 +124,23 @@ impl ForkCheck {
             }
             return None;
         }
-        self.checks.get_mut(&peer)?.conflicting_handoff = Some(handoff);
+        let check = self.checks.get_mut(&peer)?;
+        check.conflicting_handoff = Some(handoff);
+        let threshold = check.threshold;
         // A valid signature is rare enough to justify a request to every validator.
         let validators = context.validators;
         for identity in validators.iter_identities() {
-            self.start_check(identity, local, requests, context);
+            self.start_check(identity, threshold, local, requests, context);
         }
-        self.find_conflict(own.epoch, context)
+        self.find_conflict(own.epoch, threshold, context)
     }
 
-    fn find_conflict(&self, epoch: Epoch, context: &Context) -> Option<Conflict> {
+    fn find_conflict(
+        &self,
+        epoch: Epoch,
+        threshold: Threshold,
+        context: &Context,
+    ) -> Option<Conflict> {
         let validators = context.validators;
         let (members, handoffs): (Vec<_>, Vec<_>) = (self.checks.iter())
             .filter_map(|(identity, check)| {
@@ -128,7 +148,7 @@ impl ForkCheck {
             })
             .unzip();
         let (stake, total_stake) = (validators.sum_stake(members), validators.get_total_stake());
-        (stake >= validators.get_required_stake(Threshold::OneThird)).then(|| Conflict {
+        (stake >= validators.get_required_stake(threshold)).then(|| Conflict {
             description: format!(
                 "validators with {stake} of {total_stake} stake serve signed handoffs that differ \
                  from this node's, such as the one to epoch {epoch}"

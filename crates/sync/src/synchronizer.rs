@@ -201,7 +201,8 @@ impl Synchronizer {
     /// that would show it.
     pub fn compare_handoffs(&mut self, peer: PublicKey, now: Time, transport: &mut dyn Transport) {
         let context = &mut Context { now, transport, validators: self.local.view.get_validators() };
-        self.catch_up.fork_check.start_check(peer, &self.local, &mut self.requests, context);
+        let check = &mut self.catch_up.fork_check;
+        check.start_check(peer, Threshold::TwoThirds, &self.local, &mut self.requests, context);
     }
 
     pub fn handle_message(

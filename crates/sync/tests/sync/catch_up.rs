@@ -268,3 +268,36 @@ fn an_empty_node_that_reaches_only_a_discarded_history_does_not_download_it() {
         assert_eq!(epoch, Epoch(0), "the node downloads a discarded history");
     }
 }
+
+/// Returns whether a client whose fork has `handoff_count` handoffs records a conflict. The servers
+/// are in epoch 1, and only the first `server_count` of them answer.
+fn detect_earlier_fork(handoff_count: usize, server_count: usize) -> bool {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.silent_nodes = (server_count..CLIENT).collect();
+    cluster.is_conflict_expected = true;
+    cluster.run_epochs(1);
+    let mut fork = TestChain::new(ACCOUNT_COUNT, build_parameters());
+    (0..handoff_count).for_each(|_| fork.finish_epoch());
+    for (block, _) in &fork.history {
+        cluster.nodes[CLIENT].apply_block(block);
+    }
+    cluster.run_for(1000);
+    let now = cluster.get_time();
+    let Node { synchronizer, transport, .. } = &mut cluster.nodes[CLIENT];
+    synchronizer.compare_handoffs(cluster.identities[0], now, transport);
+    (0..2000).any(|_| {
+        cluster.run_for(5);
+        cluster.nodes[CLIENT].storage.check_conflict().is_err()
+    })
+}
+
+#[test]
+fn validators_in_an_earlier_epoch_stop_a_node_only_if_they_are_a_quorum() {
+    assert!(!detect_earlier_fork(3, 2));
+    assert!(detect_earlier_fork(3, 3));
+}
+
+#[test]
+fn a_fork_is_detected_if_the_chain_is_more_than_one_page_of_handoffs_behind() {
+    assert!(detect_earlier_fork(258, CLIENT));
+}
