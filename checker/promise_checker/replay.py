@@ -409,12 +409,9 @@ class Replay:
                 return "too_many_validators"
             if int(action["stake"]) - self.get_stake(sender) > self.balances[sender]:
                 return "insufficient_balance"
-        if (
-            has_limits
-            and reported_reason == "too_much_unproven_stake"
-            and ("stake" in action or action["type"] == "leave")
-        ):
-            return reported_reason
+        limit_reason = reported_reason if has_limits and reported_reason == "too_much_unproven_stake" else None
+        if limit_reason and action["type"] in ("join", "leave", "set_stake", "set_address"):
+            return limit_reason
         if "owner" in action and not (action["owner"] == sender and sender in self.governance.ownership_offers):
             return self.find_owner_rejection(entry, sender, action["owner"])
         if "keys" not in action:
@@ -422,7 +419,7 @@ class Replay:
         # The replay does not track which keys are in use, so `duplicate_key` is taken as reported.
         if reported_reason == "duplicate_key":
             return reported_reason
-        return None if verify_key_proofs(self.chain_id, sender, action["keys"]) else "invalid_key_proof"
+        return limit_reason if verify_key_proofs(self.chain_id, sender, action["keys"]) else "invalid_key_proof"
 
     def is_in_epoch_set(self, account: str, current_epoch: int) -> bool:
         epochs = range(max(current_epoch - 1, 0), current_epoch + 2)

@@ -142,3 +142,23 @@ def test_account_of_a_departing_member_changes_exactly_at_the_freeze() -> None:
 def test_fee_of_null_is_a_violation_in_a_run_without_an_upgrade() -> None:
     replay = replay_log([(0, DROP, RECORDED | {"fee": None})], LATE_MS, 1)
     assert "fee is null" in "".join(replay.findings.messages)
+
+
+def test_unproven_stake_rejection_is_accepted_only_for_the_documented_actions() -> None:
+    replay, reason = replay_log([], 0, 0), "too_much_unproven_stake"
+    validator, other_validator = read_vectors("genesis.json")["spec"]["validators"][:2]
+    owner, new_owner = validator["account"], encoding.get_account(KEYS[4])
+    replay.pending[owner] = validator
+    replay.governance.ownership_offers[owner] = new_owner
+    for has_limits in (True, False):
+        replay.governance.change_parameters(len(replay.sets), {"has_stake_limits": has_limits})
+        for sender, action, expected in (
+            (owner, {"type": "set_address", "address": "node:1"}, reason if has_limits else None),
+            (owner, {"type": "rotate_keys", "keys": validator["keys"]}, reason if has_limits else None),
+            (owner, {"type": "rotate_keys", "keys": other_validator["keys"]}, "invalid_key_proof"),
+            (owner, {"type": "set_owner", "owner": new_owner}, None),
+            (new_owner, {"type": "accept_ownership", "account": owner}, None),
+        ):
+            transaction = {"body": {"sender": sender, "action": action}}
+            entry = {"epoch": 0, "timestamp_ms": 0, "reason": reason, "transaction": transaction}
+            assert replay.find_rejection(entry) == expected
