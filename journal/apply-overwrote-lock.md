@@ -15,5 +15,8 @@ but miss a fork that is shorter than the distance between two samples.
 **Cost.** One more synced file for each `apply`, and a few certificates in a report.
 
 **Tests.** `a_plan_of_a_fork_with_pruned_journals_loses_no_transfer_of_the_lower_node` and `a_lower_node_keeps_its_locked_transfer_if_the_higher_disks_fail_after_apply`
-in `crates/cli/tests/api/recovery.rs`. The first replaces an expected failure that required the lower node to refuse the plan. It requires the acknowledged transfer
-at its position on the resumed chain instead. `a_lock_that_a_plan_of_a_later_epoch_replaced_keeps_its_blocks_and_its_term` covers the abandoned term.
+in `crates/cli/tests/api/recovery.rs`. Both require the acknowledged transfer at its position on the resumed chain.
+`a_lock_that_a_plan_of_a_later_epoch_replaced_keeps_its_blocks_and_its_term` covers the abandoned term.
+
+**Open case.** The lower node still applies such a plan, since no higher report names a block that it could compare. The operators learn of the fork only from the higher node's refusal.
+`the_lower_node_applies_no_plan_of_a_fork_whose_journals_are_pruned` requires the earlier refusal, and is an expected failure.

@@ -823,6 +823,24 @@ async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lower node has applied a plan of another fork")]
+async fn the_lower_node_applies_no_plan_of_a_fork_whose_journals_are_pruned() {
+    let (cluster, _) = create_reported_forks().await.unwrap();
+    remove_block_fingerprints(&cluster).unwrap();
+    let run_unless_refused = async |arguments: String| {
+        let mut command = build_command(&cluster.nodes[0].directory, &arguments);
+        let output = command.arg("--json").output().await.unwrap();
+        let is_refused = String::from_utf8_lossy(&output.stdout).contains("have different blocks");
+        assert!(output.status.success() || is_refused, "{arguments}: {output:?}");
+        output.status.success().then_some(output.stdout)
+    };
+    let Some(plan) = run_unless_refused(format!("recover plan {REPORTS}")).await else { return };
+    let command = format_apply_command(&serde_json::from_slice(&plan).unwrap());
+    let output = run_unless_refused(format!("{command} --accept-loss")).await;
+    assert!(output.is_none(), "the lower node has applied a plan of another fork");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_plan_of_a_fork_with_pruned_journals_loses_no_transfer_of_the_lower_node() -> Result<()> {
     let (cluster, commit) = create_reported_forks().await?;
     remove_block_fingerprints(&cluster)?;
