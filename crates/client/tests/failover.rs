@@ -509,3 +509,18 @@ async fn the_largest_timeout_does_not_overflow_the_deadline() {
         result.expect("the node commits");
     }
 }
+
+#[tokio::test]
+async fn several_nodes_that_are_known_to_be_silent_do_not_delay_unknown_account() {
+    let (nodes, client) = start_nodes([COMMIT, Behavior::Pause, Behavior::Pause]).await;
+    // The hedged commits make both paused nodes suspect.
+    submit_sequentially(&client, 6).await;
+    nodes[0].behavior.send_replace(Behavior::Refuse(ErrorCode::UnknownAccount));
+    // It is below the timeout of one request.
+    let client = client.with_timeout(Duration::from_secs(14));
+    for nonce in 0..4 {
+        let result = client.submit_transaction(&build_transaction(nonce)).await;
+        let Err(SubmitError::Unresolved(error)) = result else { panic!("{result:?}") };
+        assert_eq!(error.get_code(), Some(ErrorCode::UnknownAccount));
+    }
+}

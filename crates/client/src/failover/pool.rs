@@ -58,6 +58,10 @@ impl Pool {
         self.nodes.iter().any(|node| !contains_node(excluded, node))
     }
 
+    pub fn iter_unavailable_nodes(&self) -> impl Iterator<Item = &Arc<Node>> {
+        self.nodes.iter().filter(|node| !node.is_available())
+    }
+
     /// Returns whether a node is available, and neither `failed_node` nor `excluded`.
     pub fn has_alternative(&self, failed_node: &Arc<Node>, excluded: &[Arc<Node>]) -> bool {
         self.nodes.iter().any(|node| {

@@ -72,17 +72,17 @@ impl Refusals {
         is_overloaded || !pool.has_alternative(node, &self.failed_nodes)
     }
 
-    /// Fails after `unknown_account` if only `silent_nodes` are left to ask. That refusal follows a
-    /// read barrier, so they would repeat it.
+    /// Fails after `unknown_account` if only `silent_nodes` and unavailable nodes are left to ask.
+    /// That refusal follows a read barrier, so they would repeat it.
     pub fn check_responsive_nodes<'a>(
         &'a self,
-        pool: &Pool,
+        pool: &'a Pool,
         silent_nodes: impl Iterator<Item = &'a Arc<Node>>,
     ) -> Result<(), SubmitError> {
+        let excluded = silent_nodes.chain(pool.iter_unavailable_nodes()).chain(&self.failed_nodes);
         if let Some(refusal) = &self.last_refusal
             && refusal.get_code() == Some(ErrorCode::UnknownAccount)
-            && !pool
-                .has_other_node(&Vec::from_iter(silent_nodes.chain(&self.failed_nodes).cloned()))
+            && !pool.has_other_node(&Vec::from_iter(excluded.cloned()))
         {
             return Err(SubmitError::Unresolved(refusal.clone()));
         }
