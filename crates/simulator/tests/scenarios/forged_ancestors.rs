@@ -441,10 +441,8 @@ fn check_repeated_justification(is_regrouped: bool) -> Outcome {
     Ok(())
 }
 
-/// Each proof takes about 1 ms of every executor, so an honest leader proposes at most four.
-#[test]
-fn a_byzantine_leader_cannot_commit_more_than_four_invalid_key_proofs_in_a_block() {
-    let mut leader = ScriptedLeader::start_term().unwrap();
+/// Proposes a block of 16 key rotations, and returns its vote target and their ids.
+fn propose_invalid_key_proofs(leader: &mut ScriptedLeader) -> (VoteTarget, Vec<TransactionId>) {
     // The proofs are valid only for another owner.
     let keys = leader.simulation.prove_keys(HONEST_NODE, 1);
     let sign_rotation = |nonce| {
@@ -457,11 +455,47 @@ fn a_byzantine_leader_cannot_commit_more_than_four_invalid_key_proofs_in_a_block
     let transactions = rotations.into_iter().map(VerifiedTransaction::into_transaction).collect();
     let payload = Arc::new(Payload { transactions, ..Payload::default() });
     let block = leader.create_child(&leader.parent, leader.round.next(), payload);
+    let target = block.header.compute_vote_target();
     leader.broadcast_message(&create_proposal_message(block.header, block.payload));
+    (target, ids)
+}
+
+/// Each proof takes about 1 ms of every executor, so an honest leader proposes at most four.
+#[test]
+fn a_byzantine_leader_cannot_commit_more_than_four_invalid_key_proofs_in_a_block() {
+    let mut leader = ScriptedLeader::start_term().unwrap();
+    let (_, ids) = propose_invalid_key_proofs(&mut leader);
     for _ in 0..100 {
         leader.simulation.run_for(Duration::from_millis(3)).unwrap();
         leader.certify_votes();
     }
     let proof_count = count_committed(&leader.simulation, &ids);
     assert!(proof_count <= 4, "one block has executed {proof_count} invalid key proofs");
+}
+
+/// The test signs the prepare votes, as the validators of a release without the limit did.
+#[test]
+fn a_prepared_block_with_16_key_proofs_commits_after_a_restart_and_replays() -> Outcome {
+    let mut leader = ScriptedLeader::start_term()?;
+    let (target, ids) = propose_invalid_key_proofs(&mut leader);
+    leader.simulation.run_for(PROPOSAL_INTERVAL)?;
+    let (kind, nodes) = (VoteKind::Prepare, list_nodes(&leader.simulation));
+    let message = target.encode_message(kind, &leader.simulation.get_genesis().spec.get_chain_id());
+    for &node in &nodes {
+        let keys = &leader.simulation.get_keyring(node).0[0];
+        let signature = keys.expose_consensus_key().sign(&message);
+        leader.inbox.borrow_mut().votes.push((node, Vote { kind, target, signature }));
+    }
+    leader.certify_votes();
+    let simulation = &mut leader.simulation;
+    simulation.run_for(PROPOSAL_INTERVAL)?;
+    assert_eq!(count_committed(simulation, &ids), 0);
+    for _ in 0..2 {
+        simulation.inject_fault(&nodes, Fault::Kill, SECOND)?;
+        leader.inbox.borrow_mut().is_engine_muted = false;
+        simulation.run_until(TIMEOUT, are_all_nodes_current)?;
+        commit_transfers(simulation, HONEST_NODE, 1)?;
+        assert_eq!(count_committed(simulation, &ids), ids.len());
+    }
+    Ok(())
 }
