@@ -22,7 +22,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - If a leaver is the only relay between two groups, the chain may stop two epochs later, since observers do not relay.
 - A cached `Ready` of a joiner that has since stopped may complete a late handoff. An intact boundary voter may count as `BeforeBoundary` after a snapshot, journal pruning and a second restart.
 - `recover plan` names only a gap's own receipts as lost, although earlier entries may then have no proofs either.
-- `--dry-run` may accept a wrong `--chain-name`, and an expiry that is too far ahead.
 
 ## Seen by testers and fixers
 
@@ -47,6 +46,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 | Observers behind one address share a sync budget | That is intended: identities are free, so only the address distinguishes unstaked peers. A refused peer asks another node, or the same one after 50 ms |
 | The relayer exits once a halt is in one EVM block, which a reorganization may undo | That is intended: the exit tells the operator to stop the bridge, and the conflict stays real. Waiting for finality would delay that signal. The log has the report's call |
 | `handoff transaction` does not name the node that answered `expired` | That answer follows a read barrier and the chain check, so every honest node of the chain agrees. One `--node` selects the source |
+| `--dry-run` accepts a wrong `--chain-name`, and an expiry that is too far ahead | [The manual](../docs/cli.md#signing) promises those checks only for a submission, which then exits with 3 or 6. Both values are valid with `--output`, for another chain or a later submission, and the preview signs nothing |
 | A validator exhausts a shared sync budget | Each validator has its own |
 | A second restart with the same `--trusted-hash` finds the trust expired | That is intended: a forgotten flag must not renew a later epoch. The runbook says to repeat both steps |
 

@@ -5,7 +5,7 @@ and only `handoff recover` could resume the chain.
 
 **Cause.** A key that leaves the key file may sign elsewhere, so the safety record stops covering it. A start applied that rule at once and durably.
 
-**State.** The bug is open.
+**State.** The bug is open. `config check` reads no journal, so it accepts the outdated file. [The runbook](../docs/runbook.md#lost-or-stolen-node-key) says how to check a backup.
 
 **Reverted attempt.** `212234e` kept a key that is absent at the start covered until that run recovered, and the tester's script passed. But if a key signed on another machine and then returned,
 such a run no longer revealed that the record was old, and the key could resume from it. That weakens a condition for resuming in exchange for liveness.
