@@ -268,11 +268,13 @@ export function signTransfer(
   options: TransferOptions,
 ): Transaction {
   const { recipient, amount, reference = "" } = options;
+  const nonce = options.nonce ?? BigInt(`0x${bytesToHex(randomBytes(8))}`);
   // A JavaScript caller may pass a `number`, which `String` rounds from 2^53 on.
   encodeInteger("amount", amount, 16);
+  encodeInteger("nonce", nonce, 8);
   return signTransaction(chainId, seed, {
     sender: deriveAccount(seed),
-    nonce: String(options.nonce ?? BigInt(`0x${bytesToHex(randomBytes(8))}`)),
+    nonce: String(nonce),
     expires_at_ms: options.expiresAtMs ?? Date.now() + DEFAULT_LIFETIME_MS,
     action: {
       type: "transfer",

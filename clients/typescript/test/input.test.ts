@@ -65,3 +65,8 @@ test("an amount that a number has rounded is not signed", () => {
   const options = { recipient: ACCOUNT, amount: (2 ** 60) as unknown as bigint };
   assert.throws(() => signTransfer(CHAIN_ID, SEED, options), { code: "malformed" });
 });
+
+test("a nonce that a number has rounded is not signed", () => {
+  const options = { recipient: ACCOUNT, amount: 1n, nonce: (2 ** 60) as unknown as bigint };
+  assert.throws(() => signTransfer(CHAIN_ID, SEED, options), { code: "malformed" });
+});
