@@ -8,4 +8,7 @@
 
 **Cost and limits.** After a failure, a step may read a block that is three steps old. A backend that lags by more than that still fails its requests.
 
-**Test.** "a provider with a lagging backend relays handoffs" in `contracts/test/relayer-faults.e2e.ts`.
+**Regression.** A model tester found that a step whose `eth_blockNumber` failed did not count. After an outage, the relayer then read the block from before it, and paid for
+handoffs that were already relayed. Every step counts now.
+
+**Tests.** "a provider with a lagging backend relays handoffs" and "the first step after an RPC outage reads the newest block" in `contracts/test/relayer-faults.e2e.ts`.

@@ -642,3 +642,27 @@ test("a provider with a lagging backend relays handoffs", OPTIONS, async (contex
   startRelayer([await startForkNode(context, [first, signHandoff(first)])], "--rpc", url);
   await waitUntil("the contract is at epoch 2", async () => (await getLatestEpoch()) === 2);
 });
+
+test("the first step after an RPC outage reads the newest block", OPTIONS, async (context) => {
+  const { evm, first, startRelayer } = await startForkBridge(context);
+  const outageStepCount = 10;
+  let stepCount: number | undefined = undefined;
+  const readBlocks: number[] = [];
+  // The outage begins after a step's `eth_blockNumber`, and ends one block later.
+  const oldBlock = Number(await evm.rpc.getBlockNumber());
+  await evm.rpc.mine({ blocks: 1 });
+  const { url } = await startProxy(context, evm.url, (method, [, block]) => {
+    const isStepStart = method === "eth_blockNumber";
+    if (isStepStart && stepCount !== undefined) stepCount++;
+    if (isStepStart && (stepCount ?? 0) <= 1) return { result: toHex(oldBlock) };
+    if (!stepCount) return undefined;
+    if (stepCount <= outageStepCount) return INTERNAL_ERROR;
+    if (method === "eth_call") readBlocks.push(Number(block));
+    return undefined;
+  });
+  const relayer = startRelayer([await startForkNode(context, [first])], "--rpc", url);
+  await waitUntil("the first step ends", () => listEvents(relayer, "progress").length > 0);
+  stepCount = 0;
+  await waitUntil("a call follows the outage", () => readBlocks.length > 0);
+  assert.equal(readBlocks[0], oldBlock + 1);
+});

@@ -36,11 +36,11 @@ export class Worker {
       this.#view = new ContractView(this.rpc, this.address, newestBlockNumber);
       this.#blockAttemptCount = 0;
     }
-    this.#blockAttemptCount++;
     return this.#view;
   }
 
   async runStep(): Promise<void> {
+    this.#blockAttemptCount++;
     try {
       this.evmChainId ??= await this.rpc.getChainId();
       const view = this.#selectView(await this.rpc.getBlockNumber({ cacheTime: 0 }));
