@@ -20,7 +20,8 @@ Models saw each of these once, or suspect it from the code. None has a script or
 ## From the code
 
 - If a leaver is the only relay between two groups, the chain may stop two epochs later, since observers do not relay.
-- A cached `Ready` of a joiner that has since stopped may complete a late handoff. An intact boundary voter may count as `BeforeBoundary` after a snapshot, journal pruning and a second restart.
+- The old `Ready` of a member that stays connected but can no longer vote [may complete a late handoff](stopped-joiner-ready.md).
+- An intact boundary voter may count as `BeforeBoundary` after a snapshot, journal pruning and a second restart.
 - `recover plan` names only a gap's own receipts as lost, although earlier entries may then have no proofs either.
 
 ## Seen by testers and fixers

@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use handoff_types::{
     CertifiedTranscript, Hash, KeySession, Peer, PublicKey, ReadyTranscript,
-    ReconfigurationCommand, Threshold, Validator, ValidatorIndex,
+    ReconfigurationCommand, Threshold, Validator, ValidatorIndex, ValidatorSet,
 };
 use tracing::debug;
 
@@ -23,8 +24,23 @@ use crate::{Message, Progress};
 pub(crate) struct CandidateSignatures {
     pub attestations: SignaturePool,
     pub readiness: SignaturePool,
-    /// The senders of `Ready`, with or without a signature.
-    pub prepared_members: BTreeSet<ValidatorIndex>,
+    /// The senders of `Ready`, with or without a signature, and when their last one arrived.
+    pub prepared_members: BTreeMap<ValidatorIndex, Duration>,
+}
+
+impl CandidateSignatures {
+    /// Discards each `Ready` that is older than a step timeout and whose sender is unreachable. It
+    /// could start an epoch without a running quorum. The sender answers the next offer if it returns.
+    fn discard_stale_readiness(&mut self, incoming: &ValidatorSet, context: &Context) {
+        self.prepared_members.retain(|member, received_at| {
+            let is_stale = context.has_expired(*received_at + context.local.step_timeout)
+                && !context.is_reachable(incoming, *member);
+            if is_stale {
+                self.readiness.remove_signature(*member);
+            }
+            !is_stale
+        });
+    }
 }
 
 #[derive(Default)]
@@ -60,7 +76,7 @@ impl Certifier {
                     context,
                 ),
                 readiness: SignaturePool::new(recipients, Threshold::TwoThirds, ready, context),
-                prepared_members: BTreeSet::new(),
+                prepared_members: BTreeMap::new(),
             }
         })
     }
@@ -96,7 +112,7 @@ impl Certifier {
                     && self.admit_hash(&recipients[member], hash)
                 {
                     let signatures = self.get_or_insert_signatures(session, hash, context);
-                    signatures.prepared_members.insert(member);
+                    signatures.prepared_members.insert(member, context.now);
                     if let Some(signature) = signature {
                         signatures.readiness.add_signature(member, signature);
                     }
@@ -114,7 +130,7 @@ impl Certifier {
         };
         if let Some(signatures) = valid.max_by_key(count_signers) {
             progress.attesters = signatures.attestations.get_signers();
-            progress.prepared = signatures.prepared_members.iter().copied().collect();
+            progress.prepared = signatures.prepared_members.keys().copied().collect();
             progress.ready = signatures.readiness.get_signers();
         }
     }
@@ -132,12 +148,13 @@ impl Certifier {
         }
         for (hash, transcript) in attester.iter_candidates() {
             let Some(signatures) = self.signatures.get_mut(&hash) else { continue };
+            let incoming = &session.key_session.recipients;
+            signatures.discard_stale_readiness(incoming, context);
             let CandidateSignatures { attestations, readiness, prepared_members } = signatures;
             if !attestations.verify_sum(context) && !readiness.verify_sum(context) {
                 continue;
             }
-            let incoming = &session.key_session.recipients;
-            prepared_members.retain(|member| !context.is_excluded(&incoming[*member]));
+            prepared_members.retain(|member, _| !context.is_excluded(&incoming[*member]));
             if let Some(attestations) = attestations.get_result().cloned()
                 && let Some(readiness) = readiness.get_result().cloned()
             {

@@ -53,6 +53,14 @@ impl SignaturePool {
         });
     }
 
+    /// Removes the signature of `signer`, and the result, which may include it.
+    pub fn remove_signature(&mut self, signer: ValidatorIndex) {
+        if self.signatures.remove(&signer).is_some() {
+            self.stake -= self.validators.sum_stake([signer]);
+            self.result = None;
+        }
+    }
+
     pub fn get_stake(&self) -> u128 {
         self.stake
     }

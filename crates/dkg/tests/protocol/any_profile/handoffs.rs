@@ -212,3 +212,59 @@ fn a_member_that_missed_the_whole_dkg_signs_after_it_returns() {
     cluster.start_node(4);
     cluster.run_until_signed();
 }
+
+/// Returns a late handoff that needs joiners 4 and 5, after joiner 4 has signed `Ready` and stopped.
+/// Node 3 is connected and cannot sign, and joiner 5 has not started.
+fn start_handoff_with_stopped_joiner() -> Cluster {
+    let mut cluster = Cluster::new(PROFILE, 12, &[25, 25, 25, 32], 6);
+    cluster.set_ready(3, false);
+    cluster.stop_node(5);
+    cluster.freeze(&[25, 25, 25, 32, 20, 20]);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.get_status(0).ready_stake, Amount(95));
+    cluster.stop_node(4);
+    cluster.run_for(Duration::from_secs(20));
+    cluster
+}
+
+#[test]
+fn the_ready_of_a_stopped_joiner_does_not_complete_a_late_handoff() {
+    let mut cluster = start_handoff_with_stopped_joiner();
+    cluster.start_node(5);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.view.phase.get_name(), "frozen");
+    for node in [0, 1, 2, 3, 5] {
+        assert_eq!(cluster.get_status(node).not_ready, [get_account(3), get_account(4)]);
+    }
+    cluster.start_node(4);
+    cluster.run_until(|cluster| cluster.view.get_epoch() == Epoch(1));
+}
+
+#[test]
+fn a_restarted_joiner_counts_only_after_it_signs_ready_again() {
+    let mut cluster = start_handoff_with_stopped_joiner();
+    cluster.set_ready(4, false);
+    cluster.start_node(4);
+    cluster.start_node(5);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.view.phase.get_name(), "frozen");
+    cluster.set_ready(4, true);
+    cluster.run_until(|cluster| cluster.view.get_epoch() == Epoch(1));
+}
+
+#[test]
+fn a_ready_quorum_that_awaits_attestations_excludes_a_member_while_it_is_disconnected() {
+    let mut cluster = Cluster::new(PROFILE, 13, &[10; 4], 5);
+    cluster.filter =
+        Box::new(|packet| !matches!(packet.envelope.message, Message::Attestation { .. }));
+    cluster.freeze(&[10, 10, 10, 10, 30]);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.get_status(0).ready_stake, Amount(70));
+    cluster.missing_links = (0..4).map(|node| [node, 4]).collect();
+    cluster.run_for(Duration::from_secs(1));
+    cluster.filter = Box::new(|_| true);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.view.phase.get_name(), "frozen");
+    cluster.missing_links.clear();
+    cluster.run_until(|cluster| cluster.view.get_epoch() == Epoch(1));
+}
