@@ -814,3 +814,12 @@ test("a stopped node is not retried after another has refused the request", asyn
     assert.equal(requestCount, 1);
   }
 });
+
+test("not_found does not count if the checkpoint request gets it too", async (context) => {
+  const url = await startServer(context, () => createError(404, "not_found"));
+  const client = new Client([url], { retryTimeoutMs: 0 });
+  const light = new LightClient(lightClientVectors.initial_state, client, () => NOW_MS);
+  const assertion = assert.rejects(light.fetchReceipt(0), { code: "stale" });
+  // This is an expected failure, which the README lists.
+  await assert.rejects(assertion, { code: "ERR_ASSERTION", message: /not_found/ });
+});

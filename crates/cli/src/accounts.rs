@@ -106,16 +106,25 @@ impl VerifyBalance {
     ) -> Result<BalanceProof, LightClientError> {
         let (started_at, mut min_position) = (Instant::now(), self.min_position);
         loop {
-            match client.fetch_balance(&self.account, min_position).await {
+            let proof_error = match client.fetch_balance(&self.account, min_position).await {
                 Err(LightClientError::Request(error))
                     if error.get_code() == Some(ErrorCode::HistoryUnavailable)
-                        && started_at.elapsed() < CHECKPOINT_TIMEOUT => {}
+                        && started_at.elapsed() < CHECKPOINT_TIMEOUT =>
+                {
+                    error
+                }
                 result => return result,
-            }
+            };
             // This read fails if the chain has stopped, and then no checkpoint follows.
             let fetch_present =
                 async |node: &NodeClient| node.get_balance(&self.account, None).await;
-            let log_size = self.nodes.query(fetch_present).await?.log_size;
+            let log_size = match self.nodes.query(fetch_present).await {
+                // That node's checkpoint is unverified, so its `not_found` does not count.
+                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+                    return Err(proof_error.into());
+                }
+                result => result?.log_size,
+            };
             min_position = min_position.or(log_size.checked_sub(1).map(Position));
             tokio::time::sleep(RETRY_INTERVAL).await;
         }

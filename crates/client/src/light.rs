@@ -529,7 +529,12 @@ impl LightClient {
         let LightClientError::Request(ClientError::Api(refusal)) = &error else { return error };
         let provider = update.provider;
         let verification = async {
-            let signed = provider.get_checkpoint().await?.decode()?;
+            let signed = match provider.get_checkpoint().await {
+                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+                    return Err(create_stale_error(provider, "serves no checkpoint".into()));
+                }
+                result => result?.decode()?,
+            };
             if let Err(cause) = update.advance_to_checkpoint(&signed).await {
                 return Err(self.diagnose_failure(provider, &signed, cause).await);
             }

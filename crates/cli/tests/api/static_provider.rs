@@ -7,7 +7,7 @@ use handoff_client::api::{ApiError, ErrorCode};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
-/// A route with this body has status 404, like one that a proxy hides.
+/// A route with this body has status 404, like one that a proxy hides. So has an [`ApiError`].
 pub const NOT_FOUND_PAGE: &str = "<html>Not Found</html>";
 
 async fn send_response(stream: TcpStream, routes: Vec<(&str, String)>) -> Result<()> {
@@ -15,7 +15,8 @@ async fn send_response(stream: TcpStream, routes: Vec<(&str, String)>) -> Result
     while stream.read_line(&mut head).await? > "\r\n".len() {}
     let route = routes.into_iter().find(|(path, _)| head.split(' ').nth(1) == Some(path));
     let (status, body) = if let Some((_, body)) = route {
-        (if body == NOT_FOUND_PAGE { "404 Not Found" } else { "200 OK" }, body)
+        let is_error = body == NOT_FOUND_PAGE || serde_json::from_str::<ApiError>(&body).is_ok();
+        (if is_error { "404 Not Found" } else { "200 OK" }, body)
     } else {
         let error = ApiError::new(ErrorCode::Stale, "the node has no peers");
         ("503 Service Unavailable", serde_json::to_string(&error)?)

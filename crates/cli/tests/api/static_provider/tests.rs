@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use handoff_client::api::CheckpointInfo;
+use handoff_client::api::{ApiError, CheckpointInfo, ErrorCode};
 use handoff_client::verifier::TrustedState;
 use handoff_devnet::Signal;
 use tokio::io::copy_bidirectional;
@@ -197,4 +197,22 @@ async fn a_concurrent_update_may_advance_beyond_the_trusted_hash() -> Result<()>
         result = run_command(directory, &proxied_arguments, 0) => result.map(drop),
         result = forward_connections => result,
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_provider_without_a_checkpoint_cannot_report_an_account_as_absent() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let account = KEYS.derive_load_key(0).get_public_key();
+    let encode_error = |code| serde_json::to_string(&ApiError::new(code, "mock"));
+    for checkpoint_code in [ErrorCode::NotFound, ErrorCode::HistoryUnavailable] {
+        let mut routes = vec![("/v1/checkpoint", encode_error(checkpoint_code)?)];
+        for resource in ["proof", "balance"] {
+            let path = format!("/v1/accounts/{account}/{resource}").leak();
+            routes.push((path, encode_error(ErrorCode::NotFound)?));
+        }
+        let url = start_static_routes(routes).await?;
+        let command = format!("verify-balance {account} --genesis genesis.json --node {url}");
+        run_command(cluster.directory.path(), &command, 4).await?;
+    }
+    Ok(())
 }
