@@ -83,6 +83,7 @@ impl OrderingCore {
         let mut head = *self.get_head();
         for block in blocks.iter() {
             let Header { height, round, timestamp_ms, proposer, .. } = block.header;
+            let timestamp_ms = timestamp_ms.max(head.timestamp_ms);
             let expected = self.next_proposer.replace(block.header.get_next_proposer());
             if expected.is_some_and(|index| index != proposer) && is_regular_link(head.round, round)
             {

@@ -107,3 +107,28 @@ fn fast_clocks_that_are_corrected_one_after_another_stop_advancing_chain_time() 
     wait_for_blocks(&mut simulation, 20).unwrap();
     assert_eq!(get_chain_time_ms(&simulation), expected_ms);
 }
+
+/// The second leader's timestamps advance beyond the first one's, but not beyond chain time.
+#[test]
+fn the_second_of_two_consecutive_leaders_with_slow_clocks_is_replaced() {
+    let mut config = create_config(7);
+    (config.has_clock_filter, config.chain.epoch_duration_ms) = (false, HOUR_MS as u64);
+    let mut slow_nodes = Vec::new();
+    // The first run identifies the successor, whose clock is slow too in the second.
+    for _ in 0..2 {
+        let mut simulation = start_configured_network(config.clone()).unwrap();
+        if slow_nodes.is_empty() {
+            slow_nodes.push(simulation.find_leader().unwrap());
+        }
+        let skew = Fault::ClockSkew { skew_ms: -60_000 };
+        simulation.inject_fault(&slow_nodes, skew, INDEFINITELY).unwrap();
+        for &node in &slow_nodes {
+            assert_eq!(simulation.find_leader(), Some(node));
+            let is_leader =
+                |simulation: &Simulation| simulation.find_leader().is_none_or(|it| it == node);
+            let has_timed_out = simulation.run_while(4 * SECOND, is_leader).unwrap();
+            assert!(!has_timed_out, "node {node} of {slow_nodes:?} has stopped chain time for 4 s");
+        }
+        slow_nodes.push(simulation.find_leader().unwrap());
+    }
+}
