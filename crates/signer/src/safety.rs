@@ -469,14 +469,31 @@ fn check_anchor(
 mod tests {
     use super::{Epoch, PublicKey, SafetyRecord, SafetyRules};
 
+    const COVERED_KEY: PublicKey = PublicKey([1; 32]);
+    const OTHER_KEY: PublicKey = PublicKey([2; 32]);
+
+    /// Returns whether `COVERED_KEY` resumes from the record after a run that starts with `identity`.
+    fn resume_after_run(identity: PublicKey, run_node: fn(&mut SafetyRules)) -> bool {
+        let record = SafetyRecord { covered_keys: Some(vec![COVERED_KEY]), ..Default::default() };
+        let mut rules = SafetyRules::new(record, &[identity]);
+        run_node(&mut rules);
+        assert!(!rules.is_recovered(&COVERED_KEY, Epoch(0)));
+        let mut rules = SafetyRules::new(rules.get_record().clone(), &[COVERED_KEY]);
+        rules.resume_from_record();
+        rules.is_recovered(&COVERED_KEY, Epoch(0))
+    }
+
     #[test]
     #[should_panic(expected = "the key cannot resume")]
     fn a_key_resumes_after_a_run_without_it_that_never_recovered() {
-        let (covered_key, other_key) = (PublicKey([1; 32]), PublicKey([2; 32]));
-        let record = SafetyRecord { covered_keys: Some(vec![covered_key]), ..Default::default() };
-        let rules = SafetyRules::new(record, &[other_key]);
-        let mut rules = SafetyRules::new(rules.get_record().clone(), &[covered_key]);
-        rules.resume_from_record();
-        assert!(rules.is_recovered(&covered_key, Epoch(0)), "the key cannot resume");
+        assert!(resume_after_run(OTHER_KEY, |_| {}), "the key cannot resume");
+    }
+
+    #[test]
+    fn a_key_needs_a_nonce_after_a_recovery_without_it_or_its_removal_at_run_time() {
+        assert!(!resume_after_run(OTHER_KEY, |rules| rules.recover_with_nonce(Epoch(0), false)));
+        assert!(!resume_after_run(OTHER_KEY, |rules| rules.recover_with_nonce(Epoch(0), true)));
+        assert!(!resume_after_run(OTHER_KEY, SafetyRules::resume_from_record));
+        assert!(!resume_after_run(COVERED_KEY, |rules| _ = rules.set_keys(&[OTHER_KEY])));
     }
 }
