@@ -21,6 +21,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 - If a leaver is the only relay between two groups, the chain may stop two epochs later, since observers do not relay.
 - The old `Ready` of a member that stays connected but can no longer vote [may complete a late handoff](stopped-joiner-ready.md).
+- A sender's stake change may overtake an earlier one whose admission waits for a barrier.
 - An intact boundary voter may count as `BeforeBoundary` after a snapshot, journal pruning and a second restart.
 - `recover plan` names only a gap's own receipts as lost, although earlier entries may then have no proofs either.
 
