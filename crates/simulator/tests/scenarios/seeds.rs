@@ -25,6 +25,12 @@ fn an_adversary_that_leads_without_a_commit_may_cause_a_timeout() {
 }
 
 #[test]
+#[should_panic(expected = "expected no timeout under honest leaders")]
+fn an_adversary_that_never_leads_causes_no_timeout_among_four_validators() {
+    run_seed(31_101_369, None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
 fn a_seed_determines_every_message() {
     for seeds in [[20, 20, 22], [21, 21, 23]] {
         let [first, second, other] = seeds.map(|seed| run_seed(seed, None).unwrap());

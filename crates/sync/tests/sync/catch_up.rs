@@ -298,6 +298,12 @@ fn validators_in_an_earlier_epoch_stop_a_node_only_if_they_are_a_quorum() {
 }
 
 #[test]
+#[should_panic(expected = "the node keeps its discarded history")]
+fn a_node_in_a_discarded_later_epoch_stops_while_another_validator_is_down() {
+    assert!(detect_earlier_fork(3, 2), "the node keeps its discarded history");
+}
+
+#[test]
 fn a_fork_is_detected_if_the_chain_is_more_than_one_page_of_handoffs_behind() {
     assert!(detect_earlier_fork(258, CLIENT));
 }
