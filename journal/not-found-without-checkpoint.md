@@ -14,5 +14,12 @@ also hid `TrustExpired`.
 node's checkpoint request fails" in `clients/typescript/test/failover.test.ts`.
 `a_provider_without_a_checkpoint_cannot_report_an_account_as_absent` in `crates/cli/tests/api/static_provider/tests.rs` covers the two paths.
 
-**Open case.** TypeScript still has the first path. The same change made "the light client asks every node once before it reports not_found" retry forever, since that test
-requires this answer from a mock without a checkpoint. "not_found does not count if the checkpoint request gets it too" is the expected failure.
+**Second fix.** TypeScript kept the first path, because a first attempt made "the light client asks every node once before it reports not_found" retry forever. That test was
+wrong: it required `not_found` from a mock without a checkpoint. Its mock now serves one, and the old mock remains in the two assertions that require a failover.
+
+The model that fixed this found the same mistake in the other requests. A `not_found` for the handoffs, or in Rust for the consistency proof or the checkpoint of
+`restore_trust`, reached the caller as the absence of an entry, even after the provider had sent that entry's proof. Each SDK now turns it into `stale` in one
+function. TypeScript therefore retries such a gateway until `retryTimeoutMs`, like any unavailable node.
+
+"not_found does not count if the checkpoint request gets it too", "not_found for the handoffs does not report an entry as absent" and
+`not_found_for_a_checkpoint_handoffs_or_a_consistency_proof_becomes_stale` failed before it.

@@ -76,6 +76,20 @@ function copySignedMessage({ message, signature }: SignedMessage): SignedMessage
   return { message, signature };
 }
 
+/** Reserves `not_found` for an absent entry or account. For `resource`, it becomes `stale`. */
+async function replaceNotFound<T>(
+  node: NodeClient,
+  resource: string,
+  request: Promise<T>,
+): Promise<T> {
+  try {
+    return await request;
+  } catch (error) {
+    if (!hasApiErrorCode(error, "not_found")) throw error;
+    throw new ApiError("stale", `${node.url} serves no ${resource}`, true);
+  }
+}
+
 /**
  * Verifies each page before it requests the next, so a node cannot send an endless chain. Short
  * pages share one timeout, so a node cannot take one for each handoff.
@@ -107,7 +121,8 @@ async function fetchHandoffs(
     const from = getLatestEpoch(state).epoch + 1;
     const limit = Math.min(lastEpoch - from + 1, PAGE_SIZE);
     const startTimeMs = performance.now();
-    const page = (await node.getHandoffs(from, limit, HANDOFF_WAIT_MS)).slice(0, limit);
+    const request = node.getHandoffs(from, limit, HANDOFF_WAIT_MS);
+    const page = (await replaceNotFound(node, "handoffs", request)).slice(0, limit);
     if (page.length < limit) shortPageDurationMs += performance.now() - startTimeMs;
     // `verifyHandoffs` skips a handoff of a known epoch without verifying its signature.
     for (const [index, { message }] of page.entries()) {
@@ -136,7 +151,7 @@ async function fetchHandoffs(
  * the first signature after `trusted`, because a call that fails saves no progress.
  */
 async function checkChain(node: NodeClient, trusted: TrustedState, nowMs: number): Promise<void> {
-  const checkpoint = await node.getCheckpoint();
+  const checkpoint = await replaceNotFound(node, "checkpoint", node.getCheckpoint());
   const { handoffs } = await fetchHandoffs(node, trusted, checkpoint, nowMs, 1);
   if (handoffs.length === 0) verifyCheckpoint(trusted, checkpoint, nowMs);
 }
@@ -220,7 +235,7 @@ export class LightClient {
    */
   updateState(): Promise<Update> {
     const fetchUpdate = async (node: NodeClient) => {
-      const checkpoint = await node.getCheckpoint();
+      const checkpoint = await replaceNotFound(node, "checkpoint", node.getCheckpoint());
       const ageMs = this.getTimeMs() - decodeCheckpoint(checkpoint.message).timestamp_ms;
       const { state, handoffs } = await fetchHandoffs(
         node,

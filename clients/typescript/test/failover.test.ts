@@ -306,7 +306,12 @@ test("only a signed replacement of a verified handoff stops the light client", a
 });
 
 test("the light client asks every node once before it reports not_found", async (context) => {
-  const [emptyUrl, failingUrl, honestUrl] = await Promise.all([
+  const [emptyUrl, gatewayUrl, failingUrl, honestUrl] = await Promise.all([
+    startServer(context, ({ pathname }) =>
+      pathname === "/v1/checkpoint"
+        ? [200, getCheckpoint("epoch_0")]
+        : createError(404, "not_found"),
+    ),
     startServer(context, () => createError(404, "not_found")),
     startServer(context, () => "disconnect"),
     startProvider(context, getReceipt("transfer_epoch_2")),
@@ -320,8 +325,10 @@ test("the light client asks every node once before it reports not_found", async 
   await assert.rejects(createLightClient(emptyUrl, failingUrl).fetchReceipt(0), {
     code: "not_found",
   });
-  assert.equal((await createLightClient(emptyUrl, honestUrl).fetchReceipt(0)).entry.id, id);
-  assert.equal((await createLightClient(emptyUrl, honestUrl).updateState()).state.current.epoch, 2);
+  for (const url of [emptyUrl, gatewayUrl]) {
+    assert.equal((await createLightClient(url, honestUrl).fetchReceipt(0)).entry.id, id);
+    assert.equal((await createLightClient(url, honestUrl).updateState()).state.current.epoch, 2);
+  }
 });
 
 test("invalid_transaction is final only if every node answers it", async (context) => {
@@ -819,7 +826,19 @@ test("not_found does not count if the checkpoint request gets it too", async (co
   const url = await startServer(context, () => createError(404, "not_found"));
   const client = new Client([url], { retryTimeoutMs: 0 });
   const light = new LightClient(lightClientVectors.initial_state, client, () => NOW_MS);
-  const assertion = assert.rejects(light.fetchReceipt(0), { code: "stale" });
-  // This is an expected failure, which the README lists.
-  await assert.rejects(assertion, { code: "ERR_ASSERTION", message: /not_found/ });
+  await assert.rejects(light.fetchReceipt(0), { code: "stale" });
+  await assert.rejects(light.fetchBalance("11".repeat(32)), { code: "stale" });
+  await assert.rejects(light.updateState(), { code: "stale" });
+});
+
+test("not_found for the handoffs does not report an entry as absent", async (context) => {
+  const url = await startServer(context, ({ pathname }) => {
+    if (pathname === "/v1/checkpoint") return [200, getCheckpoint("epoch_2")];
+    if (pathname === "/v1/receipts/0") return [200, getReceipt("transfer_epoch_2")];
+    return createError(404, "not_found");
+  });
+  const client = new Client([url], { retryTimeoutMs: 0 });
+  const light = new LightClient(lightClientVectors.initial_state, client, () => NOW_MS);
+  for (const position of [0, 1])
+    await assert.rejects(light.fetchReceipt(position), { code: "stale" });
 });

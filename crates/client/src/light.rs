@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use handoff_api::{ApiError, ErrorCode, HandoffPage, MAX_PAGE_SIZE};
+use handoff_api::{ApiError, CheckpointInfo, ErrorCode, HandoffPage, MAX_PAGE_SIZE};
 use handoff_types::{
     AccountId, BalanceProof, DecodeError, Epoch, Hash, Position, Receipt, SignedCheckpoint,
     SignedHandoff,
@@ -155,7 +155,8 @@ impl<'a> PageReader<'a> {
     async fn fetch_page(&mut self, from: Epoch, last: Epoch) -> Result<Vec<SignedHandoff>> {
         let limit =
             last.0.saturating_sub(from.0).saturating_add(1).min(MAX_PAGE_SIZE as u64) as usize;
-        let mut page = self.get_handoffs(from, limit, Duration::from_secs(1)).await?.decode()?;
+        let result = self.get_handoffs(from, limit, Duration::from_secs(1)).await;
+        let mut page = replace_not_found(self.provider, "handoffs", result)?.decode()?;
         page.truncate(limit);
         if page.is_empty() {
             return Err(create_stale_error(
@@ -199,6 +200,22 @@ fn create_stale_error(provider: &NodeClient, cause: String) -> LightClientError 
     ClientError::from(ApiError::new(ErrorCode::Stale, message)).into()
 }
 
+/// Reserves `not_found` for an absent entry or account. For `resource`, it becomes `stale`.
+fn replace_not_found<T>(
+    provider: &NodeClient,
+    resource: &str,
+    result: std::result::Result<T, ClientError>,
+) -> Result<T> {
+    result.map_err(|error| match error.get_code() {
+        Some(ErrorCode::NotFound) => create_stale_error(provider, format!("serves no {resource}")),
+        _ => error.into(),
+    })
+}
+
+async fn fetch_checkpoint(provider: &NodeClient) -> Result<CheckpointInfo> {
+    replace_not_found(provider, "checkpoint", provider.get_checkpoint().await)
+}
+
 impl Update<'_> {
     /// Verifies each page before it requests the next, so a provider cannot send an endless chain.
     async fn advance_to_checkpoint(&mut self, signed: &SignedCheckpoint) -> Result<()> {
@@ -229,7 +246,7 @@ async fn check_log(
         Err(error) if error.get_code() == Some(ErrorCode::Pruned) => {
             return Err(LightClientError::PrunedLog { log_size: old_size });
         }
-        result => result?.proof,
+        result => replace_not_found(provider, "consistency proof", result)?.proof,
     };
     verify_consistency(&known.checkpoint, &signed.checkpoint, &proof).map_err(|error| {
         Evidence::from_logs(known, signed, proof).map_or(error.into(), LightClientError::Conflict)
@@ -287,7 +304,7 @@ impl LightClient {
     /// Returns the handoffs verified on the way. Call it periodically to follow the chain.
     pub async fn update_state(&mut self) -> Result<Vec<SignedHandoff>> {
         let fetch_proof =
-            |provider: NodeClient| async move { Ok(provider.get_checkpoint().await?.decode()?) };
+            |provider: NodeClient| async move { Ok(fetch_checkpoint(&provider).await?.decode()?) };
         Ok(self.adopt_highest(fetch_proof).await?.0)
     }
 
@@ -529,12 +546,7 @@ impl LightClient {
         let LightClientError::Request(ClientError::Api(refusal)) = &error else { return error };
         let provider = update.provider;
         let verification = async {
-            let signed = match provider.get_checkpoint().await {
-                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-                    return Err(create_stale_error(provider, "serves no checkpoint".into()));
-                }
-                result => result?.decode()?,
-            };
+            let signed = fetch_checkpoint(provider).await?.decode()?;
             if let Err(cause) = update.advance_to_checkpoint(&signed).await {
                 return Err(self.diagnose_failure(provider, &signed, cause).await);
             }
@@ -698,7 +710,7 @@ impl LightClient {
         provider: &NodeClient,
         hash: Hash,
     ) -> Result<TrustedState> {
-        let last_epoch = provider.get_checkpoint().await?.epoch;
+        let last_epoch = fetch_checkpoint(provider).await?.epoch;
         let (mut state, mut page) = (self.state.clone(), Vec::new());
         let mut reader = PageReader::new(provider);
         loop {

@@ -744,15 +744,9 @@ async fn a_discarded_not_found_does_not_override_that_of_a_valid_provider() {
 #[tokio::test]
 async fn not_found_without_a_checkpoint_is_no_answer_and_hides_no_expiry() {
     let (_, state, honest) = build_chain();
-    let create_refusal = |status, code| async move || (status, Json(ApiError::new(code, "mock")));
-    let refuse_checkpoint = create_refusal(StatusCode::TOO_MANY_REQUESTS, ErrorCode::Overloaded);
-    let router = Router::new()
-        .route("/v1/checkpoint", get(refuse_checkpoint))
-        .fallback(create_refusal(StatusCode::NOT_FOUND, ErrorCode::NotFound));
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
-    let url = format!("http://{}", listener.local_addr().expect("the socket is bound"));
-    tokio::spawn(axum::serve(listener, router).into_future());
-    let unverified = NodeClient::new(&url).expect("the URL is valid");
+    let refusal =
+        (StatusCode::TOO_MANY_REQUESTS, Json(ApiError::new(ErrorCode::Overloaded, "mock")));
+    let unverified = start_gateway(Router::new().route("/v1/checkpoint", get(refusal))).await;
 
     let mut client = LightClient::new(state.clone(), vec![unverified.clone()]);
     let result = client.fetch_balance(&derive_account(0), None).await;
@@ -791,4 +785,43 @@ async fn a_checkpoint_that_was_compared_before_the_pruning_blocks_no_update() {
     }
     *stopped_proofs.lock() = fork;
     client.update_state().await.expect_err("another root of that size needs its own proof");
+}
+
+/// The provider answers `not_found` on every route that `router` lacks.
+async fn start_gateway(router: Router) -> NodeClient {
+    let error = ApiError::new(ErrorCode::NotFound, "no such route");
+    let router = router.fallback((StatusCode::NOT_FOUND, Json(error)));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
+    let url = format!("http://{}", listener.local_addr().expect("the socket is bound"));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    NodeClient::new(&url).expect("the URL is valid")
+}
+
+#[tokio::test]
+async fn not_found_for_a_checkpoint_handoffs_or_a_consistency_proof_becomes_stale() {
+    let (chain, genesis_state, proofs) = build_chain();
+    let [trusted, extended] = [1, 2].map(|log_size| {
+        fork_checkpoint(&chain, &proofs, |checkpoint| {
+            (checkpoint.height, checkpoint.log_size) = (Height(log_size), log_size);
+        })
+    });
+    let trusted_state = build_state_without_history(&genesis_state, &trusted).await;
+    let balance = proofs.balance.decode().expect("the proof is well formed");
+    let balance =
+        BalanceProofInfo::from(BalanceProof { checkpoint: extended.checkpoint, ..balance });
+    let gateway =
+        start_gateway(Router::new().route("/v1/accounts/{id}/proof", get(Json(balance)))).await;
+    let create_client =
+        |state: &TrustedState| LightClient::new(state.clone(), vec![gateway.clone()]);
+    let results = [
+        create_client(&genesis_state).update_state().await.map(drop),
+        create_client(&genesis_state).restore_trust(Hash::default()).await,
+        create_client(&genesis_state).fetch_balance(&derive_account(0), None).await.map(drop),
+        create_client(&trusted_state).fetch_balance(&derive_account(0), None).await.map(drop),
+    ];
+    let codes = results.map(|result| match result {
+        Err(LightClientError::Request(error)) => error.get_code(),
+        result => panic!("the result is {result:?}, expected a failed request"),
+    });
+    assert_eq!(codes, [Some(ErrorCode::Stale); 4]);
 }
