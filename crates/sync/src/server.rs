@@ -54,6 +54,16 @@ fn is_far_behind(request: &CatchUpRequest, snapshot: &Snapshot) -> bool {
         || snapshot.get_view().get_epoch() > request.epoch.next()
 }
 
+/// Whether the sender's epoch began with a handoff that `snapshot` contradicts. A vote names only the
+/// number of its epoch, so this node's blocks could verify there and stop the sender, even if a
+/// recovery has discarded them. An offer leads to the fork check instead, which counts stake.
+fn is_on_other_history(request: &CatchUpRequest, snapshot: &Snapshot) -> bool {
+    let handoff =
+        snapshot.get_epoch_summary(request.epoch).and_then(|summary| summary.handoff.as_ref());
+    (handoff.zip(request.statement_hash))
+        .is_some_and(|(handoff, hash)| handoff.statement.compute_hash() != hash)
+}
+
 impl Server {
     pub fn new(storage: Storage) -> Self {
         Self {
@@ -159,7 +169,7 @@ impl Server {
         Ok(match request {
             Request::CatchUp(CatchUpRequest { max_page_bytes: 0, .. }) => Some(Response::Busy),
             Request::CatchUp(request) => {
-                let response = self.build_catch_up(&request)?;
+                let response = self.build_catch_up(&request, local)?;
                 if let Some(Response::Offer(offer)) = &response {
                     self.retention.pin_snapshot(
                         offer.checkpoint.checkpoint.height,
@@ -232,13 +242,18 @@ impl Server {
         }
     }
 
-    fn build_catch_up(&self, request: &CatchUpRequest) -> Result<Option<Response>, StorageError> {
+    fn build_catch_up(
+        &self,
+        request: &CatchUpRequest,
+        local: &LocalState,
+    ) -> Result<Option<Response>, StorageError> {
         let signed = self.retention.get_signed();
         // A later epoch at a lower height shows the peer that it is on another history.
         let signed = signed.filter(|(SignedCheckpoint { checkpoint, .. }, _)| {
             checkpoint.height > request.height || checkpoint.epoch > request.epoch
         });
         if request.accepts_blocks
+            && !is_on_other_history(request, &local.snapshot)
             && signed.is_none_or(|(_, snapshot)| !is_far_behind(request, snapshot))
             && let Some(page) = self.read_blocks(request)?
         {

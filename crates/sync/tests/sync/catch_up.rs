@@ -307,3 +307,28 @@ fn a_node_in_a_discarded_later_epoch_stops_while_another_validator_is_down() {
 fn a_fork_is_detected_if_the_chain_is_more_than_one_page_of_handoffs_behind() {
     assert!(detect_earlier_fork(258, CLIENT));
 }
+
+/// Both histories have the same set in epoch 1, so the replica would accept such a page as the proof
+/// of a fork, and stop.
+#[test]
+fn a_peer_sends_no_blocks_of_an_epoch_that_began_with_another_handoff() {
+    let mut discarded = Cluster::new(1, 20);
+    discarded.run_epochs(2);
+    let mut recovered = TestChain::new(ACCOUNT_COUNT, build_parameters());
+    recovered.commit_action(5, build_transfer(6, 2));
+    recovered.finish_epoch();
+    for (block, _) in &recovered.history {
+        discarded.nodes[CLIENT].apply_block(block);
+    }
+    assert_eq!(discarded.chain.history[recovered.history.len()].0.header.epoch, Epoch(1));
+    discarded.silent_nodes = vec![1, 2, 3];
+    let (sender, receiver) = std::sync::mpsc::channel();
+    discarded.fault = Box::new(move |_, response| {
+        sender.send(response.clone()).unwrap();
+        Some(response)
+    });
+    discarded.run_for(10_000);
+    let responses = Vec::from_iter(receiver.try_iter());
+    assert!(!responses.iter().any(|response| matches!(response, Response::Blocks(_))));
+    assert!(responses.iter().any(|response| matches!(response, Response::Offer(_))));
+}
