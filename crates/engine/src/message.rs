@@ -70,6 +70,9 @@ pub enum Message {
         certificates: Box<Certificates>,
         /// Those of the next epoch, while both are live.
         next_certificates: Option<Box<Certificates>>,
+        /// The hashes of the statements that began those epochs. A certificate names only the number
+        /// of its epoch, so one of a history that a recovery discarded would verify too.
+        statement_hashes: Vec<Hash>,
         /// The probe's challenge, if the sender sees no commits either and has reached its resume floor.
         stalled_challenge: Option<Barrier>,
         record_state: RecordState,
@@ -142,6 +145,7 @@ impl Message {
             height: chain.get_head().height,
             certificates: Box::new(Certificates { highest, commit: None, timeout: None }),
             next_certificates: None,
+            statement_hashes: vec![view.compute_statement_hash()],
             stalled_challenge: None,
             record_state: RecordState::Missing,
         }

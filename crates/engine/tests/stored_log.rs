@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use handoff_consensus::Certificates;
 use handoff_engine::*;
 use handoff_ledger::Ledger;
 use handoff_ledger::testing::{
@@ -13,14 +14,17 @@ use handoff_signer::{Keyring, Signer};
 use handoff_storage::{JournalRecord, MemoryDisk, Storage, StorageError};
 use handoff_types::*;
 
-/// A host without peers, which collects the posted inputs.
+/// A host without peers, which collects the posted inputs and the sent messages.
 #[derive(Default)]
 struct RecordingHost {
     inputs: Vec<Input>,
+    messages: Vec<Vec<u8>>,
 }
 
 impl Transport for RecordingHost {
-    fn send(&mut self, _: &[PublicKey], _: Channel, _: Vec<u8>) {}
+    fn send(&mut self, _: &[PublicKey], _: Channel, message: Vec<u8>) {
+        self.messages.push(message);
+    }
 
     fn get_round_trip(&self, _: &PublicKey) -> Option<Duration> {
         None
@@ -162,6 +166,62 @@ fn only_a_certified_page_with_another_parent_stops_the_node() {
     deliver_page(certify_last_block(&fork, 2)).unwrap();
     deliver_page(certify_last_block(&build_chain(&[1, 2, 3, 4]), 3)).unwrap();
     assert_stopped(deliver_page(certify_last_block(&fork, 3)), &chain, &disk);
+}
+
+/// Builds a chain that transfers `amount` in epoch 0, and has `block_count` blocks in epoch 1.
+fn build_chain_with_handoff(amount: u128, block_count: usize) -> TestChain {
+    let mut chain = build_chain(&[amount]);
+    chain.finish_epoch();
+    for _ in 0..block_count {
+        chain.commit_block(Vec::new(), None);
+    }
+    chain
+}
+
+/// Returns whether a node that has transferred 1 adopts the last commit certificate of `peer_chain`.
+fn is_certificate_adopted(peer_chain: &TestChain) -> bool {
+    let chain = build_chain_with_handoff(1, 1);
+    let (disk, host) = (build_disk(&chain, chain.history.len()), &mut RecordingHost::default());
+    let mut replica = start_engine(&chain, &disk).unwrap().actors.replica;
+    let (highest, _) = certify_last_block(peer_chain, 3).proof.get_commit();
+    let certificates = Certificates { highest: highest.clone(), commit: None, timeout: None };
+    let progress = Message::Progress {
+        height: peer_chain.ledger.get_head().height,
+        certificates: Box::new(certificates),
+        next_certificates: None,
+        statement_hashes: vec![peer_chain.ledger.get_view().compute_statement_hash()],
+        stalled_challenge: None,
+        record_state: RecordState::Missing,
+    };
+    for message in [progress, Message::Probe { challenge: Barrier(Default::default()) }] {
+        let peer = Peer::new([derive_keys(0).get_public_keys().identity_key]);
+        let input = ReplicaInput::Message { peer, bytes: encode(&message).into() };
+        replica.handle_input(input, host).unwrap();
+    }
+    let answer = host.messages.iter().find_map(|bytes| match decode(bytes) {
+        Ok(Message::Progress { certificates, .. }) => Some(certificates),
+        _ => None,
+    });
+    answer.unwrap().highest == highest
+}
+
+#[test]
+fn a_certificate_of_an_epoch_that_began_with_another_handoff_is_not_adopted() {
+    assert!(is_certificate_adopted(&build_chain_with_handoff(1, 3)));
+    assert!(!is_certificate_adopted(&build_chain_with_handoff(2, 3)));
+}
+
+/// Only a dishonest peer sends this page.
+#[test]
+#[should_panic(expected = "a page of a discarded epoch stops the node")]
+fn a_replayed_page_of_a_discarded_epoch_does_not_stop_the_node() {
+    let (chain, discarded) = (build_chain_with_handoff(1, 1), build_chain_with_handoff(2, 2));
+    let (disk, host) = (build_disk(&chain, chain.history.len()), &mut RecordingHost::default());
+    let mut replica = start_engine(&chain, &disk).unwrap().actors.replica;
+    let input = ReplicaInput::Blocks(Box::new(certify_last_block(&discarded, 3)));
+    let result = replica.handle_input(input, host).and_then(|()| replica.poll(host));
+    let is_conflict = matches!(result, Err(EngineError::Storage(StorageError::Conflict(_))));
+    assert!(!is_conflict, "a page of a discarded epoch stops the node");
 }
 
 /// Starts a node, and lets it write a snapshot of the head of `chain`.

@@ -201,6 +201,7 @@ impl Rewriter<'_> {
                     next_certificates,
                     stalled_challenge,
                     record_state,
+                    ..
                 },
             ) => {
                 let excess = self.randomness.sample_choice([0, 1, 1000, u64::MAX]);

@@ -6,6 +6,7 @@ use handoff_consensus::{ConsensusError, ConsensusMessage};
 use handoff_types::{Epoch, Peer, Term, ValidatorIndex, decode};
 
 use super::Replica;
+use super::epochs::LiveEpoch;
 use super::execution::Origin;
 use super::recovery::Answer;
 use crate::penalties::Sender;
@@ -149,12 +150,21 @@ impl Replica {
                 height,
                 certificates,
                 next_certificates,
+                statement_hashes,
                 stalled_challenge,
                 record_state,
             } => {
-                let is_feed_candidate = self.is_feed_candidate(sender, &certificates);
+                let is_shared = |live: &LiveEpoch| {
+                    statement_hashes.contains(&live.state.compute_statement_hash())
+                };
+                let is_same_epoch = certificates.get_epoch() == self.get_state().get_epoch()
+                    && is_shared(&self.epochs.current);
+                let is_feed_candidate =
+                    is_same_epoch && self.is_feed_candidate(sender, &certificates);
                 for certificates in std::iter::once(&certificates).chain(&next_certificates) {
-                    if let Some(live) = self.epochs.find_epoch(certificates.get_epoch()) {
+                    if let Some(live) = self.epochs.find_epoch(certificates.get_epoch())
+                        && is_shared(live)
+                    {
                         live.consensus.handle_certificates(certificates, now)?;
                     }
                 }
@@ -181,7 +191,7 @@ impl Replica {
                 }
                 self.recovery.record_peer_report(&sender.peer, is_ahead, now);
                 self.recovery.record_answer(
-                    index.filter(|_| certificates.get_epoch() == state.get_epoch()),
+                    index.filter(|_| is_same_epoch),
                     stalled_challenge,
                     Answer { record_state, previous_index },
                 );

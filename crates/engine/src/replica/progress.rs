@@ -200,6 +200,8 @@ impl Replica {
                 .next
                 .as_ref()
                 .map(|it| Box::new(it.consensus.core.get_certificates().clone())),
+            statement_hashes: (self.epochs.iter().map(|live| live.state.compute_statement_hash()))
+                .collect(),
             stalled_challenge: can_resume.then_some(challenge),
             record_state: self.recovery.get_record_state(current, &self.safety),
         };

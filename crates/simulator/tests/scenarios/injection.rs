@@ -55,6 +55,7 @@ fn a_false_height_does_not_prevent_the_fetch_of_a_certified_block() -> Outcome {
         height: Height(1 << 40),
         certificates,
         next_certificates: None,
+        statement_hashes: vec![simulation.get_genesis().compute_hash()],
         stalled_challenge: None,
         record_state: handoff_engine::RecordState::Present,
     }];
