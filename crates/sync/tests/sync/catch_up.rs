@@ -278,6 +278,11 @@ fn detect_earlier_fork(handoff_count: usize, server_count: usize) -> bool {
     cluster.run_epochs(1);
     let mut fork = TestChain::new(ACCOUNT_COUNT, build_parameters());
     (0..handoff_count).for_each(|_| fork.finish_epoch());
+    run_fork_check(cluster, &fork)
+}
+
+/// Gives the client the blocks of `fork`, and returns whether its check of node 0 ends in a conflict.
+fn run_fork_check(mut cluster: Cluster, fork: &TestChain) -> bool {
     for (block, _) in &fork.history {
         cluster.nodes[CLIENT].apply_block(block);
     }
@@ -297,10 +302,79 @@ fn validators_in_an_earlier_epoch_stop_a_node_only_if_they_are_a_quorum() {
     assert!(detect_earlier_fork(3, 3));
 }
 
+/// Returns a history that begins with a transfer after `previous` has ended, and has `handoff_count`
+/// handoffs.
+fn build_history(previous: Option<&TestChain>, handoff_count: usize) -> TestChain {
+    let mut chain = TestChain::new(ACCOUNT_COUNT, build_parameters());
+    chain.time_ms = previous.map_or(chain.time_ms, |previous| previous.time_ms) + 1000;
+    chain.commit_action(5, build_transfer(6, 2));
+    (0..handoff_count).for_each(|_| chain.finish_epoch());
+    chain
+}
+
+/// Returns whether a client on `own` records a conflict, if `server_count` of the four validators
+/// serve `other` and the rest are down.
+fn detect_other_history(own: &TestChain, other: TestChain, server_count: usize) -> bool {
+    let mut cluster = Cluster::with_chain(other, 1, 20);
+    cluster.silent_nodes = (server_count..CLIENT).collect();
+    cluster.is_conflict_expected = true;
+    cluster.clock_offset_ms = own.time_ms.saturating_sub(cluster.chain.time_ms);
+    cluster.publish_blocks();
+    run_fork_check(cluster, own)
+}
+
 #[test]
-#[should_panic(expected = "the node keeps its discarded history")]
 fn a_node_in_a_discarded_later_epoch_stops_while_another_validator_is_down() {
-    assert!(detect_earlier_fork(3, 2), "the node keeps its discarded history");
+    let discarded = build_history(None, 3);
+    let recovered = build_history(Some(&discarded), 1);
+    assert!(detect_other_history(&discarded, recovered, 2), "the node keeps its discarded history");
+}
+
+#[test]
+fn a_newer_history_of_a_quarter_of_the_stake_stops_no_node() {
+    let own = build_history(None, 2);
+    for handoff_count in [1, 3] {
+        assert!(!detect_other_history(&own, build_history(Some(&own), handoff_count), 1));
+    }
+}
+
+#[test]
+fn half_of_the_stake_in_a_discarded_later_epoch_stops_no_intact_node() {
+    let discarded = build_history(None, 3);
+    assert!(!detect_other_history(&build_history(Some(&discarded), 1), discarded, 2));
+}
+
+#[test]
+fn a_quorum_in_a_discarded_earlier_epoch_stops_a_node_only_once_it_has_resumed() {
+    for has_resumed in [false, true] {
+        let mut discarded = build_history(None, 1);
+        let recovered = build_history(Some(&discarded), 3);
+        if has_resumed {
+            discarded.time_ms = recovered.time_ms;
+            discarded.finish_epoch();
+        }
+        assert_eq!(detect_other_history(&recovered, discarded, 3), has_resumed);
+    }
+}
+
+#[test]
+fn a_discarded_history_stops_no_intact_node_after_a_full_page_of_common_handoffs() {
+    let (mut discarded, mut recovered) = (build_history(None, 256), build_history(None, 256));
+    (0..2).for_each(|_| discarded.finish_epoch());
+    recovered.time_ms = discarded.time_ms;
+    recovered.finish_epoch();
+    assert!(!detect_other_history(&recovered, discarded, 3));
+}
+
+#[test]
+fn a_history_whose_chain_time_is_in_the_future_is_not_newer() {
+    let own = build_history(None, 3);
+    let mut cluster = Cluster::with_chain(build_history(Some(&own), 1), 1, 20);
+    cluster.silent_nodes = vec![2, 3];
+    cluster.is_conflict_expected = true;
+    cluster.publish_blocks();
+    cluster.chain.time_ms = own.time_ms;
+    assert!(!run_fork_check(cluster, &own));
 }
 
 #[test]
