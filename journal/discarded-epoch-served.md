@@ -6,7 +6,7 @@ discarded epoch 3 while the chain was in epoch 1. A validator with an empty disk
 **Cause.** The [fork check](forks-after-their-own-handoffs.md) began only after a refused offer. Peers in an earlier epoch send such a node no offer until they are far ahead in height.
 
 **Fix.** After 2 s without a commit, a node also checks each validator that reports an earlier epoch or a lower height. So the restored node and its copy record the conflict and stop.
-That takes conflicting handoffs from more than 2/3 of the node's stake ([why](fork-check-stopped-intact-validators.md)).
+That takes a [newer history](fork-check-stopped-the-wrong-side.md) from more than 1/3 of the node's stake.
 
 **Distant epochs.** Another model tester found that a node 256 or more epochs ahead never stopped: the page that ends at its own epoch was empty. An empty page now leads to the
 previous one, as `a_fork_is_detected_if_the_chain_is_more_than_one_page_of_handoffs_behind` shows.

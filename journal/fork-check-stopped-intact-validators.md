@@ -11,14 +11,6 @@ A refused offer still needs only 1/3, and replaces a check with the higher thres
 
 **Rejected.** `first_trusted_epoch` does not identify the recovered history, since a discarded one may have had recoveries too. A delay before the check would leave the race.
 
-**Cost.** If 1/3 or more of a discarded epoch's stake is absent from the recovered chain, a node in that later epoch stops only once the chain's offers reach it, as before `ef121bc`.
-A quorum that restores a discarded earlier epoch still stops the other nodes, which receive the same handoffs as a discarded node beside a recovered chain.
-
 **Test.** `validators_in_an_earlier_epoch_stop_a_node_only_if_they_are_a_quorum` in `crates/sync/tests/sync/catch_up.rs`.
 
-**Open.** Another model tester showed that cost with four validators, one stopped and one on a discarded later epoch: the latter still served a discarded entry after 44 s. If the stopped one
-returned with an empty disk, it copied that history in one of three runs, and the two intact validators stopped. The threshold stays, because the lower one stopped them in 7 of 8 runs
-after a single wrong restore.
-
-`a_node_in_a_discarded_later_epoch_stops_while_another_validator_is_down` is marked `should_panic`. A fix is left to try: stop if more than 1/3 of the stake contradicts the node, and that
-exceeds the stake that is known to agree with it. The first test's negative case then needs validators that agree, instead of a silent one.
+**Regression.** The higher threshold kept a discarded node running. It now applies only if [chain time orders neither history](fork-check-stopped-the-wrong-side.md).

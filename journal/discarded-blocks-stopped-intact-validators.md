@@ -1,0 +1,22 @@
+# One node with a discarded history stopped every intact validator
+
+**Found by** CI: `a_node_with_a_backup_of_a_discarded_later_epoch_stops` timed out. A model repeated it, and 7 of 52 runs failed. In each, the intact validators had exited with
+`a quorum committed a child of block`, so nobody was left to contradict the restored node.
+
+**Cause.** A vote names only the number of its epoch. Both histories had an epoch 1 with the same set, so each one's certificates verified in the other.
+
+- The intact nodes asked the restored node for blocks. If its block at their next height was of epoch 1, the page counted as [proof of a fork](snapshot-of-another-fork.md).
+- With both in the same epoch, restarted validators also adopted the certificates in its `Progress`. Those had their own signatures above their records, so they waited for a nonce
+  for ever. That showed in 2 of 2 runs with real processes once the first path was closed.
+
+**Fix.** A catch-up request and `Progress` name the statement that began the epoch. A peer with another statement sends an offer instead of blocks, which leads to the
+[fork check](fork-check-stopped-the-wrong-side.md). Its certificates are not adopted, and its answer counts toward no resumption. A fork within one epoch is detected as before.
+
+**Cost.** 33 bytes in a request, and 36 or 68 in `Progress`, within the unreleased wire version 6.
+
+**Tests.** `a_peer_sends_no_blocks_of_an_epoch_that_began_with_another_handoff` in `crates/sync/tests/sync/catch_up.rs`, and
+`a_certificate_of_an_epoch_that_began_with_another_handoff_is_not_adopted` in `crates/engine/tests/stored_log.rs`.
+
+**Open.** A dishonest peer can still replay those blocks or certificates, until the chain has passed the discarded epochs. `a_replayed_page_of_a_discarded_epoch_does_not_stop_the_node`
+is marked `should_panic`. Votes would have to sign their epoch's first block, as timeouts do. That is untried: it changes stored locks, the remote signer and the proofs of conflicting
+votes. Ignoring such pages was rejected, because a node on a real fork would then keep serving it.
