@@ -6,6 +6,7 @@
 
 mod error;
 mod export;
+mod log_samples;
 mod plan;
 mod report;
 mod stopped_node;

@@ -12,6 +12,8 @@ use handoff_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::log_samples::LogSample;
+
 pub(crate) const REPORT_FORMAT_VERSION: u32 = 2;
 
 /// The first bytes of a block's hash. Only a difference proves anything.
@@ -47,6 +49,9 @@ pub struct Report {
     /// The fingerprints of the newest committed blocks in the journal, from `state.head` downward.
     #[serde(default, with = "hex_encoded")]
     pub(crate) block_fingerprints: Vec<Fingerprint>,
+    /// Executed entries of the history, ordered by position.
+    #[serde(default, with = "hex_encoded")]
+    pub(crate) log_samples: Vec<LogSample>,
     /// The locks above `state.head` that earlier plans have replaced by one at least as high. The
     /// blocks up to that one may be on a disk that is lost since, or belong to another fork.
     #[serde(default, with = "hex_encoded")]
@@ -146,16 +151,25 @@ impl Report {
         if ancestor.is_some_and(|ancestor| self.has_other_head(*ancestor)) {
             return true;
         }
-        let (state, later) = (&self.state, &later.state);
-        if state.head.height == later.head.height {
-            return state.head.block_hash != later.head.block_hash;
+        if distance == 0 {
+            return self.state.head.block_hash != later.state.head.block_hash;
         }
+        if later.log_samples.iter().any(|sample| self.contradicts_sample(sample)) {
+            return true;
+        }
+        let (state, later) = (&self.state, &later.state);
         let mut handoffs = state.handoffs.iter().zip(&later.handoffs);
         (state.epoch, state.head.round) > (later.epoch, later.head.round)
             || state.head.timestamp_ms > later.head.timestamp_ms
             || state.log_size > later.log_size
             || state.handoffs.len() > later.handoffs.len()
             || handoffs.any(|(left, right)| left.statement != right.statement)
+    }
+
+    /// Whether `sample` contradicts the head, or the newest entry that this report names.
+    fn contradicts_sample(&self, sample: &LogSample) -> bool {
+        sample.contradicts_state(self.state.log_size, self.state.head.timestamp_ms)
+            || self.log_samples.last().is_some_and(|newest| newest.contradicts_sample(sample))
     }
 
     /// Whether the head is not the block with `fingerprint`, which has the same height.
@@ -279,6 +293,7 @@ mod tests {
             epoch_term_count: None,
             log_root: None,
             block_fingerprints: Vec::new(),
+            log_samples: Vec::new(),
             replaced_locks: Vec::new(),
             conflict: None,
             state: state.clone(),

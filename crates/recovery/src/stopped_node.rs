@@ -16,13 +16,16 @@ use handoff_node::files::{
     propagate_owner, read_application_genesis, read_balances, read_json, write_json,
 };
 use handoff_node::list_identities;
-use handoff_storage::{JournalRecord, OsDisk, Recovered, RecoveryMetadata, Storage, StorageError};
+use handoff_storage::{
+    JournalRecord, OsDisk, ReadError, Recovered, RecoveryMetadata, Storage, StorageError,
+};
 use handoff_types::{
-    Certificate, ChainHead, Hash, Height, Phase, PublicKey, Randomness, SafetyRecord,
+    Certificate, ChainHead, Hash, Height, Phase, Position, PublicKey, Randomness, SafetyRecord,
     SignedCheckpoint, decode, hex_encoded,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::log_samples::{LogSample, select_log_samples};
 use crate::report::{
     DiskState, Fingerprint, REPORT_FORMAT_VERSION, compute_epoch_term_count, get_fingerprint,
     list_uncovered_ranges,
@@ -147,6 +150,21 @@ impl StoppedNode {
         heights.map_while(|height| self.read_fingerprint(Height(height)).transpose()).collect()
     }
 
+    fn list_log_samples(&self) -> Result<Vec<LogSample>, StorageError> {
+        // After a conflict, the history may differ from this node's own blocks.
+        if self.read_conflict()?.is_some() {
+            return Ok(Vec::new());
+        }
+        let history = &self.storage.history;
+        let ranges = self.limit_to_executed(history.list_present());
+        select_log_samples(&ranges, self.chain.get_head().timestamp_ms, |position| {
+            match history.get_entry(Position(position)) {
+                Err(ReadError::Storage(error)) => Err(error),
+                result => Ok(result.ok().map(|entry| entry.timestamp_ms)),
+            }
+        })
+    }
+
     fn read_conflict(&self) -> Result<Option<String>, StorageError> {
         match self.storage.check_conflict() {
             Err(StorageError::Conflict(description)) => Ok(Some(description)),
@@ -169,6 +187,7 @@ impl StoppedNode {
             }
         };
         self.storage.history.verify_entries(0..self.chain.get_log_size())?;
+        let log_samples = self.list_log_samples()?;
         restore_owner(&self.config)?;
         let (identity_keys, log_ranges) = (self.list_identities()?, self.list_log_ranges()?);
         let mut report = Report {
@@ -177,6 +196,7 @@ impl StoppedNode {
             is_intact,
             log_ranges,
             block_fingerprints: self.list_fingerprints()?,
+            log_samples,
             ..self.build_anonymous_report()?
         };
         self.cover_keys(&mut report.state.record, &report.identity_keys);
@@ -206,8 +226,14 @@ impl StoppedNode {
         let snapshot_size = checkpoint.map_or(0, |signed| signed.checkpoint.log_size);
         let mut ranges = history.list_present();
         ranges.push(snapshot_size.max(history.get_size())..log_size);
+        Ok(self.limit_to_executed(ranges))
+    }
+
+    /// Returns the nonempty parts of `ranges` that this node has executed.
+    fn limit_to_executed(&self, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+        let log_size = self.chain.get_log_size();
         let executed = ranges.into_iter().map(|range| range.start..range.end.min(log_size));
-        Ok(executed.filter(|range| !range.is_empty()).collect())
+        executed.filter(|range| !range.is_empty()).collect()
     }
 
     /// Whether `report` describes the present files, apart from what an interrupted `plan` wrote.
@@ -248,6 +274,7 @@ impl StoppedNode {
             epoch_term_count: Some(compute_epoch_term_count(self.chain.get_parameters())),
             log_root: Some(self.chain.get_frontier().compute_root()),
             block_fingerprints: Vec::new(),
+            log_samples: Vec::new(),
             replaced_locks: self.read_replaced_locks()?,
             conflict: self.read_conflict()?,
             state: DiskState {

@@ -11,6 +11,7 @@ use handoff_types::{
 };
 
 use crate::export::{describe_outdated_reports, get_last_parameters, partition_stake};
+use crate::log_samples::LogSample;
 use crate::report::{DiskState, REPORT_FORMAT_VERSION, compute_epoch_term_count};
 use crate::{Plan, RecoveryError, Report};
 
@@ -47,6 +48,7 @@ impl Fixture {
             epoch_term_count: None,
             log_root: None,
             block_fingerprints: Vec::new(),
+            log_samples: Vec::new(),
             replaced_locks: Vec::new(),
             conflict: None,
             state: DiskState {
@@ -416,6 +418,34 @@ fn a_lower_head_with_a_later_round_time_or_log_is_a_fork() {
         assert!(fixture.compute_plan().is_ok());
         change_state(&mut fixture.reports[0].state);
         fixture.assert_refusal("0.json and 1.json have different blocks at height 1");
+    }
+}
+
+#[test]
+fn a_lower_head_that_contradicts_the_time_of_a_higher_reports_entry_is_a_fork() {
+    let mut fixture = Fixture::new();
+    for (index, (log_size, timestamp_ms)) in [(10, 2000), (20, 9000)].into_iter().enumerate() {
+        let state = &mut fixture.reports[index].state;
+        state.head = fixture.chain.history[index].1.head;
+        (state.log_size, state.head.timestamp_ms) = (log_size, timestamp_ms);
+        fixture.lock_block(index, index);
+    }
+    fixture.reports[0].log_samples = vec![LogSample { position: 9, timestamp_ms: 1000 }];
+    for (position, timestamp_ms, is_fork) in [
+        (8, 999, false),
+        (8, 1000, false),
+        (8, 1001, true),
+        (9, 999, true),
+        (9, 1000, false),
+        (9, 1001, true),
+        (10, 1999, true),
+        (10, 2000, false),
+    ] {
+        fixture.reports[1].log_samples = vec![LogSample { position, timestamp_ms }];
+        match is_fork {
+            true => fixture.assert_refusal("0.json and 1.json have different blocks at height 1"),
+            false => assert!(fixture.compute_plan().is_ok(), "{position} at {timestamp_ms}"),
+        }
     }
 }
 

@@ -797,10 +797,19 @@ async fn create_reported_forks() -> Result<(Cluster, Commit)> {
 
 /// Edits the reports of nodes 1 to 3 as if their journals were pruned above the head of node 0.
 fn remove_block_fingerprints(cluster: &Cluster) -> Result<()> {
+    remove_report_field(cluster, "block_fingerprints")
+}
+
+/// Edits the reports of nodes 1 to 3 as if their logs were pruned above the head of node 0.
+fn remove_log_samples(cluster: &Cluster) -> Result<()> {
+    remove_report_field(cluster, "log_samples")
+}
+
+fn remove_report_field(cluster: &Cluster, name: &str) -> Result<()> {
     for index in 1..4 {
         let path = cluster.directory.path().join(format!("{index}.json"));
         let mut report: serde_json::Map<String, Value> = read_json(&path)?;
-        report.remove("block_fingerprints").context("the report names no blocks")?;
+        report.remove(name).with_context(|| format!("the report has no field {name}"))?;
         write_json(&path, &report, WriteMode::Replace)?;
     }
     Ok(())
@@ -814,6 +823,7 @@ async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
         .await?;
 
     remove_block_fingerprints(&cluster)?;
+    remove_log_samples(&cluster)?;
     let plan = run_command(directory, &format!("recover plan {REPORTS}"), 0).await?;
     for command in [format_apply_command(&plan), format!("{EXPORT_COMMAND} {REPORTS}")] {
         let arguments = format!("{command} --accept-loss");
@@ -823,19 +833,31 @@ async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lower node has applied a plan of another fork")]
 async fn the_lower_node_applies_no_plan_of_a_fork_whose_journals_are_pruned() {
     let (cluster, _) = create_reported_forks().await.unwrap();
     remove_block_fingerprints(&cluster).unwrap();
+    assert_lower_node_refuses_plan(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lower node has applied a plan of another fork")]
+async fn the_lower_node_applies_no_plan_of_a_fork_whose_journals_and_logs_are_pruned() {
+    let (cluster, _) = create_reported_forks().await.unwrap();
+    remove_block_fingerprints(&cluster).unwrap();
+    remove_log_samples(&cluster).unwrap();
+    assert_lower_node_refuses_plan(&cluster).await;
+}
+
+async fn assert_lower_node_refuses_plan(cluster: &Cluster) {
     let run_unless_refused = async |arguments: String| {
         let mut command = build_command(&cluster.nodes[0].directory, &arguments);
-        let output = command.arg("--json").output().await.unwrap();
+        let output = command.arg("--json").output().await.expect("the command runs");
         let is_refused = String::from_utf8_lossy(&output.stdout).contains("have different blocks");
         assert!(output.status.success() || is_refused, "{arguments}: {output:?}");
         output.status.success().then_some(output.stdout)
     };
     let Some(plan) = run_unless_refused(format!("recover plan {REPORTS}")).await else { return };
-    let command = format_apply_command(&serde_json::from_slice(&plan).unwrap());
+    let command = format_apply_command(&serde_json::from_slice(&plan).expect("the plan is JSON"));
     let output = run_unless_refused(format!("{command} --accept-loss")).await;
     assert!(output.is_none(), "the lower node has applied a plan of another fork");
 }
@@ -844,6 +866,7 @@ async fn the_lower_node_applies_no_plan_of_a_fork_whose_journals_are_pruned() {
 async fn a_plan_of_a_fork_with_pruned_journals_loses_no_transfer_of_the_lower_node() -> Result<()> {
     let (cluster, commit) = create_reported_forks().await?;
     remove_block_fingerprints(&cluster)?;
+    remove_log_samples(&cluster)?;
     let nodes = &cluster.nodes;
     let plan = run_command(&nodes[0].directory, &format!("recover plan {REPORTS}"), 0).await?;
     let arguments = format!("{} --accept-loss", format_apply_command(&plan));
