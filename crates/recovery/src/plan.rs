@@ -308,13 +308,21 @@ impl Plan {
         let held = self.reports.iter().flat_map(|report| &report.log_ranges);
         for gap in list_uncovered_ranges(0..self.summary.log_size, held) {
             self.summary.is_lossless = false;
-            self.summary.possible_loss.push(format!(
+            let mut text = format!(
                 "No report holds log positions {} to {}. The balances include those transactions, \
                  but their entries and receipts are lost unless an archive or a backup has them. \
                  Add the report of such a node.",
                 gap.start,
                 gap.end - 1
-            ));
+            );
+            if gap.start > 0 {
+                text += &format!(
+                    " Receipts below position {} may be lost too, because their proofs need \
+                     hashes of those entries.",
+                    gap.start
+                );
+            }
+            self.summary.possible_loss.push(text);
         }
     }
 

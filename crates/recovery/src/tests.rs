@@ -245,6 +245,17 @@ fn a_plan_is_lossless_only_if_the_reports_hold_every_entry() -> Result<(), Recov
 }
 
 #[test]
+fn a_plan_names_the_receipts_before_a_gap_as_a_possible_loss() -> Result<(), RecoveryError> {
+    let mut fixture = Fixture::new();
+    fixture.reports.iter_mut().for_each(|report| report.state.log_size = 100);
+    fixture.reports[0].log_ranges = vec![5..10, 20..100];
+    let losses = fixture.compute_plan()?.summary.possible_loss;
+    assert!(!losses[0].contains("Receipts below"), "{losses:?}");
+    assert!(losses[1].contains("Receipts below position 10 may be lost too"), "{losses:?}");
+    Ok(())
+}
+
+#[test]
 fn an_export_notices_reports_from_before_the_last_run() -> Result<(), RecoveryError> {
     let mut fixture = Fixture::new();
     let old_plan = fixture.compute_plan()?;
