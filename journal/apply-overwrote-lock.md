@@ -18,5 +18,4 @@ but miss a fork that is shorter than the distance between two samples.
 in `crates/cli/tests/api/recovery.rs`. Both require the acknowledged transfer at its position on the resumed chain.
 `a_lock_that_a_plan_of_a_later_epoch_replaced_keeps_its_blocks_and_its_term` covers the abandoned term.
 
-**Open case.** The lower node still applies such a plan, since no higher report names a block that it could compare. The operators learn of the fork only from the higher node's refusal.
-`the_lower_node_applies_no_plan_of_a_fork_whose_journals_are_pruned` requires the earlier refusal, and is an expected failure.
+[Samples of the log's times](fork-below-the-journals.md) now let `plan` refuse most such forks before any node applies it.

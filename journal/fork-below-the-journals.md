@@ -9,7 +9,7 @@ one discarded transfer and 600,000 later ones.
 **Fix.** A report also has the positions and chain times of up to 16,384 log entries. Chain time never decreases, so `plan` and `export` refuse a lower head
 that has an entry before its time, or lacks one after it. A history that resumed from an older state has no entries in the time of the discarded one, so the samples
 bisect the longest time spans, relative to their age. In a generated year of 4,000 entries a second, they show one discarded entry if the outage lasted for 0.5% of its age.
-A log with at most 16,384 entries is covered completely.
+Of a log with at most 16,384 entries, they give the time of every entry.
 
 **Cost.** A report grows by up to 512 KiB, and reads up to 16,384 more groups of entries. With 600,000 entries it grew by about 240 KB.
 

@@ -13,7 +13,8 @@ certified transfers. A report now also names the last 65,536 committed blocks of
 
 **Cost.** A report grows by up to 1 MiB.
 
-**Limit.** Reports are written independently, so `plan` alone misses a fork that is lower in all these respects and below every named block. `apply` on a node
+**Limit.** Reports are written independently, so `plan` alone misses a fork that is lower in all these respects and below every named block, unless it
+contradicts [a sample of the log](fork-below-the-journals.md). `apply` on a node
 with the plan's height then refuses it, and the lower nodes [keep their locks](apply-overwrote-lock.md) for the next plan. The higher node misses the fork only if it
 holds neither that block nor that part of the log.
 

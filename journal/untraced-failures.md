@@ -22,8 +22,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 - If a leaver is the only relay between two groups, the chain may stop two epochs later, since observers do not relay.
 - The old `Ready` of a member that stays connected but can no longer vote [may complete a late handoff](stopped-joiner-ready.md).
 - A sender's stake change may overtake an earlier one whose admission waits for a barrier.
-- An intact boundary voter may count as `BeforeBoundary` after a snapshot, journal pruning and a second restart.
-- `recover plan` names only a gap's own receipts as lost, although earlier entries may then have no proofs either.
 
 ## Seen by testers and fixers
 
@@ -43,6 +41,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 | `Busy` blocks a snapshot's installation | It needs more than 1/3 of the stake to be connected and never answer |
 | `wait --disk-removable` times out on a large log | It has no timeout by default |
 | `journal/bounds` assumes that an overwrite needs no free space | A failed overwrite stops the node like any failed write, and the older value stays true. Every start also rewrites its unsynced data, so the runbook says that a copy-on-write file system needs free space |
+| An intact boundary voter counts as `BeforeBoundary` after a snapshot, journal pruning and a second restart | A start takes the height of the journal's uncommitted blocks and highest commit, which every segment repeats. Only a commit at or above the boundary removes that block, and a snapshot removes none. `pruning_keeps_the_safety_record_and_the_uncommitted_blocks` covers both values |
 | `export` without reports ignores a lost `journal/bounds` | That loss does not show that a block is missing, and such an export is never called lossless |
 | `recover report` rewrites a lost `journal/bounds` | It first makes the safety record cover no key, so the node starts as restored |
 | Observers behind one address share a sync budget | That is intended: identities are free, so only the address distinguishes unstaked peers. A refused peer asks another node, or the same one after 50 ms |
