@@ -130,7 +130,7 @@ contract HandoffLightClient {
     }
 
     /// @notice Reverts unless `leaf` is in the log and is a transfer that moved its amount.
-    /// @dev A receipt verifies any number of times. The caller must record each `position` it uses.
+    /// @dev A receipt verifies any number of times. The caller must record each transaction body it uses.
     function verifyTransfer(bytes calldata leaf, bytes32[] calldata proof, SignedCheckpoint calldata signed)
         external
         returns (Transfer memory)

@@ -10,7 +10,7 @@ error InvalidConsistencyProof();
 /// The entry is a stake change, or a transfer that was rejected and moved nothing.
 error NotTransferred();
 
-/// A transfer that moved `amount`. `position` identifies it: a bridge must pay it out only once.
+/// A transfer that moved `amount`. A recovery with a loss can assign its `position` again.
 struct Transfer {
     uint64 position;
     uint64 epoch;

@@ -32,11 +32,15 @@ function readSource(path: string): string {
   return readFileSync(new URL(path, PACKAGE_DIRECTORY), "utf8");
 }
 
-export function compileContract(name = "HandoffLightClient", directory = "src"): Artifact {
+export function compileContract(
+  name = "HandoffLightClient",
+  directory = "src",
+  source?: string,
+): Artifact {
   const path = `${directory}/${name}.sol`;
   const input = {
     language: "Solidity",
-    sources: { [path]: { content: readSource(path) } },
+    sources: { [path]: { content: source ?? readSource(path) } },
     settings: SETTINGS,
   };
   const callbacks = { import: (importPath: string) => ({ contents: readSource(importPath) }) };

@@ -1,0 +1,76 @@
+/** The `claim` function of `docs/bridges.md`, compiled from that page. */
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+
+import { describeEpoch } from "@handoff/client";
+
+import { buildTransferCall, buildTrustAnchor } from "../relayer/calldata.js";
+import { compileContract } from "../tools/compiler.js";
+import { DeployedContract } from "../tools/evm.js";
+import { NOW_MS, assertRevert, getReceipt, readValue } from "./fixtures.js";
+import { createAnchor, createFirstEpoch, signCheckpoint } from "./forks.js";
+
+const MANUAL = readFileSync(new URL("../../../docs/bridges.md", import.meta.url), "utf8");
+const BRIDGE_SOURCE = `// SPDX-License-Identifier: Apache-2.0
+pragma solidity ^0.8.28;
+
+import "../src/HandoffLightClient.sol";
+
+contract Bridge {
+    HandoffLightClient LIGHT_CLIENT;
+    bytes32 immutable DEPOSIT_ACCOUNT;
+    mapping(bytes32 => bool) isClaimed;
+    uint256 public payoutCount;
+
+    constructor(bytes32 account) { DEPOSIT_ACCOUNT = account; }
+    function replaceLightClient(TrustAnchor calldata anchor) external { LIGHT_CLIENT = new HandoffLightClient(anchor); }
+    function parseAddress(bytes memory text) private pure returns (address) { return address(bytes20(text)); }
+    function mint(address, uint128) private { ++payoutCount; }
+    ${/```solidity\n(function claim.*?)```/s.exec(MANUAL)?.[1] ?? ""}
+}`;
+const BASE_LEAF = Buffer.from(getReceipt("transfer_epoch_2").leaf, "hex");
+const NONCE_OFFSET = 56;
+const RECIPIENT_OFFSET = 73;
+
+const hashHex = (hex: string) => createHash("sha256").update(hex, "hex").digest("hex");
+
+/** Only `nonce` changes the transaction's body. `fillByte` changes the epoch, time and signature. */
+function buildLeaf(position: number, nonce: number, fillByte: number): string {
+  const leaf = Buffer.from(BASE_LEAF).fill(fillByte, 8, 24);
+  leaf.subarray(-65, -1).fill(fillByte);
+  leaf.writeBigUInt64LE(BigInt(position));
+  leaf.writeBigUInt64LE(BigInt(nonce), NONCE_OFFSET);
+  return leaf.toString("hex");
+}
+
+/** Gives `bridge` a new light client, and returns the claims of a log of two deposits. */
+async function startHistory(bridge: DeployedContract, nonces: [number, number], fillByte: number) {
+  const epoch = createFirstEpoch(NOW_MS);
+  const args = [buildTrustAnchor(createAnchor(epoch))];
+  await bridge.sendCall({ functionName: "replaceLightClient", args }, NOW_MS);
+  const [left, right] = [buildLeaf(0, nonces[0], fillByte), buildLeaf(1, nonces[1], fillByte)];
+  const [leftHash, rightHash] = [hashHex(`00${left}`), hashHex(`00${right}`)];
+  const checkpoint = signCheckpoint(epoch, 1, 2, hashHex(`01${leftHash}${rightHash}`));
+  const buildClaim = (leaf: string, sibling: string) => ({
+    ...buildTransferCall(describeEpoch(epoch.message), { leaf, proof: [sibling], checkpoint }),
+    functionName: "claim",
+  });
+  return [buildClaim(left, rightHash), buildClaim(right, leftHash)] as const;
+}
+
+test("the documented bridge pays each deposit once after a recovery reassigns positions", async () => {
+  const account = `0x${BASE_LEAF.toString("hex", RECIPIENT_OFFSET, RECIPIENT_OFFSET + 32)}`;
+  const bridge = await DeployedContract.deploy(compileContract("Bridge", "test", BRIDGE_SOURCE), [
+    account,
+  ]);
+  const [lostClaim] = await startHistory(bridge, [1, 2], 1);
+  await bridge.sendCall(lostClaim, NOW_MS);
+
+  const [newClaim, resubmittedClaim] = await startHistory(bridge, [3, 1], 2);
+  await bridge.sendCall(newClaim, NOW_MS);
+  for (const claim of [newClaim, resubmittedClaim]) await assertRevert(bridge, claim, "revert");
+  assert.equal(await readValue(bridge, "payoutCount"), 2n);
+});
