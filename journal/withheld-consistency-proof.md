@@ -18,8 +18,12 @@ A model tester reproduced the stall, which lasted until the trust expired. Toler
 handoff. That was rejected on paper, because a fork could then hide again by handing off.
 
 **Second fix.** The tester's client had verified that very proof before the pruning. A client now remembers each provider's last checkpoint that was proved to be
-a prefix of the trusted log, and needs no second proof of it. That memory is not saved, so a restart, `--once` and a state that another process has changed still stall.
-Saving it would need a file format that binds it to the state, which was not attempted. `a_checkpoint_that_was_compared_before_the_pruning_blocks_no_update` failed before this fix.
+a prefix of the trusted log, and needs no second proof of it. `a_checkpoint_that_was_compared_before_the_pruning_blocks_no_update` failed before this fix.
+
+**Third fix.** A restart, `--once` and a state that another process had changed still stalled. `light-client` now saves that memory in `STATE.prefixes.json`, and `verify-balance`
+reads it. The file names the trusted log that the prefixes lead to, and counts only for a state with that log. It costs one more file write for each update. A crash
+between the writes of the state and of this file loses the memory. `a_checkpoint_that_an_earlier_process_compared_needs_no_second_proof` in
+`crates/cli/tests/api/state_files.rs` failed before this fix.
 
 **Test.** `an_update_fails_if_a_trusted_fork_withholds_the_proof_from_an_old_checkpoint` in `crates/client/tests/light_client.rs` failed before the fix.
 `a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider` requires the opposite result for indistinguishable input, and is an expected failure.

@@ -165,7 +165,8 @@ impl TrustSource {
     ) -> Result<T> {
         let file = self.state.as_deref().map(StateFile::new).transpose()?;
         let mut client = LightClient::new(self.load_state()?, nodes.create_linked_clients()?)
-            .with_history(self.load_history()?);
+            .with_history(self.load_history()?)
+            .with_proven_prefixes(file.as_ref().map(StateFile::read_prefixes).unwrap_or_default());
         if let Some(hash) = self.trusted_hash {
             client.restore_trust(hash).await?;
         }
@@ -264,7 +265,7 @@ impl Follow {
 
     fn load_client(&self, file: &StateFile) -> Result<LightClient> {
         let client = LightClient::new(self.load_state()?, self.nodes.create_linked_clients()?);
-        Ok(client.with_history(file.read_history()?))
+        Ok(client.with_history(file.read_history()?).with_proven_prefixes(file.read_prefixes()))
     }
 
     fn has_state_changed(&self, saved_state: &TrustedState) -> Result<bool> {
@@ -327,6 +328,7 @@ impl Follow {
                         TrustedState { history: Default::default(), ..client.get_state().clone() };
                     unsaved_hash = None;
                     file.write_state(&saved_state, client.get_history())?;
+                    file.write_prefixes(&client.get_proven_prefixes());
                 }
                 Err(error) => file.record_conflict(error),
             }

@@ -3,6 +3,7 @@
 //! | Extension | Content |
 //! | --- | --- |
 //! | `handoffs.json` | The [`HandoffHistory`]. It is written first, so it always reaches the state |
+//! | `prefixes.json` | The [`ProvenPrefixes`]. It is a cache: without it, the proofs are requested again |
 //! | `evidence.json` | A conflict. No command uses the state while it exists |
 //! | `lock` | A process locks it to replace the state that it started from, so the state never regresses |
 
@@ -10,8 +11,8 @@ use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use handoff_client::LightClientError;
 use handoff_client::verifier::{HandoffHistory, TrustedState};
+use handoff_client::{LightClientError, ProvenPrefixes};
 use handoff_node::files::{self, FileError, WriteMode};
 
 use crate::exit::Exit;
@@ -19,6 +20,7 @@ use crate::output::print_progress;
 
 const EVIDENCE_EXTENSION: &str = "evidence.json";
 const HISTORY_EXTENSION: &str = "handoffs.json";
+const PREFIXES_EXTENSION: &str = "prefixes.json";
 
 pub struct StateFile<'a> {
     path: &'a Path,
@@ -86,6 +88,19 @@ impl<'a> StateFile<'a> {
     pub fn read_history(&self) -> Result<HandoffHistory> {
         let path = self.target_path.with_added_extension(HISTORY_EXTENSION);
         Ok(if path.try_exists()? { files::read_json(&path)? } else { HandoffHistory::default() })
+    }
+
+    pub fn read_prefixes(&self) -> ProvenPrefixes {
+        let path = self.target_path.with_added_extension(PREFIXES_EXTENSION);
+        files::read_json(&path).unwrap_or_default()
+    }
+
+    /// The caller holds the lock. A failed write leaves the update valid.
+    pub fn write_prefixes(&self, prefixes: &ProvenPrefixes) {
+        let path = self.target_path.with_added_extension(PREFIXES_EXTENSION);
+        if let Err(cause) = files::write_json(&path, prefixes, WriteMode::Replace) {
+            print_progress(format_args!("the proven prefixes were not saved: {cause}"));
+        }
     }
 
     /// The caller holds the lock.

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use handoff_api::{ApiError, CheckpointInfo, ErrorCode, HandoffPage, MAX_PAGE_SIZE};
+use handoff_crypto::hash_parts;
 use handoff_types::{
     AccountId, BalanceProof, DecodeError, Epoch, Hash, Position, Receipt, SignedCheckpoint,
     SignedHandoff,
@@ -21,6 +22,7 @@ use handoff_verifier::{
     Evidence, HandoffHistory, TrustedEpoch, TrustedState, VerifyError, get_consistency_sizes,
     verify_consistency,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{ClientError, NodeClient, get_unix_time_ms};
 
@@ -119,8 +121,33 @@ pub struct LightClient {
     /// Once it is set, every call fails with it.
     conflict: Option<Evidence>,
     providers: Vec<NodeClient>,
-    /// By provider URL, the last checkpoint whose log was proved to be a prefix of the trusted log.
-    proven_checkpoints: BTreeMap<String, SignedCheckpoint>,
+    /// By [`hash_url`], the last checkpoint whose log was proved to be a prefix of the trusted log.
+    proven_checkpoints: BTreeMap<Hash, TreeHead>,
+}
+
+/// The size and the Merkle root of a checkpoint's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct TreeHead {
+    log_size: u64,
+    log_root: Hash,
+}
+
+impl From<&SignedCheckpoint> for TreeHead {
+    fn from(signed: &SignedCheckpoint) -> Self {
+        Self { log_size: signed.checkpoint.log_size, log_root: signed.checkpoint.log_root }
+    }
+}
+
+/// The providers' checkpoints whose logs were proved to be prefixes of one trusted log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProvenPrefixes {
+    trusted_log: Option<TreeHead>,
+    checkpoints: BTreeMap<Hash, TreeHead>,
+}
+
+/// Identifies `provider` in saved data, without a secret that its URL's path may contain.
+fn hash_url(provider: &NodeClient) -> Hash {
+    hash_parts(&[provider.get_url().as_bytes()])
 }
 
 pub(crate) fn get_thread_count() -> NonZeroUsize {
@@ -277,7 +304,7 @@ impl LightClient {
     /// Replaces the providers of later calls.
     pub fn set_providers(&mut self, providers: Vec<NodeClient>) {
         self.proven_checkpoints
-            .retain(|url, _| providers.iter().any(|provider| provider.get_url() == url));
+            .retain(|hash, _| providers.iter().any(|provider| hash_url(provider) == *hash));
         self.providers = providers;
     }
 
@@ -292,6 +319,23 @@ impl LightClient {
     /// only a caller that stores the two separately needs this.
     pub fn get_history(&self) -> &HandoffHistory {
         &self.history
+    }
+
+    /// Restores a saved [`LightClient::get_proven_prefixes`], unless it is of another trusted log.
+    #[must_use]
+    pub fn with_proven_prefixes(mut self, prefixes: ProvenPrefixes) -> Self {
+        if prefixes.trusted_log == self.state.checkpoint.as_ref().map(TreeHead::from) {
+            self.proven_checkpoints = prefixes.checkpoints;
+        }
+        self
+    }
+
+    /// Returns the results of the consistency proofs, which providers may have pruned before a restart.
+    pub fn get_proven_prefixes(&self) -> ProvenPrefixes {
+        ProvenPrefixes {
+            trusted_log: self.state.checkpoint.as_ref().map(TreeHead::from),
+            checkpoints: self.proven_checkpoints.clone(),
+        }
     }
 
     /// Returns the state to save. It changes only when a call succeeds.
@@ -368,7 +412,7 @@ impl LightClient {
         }
         let mut checkpoints: BTreeMap<_, _> = (results.iter())
             .filter_map(|(update, _)| {
-                Some((update.provider.get_url().to_owned(), update.checkpoint.clone()?))
+                Some((hash_url(update.provider), TreeHead::from(update.checkpoint.as_ref()?)))
             })
             .collect();
         match self.select_update(results).await {
@@ -376,7 +420,7 @@ impl LightClient {
                 // Only with a trusted log has `check_shorter_logs` required every proof.
                 let selected = proof.get_checkpoint();
                 if self.get_trusted_size() > 0 && state.checkpoint.as_ref() == Some(selected) {
-                    checkpoints.retain(|_, signed| get_log_size(signed) <= get_log_size(selected));
+                    checkpoints.retain(|_, head| head.log_size <= get_log_size(selected));
                     self.proven_checkpoints.extend(checkpoints);
                 }
                 self.history.append_handoffs(&self.state, &handoffs);
@@ -664,7 +708,8 @@ impl LightClient {
             if get_log_size(shorter) >= get_log_size(longer) {
                 continue;
             }
-            let is_proven = self.proven_checkpoints.values().any(|proven| proven == shorter);
+            let is_proven =
+                self.proven_checkpoints.values().any(|proven| *proven == shorter.into());
             checks.push(async move {
                 check_log(update.provider, shorter, longer).await.err().filter(
                     |error| match error {

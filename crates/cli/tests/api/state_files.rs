@@ -4,18 +4,18 @@ use std::io::Write;
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
-use handoff_client::api::ReceiptInfo;
+use handoff_client::api::{CheckpointInfo, ConsistencyProof, ReceiptInfo};
 use handoff_client::get_unix_time_ms;
 use handoff_client::verifier::{Evidence, HandoffHistory, TrustedState};
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer};
 use handoff_node::files::read_json;
-use handoff_types::{Epoch, Receipt};
+use handoff_types::{Checkpoint, Epoch, Height, Receipt, merkle};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
 use crate::cluster::*;
 use crate::command::{assert_failure, build_command, run_command};
-use crate::static_provider::start_static_provider;
+use crate::static_provider::{start_static_provider, start_static_routes};
 
 const LIGHT_CLIENT: &str = "light-client --genesis genesis.json --state state.json";
 
@@ -51,7 +51,7 @@ async fn a_running_light_client_adopts_the_state_and_the_conflict_of_another() -
     cluster.wait_for_epoch(Epoch(1)).await?;
     run_command(directory, &update, 0).await?;
     let old_checkpoint = read_state()?.checkpoint.context("the state has no checkpoint")?;
-    let old_checkpoint = handoff_client::api::CheckpointInfo::from(&old_checkpoint);
+    let old_checkpoint = CheckpointInfo::from(&old_checkpoint);
     let stale_url = start_static_provider("/v1/checkpoint", &old_checkpoint).await?;
     let arguments = format!("{LIGHT_CLIENT} --json --interval-seconds 1 --node {stale_url}");
     let mut command = build_command(directory, &arguments);
@@ -120,4 +120,56 @@ async fn verify_records_a_conflict_with_the_checkpoint_of_its_state() -> Result<
     }
     let evidence: Evidence = read_json(&path.join("state.json.evidence.json"))?;
     Ok(evidence.verify(&state, &[])?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_checkpoint_that_an_earlier_process_compared_needs_no_second_proof() -> Result<()> {
+    let (directory, now_ms) = (tempfile::tempdir()?, get_unix_time_ms());
+    let mut chain = TestChain::new(4, build_parameters());
+    chain.time_ms = now_ms;
+    chain.commit_action(0, build_transfer(1, 1));
+    let [first, second] = [1, 2].map(|byte| merkle::hash_leaf(&[byte]));
+    let roots = [merkle::hash_node(&first, &second), merkle::hash_node(&second, &first)];
+    let [old, old_fork, trusted, trusted_fork] =
+        [(1, first), (1, second), (2, roots[0]), (2, roots[1])].map(|(log_size, log_root)| {
+            let (height, base) = (Height(log_size), chain.ledger.compute_checkpoint());
+            chain.sign_checkpoint(Checkpoint { height, log_size, log_root, ..base })
+        });
+    let state =
+        TrustedState { trusted_at_ms: now_ms, ..TrustedState::from_genesis(&chain.genesis)? };
+    let write_state = |checkpoint| {
+        let json = serde_json::to_vec(&state.verify_checkpoint(checkpoint, now_ms)?)?;
+        anyhow::Ok(std::fs::write(directory.path().join("state.json"), json)?)
+    };
+    let start_provider = async |checkpoint, proof| {
+        start_static_routes(vec![
+            ("/v1/checkpoint", serde_json::to_string(&CheckpointInfo::from(checkpoint))?),
+            (
+                "/v1/consistency-proof?old_size=1&new_size=2",
+                serde_json::to_string(&ConsistencyProof { proof })?,
+            ),
+        ])
+        .await
+    };
+    let run_update = async |first_url: &str, second_url: &str, expected_code| {
+        let command =
+            format!("light-client --state state.json --once --node {first_url},{second_url}");
+        run_command(directory.path(), &command, expected_code).await
+    };
+    let stopped_url = start_provider(&old, Vec::new()).await?;
+    let pruned_url = start_provider(&trusted, Vec::new()).await?;
+    write_state(&trusted)?;
+    std::fs::write(directory.path().join("state.json.prefixes.json"), "damaged")?;
+    run_update(&stopped_url, &pruned_url, 7).await?;
+    run_update(&stopped_url, &start_provider(&trusted, vec![first, second]).await?, 0).await?;
+    for _ in 0..2 {
+        run_update(&stopped_url, &pruned_url, 0).await?;
+    }
+
+    // The saved result covers neither another prefix nor another trusted log.
+    run_update(&start_provider(&old_fork, Vec::new()).await?, &pruned_url, 7).await?;
+    write_state(&trusted_fork)?;
+    run_update(&stopped_url, &start_provider(&trusted_fork, Vec::new()).await?, 7).await?;
+    assert!(!directory.path().join("state.json.evidence.json").exists());
+    Ok(())
 }
