@@ -755,7 +755,7 @@ impl LightClient {
         provider: &NodeClient,
         hash: Hash,
     ) -> Result<TrustedState> {
-        let last_epoch = fetch_checkpoint(provider).await?.epoch;
+        let mut last_epoch = fetch_checkpoint(provider).await?.epoch;
         let (mut state, mut page) = (self.state.clone(), Vec::new());
         let mut reader = PageReader::new(provider);
         loop {
@@ -765,10 +765,16 @@ impl LightClient {
             };
             let verify = move || state.verify_handoff_signatures(&page, get_thread_count());
             state = run_blocking(verify).await?;
-            if state.get_latest().epoch >= last_epoch {
-                return Err(error.into());
+            let next_epoch = state.get_latest().epoch.next();
+            // The checkpoint may be outdated, whereas an empty page follows a read barrier.
+            if next_epoch > last_epoch {
+                let result = reader.get_handoffs(next_epoch, 1, Duration::ZERO).await;
+                if replace_not_found(provider, "handoffs", result)?.handoffs.is_empty() {
+                    return Err(error.into());
+                }
+                last_epoch = next_epoch;
             }
-            page = reader.fetch_page(state.get_latest().epoch.next(), last_epoch).await?;
+            page = reader.fetch_page(next_epoch, last_epoch).await?;
         }
     }
 }

@@ -825,3 +825,26 @@ async fn not_found_for_a_checkpoint_handoffs_or_a_consistency_proof_becomes_stal
     });
     assert_eq!(codes, [Some(ErrorCode::Stale); 4]);
 }
+
+#[tokio::test]
+async fn a_trusted_hash_after_the_checkpoint_of_a_provider_is_no_failed_verification() {
+    let (mut chain, genesis_state, lagging) = build_chain();
+    let state = build_state_without_history(&genesis_state, &lagging).await;
+    let mut current = lagging.clone();
+    append_epochs(&mut chain, &mut current, 1);
+    let hash = current.handoffs[2].statement.compute_hash();
+    let refusal = (StatusCode::SERVICE_UNAVAILABLE, Json(ApiError::new(ErrorCode::Stale, "mock")));
+    let router = Router::new()
+        .route("/v1/checkpoint", get(Json(CheckpointInfo::from(&lagging.checkpoint))))
+        .route("/v1/handoffs", get(refusal));
+    let mut client = LightClient::new(state.clone(), vec![start_gateway(router).await]);
+    let result = client.restore_trust(hash).await;
+    let Err(LightClientError::Request(error)) = result else { panic!("{result:?}") };
+    assert_eq!(error.get_code(), Some(ErrorCode::Stale));
+
+    // This provider has entered the epoch, but lacks its first checkpoint.
+    let proofs = Proofs { checkpoint: lagging.checkpoint, ..current };
+    let mut client = start_client(&state, &[&proofs]).await;
+    client.restore_trust(hash).await.expect("the provider has the statement");
+    assert_eq!(client.get_state().current.statement_hash, hash);
+}
