@@ -3,9 +3,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { describeEpoch } from "@handoff/client";
+import { decodeCheckpoint, describeEpoch } from "@handoff/client";
+import { getItem } from "@handoff/client/test-vectors";
 
-import { createFirstEpoch, signCheckpoint } from "./forks.js";
+import type { ContractCall } from "../relayer/calldata.js";
+import { createAnchor, createFirstEpoch, signCheckpoint, signHandoff } from "./forks.js";
 import { computeRoot, proveConsistency } from "./merkle.js";
 
 interface Monitor {
@@ -16,6 +18,9 @@ interface Monitor {
 const moduleUrl = new URL("../../../clients/relayer/dist/src/checkpoints.js", import.meta.url);
 const { CheckpointMonitor } = (await import(moduleUrl.href)) as {
   CheckpointMonitor: new () => Monitor;
+};
+const { Relayer } = (await import(new URL("relayer.js", moduleUrl).href)) as {
+  Relayer: new (options: object) => { runStep(view: object): Promise<void> };
 };
 
 for (const fault of ["an RPC failure", "no node checkpoint"]) {
@@ -75,5 +80,60 @@ for (const fault of ["a read", "a proof", "the node"]) {
       if ((await monitor.findReports(view, checkpoints, 1)).length > 0) return;
     }
     assert.fail("checkpoint 7 was never reported");
+  });
+}
+
+// The chain enters three epochs in each step. A competing relayer leaves a lag of only one.
+for (const epochLag of [3, 1]) {
+  test(`a lost checkpoint is reported although the contract's epoch always lags by ${epochLag}`, async () => {
+    const first = createFirstEpoch(Date.now());
+    const [handoffs, genesis] = [[first], createAnchor(first)];
+    for (let index = 0; index < 6; index++) handoffs.push(signHandoff(getItem(handoffs, index)));
+    let chainEpoch = 0;
+    const node = {
+      url: "mock",
+      getHandoffs: (from: number, limit: number) =>
+        Promise.resolve(handoffs.slice(from - 1, chainEpoch).slice(0, limit)),
+      getCheckpoint: () =>
+        Promise.resolve(
+          signCheckpoint(getItem(handoffs, chainEpoch - 1), chainEpoch, 4, computeRoot("aXYZ")),
+        ),
+      getConsistencyProof: (oldSize: number) => Promise.resolve(proveConsistency(oldSize, "aXYZ")),
+    };
+    const simulateCall = ({ functionName, args }: ContractCall) => {
+      if (functionName !== "reportConflictingCheckpoints") return undefined;
+      const [{ message }, , statements] = args as [{ message: string }, unknown, unknown[]];
+      const isRetired = decodeCheckpoint(message.slice(2)).epoch < chainEpoch - epochLag - 1;
+      return isRetired && statements.length === 0 ? "RetiredKey" : "NoConflict";
+    };
+    const view = {
+      rpc: { name: "mock" },
+      readCode: () => Promise.resolve("0x00"),
+      readState: () =>
+        Promise.resolve({
+          chainId: genesis.chain_id,
+          latestEpoch: chainEpoch - epochLag,
+          trustedAtMs: first.timestampMs,
+          trustingPeriodMs: genesis.trusting_period_ms,
+        }),
+      canHalt: () => Promise.resolve(true),
+      findRevert: (call: ContractCall) => Promise.resolve(simulateCall(call)),
+      readCheckpointCount: () => Promise.resolve(1),
+      readCheckpoint: () =>
+        Promise.resolve({
+          epoch: 1,
+          height: 1,
+          log_size: 2,
+          log_root: computeRoot("ab"),
+          messageHash: "0x01",
+        }),
+    };
+    const sentNames: string[] = [];
+    const sender = {
+      sendCall: (_: object, call: ContractCall) => sentNames.push(call.functionName),
+    };
+    const relayer = new Relayer({ genesis, nodes: [node], sender, monitoredBlockCount: 1n });
+    for (chainEpoch of [4, 7]) await relayer.runStep(view);
+    assert.deepEqual(sentNames, ["verifyHandoffs", "reportConflictingLogs"]);
   });
 }

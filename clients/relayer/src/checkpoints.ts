@@ -34,6 +34,8 @@ const CHECKPOINT_PAGE_SIZE = 4;
 
 export interface NodeCheckpoint extends CheckpointWithSigner {
   node: NodeClient;
+  /** An earlier step fetched it, before the contract knew its epoch. */
+  isDeferred: boolean;
 }
 
 /** The contract has verified this checkpoint's signature. The stored checkpoint has no `signed`. */
@@ -80,7 +82,7 @@ export class CheckpointMonitor {
     await collectResults(
       [view],
       ({ rpc }) => rpc.name,
-      () => this.#compareCheckpoints(view, checkpoints),
+      () => this.#compareCheckpoints(view, checkpoints, latestEpoch),
     );
     const reports = await collectResults(
       this.#conflicts,
@@ -119,7 +121,11 @@ export class CheckpointMonitor {
     return { accepted, nextNumber: start - CHECKPOINT_PAGE_SIZE };
   }
 
-  async #compareCheckpoints(view: ContractView, checkpoints: NodeCheckpoint[]): Promise<void> {
+  async #compareCheckpoints(
+    view: ContractView,
+    checkpoints: NodeCheckpoint[],
+    latestEpoch: number,
+  ): Promise<void> {
     this.#unprovenCheckpoints = new Set(checkpoints);
     if (!(await view.canHalt())) {
       this.#unprovenCheckpoints.clear();
@@ -131,7 +137,7 @@ export class CheckpointMonitor {
       collectResults(
         checkpoints,
         ({ node }) => node.url,
-        (signed) => verifySignature(view, signed),
+        (signed) => verifySignature(view, signed, latestEpoch),
       ),
     ]);
     // A step that fails earlier or has no candidate compares nothing, so the next repeats its page.
@@ -220,12 +226,19 @@ function logUnreportableConflict({ reference, candidate, proof }: Conflict): voi
 async function verifySignature(
   view: ContractView,
   signed: NodeCheckpoint,
+  latestEpoch: number,
 ): Promise<Candidate | undefined> {
-  const errorName = await view.findRevert(buildCheckpointConflictCall(signed, signed));
+  const summary = summarizeCheckpoint(signed);
+  // Another relayer may have retired the key of a deferred checkpoint since the previous step.
+  const signerEpochs = signed.isDeferred ? [summary.epoch] : [];
+  const call = await addStatements(view, signed.node, signerEpochs, latestEpoch, (statements) =>
+    buildCheckpointConflictCall(signed, signed, statements),
+  );
+  const errorName = await view.findRevert(call);
   if (errorName === "RetiredKey") return undefined;
   if (errorName !== "NoConflict")
     throw new Error(`the contract refuses the checkpoint with ${String(errorName)}`);
-  return { summary: summarizeCheckpoint(signed), signed };
+  return { summary, signed };
 }
 
 function summarizeCheckpoint({ checkpoint: { message } }: NodeCheckpoint): CheckpointSummary {

@@ -74,6 +74,8 @@ async function selectAcceptedPrefix(view: ContractView, extension: Extension): P
 export class Relayer {
   readonly #monitor: HistoryMonitor;
   readonly #checkpointMonitor = new CheckpointMonitor();
+  /** For each node, the checkpoint of the lowest epoch that the contract did not know in an earlier step. */
+  readonly #deferredCheckpoints = new Map<NodeClient, SignedMessage>();
   #loggedProgress = "";
 
   constructor(private readonly options: RelayerOptions) {
@@ -117,7 +119,7 @@ export class Relayer {
     const isRenewal = (timeMs: number) =>
       timeMs > trustedAtMs && Math.max(timeMs, Date.now()) > renewalTimeMs;
     const renewals = checkpoints
-      .filter((checkpoint) => isRenewal(getTimeMs(checkpoint)))
+      .filter((checkpoint) => !checkpoint.isDeferred && isRenewal(getTimeMs(checkpoint)))
       .filter((checkpoint) => !this.#checkpointMonitor.isUnproven(checkpoint))
       .sort((first, second) => getTimeMs(second) - getTimeMs(first))
       .map(({ signer, checkpoint }) => buildCheckpointCall(signer, checkpoint));
@@ -190,18 +192,41 @@ export class Relayer {
     return selectAcceptedPrefix(view, { signer, handoffs });
   }
 
-  /** Returns the node's newest checkpoint if it is well formed and the contract knows its epoch. */
+  /**
+   * Returns `newest` if the contract knows its epoch, or else such a checkpoint of an earlier step.
+   * If epochs are shorter than steps, the contract never knows the epoch of `newest`.
+   */
+  #selectCheckpoint(
+    node: NodeClient,
+    newest: SignedMessage,
+    latestEpoch: number,
+  ): SignedMessage | undefined {
+    const getEpoch = (signed?: SignedMessage) =>
+      signed ? decodeCheckpoint(signed.message).epoch : Infinity;
+    if (getEpoch(newest) <= latestEpoch) {
+      this.#deferredCheckpoints.delete(node);
+      return newest;
+    }
+    const deferred = this.#deferredCheckpoints.get(node);
+    const isEpochKnown = getEpoch(deferred) <= latestEpoch;
+    if (isEpochKnown || getEpoch(newest) < getEpoch(deferred))
+      this.#deferredCheckpoints.set(node, newest);
+    return isEpochKnown ? deferred : undefined;
+  }
+
+  /** Returns a checkpoint of `node` that is well formed and whose epoch the contract knows. */
   async #fetchCheckpoint(
     node: NodeClient,
     latestEpoch: number,
   ): Promise<NodeCheckpoint | undefined> {
-    const checkpoint = await node.getCheckpoint();
+    const newest = await node.getCheckpoint();
+    const checkpoint = this.#selectCheckpoint(node, newest, latestEpoch);
+    if (checkpoint === undefined) return undefined;
     const { epoch } = decodeCheckpoint(checkpoint.message);
-    if (epoch > latestEpoch) return undefined;
     const signer = await fetchSigner(node, this.options.genesis.current, epoch);
     // Invalid points throw here, where the error excludes only this node.
     encodePoints(signer.group_key, checkpoint.signature);
-    return { node, signer, checkpoint };
+    return { node, signer, checkpoint, isDeferred: checkpoint !== newest };
   }
 }
 
