@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use handoff_types::{Certificate, Round, Term, ValidatorIndex, VoteKind};
 
+use super::routing::REDUNDANCY;
 use crate::condition::NetworkCondition;
 use crate::context::EpochContext;
 use crate::effect::Outbox;
 use crate::health::PeerHealth;
 use crate::ordering::CertificateStore;
-use crate::{ConsensusMessage, Effect, Recipients, Routing, Vote};
+use crate::{ConsensusMessage, Effect, Recipients, Routing, Vote, VoteGroup};
 
 pub(crate) struct Route {
     pub proposer: ValidatorIndex,
@@ -32,6 +33,16 @@ impl Route {
     pub fn list_collectors(&self, voter: ValidatorIndex, round: Round) -> &[ValidatorIndex] {
         let group = self.routing.find_group(voter);
         group.map_or(std::slice::from_ref(&self.proposer), |group| group.get_collectors(round))
+    }
+
+    /// Whether the proposer sends its votes to every group, since a quorum may need them. No sum
+    /// carries them if it is in no group. If its group has no other voter that could bypass faulty
+    /// aggregators, it would not send its certificates to the other groups either.
+    fn needs_proposer_broadcast(&self) -> bool {
+        self.routing.find_group(self.proposer).is_none_or(|VoteGroup { members, aggregators }| {
+            aggregators.len() < REDUNDANCY
+                || *members == aggregators.iter().copied().chain([self.proposer]).collect()
+        })
     }
 }
 
@@ -88,11 +99,9 @@ impl VoteRouter {
         let should_bypass =
             now < self.bypass_until || collectors.iter().all(|index| health[*index].is_faulty());
         let leader = leader.filter(|leader| should_bypass && !collectors.contains(leader));
-        // No sum carries the vote of a proposer that is in no group, although a quorum may need it.
-        let ungrouped_route = route.filter(|(route, voter)| {
-            route.proposer == *voter && route.routing.find_group(*voter).is_none()
-        });
-        let aggregators = ungrouped_route
+        let broadcast_route = route
+            .filter(|(route, voter)| route.proposer == *voter && route.needs_proposer_broadcast());
+        let aggregators = broadcast_route
             .into_iter()
             .flat_map(|(route, _)| route.routing.iter_collectors(vote.target.round));
         let recipients = collectors.iter().copied().chain(leader).chain(aggregators);

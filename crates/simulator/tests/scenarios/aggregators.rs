@@ -240,3 +240,45 @@ fn an_aggregator_that_begins_to_withhold_its_sums_during_a_handoff_causes_no_tim
     }
     Ok(())
 }
+
+/// Node 2 leads, and the other validators of its region, which are its aggregators, send nothing
+/// although they stay connected. The odd nodes are `round_trip_ms` away.
+fn assert_no_timeout_with_silent_aggregators(stakes: Vec<u64>, round_trip_ms: u64) -> Outcome {
+    let (leader, node_count) = (2, stakes.len());
+    let mut config = Config::with_default_parameters(1, stakes);
+    let regions = format!("region,a,b\na,2,{round_trip_ms}\nb,{round_trip_ms},2");
+    config.regions = Some(regions.parse().unwrap());
+    let mut simulation = start_configured_network(config)?;
+    simulation.run_for(4 * SECOND)?;
+    simulation.run_until(10 * TIMEOUT, |simulation| simulation.find_leader() != Some(leader))?;
+    simulation.run_until(10 * TIMEOUT, |simulation| simulation.find_leader() == Some(leader))?;
+    simulation.run_for(SECOND)?;
+    let dropped_count = filter_with_state(&mut simulation, move |count: &mut usize, packet| {
+        let is_dropped = packet.sender != leader && packet.sender % 2 == 0;
+        *count += usize::from(is_dropped && find_votes(packet).is_some());
+        drop_if(is_dropped)
+    });
+    let expected_count = count_timeouts(&simulation, 0..node_count);
+    simulation.start_probes(&[leader], Duration::from_millis(370));
+    simulation.run_for(4 * SECOND)?;
+    assert!(*dropped_count.borrow() > 0);
+    assert_eq!(
+        count_timeouts(&simulation, 0..node_count),
+        expected_count,
+        "the honest leader of {node_count} validators timed out"
+    );
+    simulation.finish_probes(MAX_LATENCY).map(drop)
+}
+
+/// No voter bypasses these aggregators, and the other region needs the leader's vote.
+#[test]
+fn a_leader_whose_region_has_only_silent_aggregators_does_not_time_out() -> Outcome {
+    assert_no_timeout_with_silent_aggregators(vec![90, 1, 110, 90], 60)?;
+    assert_no_timeout_with_silent_aggregators(vec![45, 30, 110, 30, 45, 31], 90)
+}
+
+#[test]
+#[should_panic(expected = "the honest leader of 4 validators timed out")]
+fn a_leader_does_not_time_out_if_silent_validators_leave_only_a_distant_quorum() {
+    assert_no_timeout_with_silent_aggregators(vec![90, 1, 110, 90], 300).unwrap();
+}

@@ -25,9 +25,10 @@ fn an_adversary_that_leads_without_a_commit_may_cause_a_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "expected no timeout under honest leaders")]
 fn an_adversary_that_never_leads_causes_no_timeout_among_four_validators() {
-    run_seed(31_101_369, None).unwrap_or_else(|violation| panic!("{violation}"));
+    for seed in [31_100_623, 31_101_369] {
+        run_seed(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
 }
 
 #[test]
