@@ -22,7 +22,8 @@ use std::time::Duration;
 
 use handoff_chain::{Refusal, Spending};
 use handoff_types::{
-    ChainId, Epoch, Outcome, Position, PublicKey, Transaction, TransactionId, VerifiedTransaction,
+    ChainId, Epoch, MAX_BLOCK_AGE_MS, Outcome, Position, PublicKey, Transaction, TransactionId,
+    VerifiedTransaction,
 };
 
 use barriers::BarrierIndex;
@@ -128,6 +129,12 @@ impl Conditions<'_> {
         self.state.get_latest_expiry_ms().saturating_add(self.max_clock_drift_ms)
     }
 
+    /// Whether the head is at most [`MAX_BLOCK_AGE_MS`] behind this node's clock. An expiry that the
+    /// clock allows can exceed the stream's limit for only that long while this holds.
+    fn has_recent_head(&self) -> bool {
+        self.max_expiry_ms.saturating_sub(self.get_stream_expiry_limit_ms()) <= MAX_BLOCK_AGE_MS
+    }
+
     fn get_base_credit(&self, tuning: &FlowTuning) -> usize {
         tuning.total_credit_bytes / self.validator_count
     }
@@ -154,8 +161,9 @@ pub struct Mempool {
     /// The last appeal of each peer.
     appeals: BTreeMap<PublicKey, receiving::Appeal>,
     /// Another node may have confirmed the sender's first credit already, so a refusal waits until
-    /// the barrier shows that this node is not behind. So does the refusal of an expiry that is too
-    /// late only by the head's timestamp. The number is [`Admission::sequence`].
+    /// the barrier shows that this node is not behind. An expiry that is too late only by the head's
+    /// timestamp waits too, and for further barriers while [`Conditions::has_recent_head`] holds.
+    /// The number is [`Admission::sequence`].
     unknown_senders: VecDeque<(BarrierIndex, u64, VerifiedTransaction)>,
     next_sequence: u64,
     admissions: Vec<Admission>,
@@ -221,14 +229,16 @@ impl Mempool {
         let Conditions { state, is_current, max_expiry_ms, .. } = conditions;
         let (id, item) = (transaction.get_id(), Item::Transaction(transaction));
         let is_too_late = id.get_expiry_ms() > conditions.get_stream_expiry_limit_ms();
+        let needs_barrier = |validity: Result<(), Resolution>| match follows_barrier {
+            false => is_too_late || matches!(validity, Err(Resolution::Refused(_))),
+            // Chain time does not advance until the leaders with slow clocks have been replaced.
+            true => is_too_late && validity.is_ok() && conditions.has_recent_head(),
+        };
         let result = match (item.check_validity(state), item) {
             (Err(duplicate @ Resolution::Duplicate { .. }), _) => Err(duplicate),
             _ if !is_current => Err(Resolution::Stale),
             _ if id.get_expiry_ms() > max_expiry_ms => Err(Resolution::ExpiryTooFar),
-            (validity, Item::Transaction(transaction))
-                if !follows_barrier
-                    && (is_too_late || matches!(validity, Err(Resolution::Refused(_)))) =>
-            {
+            (validity, Item::Transaction(transaction)) if needs_barrier(validity) => {
                 if self.unknown_senders.len() < MAX_UNKNOWN_SENDER_COUNT {
                     let barrier_index = self.barriers.request_barrier();
                     return self.unknown_senders.push_back((barrier_index, sequence, transaction));

@@ -328,6 +328,51 @@ fn an_unknown_sender_is_judged_only_after_a_barrier_commits() {
     }
 }
 
+/// A funded state whose blocks execute no expiry after this time in milliseconds.
+struct ExpiryLimitState(u64);
+
+impl CommittedState for ExpiryLimitState {
+    fn get_chain_time_ms(&self) -> u64 {
+        0
+    }
+
+    fn get_latest_expiry_ms(&self) -> u64 {
+        self.0
+    }
+
+    fn find_position(&self, _: &TransactionId) -> Option<Position> {
+        None
+    }
+
+    fn check_transaction(&self, _: &Transaction) -> Result<(), Refusal> {
+        Ok(())
+    }
+}
+
+/// The transfer expires at 60 s, which a head allows from a latest expiry of 58 s.
+#[test]
+fn an_expiry_that_only_the_clock_allows_waits_until_the_head_allows_it_or_is_10_s_old() {
+    let last_steps = [(58_000, 69_999, Ok(())), (57_999, 70_000, Err(Resolution::ExpiryTooFar))];
+    for (last_head_limit_ms, last_clock_limit_ms, result) in last_steps {
+        let (mut mempool, mut randomness) = (create_mempool(2), Randomness::from_seed(1));
+        let state = &ExpiryLimitState(57_000);
+        let conditions = Conditions { state, max_expiry_ms: 62_000, ..FUNDED };
+        mempool.submit_transactions(sign_transfers(1, 0..1), conditions);
+        for (round, head_limit_ms, max_expiry_ms, expected) in [
+            (1, 57_000, 63_000, None),
+            (2, 57_999, 69_999, None),
+            (3, last_head_limit_ms, last_clock_limit_ms, Some(result)),
+        ] {
+            let (state, now) = (&ExpiryLimitState(head_limit_ms), Duration::from_secs(round));
+            mempool.sample_barrier(now, &mut randomness);
+            let block = build_block(round, take_segment(&mut mempool, now));
+            assert!(block.payload.transactions.is_empty(), "round {round}");
+            commit_block(&mut mempool, &block, Conditions { state, max_expiry_ms, now, ..FUNDED });
+            assert_eq!(take_admissions(&mut mempool), expected.as_slice(), "round {round}");
+        }
+    }
+}
+
 #[test]
 fn unknown_senders_that_get_no_barrier_get_retryable_refusals() {
     let mut mempool = create_mempool(20_000);

@@ -320,3 +320,31 @@ fn a_resumed_node_with_an_old_head_admits_the_longest_lifetime() -> Outcome {
     wait_for_commits(&mut simulation, vec![id])?;
     Ok(())
 }
+
+#[test]
+fn the_longest_lifetime_commits_while_two_leaders_with_slow_clocks_stop_chain_time() -> Outcome {
+    let start_simulation = || start_configured_network(create_lan_config(7));
+    let skew = Fault::ClockSkew { skew_ms: -60_000 };
+    // The first run identifies the successor, whose clock is slow too in the second.
+    let mut simulation = start_simulation()?;
+    let leader = simulation.find_leader().unwrap();
+    simulation.inject_fault(&[leader], skew, INDEFINITELY)?;
+    simulation.run_until(TIMEOUT, |simulation| {
+        simulation.find_leader().is_some_and(|node| node != leader)
+    })?;
+    let slow_nodes = [leader, simulation.find_leader().unwrap()];
+
+    let mut simulation = start_simulation()?;
+    simulation.inject_fault(&slow_nodes, skew, INDEFINITELY)?;
+    let node = (0..7).find(|node| !slow_nodes.contains(node)).unwrap();
+    let lifetime_ms = simulation.get_genesis().spec.parameters.max_expiry_ms;
+    simulation.run_until(TIMEOUT, |simulation| {
+        get_wall_ms(simulation) > simulation.get_status(node).unwrap().head.timestamp_ms + 2400
+    })?;
+    let transfer = sign_transfer(&simulation, 0, (0, lifetime_ms));
+    let id = transfer.get_id();
+    simulation.submit_transactions(node, vec![transfer]);
+    simulation.run_for(3 * SECOND)?;
+    assert!(simulation.get_model().positions.contains_key(&id), "the transfer did not commit");
+    Ok(())
+}
