@@ -14,8 +14,8 @@ on a node that was just resumed: `a_resumed_node_with_an_old_head_admits_the_lon
 Costs:
 
 - Such a submission takes one more commit. It shares the 1,024 slots of unknown senders, beyond which the answer is `overloaded`.
-- Chain time stands still until a leader with a slow clock is replaced, after about 2 s. A lifetime near `max_expiry_ms` can then get
-  `expiry_too_far`, as the API defines it. It used to be admitted, and that leader dropped it.
+- Chain time stands still until a leader with a slow clock is replaced, after about 2 s. A lifetime near `max_expiry_ms` then
+  [waits for its admission](lagging-chain-time-refused-transfers.md). It used to be admitted, and that leader dropped it.
 
 These tests in `crates/simulator/tests/scenarios/admission.rs` fail without the fix, the last two with 22 timeouts instead of 4:
 

@@ -13,6 +13,22 @@ block commits. In the tester's script, both nodes with a correct clock name the 
 votes for 12:10, two fast clocks can move chain time forward for good, which is [the worse failure](corrected-clock-jump.md) and today takes
 a quorum. So a clock that is slow from its node's start has no fix without a weaker voting rule.
 
+No change of the leaders, the mempool or the timeouts can help. Let every quorum contain a validator whose clock shows *S*:
+
+1. A block commits only if a quorum voted for it or for a descendant, and a voter checks each uncertified block up to the one that it votes for. So no committed timestamp exceeds *S* + 2 s.
+2. A transfer executes only if `expires_at_ms` is at most chain time plus `max_expiry_ms`. So none that expires after *S* + 2 s + `max_expiry_ms` executes, as in the test.
+3. An epoch freezes by chain time. So none becomes due until *S* + 2 s reaches its end.
+
+A fix must therefore change one of these. They were ruled out by reasoning, and not built:
+
+| Change | Problem |
+| --- | --- |
+| The validator votes for, or adopts, a time that more than 1/3 of the stake reports | Byzantine validators and one honest fast clock with little stake could move chain time forward permanently |
+| It does so if more than 2/3 reports the time | The others hold at most 2/3, or the quorum would not need it |
+| It does so if all other running validators report the time | With one of four down, one Byzantine validator and one fast clock move chain time. Today that takes two fast clocks besides the Byzantine one |
+| It continues from the last block's or the genesis time by its monotonic clock | That omits the time for which the chain was stopped. A chain time that is ahead would also keep advancing, so real time would never reach it |
+| Execution ignores `max_expiry_ms` while chain time lags | The lag is not in the committed state, and the limit bounds the memory of the replay window |
+
 **A clock that jumps back while its node runs** is fixed. Alone, the node cannot tell that from the correction of clocks that all started fast. So while such a jump is
 pending, it asks the validators for their unfiltered clocks once a second. The jump does not age while more than 1/3 of the stake reports the node's previous time, and chain time is within 10 s of it.
 The voting rule is unchanged: no peer can move a node's time, only let it keep one that an honest clock and the chain have reached. Filtered clocks would confirm each other indefinitely.

@@ -20,3 +20,22 @@ A validator also says so when its votes hang while no certificate overtakes them
 
 **Tests.** `the_timeouts_adapt_to_one_slow_disk_that_the_quorum_needs` and `the_backoff_covers_a_slow_disk_that_no_ping_reveals` in `crates/simulator/tests/scenarios/leaders.rs`,
 and the two tests beside them that begin with `the_timeouts_adapt_to_a_slow_disk`.
+
+## Open: `stale` with syncs of 1.5 s
+
+In the simulator, one of four validators is down, and each sync of another takes up to 3 s. Two tests in the same file are marked `should_panic`.
+
+**Submissions.** A node becomes stale after 2.5 s without a commit, but the slow validator reports its sync time only after two slow syncs. In one attempt, it also reported the age of its
+pending sync, below 5 s, and the duration of the previous one.
+
+| | Seeds of 24 with refusals in the first 20 s | Refusals in all | Time until a node is stale if that disk hangs |
+| --- | --- | --- | --- |
+| Unchanged | 16 | 6,543 | 2.7 s |
+| Attempt | 2 | 121 | 5.6 s |
+
+It was not merged. `submissions_are_accepted_while_the_timeouts_adapt_to_a_slow_disk` includes one of the two seeds. A current node also reports no stop, so the status would report
+a stopped chain later than the documented 3 s. Until its first sync ends, a slow disk cannot be distinguished from one that hangs. An admission that ignores staleness while a quorum
+answers pings has not been built. It would delay a client's failover from a node that is behind.
+
+**Reads.** A barrier commits after two vote phases, each of which needs a sync of the slow disk. Once the timeouts had adapted, reads took 5.9 s at the median and up to 9.7 s.
+A node that cannot commit a barrier must answer within 5 s, so no value of the barrier timeout answers even half of them. A fix needs a read protocol without a commit, and has not been built.

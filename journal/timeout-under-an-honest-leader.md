@@ -5,7 +5,18 @@
 **Symptom.** Both have four validators with the stakes 90, 1, 110 and 90, and an adversary at node 0. About a second after it starts, node 2 complains with `NoCommit`, the adversary
 complains too, and the term times out once.
 
-**Cause.** It is not traced, and no fix has been tried. In the second seed, node 2 leads and the adversary is one of its aggregators.
+**Cause.** Node 2 leads, and the adversary is the only other validator of its locality, and so its only aggregator. Only that aggregator's sums carried the leader's votes to the other
+locality. Once it was ignored, the leader formed each certificate alone, and sent it to nobody, since no voter had bypassed an aggregator. So the commit votes waited for the next
+proposal, which the full window delayed by up to 235 ms. The leader has more than 1/3 of the stake, so its own complaint ended the term.
 
-**Test.** `an_adversary_that_never_leads_causes_no_timeout_among_four_validators` in `crates/simulator/tests/scenarios/seeds.rs` is marked `should_panic`. A change of the protocol can
-alter the seed without fixing the bug.
+**Fix.** A leader also sends its own votes to every group's aggregators if its group has one aggregator, or no other voter. No voting rule changes.
+With a silent aggregator and 60 ms between the localities, the longest commit gap fell from 369 ms to 125 ms.
+
+**Cost.** Such a leader sends up to two more messages for each vote and other group.
+
+**Tests.** `a_leader_whose_region_has_only_silent_aggregators_does_not_time_out` in `crates/simulator/tests/scenarios/aggregators.rs` shows the cause, and
+`an_adversary_that_never_leads_causes_no_timeout_among_four_validators` in `seeds.rs` runs both seeds.
+
+**Open part.** Timeouts follow the round trip to the nearest connected quorum. If a member of it stops voting and the other locality is 300 ms away, no routing commits within the margin
+of 250 ms, and the longest commit gap was 2.3 s. At 200 ms, no term times out. `a_leader_does_not_time_out_if_silent_validators_leave_only_a_distant_quorum` is marked `should_panic`.
+An attempt that measures the farthest connected validator passes that test. It was not merged, since any one validator could then extend every timeout by delaying its answers.

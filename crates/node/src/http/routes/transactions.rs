@@ -45,7 +45,7 @@ impl Api {
             SubmissionState::Admitted => !should_wait,
             SubmissionState::Resolved(_) => true,
         };
-        // An admission waits for one barrier at most, if the sender is unknown.
+        // An admission waits for a barrier if the sender is unknown, or while chain time lags.
         let timeout = if should_wait { COMMIT_TIMEOUT } else { BARRIER_TIMEOUT };
         for submission in submissions {
             submission.wait_for_states(timeout, is_sufficient).await;
