@@ -20,6 +20,7 @@ import {
 import type { LogEntry } from "./log.js";
 import { type SignedMessage, decodeCheckpoint, decodeHandoffStatement } from "./statement.js";
 import {
+  MAX_CLOCK_DRIFT_MS,
   type Receipt,
   type TrustedState,
   describeEpoch,
@@ -90,6 +91,13 @@ async function replaceNotFound<T>(
   }
 }
 
+/** Lowers a `trusted_at_ms` that `restoreTrust` took from a fast clock, since it fails every handoff. */
+function clampTrustStart(state: TrustedState, nowMs: number): TrustedState {
+  const maxStartMs = Math.max(nowMs, getTrustedCheckpoint(state)?.timestamp_ms ?? 0);
+  const isAhead = state.trusted_at_ms > maxStartMs + MAX_CLOCK_DRIFT_MS;
+  return isAhead ? { ...state, trusted_at_ms: maxStartMs } : state;
+}
+
 /**
  * Verifies each page before it requests the next, so a node cannot send an endless chain. Short
  * pages share one timeout, so a node cannot take one for each handoff.
@@ -109,7 +117,7 @@ async function fetchHandoffs(
       true,
     );
   }
-  let state = trusted;
+  let state = clampTrustStart(trusted, nowMs);
   const handoffs = [];
   const lastEpoch = Math.min(epoch, getLatestEpoch(trusted).epoch + maxCount);
   let shortPageDurationMs = 0;

@@ -842,3 +842,12 @@ test("not_found for the handoffs does not report an entry as absent", async (con
   for (const position of [0, 1])
     await assert.rejects(light.fetchReceipt(position), { code: "stale" });
 });
+
+test("an update corrects a trusting period that a fast clock started", async (context) => {
+  const { initial_state } = lightClientVectors;
+  const hash = initial_state.current.statement_hash;
+  const state = restoreTrust(initial_state, [], hash, NOW_MS + 8 * 3_600_000);
+  const url = await startProvider(context, getReceipt("transfer_epoch_2"));
+  const light = new LightClient(state, new Client([url]), () => NOW_MS);
+  assert.equal((await light.updateState()).state.trusted_at_ms, NOW_MS);
+});

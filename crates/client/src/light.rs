@@ -19,8 +19,8 @@ use handoff_types::{
     SignedHandoff,
 };
 use handoff_verifier::{
-    Evidence, HandoffHistory, TrustedEpoch, TrustedState, VerifyError, get_consistency_sizes,
-    verify_consistency,
+    Evidence, HandoffHistory, MAX_CLOCK_DRIFT_MS, TrustedEpoch, TrustedState, VerifyError,
+    get_consistency_sizes, verify_consistency,
 };
 use serde::{Deserialize, Serialize};
 
@@ -241,6 +241,17 @@ fn replace_not_found<T>(
 
 async fn fetch_checkpoint(provider: &NodeClient) -> Result<CheckpointInfo> {
     replace_not_found(provider, "checkpoint", provider.get_checkpoint().await)
+}
+
+/// Lowers a `trusted_at_ms` that `restore_trust` took from a fast clock, since it fails every handoff.
+fn clamp_trust_start(mut state: TrustedState, now_ms: u64) -> TrustedState {
+    let checkpoint_ms =
+        state.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.timestamp_ms);
+    let max_start_ms = now_ms.max(checkpoint_ms);
+    if state.trusted_at_ms > max_start_ms.saturating_add(MAX_CLOCK_DRIFT_MS) {
+        state.trusted_at_ms = max_start_ms;
+    }
+    state
 }
 
 impl Update<'_> {
@@ -549,7 +560,7 @@ impl LightClient {
         provider: &'a NodeClient,
         request: impl Future<Output = Result<T>>,
     ) -> (Update<'a>, Result<T>) {
-        let state = self.state.clone();
+        let state = clamp_trust_start(self.state.clone(), get_unix_time_ms());
         let mut update = Update {
             provider,
             handoffs: Vec::new(),

@@ -848,3 +848,14 @@ async fn a_trusted_hash_after_the_checkpoint_of_a_provider_is_no_failed_verifica
     client.restore_trust(hash).await.expect("the provider has the statement");
     assert_eq!(client.get_state().current.statement_hash, hash);
 }
+
+#[tokio::test]
+async fn an_update_corrects_a_trusting_period_that_a_fast_clock_started() {
+    let (_, genesis_state, proofs) = build_chain();
+    let (hash, started_at_ms) = (genesis_state.current.statement_hash, get_unix_time_ms());
+    let result = genesis_state.restore_trust(&[], hash, started_at_ms + 8 * 3_600_000);
+    let mut client = start_client(&result.expect("the hash is that of genesis"), &[&proofs]).await;
+    client.update_state().await.expect("no proof is ahead of the corrected clock");
+    let max_time_ms = get_unix_time_ms().max(proofs.checkpoint.checkpoint.timestamp_ms);
+    assert!((started_at_ms..=max_time_ms).contains(&client.get_state().trusted_at_ms));
+}
