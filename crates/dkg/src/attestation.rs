@@ -14,7 +14,7 @@ use handoff_types::{Hash, Peer, PublicKey, Threshold, ValidatorIndex};
 use tracing::{debug, error};
 
 use crate::context::Context;
-use crate::schedule::{Backoff, GATE_FANOUT};
+use crate::schedule::{Backoff, GATE_FANOUT, MAX_READY_AGE};
 use crate::session::Session;
 use crate::{DkgStatus, Message};
 
@@ -28,7 +28,8 @@ struct Candidate {
     attestation: Option<ConsensusSignature>,
     /// The number of shares that this node decrypted. The shares themselves are not kept.
     share_count: Option<usize>,
-    readiness: Option<ConsensusSignature>,
+    /// This node's `Ready`, and when it was signed.
+    readiness: Option<(ConsensusSignature, Duration)>,
 }
 
 #[derive(Default)]
@@ -253,6 +254,8 @@ impl Attester {
                 let Ok(shares) = shares else { continue };
                 candidate.share_count = Some(shares.get_share_count());
             }
+            // The connections or a remote signer may have failed since.
+            candidate.readiness.take_if(|(_, signed_at)| context.now >= *signed_at + MAX_READY_AGE);
             let is_new = is_connected && candidate.readiness.is_none();
             if is_new {
                 let transcript = candidate.verified.get_transcript();
@@ -262,9 +265,10 @@ impl Attester {
                     continue;
                 };
                 debug!(epoch = session.key_session.epoch.0, "signed ready");
-                candidate.readiness = Some(signature);
+                candidate.readiness = Some((signature, context.now));
             }
-            let (transcript_hash, signature) = (candidate.hash, candidate.readiness);
+            let transcript_hash = candidate.hash;
+            let signature = candidate.readiness.map(|(signature, _)| signature);
             if signature.is_some() {
                 slot.awaited_hash = None;
             } else if std::mem::replace(&mut slot.is_prepared_reported, true) {

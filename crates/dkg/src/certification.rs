@@ -15,7 +15,7 @@ use tracing::debug;
 
 use crate::attestation::Attester;
 use crate::context::Context;
-use crate::schedule::{GATE_FANOUT, PendingCommand};
+use crate::schedule::{GATE_FANOUT, MAX_READY_AGE, PendingCommand};
 use crate::session::Session;
 use crate::signatures::SignaturePool;
 use crate::{Message, Progress};
@@ -24,17 +24,41 @@ use crate::{Message, Progress};
 pub(crate) struct CandidateSignatures {
     pub attestations: SignaturePool,
     pub readiness: SignaturePool,
-    /// The senders of `Ready`, with or without a signature, and when their last one arrived.
+    /// The senders of `Ready`, and when their last signature arrived, or else their first report.
     pub prepared_members: BTreeMap<ValidatorIndex, Duration>,
+    /// Whether [`Self::discard_expired_quorum`] has discarded signatures since the last offer.
+    pub is_offer_due: bool,
 }
 
 impl CandidateSignatures {
     /// Discards each `Ready` that is older than a step timeout and whose sender is unreachable. It
     /// could start an epoch without a running quorum. The sender answers the next offer if it returns.
     fn discard_stale_readiness(&mut self, incoming: &ValidatorSet, context: &Context) {
+        self.discard_readiness(|member| !context.is_reachable(incoming, member), context);
+    }
+
+    /// Discards the quorum if it includes a `Ready` older than [`MAX_READY_AGE`], whose sender may be
+    /// connected and yet unable to vote. The others are discarded too, or they could expire in turn.
+    fn discard_expired_quorum(&mut self, context: &Context) {
+        let Some(quorum) = self.readiness.get_result() else { return };
+        if self.prepared_members.iter().any(|(member, received_at)| {
+            quorum.signers.contains(*member) && context.has_expired(*received_at + MAX_READY_AGE)
+        }) {
+            debug!("discarded a quorum with an expired ready");
+            self.discard_readiness(|_| true, context);
+            self.is_offer_due = true;
+        }
+    }
+
+    /// Discards each `Ready` that is older than a step timeout and whose sender `is_selected`.
+    fn discard_readiness(
+        &mut self,
+        is_selected: impl Fn(ValidatorIndex) -> bool,
+        context: &Context,
+    ) {
         self.prepared_members.retain(|member, received_at| {
             let is_stale = context.has_expired(*received_at + context.local.step_timeout)
-                && !context.is_reachable(incoming, *member);
+                && is_selected(*member);
             if is_stale {
                 self.readiness.remove_signature(*member);
             }
@@ -77,6 +101,7 @@ impl Certifier {
                 ),
                 readiness: SignaturePool::new(recipients, Threshold::TwoThirds, ready, context),
                 prepared_members: BTreeMap::new(),
+                is_offer_due: false,
             }
         })
     }
@@ -112,8 +137,9 @@ impl Certifier {
                     && self.admit_hash(&recipients[member], hash)
                 {
                     let signatures = self.get_or_insert_signatures(session, hash, context);
-                    signatures.prepared_members.insert(member, context.now);
+                    signatures.prepared_members.entry(member).or_insert(context.now);
                     if let Some(signature) = signature {
+                        signatures.prepared_members.insert(member, context.now);
                         signatures.readiness.add_signature(member, signature);
                     }
                 }
@@ -150,13 +176,14 @@ impl Certifier {
             let Some(signatures) = self.signatures.get_mut(&hash) else { continue };
             let incoming = &session.key_session.recipients;
             signatures.discard_stale_readiness(incoming, context);
-            let CandidateSignatures { attestations, readiness, prepared_members } = signatures;
+            let CandidateSignatures { attestations, readiness, prepared_members, .. } = signatures;
             if !attestations.verify_sum(context) && !readiness.verify_sum(context) {
                 continue;
             }
             prepared_members.retain(|member, _| !context.is_excluded(&incoming[*member]));
-            if let Some(attestations) = attestations.get_result().cloned()
-                && let Some(readiness) = readiness.get_result().cloned()
+            signatures.discard_expired_quorum(context);
+            if let Some(attestations) = signatures.attestations.get_result().cloned()
+                && let Some(readiness) = signatures.readiness.get_result().cloned()
             {
                 debug!(epoch = session.key_session.epoch.0, "certified a transcript");
                 let (session_id, transcript) = (session.get_id(), Arc::new(transcript.clone()));

@@ -92,6 +92,9 @@ impl Proposal {
             signers.retain(|identity| !self.informed.contains(identity));
             self.send_candidate(session, &[], &signers, context);
         }
+        if std::mem::take(&mut signatures.is_offer_due) {
+            self.backoff.deadline = Duration::ZERO;
+        }
         let Some(attempt) = self.backoff.start_attempt(context, context.local.step_timeout) else {
             return;
         };

@@ -268,3 +268,55 @@ fn a_ready_quorum_that_awaits_attestations_excludes_a_member_while_it_is_disconn
     cluster.missing_links.clear();
     cluster.run_until(|cluster| cluster.view.get_epoch() == Epoch(1));
 }
+
+/// Returns a late handoff that needs joiners 4 and 5, 30 s after joiner 4 has signed `Ready`. Node 3
+/// is connected and cannot sign, and joiner 5 has not started.
+fn start_handoff_with_old_readiness() -> Cluster {
+    let mut cluster = Cluster::new(PROFILE, 14, &[25, 25, 25, 32], 6);
+    cluster.set_ready(3, false);
+    cluster.stop_node(5);
+    cluster.freeze(&[25, 25, 25, 32, 20, 20]);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.get_status(0).ready_stake, Amount(95));
+    cluster
+}
+
+#[test]
+fn the_old_ready_of_a_connected_member_that_cannot_vote_does_not_complete_a_late_handoff() {
+    let mut cluster = start_handoff_with_old_readiness();
+    cluster.set_ready(4, false);
+    cluster.start_node(5);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.view.phase.get_name(), "frozen");
+    for node in 0..6 {
+        assert_eq!(cluster.get_status(node).not_ready, [get_account(3), get_account(4)]);
+    }
+    cluster.set_ready(4, true);
+    assert!(cluster.run_until_signed() < NO_RESEND_TIME);
+}
+
+#[test]
+fn the_old_ready_of_a_member_that_reaches_no_quorum_does_not_complete_a_late_handoff() {
+    let mut cluster = start_handoff_with_old_readiness();
+    cluster.missing_links = vec![[3, 4], [4, 5]];
+    cluster.start_node(5);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.view.phase.get_name(), "frozen");
+    assert_eq!(cluster.get_status(0).awaiting_connections, [get_account(4)]);
+    cluster.missing_links.clear();
+    cluster.run_until(|cluster| cluster.view.get_epoch() == Epoch(1));
+}
+
+#[test]
+fn a_late_handoff_completes_without_a_resend_if_its_members_become_ready_one_by_one() {
+    for interval_s in [1, 3, 7, 11] {
+        let mut cluster = Cluster::new(PROFILE, 15, &[10; 10], 10);
+        (0..10).for_each(|node| cluster.set_ready(node, false));
+        cluster.freeze(&[10; 10]);
+        for node in 0..7 {
+            cluster.run_for(Duration::from_secs(interval_s));
+            cluster.set_ready(node, true);
+        }
+        assert!(cluster.run_until_signed() < NO_RESEND_TIME, "interval_s is {interval_s}");
+    }
+}
