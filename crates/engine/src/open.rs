@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use handoff_chain::{Application, Chain, ExecutedBlock, SnapshotError};
 use handoff_dkg::Participant;
+use handoff_signer::Keyring;
 use handoff_storage::{JournalRecord, Storage, StorageError};
 use handoff_sync::Archives;
 use handoff_types::{
-    AccountId, Amount, Genesis, Position, Randomness, SafetyRecord, SignedCheckpoint, decode,
+    AccountId, Amount, Epoch, Genesis, Position, Randomness, SafetyRecord, SignedCheckpoint,
+    Validator, ValidatorSet, decode,
 };
 
 use crate::archive::Archive;
@@ -73,6 +75,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         Ok(())
     })?;
     tracing::info!(height = %ledger.get_head().height, "replayed the journal");
+    refuse_retired_keys(&storage, &ledger, &record, &setup.keyring)?;
     archive.skip_to_state(ledger.take_snapshot())?;
     // A balance proof needs the state of a checkpoint, and a stopped chain has no further one.
     let signed_state = checkpoints.signed.as_ref().map(|(snapshot, _)| snapshot);
@@ -166,6 +169,45 @@ fn detect_rollback(record: Option<&SafetyRecord>, options: &Options) -> bool {
         );
     }
     is_rolled_back
+}
+
+/// Fails if `record` covers a validator's current key, and `keyring` has an earlier key of that
+/// validator instead. A run would end that coverage, so the right key file could not resume a
+/// stopped chain afterwards.
+fn refuse_retired_keys(
+    storage: &Storage,
+    chain: &Chain,
+    record: &SafetyRecord,
+    keyring: &Keyring,
+) -> Result<(), EngineError> {
+    let view = chain.get_view();
+    let mut live_sets = [view.get_validators()].into_iter().chain(view.get_next_validators());
+    if live_sets.any(|set| keyring.find_membership(set).is_some()) {
+        return Ok(());
+    }
+    let (validators, mut covered_keys) =
+        (view.get_validators(), record.covered_keys.iter().flatten());
+    let Some(index) = covered_keys.find_map(|key| validators.find_identity(key)) else {
+        return Ok(());
+    };
+    let Validator { account, keys, .. } = &validators[index];
+    let mut set_hashes: Vec<_> =
+        chain.iter_epoch_summaries(Epoch(0)).map(|summary| summary.validator_set_hash).collect();
+    set_hashes.dedup();
+    for set_hash in set_hashes.into_iter().rev() {
+        let bytes = storage.blobs.get(set_hash)?;
+        if let Some(set) = bytes.and_then(|bytes| decode::<ValidatorSet>(&bytes).ok())
+            && keyring.find_membership(&set).is_some_and(|own| set[own.index].account == *account)
+        {
+            return Err(EngineError::State(format!(
+                "the key file has a retired key of validator {account}, but lacks its current \
+                 identity key {}; restore the key file that has it, or pass --restored if that key \
+                 is lost or runs elsewhere",
+                keys.identity_key
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Prunes the log before the replay writes to it, if that needs no confirmation. This frees a full disk.

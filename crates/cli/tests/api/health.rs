@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use anyhow::{Context, Result};
 use handoff_client::NodeClient;
-use handoff_client::api::{ErrorCode, Status};
+use handoff_client::api::{ErrorCode, Recovery, Status};
 use handoff_devnet::{CONFIG_FILE, NodePool, Process};
 use handoff_node::files::{Config, KeyFile, Seed, WriteMode};
 use handoff_types::{Action, Epoch, Parameters, Randomness, Stake};
@@ -111,9 +111,8 @@ async fn a_restored_validator_with_a_key_file_older_than_its_disk_is_not_ready()
     check_restore_of_old_key_file(true).await
 }
 
-/// If `is_disk_replaced`, the data directory has never been used with the old key.
-async fn check_restore_of_old_key_file(is_disk_replaced: bool) -> Result<()> {
-    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+/// Rotates the keys of node 0 and stops it. Returns its key files from before and after the rotation.
+async fn rotate_keys_and_stop_node(cluster: &Cluster) -> Result<(KeyFile, KeyFile)> {
     let (local, seed) = (&cluster.nodes[0], Seed::generate());
     let path = Config::read(&local.directory.join(CONFIG_FILE))?.key_file;
     let (old_file, mut new_file) = (KeyFile::read(&path)?, KeyFile::read(&path)?);
@@ -121,10 +120,53 @@ async fn check_restore_of_old_key_file(is_disk_replaced: bool) -> Result<()> {
     let keys = seed.derive_online_keys().prove_keys(chain_id, &local.node.account, randomness);
     new_file.seeds.push(seed);
     new_file.write(&path, WriteMode::Replace)?;
-    commit_action(&cluster, 0, Action::RotateKeys { keys: Box::new(keys) }).await?;
-    let epoch = Epoch(cluster.get_node(0).get_status().await?.local_epoch.0 + 4);
-    wait_for_status(cluster.get_node(0), |status| status.local_epoch >= epoch).await?;
+    commit_action(cluster, 0, Action::RotateKeys { keys: Box::new(keys) }).await?;
+    let status = wait_for_status(cluster.get_node(0), |status| status.log_size == 1).await?;
+    let epoch = Epoch(status.local_epoch.0 + 4);
+    wait_for_status(cluster.get_node(0), |status| {
+        status.local_epoch >= epoch
+            && status.validator.is_some()
+            && status.recovery == Recovery::Recovered
+    })
+    .await?;
     local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    Ok((old_file, new_file))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_file_from_before_a_rotation_is_refused_and_the_current_one_resumes() -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let (old_file, new_file) = rotate_keys_and_stop_node(&cluster).await?;
+    for other in &cluster.nodes[1..] {
+        other.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    }
+    let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
+    let path = Config::read(&local.directory.join(CONFIG_FILE))?.key_file;
+    old_file.write(&path, WriteMode::Replace)?;
+    let process = Process::spawn(&local.command, &local.get_log_path()).await?;
+    wait_until(async || process.get_exit_status().is_some() || node.get_status().await.is_ok())
+        .await?;
+    assert_eq!(process.get_exit_status().and_then(|status| status.code()), Some(1));
+    let identity_key = new_file.derive_keyring().iter_identities().last().context("no key")?;
+    let log = std::fs::read_to_string(local.get_log_path())?;
+    assert!(log.contains(&format!("lacks its current identity key {identity_key}")), "{log}");
+
+    new_file.write(&path, WriteMode::Replace)?;
+    local.start_process().await?;
+    let status = wait_for_status(node, |status| status.validator.is_some()).await?;
+    assert_eq!(status.recovery, Recovery::AwaitingNonceOrQuorum);
+    for other in &cluster.nodes[1..] {
+        other.start_process().await?;
+    }
+    wait_for_status(node, |status| status.is_ready).await.map(drop)
+}
+
+/// If `is_disk_replaced`, the data directory has never been used with the old key.
+async fn check_restore_of_old_key_file(is_disk_replaced: bool) -> Result<()> {
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
+    let (old_file, mut new_file) = rotate_keys_and_stop_node(&cluster).await?;
+    let local = &cluster.nodes[0];
+    let path = Config::read(&local.directory.join(CONFIG_FILE))?.key_file;
     if is_disk_replaced {
         new_file.seeds.drain(..old_file.seeds.len());
         new_file.write(&path, WriteMode::Replace)?;
