@@ -12,4 +12,4 @@
 **Cost.** A member that returns counts only after the next offer, which is repeated about every 2 s.
 
 **Limits.** A signature still counts if its signer stops after a collector has built the command, or before the network detects the
-failure, or if the signer stays connected but can no longer vote.
+failure. [Another fix](old-ready-of-connected-member.md) covers a signer that stays connected but can no longer vote.
