@@ -19,13 +19,10 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 ## From the code
 
-- If a leaver is the only relay between two groups, the chain may stop two epochs later, since observers do not relay.
-- The old `Ready` of a member that stays connected but can no longer vote [may complete a late handoff](stopped-joiner-ready.md).
 - A sender's stake change may overtake an earlier one whose admission waits for a barrier.
 
 ## Seen by testers and fixers
 
-- Three funded transfers got the retryable "can no longer pay the fee". Their node was probably replaying blocks, and passed a state in which the sender could not.
 - `slow_leader_is_replaced` failed once at a load average of 120 on 32 cores. A slow pace deposes no leader while the nodes wake late, which is the likely cause.
 - Seven overloaded validators on one core that other busy programs also used fell to about 3,000 entries/s, and most reads failed. That happened once with a release build and once with a development build.
   Beside one busy loop, two runs each before and after the admission of batches in parts kept 8,900 entries/s or more after their first 5 s.
@@ -37,6 +34,8 @@ Models saw each of these once, or suspect it from the code. None has a script or
 | A validator whose nonce commits in an epoch's tail is ready although it cannot vote in the next | Such a nonce makes no node current, and readiness needs that. `a_node_whose_nonce_committed_in_the_tail_is_not_current_before_its_next_nonce` covers it |
 | A `drop` vote just after a replacement gets `no_effect` | That is the answer in the deciding vote's block, as [the manual](../docs/governance.md#replacing-the-frozen-set) says. The test in the next row covers both answers |
 | A departing member that has left gets `too_many_validators`, so a replacement vote fails | Its joiner has the slot, and its stake did not count toward the replacement before it left either. It bonds more, or a vote removes a member, as in `departing_member_that_has_left_enters_a_replacement_once_a_vote_frees_its_slot` |
+| If a leaver is the only relay between two groups, the chain stops two epochs later | That is outside [the condition for progress](../docs/network.md#relaying): observers do not relay, and a leaver may shut down once it has retired. The steps for leaving say to repair the links first |
+| Three funded transfers got the retryable "can no longer pay the fee" from a node that had been paused | A node's state only advances, and it admits nothing during the replay at its start. So it drops a transfer only if a committed state after the one that admitted it refuses it. A later credit may already exist, but `commit_timeout` claims no outcome, and the same bytes can be sent again. The run was not repeated |
 | A double-signer can evade evidence | [The manual](../docs/participation.md#conflicting-votes) states that limit. A signer chooses who receives each vote, so no honest node need ever hold both |
 | `Busy` blocks a snapshot's installation | It needs more than 1/3 of the stake to be connected and never answer |
 | `wait --disk-removable` times out on a large log | It has no timeout by default |
