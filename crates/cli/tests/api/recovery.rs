@@ -774,6 +774,9 @@ async fn create_reported_forks() -> Result<(Cluster, Commit)> {
     let counter_path = lower_node.directory.join("node.key.counter");
     let counter = std::fs::read(&counter_path)?;
     copy_directory(&lower_node.data_directory, &lower_node.directory.join("lower-fork"))?;
+    let (_, recovered) = Storage::open(Arc::new(OsDisk::open(&lower_node.data_directory)?))?;
+    let record = recovered.safety.context("the journal has no safety record")?;
+    let lower_term = record.epochs[0].get_lock_round().get_term();
 
     restore_backups(&cluster.nodes)?;
     for local in &cluster.nodes {
@@ -781,9 +784,14 @@ async fn create_reported_forks() -> Result<(Cluster, Commit)> {
     }
     cluster.local.start_nodes(TIMEOUT).await?;
     cluster.commit_transfers(6..20).await?;
-    // After a further restart, this fork also has the higher term.
-    cluster.local.stop_nodes().await?;
-    cluster.local.start_nodes(TIMEOUT).await?;
+    // A lower term would reveal the fork by itself. Each restart begins a new one.
+    loop {
+        cluster.local.stop_nodes().await?;
+        cluster.local.start_nodes(TIMEOUT).await?;
+        if cluster.get_node(1).get_status().await?.round.get_term() > lower_term {
+            break;
+        }
+    }
     for node in cluster.client.get_nodes() {
         wait_for_status(&node, |status| status.height.0 > height + 20).await?;
     }
