@@ -338,6 +338,15 @@ fn a_newer_history_of_a_quarter_of_the_stake_stops_no_node() {
     }
 }
 
+/// The node receives the same as in the previous test, where a leaked key has signed that history.
+#[test]
+#[should_panic(expected = "the node keeps its discarded history")]
+fn a_node_on_a_discarded_history_stops_beside_one_intact_validator() {
+    let discarded = build_history(None, 2);
+    let recovered = build_history(Some(&discarded), 3);
+    assert!(detect_other_history(&discarded, recovered, 1), "the node keeps its discarded history");
+}
+
 #[test]
 fn half_of_the_stake_in_a_discarded_later_epoch_stops_no_intact_node() {
     let discarded = build_history(None, 3);
