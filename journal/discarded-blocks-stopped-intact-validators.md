@@ -20,3 +20,5 @@
 **Open.** A dishonest peer can still replay those blocks or certificates, until the chain has passed the discarded epochs. `a_replayed_page_of_a_discarded_epoch_does_not_stop_the_node`
 is marked `should_panic`. Votes would have to sign their epoch's first block, as timeouts do. That is untried: it changes stored locks, the remote signer and the proofs of conflicting
 votes. Ignoring such pages was rejected, because a node on a real fork would then keep serving it.
+
+**Result.** The unchanged test that CI failed passed 200 of 200 runs, 12 at a time.

@@ -165,3 +165,8 @@ The old input of the last row cannot return: it requires a set with 38% of unpro
 ## Timeouts under honest leaders
 
 The simulator's check [missed an adversary that led without a commit](check-missed-a-leading-adversary.md). It now also counts an honest leader's handover to that adversary.
+
+## The term of the higher fork
+
+`create_reported_forks` assumed that one further restart gives its higher fork the higher term. In 1 of 96 runs under load, the lower fork had timed out to term 4 and the higher one was in
+term 3, so `recover plan` rightly refused the reports. The set-up now restarts until that term is higher. No assertion changed, and its four tests passed 50 runs each.
