@@ -32,8 +32,7 @@ pub fn prune_full_disk<A: Application>(
     let Some(retained_log_entries) = config.retained_log_entries.filter(|_| is_full()) else {
         return Ok(());
     };
-    let (storage, _) = Storage::open(disk.clone())?;
-    storage.bind_genesis(genesis.compute_hash())?;
+    let storage = Storage::open_full_disk(disk, genesis.compute_hash())?;
     storage.check_conflict()?;
     let snapshot_log_size = storage.snapshots.read_log_size()?;
     if snapshot_log_size.saturating_sub(retained_log_entries)

@@ -62,6 +62,10 @@ impl StorageError {
         matches!(self, Self::Unreadable { .. })
     }
 
+    pub(crate) fn is_storage_full(&self) -> bool {
+        matches!(self, Self::Io { error, .. } if error.kind() == io::ErrorKind::StorageFull)
+    }
+
     pub(crate) fn is_not_found(&self) -> bool {
         matches!(self, Self::Io { error, .. } if error.kind() == io::ErrorKind::NotFound)
     }

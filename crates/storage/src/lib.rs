@@ -91,6 +91,21 @@ impl Storage {
         Self::open(disk)
     }
 
+    /// Calls [`Storage::open`] and [`Storage::bind_genesis`], which create files in an older release's
+    /// directory. While they lack the space, it removes runs of the account index, which is a cache.
+    pub fn open_full_disk(disk: &Arc<dyn Disk>, genesis_hash: Hash) -> Result<Self, StorageError> {
+        loop {
+            let result = Self::open(disk.clone())
+                .and_then(|(storage, _)| storage.bind_genesis(genesis_hash).map(|()| storage));
+            if !result.as_ref().is_err_and(StorageError::is_storage_full)
+                || !account_index::remove_newest_run(&Volume::open(disk.clone())?)?
+            {
+                return result;
+            }
+            tracing::warn!("removed a file of the account index, because the disk is full");
+        }
+    }
+
     /// Records `genesis_hash` on the first call, and refuses any other hash from then on.
     pub fn bind_genesis(&self, genesis_hash: Hash) -> Result<(), StorageError> {
         let read_hash = |path: &str| self.volume.read_value(path, Format::Genesis);

@@ -32,6 +32,12 @@ fn compute_key(account: &AccountId) -> u64 {
     u64::from_le_bytes(*hash_leaf(&account.0).0.first_chunk().expect("a hash has 32 bytes"))
 }
 
+/// Removes the newest run while no [`AccountIndex`] is open. Returns whether there was one.
+pub(crate) fn remove_newest_run(volume: &Volume) -> Result<bool, StorageError> {
+    let start = volume.list_numbers(run::DIRECTORY, run::EXTENSION)?.pop();
+    start.map_or(Ok(false), |start| volume.remove_file_durably(&get_run_path(start)).map(|()| true))
+}
+
 /// The records of the newest positions, in the order of the log.
 #[derive(Default)]
 struct Tail {

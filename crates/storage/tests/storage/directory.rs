@@ -1,7 +1,8 @@
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use handoff_storage::{Disk, MemoryDisk, OsDisk, Storage, StorageError};
+use handoff_storage::{Disk, DiskFile, MemoryDisk, OsDisk, Storage, StorageError};
 use handoff_types::*;
 
 use crate::fixtures::*;
@@ -169,6 +170,79 @@ fn a_journal_of_version_3_or_4_continues_in_a_segment_that_its_release_refuses()
         assert_eq!(recovered.safety.unwrap().get_progress().1, Round(5));
         assert_eq!(list_segment_versions(&disk), [version, 5]);
     }
+}
+
+/// A disk on which each file takes the same space.
+struct FullDisk {
+    disk: MemoryDisk,
+    max_file_count: usize,
+}
+
+impl Disk for FullDisk {
+    fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.disk.open_file(path)
+    }
+
+    fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
+        if self.disk.list_paths().len() >= self.max_file_count {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.disk.create_file(path)
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename_file(from, to)
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        self.disk.remove_file(path)
+    }
+
+    fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.disk.list_files(directory)
+    }
+
+    fn sync_directory(&self, directory: &str) -> io::Result<()> {
+        self.disk.sync_directory(directory)
+    }
+
+    fn get_segment_bytes(&self) -> u64 {
+        self.disk.get_segment_bytes()
+    }
+
+    fn sample_salt(&self) -> u32 {
+        self.disk.sample_salt()
+    }
+}
+
+/// Adds `run_count` files of the account index to `disk`, and opens it without free space.
+fn open_without_space(disk: &MemoryDisk, run_count: u64) -> Result<Storage, StorageError> {
+    for start in 0..run_count {
+        disk.create_file(&format!("history/{start:020}.accounts")).unwrap();
+    }
+    let full_disk: Arc<dyn Disk> =
+        Arc::new(FullDisk { disk: disk.clone(), max_file_count: disk.list_paths().len() });
+    Storage::open_full_disk(&full_disk, Hash([1; 32]))
+}
+
+#[test]
+fn an_older_releases_full_disk_opens_at_the_cost_of_account_index_files() {
+    let disk = load_version_2();
+    let storage = open_without_space(&disk, 10).unwrap();
+    assert_eq!(storage.history.read_entries(Position(2), 100).unwrap().len(), 28);
+    assert_eq!(list_segment_versions(&disk), [2, 5]);
+    // The new files are the bounds, a journal segment, a genesis hash, the prefix and its backup.
+    assert_eq!(list_paths(&disk, ".accounts").len(), 5);
+    open_without_space(&disk, 0).unwrap();
+    assert_eq!(list_paths(&disk, ".accounts").len(), 5);
+    disk.crash(0);
+    assert_eq!(try_open(&disk).unwrap().1.safety.unwrap().get_progress().1, Round(5));
+}
+
+#[test]
+#[should_panic(expected = "StorageFull")]
+fn an_older_releases_full_disk_opens_without_an_account_index() {
+    open_without_space(&load_version_2(), 0).unwrap();
 }
 
 #[test]
