@@ -126,7 +126,7 @@ impl TrustedHashModel {
             Rule::AcceptQuarter => {
                 4 * membership.sum_new_stake(mask) >= membership.sum_new_stake(u8::MAX)
             }
-            _ => membership.compare_with_third(mask).is_gt(),
+            _ => membership.compare_with_third(mask).is_ge(),
         }
     }
 
@@ -241,7 +241,7 @@ impl Model for TrustedHashModel {
                 }
                 let mut honest_thirds = (0..1 << MEMBER_COUNT).filter(|mask| {
                     mask & (membership.byzantine_mask | membership.leaver_mask) == 0
-                        && membership.compare_with_third(*mask).is_gt()
+                        && membership.compare_with_third(*mask).is_ge()
                 });
                 (accepts_page || membership.retired_mask != 0)
                     && honest_thirds.all(|mask| {

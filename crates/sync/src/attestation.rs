@@ -1,7 +1,7 @@
 //! Authenticating a state of the operator's trusted epoch while that epoch has no signed checkpoint.
 //!
 //! A chain can stop just after a handoff, and need a node of an earlier epoch for both its quorum and
-//! its first checkpoint. The trusted statement names the new set. If members with more than 1/3 of its
+//! its first checkpoint. The trusted statement names the new set. If members with at least 1/3 of its
 //! stake report one state over their own connections, an honest one has executed it.
 
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{Manifest, Snapshot};
 use handoff_types::{
-    Checkpoint, HandoffStatement, Hash, Peer, PublicKey, Threshold, ValidatorIndex, ValidatorSet,
+    Checkpoint, HandoffStatement, Hash, Peer, PublicKey, ValidatorIndex, ValidatorSet,
 };
 
 use crate::Request;
@@ -92,7 +92,8 @@ impl Attestations {
         let matches = self.checkpoints.iter().filter(|(_, other)| *other == checkpoint);
         let indices: Vec<_> = matches.map(|(index, _)| *index).collect();
         let stake = validators.sum_stake(indices.iter().copied());
-        (stake >= validators.get_required_stake(Threshold::OneThird))
+        // Exactly 1/3 exceeds the Byzantine stake, and may be all that a lossless recovery plan has.
+        (3 * stake >= validators.get_total_stake())
             .then(|| indices.iter().map(|index| validators[*index].keys.identity_key).collect())
     }
 }

@@ -85,6 +85,27 @@ fn a_trusted_hash_does_not_accept_the_unsigned_state_of_a_quarter_of_the_stake()
     Ok(())
 }
 
+/// Intact disks with exactly 1/3 of the stake suffice for a lossless recovery plan.
+#[test]
+fn a_trusted_hash_accepts_the_unsigned_state_of_at_least_a_third_of_the_stake() -> Outcome {
+    for (attesting_stake, expected) in [(99, Epoch(0)), (100, Epoch(1))] {
+        let mut config = Config::with_default_parameters(1, vec![attesting_stake, 80, 80, 40]);
+        config.chain.epoch_duration_ms = 4000;
+        let mut simulation = start_configured_network(config)?;
+        simulation.run_for(2 * SECOND)?;
+        hand_off_without_checkpoint(&mut simulation)?;
+        simulation.run_for(SECOND)?;
+        let trusted_hash = simulation.get_status(0).unwrap().view.compute_statement_hash();
+        simulation.inject_fault(&[1, 2], Fault::Kill, INDEFINITELY)?;
+        simulation.inject_fault(&[3], build_trust_expiry_fault(), INDEFINITELY)?;
+        simulation.set_trusted_hash(3, trusted_hash);
+        simulation.start_node(3)?;
+        simulation.run_for(20 * SECOND)?;
+        assert_eq!(simulation.get_status(3).unwrap().view.get_epoch(), expected);
+    }
+    Ok(())
+}
+
 /// Stops the chain when only one node has entered epoch 1, and restarts all nodes after the trusting
 /// period. Each gets the hash of its own epoch if `uses_own_hashes`, and else that of epoch 1.
 fn resume_with_one_node_ahead(mut simulation: Simulation, uses_own_hashes: bool) -> Outcome {
