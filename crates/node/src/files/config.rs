@@ -213,6 +213,13 @@ impl Config {
         write_toml(path, self, mode)
     }
 
+    /// Either path may be relative to the working directory. Symbolic links are not resolved.
+    fn is_in_data_directory(&self, path: &Path) -> bool {
+        let make_absolute = |path: &Path| std::path::absolute(path).unwrap_or_else(|_| path.into());
+        (make_absolute(path).strip_prefix(make_absolute(&self.data_directory)))
+            .is_ok_and(|suffix| !suffix.starts_with(".."))
+    }
+
     fn validate(&self) -> Result<(), String> {
         let Limits { max_pending_transactions, max_observers, snapshot_interval } = self.limits;
         let version = u64::from(CONFIG_FORMAT_VERSION);
@@ -248,15 +255,45 @@ impl Config {
         if self.listen_address == self.api_address {
             return Err(format!("listen_address and api_address are both {}", self.api_address));
         }
-        if self.key_file.starts_with(&self.data_directory) {
+        if self.is_in_data_directory(&self.key_file) {
             return Err("key_file is inside data_directory, so it would be lost with it".into());
         }
-        if self.get_vote_counter_file().starts_with(&self.data_directory) {
+        if self.is_in_data_directory(&self.get_vote_counter_file()) {
             return Err(
                 "vote_counter_file is inside data_directory, so it would be restored with it"
                     .into(),
             );
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_inside_the_data_directory_is_refused_if_only_one_path_is_absolute() {
+        let absolute = std::path::absolute("data").unwrap();
+        for (data_directory, file) in
+            [(absolute.clone(), "data/file".into()), ("data".into(), absolute.join("file"))]
+        {
+            let valid = Config { data_directory, ..Config::default() };
+            for config in [
+                Config { key_file: PathBuf::clone(&file), ..valid.clone() },
+                Config { vote_counter_file: Some(file), ..valid.clone() },
+            ] {
+                let error = config.resolve_paths(Path::new("config.toml")).err().unwrap();
+                assert!(error.to_string().contains("is inside data_directory"), "{error}");
+            }
+            valid.resolve_paths(Path::new("config.toml")).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_key_file_in_the_parent_of_the_data_directory_is_accepted() {
+        let data_directory = std::env::current_dir().unwrap();
+        let config = Config { data_directory, key_file: "../node.key".into(), ..Config::default() };
+        config.resolve_paths(Path::new("config.toml")).unwrap();
     }
 }

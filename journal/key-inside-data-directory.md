@@ -1,0 +1,12 @@
+# A key file inside the data directory was accepted
+
+**Symptom.** A model tester set `data_directory` to the absolute path of the directory with `node.key`. With the default `--config`, no command refused that,
+so emptying the data directory would have deleted the key.
+
+**Cause.** The check compared a relative path with an absolute one.
+
+**Fix.** It makes both absolute, also for `vote_counter_file`. A path that leaves the directory by `..` counts as outside, and symbolic links are not resolved.
+
+**Cost.** A node with such a configuration no longer starts until the files are separated, which the upgrade steps say.
+
+**Test.** `a_file_inside_the_data_directory_is_refused_if_only_one_path_is_absolute` in `crates/node/src/files/config.rs`.
