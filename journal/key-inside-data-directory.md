@@ -5,7 +5,7 @@ so emptying the data directory would have deleted the key.
 
 **Cause.** The check compared a relative path with an absolute one.
 
-**Fix.** It makes both absolute, also for `vote_counter_file`. A path that leaves the directory by `..` counts as outside, and symbolic links are not resolved.
+**Fix.** It makes both absolute, also for `vote_counter_file`. A path with `..` below the directory counts as outside, and symbolic links are not resolved.
 
 **Cost.** A node with such a configuration no longer starts until the files are separated, which the upgrade steps say.
 

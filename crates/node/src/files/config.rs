@@ -217,7 +217,7 @@ impl Config {
     fn is_in_data_directory(&self, path: &Path) -> bool {
         let make_absolute = |path: &Path| std::path::absolute(path).unwrap_or_else(|_| path.into());
         (make_absolute(path).strip_prefix(make_absolute(&self.data_directory)))
-            .is_ok_and(|suffix| !suffix.starts_with(".."))
+            .is_ok_and(|suffix| suffix.iter().all(|component| component != ".."))
     }
 
     fn validate(&self) -> Result<(), String> {
