@@ -43,6 +43,10 @@ fn classify_request_error(error: &ClientError) -> Exit {
     }
 }
 
+fn classify_file_error(error: &FileError) -> Exit {
+    if error.is_disk_failure { Exit::Failed } else { Exit::InvalidInput }
+}
+
 pub fn classify_error(error: &anyhow::Error) -> Exit {
     if let Some(failure) = error.downcast_ref::<Failure>() {
         failure.exit
@@ -65,6 +69,7 @@ pub fn classify_error(error: &anyhow::Error) -> Exit {
     } else if let Some(error) = error.downcast_ref() {
         match error {
             RecoveryError::Keys(NodeError::Signer { .. }) => Exit::Unavailable,
+            RecoveryError::File(error) => classify_file_error(error),
             RecoveryError::Storage(_) | RecoveryError::Engine(_) => Exit::Failed,
             RecoveryError::InvalidReport { .. } | RecoveryError::Fork { .. } => {
                 Exit::VerificationFailed
@@ -73,10 +78,11 @@ pub fn classify_error(error: &anyhow::Error) -> Exit {
         }
     } else if matches!(error.downcast_ref(), Some(NodeError::Signer { .. })) {
         Exit::Unavailable
-    } else if error.is::<FileError>()
-        || error.is::<TransactionError>()
-        || matches!(error.downcast_ref(), Some(NodeError::File(_)))
-    {
+    } else if let Some(error) = error.downcast_ref() {
+        classify_file_error(error)
+    } else if let Some(NodeError::File(error)) = error.downcast_ref() {
+        classify_file_error(error)
+    } else if error.is::<TransactionError>() {
         Exit::InvalidInput
     } else if error.is::<VerifyError>()
         || error.is::<DecodeError>()

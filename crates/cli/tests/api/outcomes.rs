@@ -76,3 +76,16 @@ async fn a_commit_that_cannot_be_printed_exits_as_outcome_unknown() -> Result<()
     let arguments = format!("{arguments} --field absent");
     assert_failure(directory, &arguments, 6, "has committed at position 0").await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failed_write_is_not_reported_as_invalid_input() -> Result<()> {
+    let (directory, arguments) = (tempfile::tempdir()?, "keys generate-owner --output owner.key");
+    let script = format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" {arguments}");
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_handoff")]).current_dir(&directory);
+    let output = command.output().await?;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("File too large"), "{output:?}");
+    assert_eq!(output.status.code(), Some(1));
+    run_command(directory.path(), arguments, 0).await?;
+    assert_failure(directory.path(), arguments, 3, "already exists").await
+}

@@ -52,11 +52,13 @@ enum Visibility {
 pub struct FileError {
     pub path: PathBuf,
     pub cause: String,
+    /// A write has failed with `ENOSPC`, `EDQUOT`, `EFBIG` or `EIO`, so the input may be valid.
+    pub is_disk_failure: bool,
 }
 
 impl FileError {
     pub fn new(path: &Path, cause: impl ToString) -> Self {
-        Self { path: path.to_owned(), cause: cause.to_string() }
+        Self { path: path.to_owned(), cause: cause.to_string(), is_disk_failure: false }
     }
 }
 
@@ -132,7 +134,13 @@ fn write_file(
     };
     write().map_err(|error| match error.kind() {
         ErrorKind::AlreadyExists => FileError::new(path, "already exists and was not overwritten"),
-        _ => FileError::new(path, error),
+        _ => {
+            let is_disk_failure = matches!(
+                error.kind(),
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge
+            ) || error.raw_os_error() == Some(libc::EIO);
+            FileError { is_disk_failure, ..FileError::new(path, error) }
+        }
     })
 }
 
