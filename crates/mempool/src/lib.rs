@@ -163,7 +163,7 @@ pub struct Mempool {
     /// Another node may have confirmed the sender's first credit already, so a refusal waits until
     /// the barrier shows that this node is not behind. An expiry that is too late only by the head's
     /// timestamp waits too, and for further barriers while [`Conditions::has_recent_head`] holds.
-    /// The number is [`Admission::sequence`].
+    /// A stake change waits behind an earlier one of its sender. The number is [`Admission::sequence`].
     unknown_senders: VecDeque<(BarrierIndex, u64, VerifiedTransaction)>,
     next_sequence: u64,
     admissions: Vec<Admission>,
@@ -238,7 +238,11 @@ impl Mempool {
             (Err(duplicate @ Resolution::Duplicate { .. }), _) => Err(duplicate),
             _ if !is_current => Err(Resolution::Stale),
             _ if id.get_expiry_ms() > max_expiry_ms => Err(Resolution::ExpiryTooFar),
-            (validity, Item::Transaction(transaction)) if needs_barrier(validity) => {
+            (validity, Item::Transaction(transaction))
+                if needs_barrier(validity)
+                    || (validity.is_ok()
+                        && self.has_undecided_predecessor(sequence, &transaction)) =>
+            {
                 if self.unknown_senders.len() < MAX_UNKNOWN_SENDER_COUNT {
                     let barrier_index = self.barriers.request_barrier();
                     return self.unknown_senders.push_back((barrier_index, sequence, transaction));
@@ -250,6 +254,20 @@ impl Mempool {
             (Ok(()), item) => self.stream.submit_item(item, self.max_pending_count, conditions),
         };
         self.admissions.push(Admission { sequence, id, result });
+    }
+
+    /// Whether `change` is a new stake change, and one of its sender from before `sequence` waits
+    /// for a barrier.
+    fn has_undecided_predecessor(&self, sequence: u64, change: &VerifiedTransaction) -> bool {
+        let body = &change.get_transaction().body;
+        body.action.is_stake_change()
+            && !self.stream.contains(&change.get_id().into())
+            && self.unknown_senders.iter().any(|(_, other_sequence, other)| {
+                let other = &other.get_transaction().body;
+                other.sender == body.sender
+                    && other.action.is_stake_change()
+                    && *other_sequence < sequence
+            })
     }
 
     /// Returns the next items of the stream, and when to call this again.

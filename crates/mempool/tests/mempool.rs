@@ -745,6 +745,46 @@ fn a_node_sends_the_stake_changes_of_a_sender_in_the_order_of_their_submission()
     assert_eq!(nonces.filter(|nonce| *nonce > 0).collect::<Vec<_>>(), [1, 2, 3]);
 }
 
+#[test]
+fn a_stake_change_does_not_overtake_one_of_its_sender_that_waits_for_a_barrier() {
+    let (mut mempool, mut randomness) = (create_mempool(1000), Randomness::from_seed(1));
+    mempool.submit_transactions(sign_actions(0, 1..2, &build_rotation()), UNFUNDED);
+    mempool.sample_barrier(Duration::ZERO, &mut randomness);
+    mempool.submit_transactions(sign_actions(0, 2..3, &Action::Leave {}), FUNDED);
+    // Neither a transfer nor another sender's change waits.
+    let others = [sign_actions(1, 3..4, &Action::Leave {}), sign_transfers(0, 4..5)];
+    mempool.submit_transactions(others.concat(), FUNDED);
+    for (round, expected_nonces) in [(1, vec![3, 4]), (2, vec![1]), (3, vec![2])] {
+        let now = round * BOUND.timeout;
+        let block = build_block(round.into(), take_segment(&mut mempool, now));
+        let nonces = block.payload.transactions.iter().map(|sent| sent.body.nonce.0);
+        assert_eq!(Vec::from_iter(nonces), expected_nonces);
+        commit_block(&mut mempool, &block, Conditions { now, ..FUNDED });
+        mempool.sample_barrier(now, &mut randomness);
+    }
+}
+
+#[test]
+fn a_stake_change_does_not_overtake_one_of_its_sender_that_waits_for_several_barriers() {
+    let (mut mempool, mut randomness) = (create_mempool(1000), Randomness::from_seed(1));
+    let (key, chain_id) = (SigningKey::from_seed(&[0; 32]), ChainId::from_name("test"));
+    let mut changes = sign_actions(0, 1..2, &Action::Leave {});
+    let body = changes[0].get_transaction().body.clone();
+    let body = TransactionBody { nonce: Nonce(2), expires_at_ms: 30_000, ..body };
+    changes.push(body.sign(&chain_id, &key).verify(&chain_id).expect("the change is valid"));
+    let old_head = Conditions { state: &ExpiryLimitState(57_000), max_expiry_ms: 62_000, ..FUNDED };
+    mempool.submit_transactions(changes, old_head);
+    let mut nonces = Vec::new();
+    for (round, conditions) in (1..).zip([old_head, old_head, FUNDED, FUNDED]) {
+        let now = Duration::from_secs(round);
+        mempool.sample_barrier(now, &mut randomness);
+        let block = build_block(round, take_segment(&mut mempool, now));
+        nonces.extend(block.payload.transactions.iter().map(|sent| sent.body.nonce.0));
+        commit_block(&mut mempool, &block, Conditions { now, ..conditions });
+    }
+    assert_eq!(nonces, [1, 2]);
+}
+
 /// A state that refuses odd nonces, and predicts the rejection of every nonce except its own.
 struct RejectingState(Option<Nonce>);
 
