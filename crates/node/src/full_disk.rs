@@ -22,15 +22,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Deletes the entries that the archives confirm, and requires no free space. Returns once the disk
 /// has 1 GiB of free space, no entry is due for deletion, or pruning is suspended. This blocks.
+///
+/// Returns the warning for the operator, if pruning is suspended.
 pub fn prune_full_disk<A: Application>(
     disk: &Arc<dyn Disk>,
     config: &Config,
     genesis: &Genesis,
     keyring: &Keyring,
-) -> Result<(), NodeError> {
+) -> Result<Option<String>, NodeError> {
     let is_full = || disk.get_available_bytes().is_some_and(|bytes| bytes < MIN_AVAILABLE_BYTES);
     let Some(retained_log_entries) = config.retained_log_entries.filter(|_| is_full()) else {
-        return Ok(());
+        return Ok(None);
     };
     let storage = Storage::open_full_disk(disk, genesis.compute_hash())?;
     storage.check_conflict()?;
@@ -38,7 +40,7 @@ pub fn prune_full_disk<A: Application>(
     if snapshot_log_size.saturating_sub(retained_log_entries)
         <= storage.history.get_first_retained().0
     {
-        return Ok(());
+        return Ok(None);
     }
     tracing::warn!(
         "the disk has less than 1 GiB of free space, so the log is pruned before the start"
@@ -55,7 +57,15 @@ pub fn prune_full_disk<A: Application>(
         None,
         randomness,
     );
+    let mut offer_description = String::new();
     if let Some((state, checkpoint)) = offer {
+        // No API runs yet, and the hash of a later epoch would not verify this offer.
+        offer_description = format!(
+            "; this node offers a snapshot of epoch {}, for which an archive with expired trust \
+             needs --trusted-hash {}",
+            state.get_view().get_epoch(),
+            state.get_view().compute_statement_hash()
+        );
         synchronizer.restore_offer(state.take_snapshot(), checkpoint);
     }
     synchronizer
@@ -92,8 +102,5 @@ pub fn prune_full_disk<A: Application>(
             }
         }
     }
-    if let Some(error) = synchronizer.get_status().pruning_error {
-        tracing::warn!("{error}");
-    }
-    Ok(())
+    Ok(synchronizer.get_status().pruning_error.map(|error| error + &offer_description))
 }

@@ -351,7 +351,9 @@ fn load_engine<A: Application>(
     let own_cores = std::thread::available_parallelism().ok().filter(|_| !config.shared_cores);
     let own_core_count = own_cores.map_or(1, usize::from);
     let disk: Arc<dyn Disk> = Arc::new(OsDisk::open(&config.data_directory)?);
-    crate::prune_full_disk::<A>(&disk, config, genesis, keyring)?;
+    if let Some(warning) = crate::prune_full_disk::<A>(&disk, config, genesis, keyring)? {
+        tracing::warn!("{warning}");
+    }
     let result = open_engine::<A>(Setup {
         disk,
         genesis,

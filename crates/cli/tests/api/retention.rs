@@ -206,14 +206,22 @@ impl Disk for FullDisk {
 
 /// Returns the first retained position of the stopped `local` after it has pruned as on a full disk.
 fn prune_as_on_full_disk(local: &LocalNode, archives: Option<Vec<String>>) -> Result<Position> {
+    Ok(run_full_disk_pruning(local, archives)?.0)
+}
+
+/// Like [`prune_as_on_full_disk`], but also returns the warning.
+fn run_full_disk_pruning(
+    local: &LocalNode,
+    archives: Option<Vec<String>>,
+) -> Result<(Position, Option<String>)> {
     enable_pruning(local, archives)?;
     let config = Config::read(&local.directory.join(CONFIG_FILE))?;
     let disk: Arc<dyn Disk> = Arc::new(FullDisk(OsDisk::open(&config.data_directory)?));
     let (genesis, keys) = (read_genesis(&config.genesis_file)?, KeyFile::read(&config.key_file)?);
-    tokio::task::block_in_place(|| {
+    let warning = tokio::task::block_in_place(|| {
         handoff_node::prune_full_disk::<Ledger>(&disk, &config, &genesis, &keys.derive_keyring())
     })?;
-    Ok(Storage::open(disk)?.0.history.get_first_retained())
+    Ok((Storage::open(disk)?.0.history.get_first_retained(), warning))
 }
 
 async fn wait_for_next_snapshot(local: &LocalNode) -> Result<()> {
@@ -268,5 +276,27 @@ async fn an_archive_catches_up_from_a_node_with_a_full_disk() -> Result<()> {
         first_retained = prune_as_on_full_disk(local, Some(archives.clone()))?;
     }
     assert_eq!(first_retained, Position(290));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_a_full_disk_names_the_trusted_hash_of_its_offer() -> Result<()> {
+    let set_interval = |config: &mut Config| config.limits.snapshot_interval = 100;
+    let cluster = Cluster::start_with_config(SHORT_EPOCH_MS, set_interval).await?;
+    let (local, node) = (&cluster.nodes[0], cluster.get_node(1));
+    cluster.wait_for_epoch(Epoch(1)).await?;
+    cluster.commit_transfers(0..300).await?;
+    wait_for_status(cluster.get_node(0), |status| status.log_size == 300).await?;
+    wait_for_next_snapshot(local).await?;
+    stop_node(local).await?;
+    // No archive answers at the stopped node's own address.
+    let (_, warning) = run_full_disk_pruning(local, Some(vec![local.node.peer_address.clone()]))?;
+    let warning = warning.context("pruning is not suspended")?;
+    let (_, description) = warning.split_once("snapshot of epoch ").context(warning.clone())?;
+    let epoch = Epoch(description.split_once(',').context(warning.clone())?.0.parse()?);
+    let page =
+        retry_request(async || node.get_handoffs(epoch, 1, Duration::from_secs(30)).await).await?;
+    let expected = page.decode()?[0].statement.compute_hash();
+    assert!(warning.ends_with(&format!("--trusted-hash {expected}")), "{warning}");
     Ok(())
 }
