@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use handoff_consensus::MAX_CLOCK_DRIFT_MS;
 use handoff_types::{
-    Barrier, Certificate, Epoch, Hash, Height, PublicKey, Randomness, Threshold, ValidatorSet,
-    VoteKind,
+    Barrier, Certificate, Epoch, Hash, Height, MAX_BLOCK_AGE_MS, PublicKey, Randomness, Threshold,
+    Time, ValidatorSet, VoteKind,
 };
 
 use super::Replica;
@@ -36,8 +37,12 @@ struct AdvertisedHeight {
 pub(super) struct Progress {
     /// Whether this node has recovered and is committing.
     pub is_current: bool,
-    /// Whether it is current and every key has recovered durably, so that it can vote in the next epoch.
+    /// Whether it is current, every key has recovered durably and its clock is not slow, so that it can
+    /// vote in the next epoch.
     is_ready: bool,
+    /// The head's timestamp, and when it last changed.
+    chain_time_ms: u64,
+    chain_time_changed_at: Duration,
     /// The last commit of any kind, and the last that did not come from a page of old blocks.
     pub last_commit_at: Option<Duration>,
     pub last_live_commit_at: Option<Duration>,
@@ -55,6 +60,19 @@ impl Progress {
         if is_live {
             self.last_live_commit_at = Some(now);
         }
+    }
+
+    fn record_chain_time(&mut self, chain_time_ms: u64, now: Duration) {
+        if std::mem::replace(&mut self.chain_time_ms, chain_time_ms) != chain_time_ms {
+            self.chain_time_changed_at = now;
+        }
+    }
+
+    /// Whether a quorum commits timestamps that this node refuses to vote for. A chain time that no
+    /// longer advances is ahead of the leaders' clocks too, and so prevents no vote.
+    fn is_clock_slow(&self, now: Time) -> bool {
+        self.chain_time_ms > now.wall_ms.saturating_add(MAX_CLOCK_DRIFT_MS)
+            && now.monotonic < self.chain_time_changed_at + Duration::from_millis(MAX_BLOCK_AGE_MS)
     }
 
     /// Returns the height for the status. Identities are free, so that of an unstaked peer counts
@@ -221,8 +239,11 @@ impl Replica {
             tracing::info!(is_current, height = %self.chain.get_head().height, "the sync status changed");
             self.post_update(host);
         }
-        let is_ready =
-            is_current && self.safety.has_recovered_all_keys() && self.safety.is_coverage_durable();
+        self.progress.record_chain_time(self.chain.get_head().timestamp_ms, now);
+        let is_ready = is_current
+            && self.safety.has_recovered_all_keys()
+            && self.safety.is_coverage_durable()
+            && !self.progress.is_clock_slow(host.get_time());
         if std::mem::replace(&mut self.progress.is_ready, is_ready) != is_ready {
             host.post(KeysInput::Ready(is_ready));
         }

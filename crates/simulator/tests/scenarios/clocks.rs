@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use handoff_types::{Epoch, Proposal};
+
 use crate::{
-    Config, Fault, INDEFINITELY, SECOND, Simulation, get_phase, start_configured_network,
-    wait_for_blocks, wait_for_handoffs,
+    Config, Fault, GENESIS_TIME_MS, INDEFINITELY, Outcome, SECOND, Simulation, Stage, StakeChange,
+    get_phase, start_configured_network, wait_for_blocks, wait_for_commits, wait_for_handoffs,
 };
 
 const HOUR_MS: i64 = 60 * 60 * 1000;
@@ -131,4 +133,38 @@ fn the_second_of_two_consecutive_leaders_with_slow_clocks_is_replaced() {
         }
         slow_nodes.push(simulation.find_leader().unwrap());
     }
+}
+
+/// The next set needs node 3, since its joiner is down. Node 3 also leads some terms meanwhile.
+#[test]
+fn a_handoff_waits_for_the_correction_of_a_slow_clock_that_the_next_quorum_needs() -> Outcome {
+    let mut config = create_config(4);
+    (config.has_clock_filter, config.chain.epoch_duration_ms) = (false, 8000);
+    let mut simulation = start_configured_network(config)?;
+    let id = simulation.change_stake(StakeChange::Join { stake: 1 })?;
+    wait_for_commits(&mut simulation, vec![id])?;
+    simulation.inject_fault(&[4], Fault::Kill, INDEFINITELY)?;
+    simulation.inject_fault(&[3], Fault::ClockSkew { skew_ms: -60_000 }, 60 * SECOND)?;
+    simulation.run_for(55 * SECOND)?;
+    assert_eq!(get_phase(&simulation), (0, Stage::Frozen));
+    simulation.check_latency(&[0, 1, 2], 4 * SECOND, 4 * SECOND)?;
+    wait_for_handoffs(&mut simulation, 1)?;
+    wait_for_blocks(&mut simulation, 20)
+}
+
+#[test]
+fn a_vote_to_freeze_completes_a_handoff_while_chain_time_is_ahead_of_all_clocks() -> Outcome {
+    let mut config = create_config(4);
+    config.chain.epoch_duration_ms = HOUR_MS as u64;
+    let mut simulation = start_configured_network(config)?;
+    let jump = Fault::ClockSkew { skew_ms: 40_000 };
+    simulation.inject_fault(&[0, 1, 2, 3], jump, 14 * SECOND)?;
+    simulation.run_for(40 * SECOND)?;
+    let expected_ms = simulation.get_status(0).unwrap().head.timestamp_ms;
+    simulation.submit_votes(&Proposal::FreezeNow { epoch: Epoch(0) });
+    wait_for_handoffs(&mut simulation, 1)?;
+    assert_eq!(simulation.get_status(0).unwrap().head.timestamp_ms, expected_ms);
+    let wall_ms = GENESIS_TIME_MS + simulation.get_time().as_millis() as u64;
+    assert!(expected_ms > wall_ms + 10_000, "chain time is {expected_ms} at {wall_ms}");
+    Ok(())
 }
