@@ -131,3 +131,26 @@ fn peers_on_slow_links_still_vote_after_several_handoffs() -> Outcome {
         .run_until(4 * SECOND, |simulation| simulation.get_model().get_height().0 > height + 4)?;
     simulation.finish().map(drop)
 }
+
+/// Nodes 0 and 1 reach nodes 2 and 3 only through node 4, which leaves but keeps running.
+#[test]
+#[should_panic(expected = "a handoff has removed the only relay, and no block commits")]
+fn blocks_commit_after_the_only_relay_between_two_groups_has_left() {
+    let mut config = Config::with_default_parameters(1, vec![1; 5]);
+    config.chain.epoch_duration_ms = 8000;
+    let mut simulation = start_configured_network(config).unwrap();
+    for peer in [2, 3] {
+        let fault = Fault::Link { peer, is_silent: false, is_one_way: false };
+        simulation.inject_fault(&[0, 1], fault, INDEFINITELY).unwrap();
+    }
+    let id = simulation.change_stake(StakeChange::Leave { node: 4 }).unwrap();
+    wait_for_commits(&mut simulation, vec![id]).unwrap();
+    simulation.run_for(30 * SECOND).unwrap();
+    let height = simulation.get_model().get_height();
+    simulation.run_for(10 * SECOND).unwrap();
+    assert!(
+        simulation.get_model().get_height() > height,
+        "a handoff has removed the only relay, and no block commits in epoch {}",
+        get_phase(&simulation).0
+    );
+}
