@@ -34,7 +34,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
 | A validator whose nonce commits in an epoch's tail is ready although it cannot vote in the next | Such a nonce makes no node current, and readiness needs that. `a_node_whose_nonce_committed_in_the_tail_is_not_current_before_its_next_nonce` covers it |
 | A `drop` vote just after a replacement gets `no_effect` | That is the answer in the deciding vote's block, as [the manual](../docs/governance.md#replacing-the-frozen-set) says. The test in the next row covers both answers |
 | A departing member that has left gets `too_many_validators`, so a replacement vote fails | Its joiner has the slot, and its stake did not count toward the replacement before it left either. It bonds more, or a vote removes a member, as in `departing_member_that_has_left_enters_a_replacement_once_a_vote_frees_its_slot` |
-| If a leaver is the only relay between two groups, the chain stops two epochs later | That is outside [the condition for progress](../docs/network.md#relaying): observers do not relay, and a leaver may shut down once it has retired. The steps for leaving say to repair the links first |
 | Three funded transfers got the retryable "can no longer pay the fee" from a node that had been paused | A node's state only advances, and it admits nothing during the replay at its start. So it drops a transfer only if a committed state after the one that admitted it refuses it. A later credit may already exist, but `commit_timeout` claims no outcome, and the same bytes can be sent again. The run was not repeated |
 | A double-signer can evade evidence | [The manual](../docs/participation.md#conflicting-votes) states that limit. A signer chooses who receives each vote, so no honest node need ever hold both |
 | `Busy` blocks a snapshot's installation | It needs more than 1/3 of the stake to be connected and never answer |
