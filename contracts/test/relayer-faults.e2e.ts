@@ -460,6 +460,22 @@ test("deploy refuses a state with a recorded conflict", OPTIONS, async (context)
     await assert.rejects(evm.deployContract(artifact, "--state", path), { code: 7 });
 });
 
+test(
+  "deploy refuses an anchor that expired after the newest EVM block",
+  OPTIONS,
+  async (context) => {
+    const evm = await startEvm(context);
+    const anchor = createAnchor(
+      createFirstEpoch(1000 * Number((await evm.rpc.getBlock()).timestamp)),
+    );
+    await evm.rpc.increaseTime({ seconds: anchor.trusting_period_ms / 1000 + 60 });
+    await assert.rejects(
+      evm.deployContract(artifact, "--state", evm.writeFile(JSON.stringify(anchor))),
+      { code: 7, stderr: /the anchor's trust expired/ },
+    );
+  },
+);
+
 type Evm = Awaited<ReturnType<typeof startEvm>>;
 
 async function deployThroughProxy(context: TestContext, evm: Evm, override: RpcOverride) {

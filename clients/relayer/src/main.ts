@@ -124,7 +124,10 @@ function prepareDeployment(options: Options): () => Promise<void> {
   return async () => {
     if (options.state !== undefined) checkEvidence(options.state);
     const expiryMs = state.trusted_at_ms + state.trusting_period_ms;
-    if (Number((await rpc.getBlock()).timestamp) * 1000 >= expiryMs) {
+    const newest = await rpc.getBlock();
+    // An idle network's newest block may be old, and a provider may serve no pending block.
+    const pending = await rpc.getBlock({ blockTag: "pending" }).catch(() => newest);
+    if ([newest, pending].some(({ timestamp }) => Number(timestamp) * 1000 >= expiryMs)) {
       throw new FatalError(
         EXIT_VERIFICATION_FAILED,
         `the anchor's trust expired at ${expiryMs} ms; pass a current --state`,
