@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -103,6 +103,7 @@ impl Mesh {
         let genesis_hash = self.settings.genesis_hash.unwrap_or_default();
         let keyring = Keyring::clone(&self.keyring.load());
         let mut router = Router::new(genesis_hash, keyring, Randomness::from_os());
+        router.set_start_time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         let (started_at, mut poll_at) = (Instant::now(), None::<Duration>);
         let mut queue = FairQueue::default();
         loop {

@@ -3,7 +3,8 @@
 //! An origin has a budget for each path by which its packets arrive. Every honest member checks the
 //! hop before it, so nobody else can spend the budget of a path of honest members. A Byzantine
 //! member can invent longer paths, so an origin's packets on all routes with several relays also
-//! share one budget for each link.
+//! share one budget for each link. Outdated packets have a second one, since a former relay can
+//! repeat them.
 //!
 //! A probe makes its destination sign an acknowledgement, so acknowledgements are not charged to
 //! these budgets. Instead each pair of members may exchange only a few probes and acknowledgements.
@@ -41,14 +42,15 @@ pub(crate) fn compute_probe_interval(member_count: usize, signature_count: usize
 pub(crate) enum BudgetOwner {
     /// The origin and the relays before this node.
     Path(Vec<PublicKey>),
-    /// A neighbor and the origin.
-    Link(PublicKey, PublicKey),
+    /// `link` is the neighbor that passed the packet on.
+    Link { link: PublicKey, origin: PublicKey, is_outdated: bool },
     /// `destination` is `None` if it is no member. Without several relays, the fields fix the path.
     Pair {
         link: PublicKey,
         origin: PublicKey,
         destination: Option<PublicKey>,
         has_several_relays: bool,
+        is_outdated: bool,
     },
 }
 

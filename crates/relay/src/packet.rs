@@ -67,6 +67,11 @@ pub(crate) struct Acknowledgement {
     pub linked_targets: Vec<PublicKey>,
 }
 
+/// Returns a probe's nonce: `packet_counter`, followed by 64 random bits.
+pub(crate) fn create_nonce(packet_counter: u64, randomness: &mut Randomness) -> u128 {
+    (u128::from(packet_counter) << 64) | (u128::from_le_bytes(randomness.sample_bytes()) >> 64)
+}
+
 /// Returns what follows the tag of [`Domain::Relay`] in a signed message.
 fn build_envelope(genesis_hash: &Hash, content: &[u8]) -> (Hash, Hash) {
     (*genesis_hash, hash_parts(&[content]))
@@ -84,6 +89,15 @@ impl Packet {
     /// Returns `None` for a probe or an acknowledgement.
     pub fn get_message_channel(&self) -> Option<Channel> {
         matches!(self.body, Body::Message { .. }).then_some(self.get_channel())
+    }
+
+    /// Returns a number that increases among the packets of one kind and channel between two members.
+    pub fn get_sequence(&self) -> u64 {
+        match self.body {
+            Body::Message { sequence, .. } => sequence,
+            Body::Probe(Probe { nonce, .. })
+            | Body::Acknowledgement(Acknowledgement { nonce, .. }) => (nonce >> 64) as u64,
+        }
     }
 
     pub fn encode_signed(&self, genesis_hash: &Hash, keyring: &Keyring) -> Vec<u8> {

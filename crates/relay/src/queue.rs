@@ -22,7 +22,7 @@ pub enum Flow {
     /// The messages that this node sends.
     Outbound(Channel),
     /// The packets of one origin on one link. `channel` is `None` for probes and acknowledgements.
-    Inbound { link: PublicKey, origin: PublicKey, channel: Option<Channel> },
+    Inbound { link: PublicKey, origin: PublicKey, channel: Option<Channel>, is_outdated: bool },
     /// Packets that are malformed, or whose link or origin is no member.
     Unattributed,
 }

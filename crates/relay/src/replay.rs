@@ -1,10 +1,19 @@
-//! The destination's record of the messages that one origin has sent.
+//! The records by which a destination and a relay recognize replayed packets.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+
+use handoff_types::PublicKey;
+
+use crate::packet::{Body, Packet};
 
 const WORD_COUNT: usize = 32;
 /// A message that this many later ones have overtaken is dropped.
 const WINDOW_SIZE: u64 = WORD_COUNT as u64 * 64;
+/// Past this, every packet of a further pair counts as outdated.
+const MAX_PAIR_COUNT: usize = 1 << 16;
+/// Probes, acknowledgements and the messages of each channel keep their order on a route.
+const STREAM_COUNT: usize = 5;
 
 pub(crate) struct ReplayWindow {
     /// Random, so the messages that an earlier process received are invalid.
@@ -55,6 +64,44 @@ impl ReplayWindow {
     /// Checks the part of `sequences` that has not left the window.
     pub fn has_missing(&self, sequences: &Range<u64>) -> bool {
         (sequences.start.max(self.get_start())..sequences.end).any(|it| self.is_missing(it))
+    }
+}
+
+/// The highest verified sequence number of each stream, by origin and destination.
+///
+/// An outdated packet may be honest, as after a change of the route or of the origin's clock. So it
+/// is not dropped, but has other budgets and another flow.
+#[derive(Default)]
+pub(crate) struct HighestSequences(BTreeMap<(PublicKey, PublicKey), [Option<u64>; STREAM_COUNT]>);
+
+fn get_stream_index(packet: &Packet) -> usize {
+    match packet.body {
+        Body::Probe(_) => 0,
+        Body::Acknowledgement(_) => 1,
+        Body::Message { channel, .. } => 2 + channel as usize,
+    }
+}
+
+impl HighestSequences {
+    pub fn is_outdated(&self, origin: PublicKey, packet: &Packet) -> bool {
+        match self.0.get(&(origin, packet.destination)) {
+            Some(highest) => Some(packet.get_sequence()) <= highest[get_stream_index(packet)],
+            None => self.0.len() >= MAX_PAIR_COUNT,
+        }
+    }
+
+    /// The signatures of `packet` must be verified.
+    pub fn record_packet(&mut self, origin: PublicKey, packet: &Packet) {
+        if !self.is_outdated(origin, packet) {
+            let highest = self.0.entry((origin, packet.destination)).or_default();
+            highest[get_stream_index(packet)] = Some(packet.get_sequence());
+        }
+    }
+
+    pub fn retain_members(&mut self, members: &BTreeSet<PublicKey>) {
+        self.0.retain(|(origin, destination), _| {
+            members.contains(origin) && members.contains(destination)
+        });
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use handoff_types::{PublicKey, Randomness};
 
-use crate::packet::{Acknowledgement, Probe};
+use crate::packet::{Acknowledgement, Probe, create_nonce};
 
 /// The shortest interval between probes, which also applies while one is unacknowledged.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -90,8 +90,8 @@ pub(crate) struct Destination {
 }
 
 impl Destination {
-    pub fn new(search_at: Duration) -> Self {
-        Self { search_at, ..Self::default() }
+    pub fn new(search_at: Duration, next_sequence: u64) -> Self {
+        Self { search_at, next_sequence, ..Self::default() }
     }
 
     pub fn get_round_trip(&self) -> Option<Duration> {
@@ -150,15 +150,16 @@ impl Destination {
         }
     }
 
-    /// Returns the probes that are due, each with its relays.
+    /// Returns the probes that are due, each with its relays. Their nonces count from `packet_counter`.
     pub fn create_probes(
         &mut self,
+        packet_counter: u64,
         randomness: &mut Randomness,
         now: Duration,
     ) -> Vec<(Vec<PublicKey>, Probe)> {
         let mut probes = Vec::new();
         let mut add_probe = |route: &mut Route, sequences, targets| {
-            let nonce = u128::from_le_bytes(randomness.sample_bytes());
+            let nonce = create_nonce(packet_counter + probes.len() as u64, randomness);
             let probe = Probe { nonce, sequences, targets };
             route.next_probe_at = now + PROBE_INTERVAL;
             route.probes.push_back((probe.clone(), now));

@@ -10,10 +10,10 @@ use handoff_types::{Channel, Hash, Peer, PublicKey, Randomness};
 use crate::budget::{BudgetOwner, Budgets, compute_probe_interval};
 use crate::discovery::{Discovery, sample_members, select_path};
 use crate::packet::{
-    Acknowledgement, Body, MAX_TARGETS, Packet, PacketError, Probe, UnverifiedPacket,
+    Acknowledgement, Body, MAX_TARGETS, Packet, PacketError, Probe, UnverifiedPacket, create_nonce,
 };
 use crate::queue::Flow;
-use crate::replay::ReplayWindow;
+use crate::replay::{HighestSequences, ReplayWindow};
 use crate::route::Destination;
 
 /// Between two polls, while a link is down.
@@ -45,6 +45,10 @@ pub struct Router {
     discovery: Discovery,
     /// By the identity of the origin and the identity of this node that it addresses.
     windows: BTreeMap<(PublicKey, PublicKey), ReplayWindow>,
+    /// Covers the packets on routes with several relays.
+    highest_sequences: HighestSequences,
+    /// Increases with each packet that this node signs. Nonces and first sequence numbers derive from it.
+    packet_counter: u64,
     budgets: Budgets,
     penalized_until: BTreeMap<PublicKey, Duration>,
     outputs: Vec<Output>,
@@ -61,10 +65,18 @@ impl Router {
             destinations: BTreeMap::new(),
             discovery: Discovery::default(),
             windows: BTreeMap::new(),
+            highest_sequences: HighestSequences::default(),
+            packet_counter: 0,
             budgets: Budgets::default(),
             penalized_until: BTreeMap::new(),
             outputs: Vec::new(),
         }
+    }
+
+    /// Numbers the packets above those of an earlier process, which signed less than one a microsecond.
+    /// The host calls this before the first poll.
+    pub fn set_start_time(&mut self, unix_time: Duration) {
+        self.packet_counter = unix_time.as_micros() as u64;
     }
 
     pub fn set_keyring(&mut self, keyring: Keyring) {
@@ -76,6 +88,7 @@ impl Router {
         self.members = members.into_iter().collect();
         let members = &self.members;
         self.windows.retain(|(origin, _), _| members.contains(origin));
+        self.highest_sequences.retain_members(members);
         self.penalized_until.retain(|member, _| members.contains(member));
         for destination in self.destinations.values_mut() {
             destination.neighbors.retain(|member| members.contains(member));
@@ -108,6 +121,7 @@ impl Router {
     }
 
     fn send_packet(&mut self, relays: Vec<PublicKey>, destination: PublicKey, body: Body) {
+        self.packet_counter += 1;
         let origin = self.keyring.iter_identities().collect();
         let next_hop = relays.first().copied().unwrap_or(destination);
         let packet = Packet { origin, relays, destination, body };
@@ -151,7 +165,7 @@ impl Router {
         for member in unlinked {
             self.destinations.entry(member).or_insert_with(|| {
                 self.discovery.record_loss();
-                Destination::new(now + SEARCH_DELAY)
+                Destination::new(now + SEARCH_DELAY, self.packet_counter)
             });
         }
         self.linked = linked;
@@ -171,7 +185,8 @@ impl Router {
             self.discovery.record_loss();
             self.outputs.push(Output::Unreachable(target));
         }
-        for (relays, probe) in destination.create_probes(&mut self.randomness, now) {
+        let probes = destination.create_probes(self.packet_counter, &mut self.randomness, now);
+        for (relays, probe) in probes {
             self.send_packet(relays, target, Body::Probe(probe));
         }
     }
@@ -190,7 +205,7 @@ impl Router {
             // As part of a regular probe, the query cannot be dropped without a route failure.
             destination.next_targets = targets;
         } else {
-            let nonce = u128::from_le_bytes(randomness.sample_bytes());
+            let nonce = create_nonce(self.packet_counter, randomness);
             let probe = Probe { nonce, sequences: 0..0, targets };
             self.discovery.record_query(member, probe.clone());
             self.send_packet(Vec::new(), member, Body::Probe(probe));
@@ -201,12 +216,20 @@ impl Router {
         identities.iter().find(|identity| self.members.contains(identity)).copied()
     }
 
+    /// Returns whether `packet` may be a replay that shares its link with the origin's other paths.
+    fn is_outdated(&self, origin: PublicKey, packet: &Packet) -> bool {
+        packet.relays.len() > 1
+            && (!self.members.contains(&packet.destination)
+                || self.highest_sequences.is_outdated(origin, packet))
+    }
+
     /// Returns the flow of a packet from `sender`, without verifying its signatures.
     pub fn classify_packet(&self, sender: &Peer, bytes: &[u8]) -> Flow {
         let flow = self.find_member(sender.get_identities()).and_then(|link| {
             let packet = UnverifiedPacket::decode(bytes).ok()?.packet;
             let origin = self.find_member(&packet.origin)?;
-            Some(Flow::Inbound { link, origin, channel: packet.get_message_channel() })
+            let is_outdated = self.is_outdated(origin, &packet);
+            Some(Flow::Inbound { link, origin, channel: packet.get_message_channel(), is_outdated })
         });
         flow.unwrap_or(Flow::Unattributed)
     }
@@ -251,21 +274,26 @@ impl Router {
             && self.budgets.charge_common_budget(packet.origin.len(), now);
         let signature_count = if is_covered { 0 } else { packet.origin.len() };
         let has_several_relays = packet.relays.len() > 1;
+        let is_outdated = self.is_outdated(origin, packet);
         let mut charge_packet = |owner| {
             self.budgets.charge_packet((owner, message_channel), bytes.len(), signature_count, now)
         };
         if !matches!(packet.body, Body::Acknowledgement(_))
-            && ((has_several_relays && !charge_packet(BudgetOwner::Link(link, origin)))
+            && ((has_several_relays
+                && !charge_packet(BudgetOwner::Link { link, origin, is_outdated }))
                 || !charge_packet(BudgetOwner::Path(path[..index].to_vec())))
         {
             return Ok(());
         }
         let destination = self.find_member(&[packet.destination]);
-        let pair = BudgetOwner::Pair { link, origin, destination, has_several_relays };
+        let pair = BudgetOwner::Pair { link, origin, destination, has_several_relays, is_outdated };
         if message_channel.is_none() && !self.budgets.charge_pair(pair, now) {
             return Ok(());
         }
         let packet = unverified.verify_signatures(&self.genesis_hash, &mut self.randomness)?;
+        if has_several_relays && destination.is_some() {
+            self.highest_sequences.record_packet(origin, &packet);
+        }
         match next_hop {
             Some(next_hop) => {
                 self.outputs.push(Output::Packet { next_hop, channel, bytes: bytes.clone() });

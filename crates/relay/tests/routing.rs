@@ -76,6 +76,7 @@ impl Graph {
 
     fn create_router(&mut self, index: usize, genesis_hash: Hash) -> Router {
         let mut router = Router::new(genesis_hash, derive_keyring(index), self.randomness.fork());
+        router.set_start_time(self.now);
         router.set_members(self.identities.clone());
         router
     }
@@ -485,9 +486,7 @@ fn excessive_probes_of_one_member_cost_no_other_member_a_route() {
     }
 }
 
-/// No relay can tell a replay from an excess of the origin: see `journal/relay-budget-abuse.md`.
 #[test]
-#[should_panic(expected = "the replays displaced messages")]
 fn replays_of_a_former_relay_displace_no_message_on_an_honest_route() {
     // Node 0 reaches node 3 through node 1 or node 2. A line leads from there to node 5.
     let links = [(0, 1), (1, 3), (2, 3), (3, 4), (4, 5)];
@@ -510,4 +509,67 @@ fn replays_of_a_former_relay_displace_no_message_on_an_honest_route() {
     }
     graph.run_for(STEP * 4);
     assert_eq!(graph.events.len(), 100, "the replays displaced messages");
+}
+
+/// Node 0 reaches node 5 through nodes 1, 3 and 4, until node 2 replaces node 1. Also returns every
+/// packet that node 1 has sent to node 3.
+fn replace_first_relay(should_restart_origin: bool) -> (Graph, Vec<Packet>) {
+    let links = [(0, 1), (1, 3), (2, 3), (3, 4), (4, 5)];
+    let mut graph = Graph::new(0, 6, |low, high| links.contains(&(low, high)));
+    graph.run_for(Duration::from_secs(10));
+    assert_eq!(graph.send_messages(0, 5, 600), 600);
+    let mut replays = std::mem::take(&mut graph.sent_packets);
+    replays.retain(|packet| (packet.0, packet.1) == (1, 3));
+    graph.links.retain(|link| ![(0, 1), (1, 0)].contains(link));
+    graph.links.extend([(0, 2), (2, 0)]);
+    if should_restart_origin {
+        graph.routers[0] = graph.create_router(0, GENESIS_HASH);
+    }
+    graph.run_for(Duration::from_secs(20));
+    graph.events.clear();
+    (graph, replays)
+}
+
+/// Node 0 sends 500 messages to node 5, beside 32 of `replays` in each step. Returns how many arrived.
+fn send_messages_during_replays(graph: &mut Graph, replays: &[Packet]) -> usize {
+    let mut replays = replays.iter().cloned().cycle();
+    for _ in 0..250 {
+        replays.by_ref().take(32).for_each(|replay| graph.in_flight.push_front(replay));
+        graph.routers[0].send_message(&graph.identities[5], Channel::Consensus, MESSAGE);
+        graph.routers[0].send_message(&graph.identities[5], Channel::Keys, MESSAGE);
+        graph.run_step();
+    }
+    graph.run_for(STEP * 10);
+    graph.events.iter().filter(|(_, event)| matches!(event, Output::Message { .. })).count()
+}
+
+#[test]
+fn replayed_probes_end_no_honest_route_even_after_a_restart_of_the_origin() {
+    for should_restart_origin in [false, true] {
+        let (mut graph, mut replays) = replace_first_relay(should_restart_origin);
+        replays.retain(|packet| !has_message(packet));
+        let message_count = send_messages_during_replays(&mut graph, &replays);
+        assert_eq!(message_count, 500, "should_restart_origin: {should_restart_origin}");
+    }
+}
+
+#[test]
+fn replays_delay_no_message_on_an_honest_route_at_a_slow_relay() {
+    let (mut graph, mut replays) = replace_first_relay(false);
+    replays.retain(has_message);
+    // The replays arrive at node 4 as if node 3 were fast enough to forward them all.
+    replays.iter_mut().for_each(|packet| (packet.0, packet.1) = (3, 4));
+    graph.max_packets_per_step = Some(16);
+    assert_eq!(send_messages_during_replays(&mut graph, &replays), 500);
+}
+
+#[test]
+fn an_origin_that_restarts_with_an_earlier_clock_keeps_its_routes() {
+    let (mut graph, _) = replace_first_relay(true);
+    for restarted in [0, 5] {
+        graph.routers[restarted] = graph.create_router(restarted, GENESIS_HASH);
+        graph.routers[restarted].set_start_time(Duration::ZERO);
+    }
+    graph.run_for(Duration::from_secs(20));
+    assert_eq!(graph.send_messages(0, 5, 50), 50);
 }

@@ -34,7 +34,8 @@ impl Simulation {
         let mut randomness =
             Randomness::from_seed(hasher.hash_one((self.config.seed, node, state.generation)));
         let genesis_hash = self.chain.genesis.compute_hash();
-        let router = Router::new(genesis_hash, state.keyring.clone(), randomness.fork());
+        let mut router = Router::new(genesis_hash, state.keyring.clone(), randomness.fork());
+        router.set_start_time(self.now);
         state.relay = Some(Relay { router, randomness });
         self.schedule_relay_event(node, POLL_INTERVAL, RelayEvent::Poll);
     }
