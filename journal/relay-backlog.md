@@ -42,5 +42,6 @@ timeouts were over 80% of its messages.
 | The queue drops `consensus` messages after 0.2 s instead of 1 s | No block committed on the real nodes |
 | The test's filter drops every progress probe | 2 of 20 transfers did not commit |
 | It also drops every ping | All committed, but the inclusion bound needs the probes, and the timeouts need the pings |
+| The ping interval grows to the median queueing delay, or to four times that, up to 1 s | Pings fell by 70% and 76%, but 13 and 20 transfers did not commit, against 15 without the change |
 
-A backoff of both for relayed peers, or a priority for votes, was not tried. A relay sees only a message's channel.
+A backoff of the progress probes, or a priority for votes, was not tried. A relay sees only a message's channel.
