@@ -31,7 +31,7 @@ own by 5. The cost is therefore random, in a range that grows with failures up t
 
 Budgets keyed by origin would let anyone who replays an honest origin's packets spend that origin's budget. They are
 keyed by the path so far, which cannot be forged when its members are honest. Routes with several relays also share a
-budget on each link, which [replays can exhaust](relay-budget-abuse.md).
+budget on each link, and [replays have a separate one](relay-budget-abuse.md).
 
 I first counted relayed packets toward a validator's buffers, whose largest holder is disconnected. That would have let
 Byzantine members close the link between two honest validators by routing through it. They have their own budget now.
