@@ -9,6 +9,9 @@ light client, it refused a new deposit at that position, and paid the resubmitte
 a sender can sign one body in many ways. The contract's code is unchanged, so the example also works with deployed contracts.
 
 **Limits.** A payout for a lost deposit that never commits again stays unbacked, since the recovery erased the deposit. A deployed bridge that records positions
-must convert the records of the lost range. The replacement procedure has both steps.
+must convert all of its records. The replacement procedure has both steps.
+
+**Second fix.** The procedure first named only the records of the lost range. A model tester followed it, and the bridge paid an earlier deposit again, because
+the new `claim` reads no positions. The tester's control, which converts every record, passed. No test in the repository runs this manual step.
 
 **Test.** `contracts/test/claims.test.ts` compiles the manual's function. With the old one and a mapping of positions, it failed at the new deposit.
