@@ -24,6 +24,8 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBED_PEER_COUNT: usize = 2;
 /// A node is stale after this long, plus two commit timeouts, without a commit.
 const STALE_AFTER: Duration = Duration::from_secs(2);
+/// A node signs no `Ready` while one sync of its safety record has been pending for this long.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A peer's unverified statement that it has committed more than this node.
 struct AdvertisedHeight {
@@ -40,6 +42,8 @@ pub(super) struct Progress {
     /// Whether it is current, every key has recovered durably and its clock is not slow, so that it can
     /// vote in the next epoch.
     is_ready: bool,
+    /// The oldest pending sync of the safety record, and since when it is that.
+    pending_sync: Option<(u64, Duration)>,
     /// The head's timestamp, and when it last changed.
     chain_time_ms: u64,
     chain_time_changed_at: Duration,
@@ -73,6 +77,12 @@ impl Progress {
     fn is_clock_slow(&self, now: Time) -> bool {
         self.chain_time_ms > now.wall_ms.saturating_add(MAX_CLOCK_DRIFT_MS)
             && now.monotonic < self.chain_time_changed_at + Duration::from_millis(MAX_BLOCK_AGE_MS)
+    }
+
+    /// Records `sync_id` as the oldest pending sync, and returns whether it exceeds [`SYNC_TIMEOUT`].
+    fn detect_sync_timeout(&mut self, sync_id: Option<u64>, now: Duration) -> bool {
+        self.pending_sync.take_if(|(known_id, _)| Some(*known_id) != sync_id);
+        sync_id.is_some_and(|id| now >= self.pending_sync.get_or_insert((id, now)).1 + SYNC_TIMEOUT)
     }
 
     /// Returns the height for the status. Identities are free, so that of an unstaked peer counts
@@ -240,7 +250,10 @@ impl Replica {
             self.post_update(host);
         }
         self.progress.record_chain_time(self.chain.get_head().timestamp_ms, now);
+        let is_disk_hung =
+            self.progress.detect_sync_timeout(self.safety.find_pending_sync_id(), now);
         let is_ready = is_current
+            && !is_disk_hung
             && self.safety.has_recovered_all_keys()
             && self.safety.is_coverage_durable()
             && !self.progress.is_clock_slow(host.get_time());

@@ -224,3 +224,21 @@ fn a_joiner_with_a_slow_journal_resumes_after_a_power_loss_at_the_switch() -> Ou
     simulation.heal_faults()?;
     wait_for_handoffs(&mut simulation, 2)
 }
+
+#[test]
+fn a_handoff_waits_for_a_validator_with_a_hung_disk_that_the_next_quorum_needs() -> Outcome {
+    let mut config = Config::with_default_parameters(1, vec![1; 4]);
+    config.chain.epoch_duration_ms = 20_000;
+    let mut simulation = start_configured_network(config)?;
+    let id = simulation.change_stake(StakeChange::Leave { node: 2 })?;
+    wait_for_commits(&mut simulation, vec![id])?;
+    let fault =
+        Fault::SlowActor { actor_id: handoff_engine::ActorId::Journal, max_delay: INDEFINITELY };
+    simulation.inject_fault(&[3], fault, INDEFINITELY)?;
+    simulation.run_for(30 * SECOND)?;
+    assert_eq!(get_phase(&simulation), (0, Stage::Frozen), "the handoff has not waited");
+    wait_for_blocks(&mut simulation, 10)?;
+    simulation.inject_fault(&[3], Fault::PowerLoss, SECOND)?;
+    simulation.heal_faults()?;
+    wait_for_handoffs(&mut simulation, 1)
+}
