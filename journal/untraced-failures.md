@@ -17,10 +17,6 @@ Models saw each of these once, or suspect it from the code. None has a script or
   validators in five regions left a longest gap of 130 ms, in one run.
 - A remote signer signs false checkpoints for a compromised node, and an application that omits `ProvenKeys::verify` exposes the group secret ([review](dkg-proof-review.md)).
 
-## From the code
-
-- A sender's stake change may overtake an earlier one whose admission waits for a barrier.
-
 ## Seen by testers and fixers
 
 - `slow_leader_is_replaced` failed once at a load average of 120 on 32 cores. A slow pace deposes no leader while the nodes wake late, which is the likely cause.
@@ -35,6 +31,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 | A `drop` vote just after a replacement gets `no_effect` | That is the answer in the deciding vote's block, as [the manual](../docs/governance.md#replacing-the-frozen-set) says. The test in the next row covers both answers |
 | A departing member that has left gets `too_many_validators`, so a replacement vote fails | Its joiner has the slot, and its stake did not count toward the replacement before it left either. It bonds more, or a vote removes a member, as in `departing_member_that_has_left_enters_a_replacement_once_a_vote_frees_its_slot` |
 | Three funded transfers got the retryable "can no longer pay the fee" from a node that had been paused | A node's state only advances, and it admits nothing during the replay at its start. So it drops a transfer only if a committed state after the one that admitted it refuses it. A later credit may already exist, but `commit_timeout` claims no outcome, and the same bytes can be sent again. The run was not repeated |
+| A node stays ready after it logs that a damaged journal segment prevents its restart | That is intended: it has executed those blocks, and still votes and answers correctly. Pruning removes the segment |
 | A double-signer can evade evidence | [The manual](../docs/participation.md#conflicting-votes) states that limit. A signer chooses who receives each vote, so no honest node need ever hold both |
 | `Busy` blocks a snapshot's installation | It needs more than 1/3 of the stake to be connected and never answer |
 | `wait --disk-removable` times out on a large log | It has no timeout by default |

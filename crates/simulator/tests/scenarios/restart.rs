@@ -242,3 +242,20 @@ fn a_handoff_waits_for_a_validator_with_a_hung_disk_that_the_next_quorum_needs()
     simulation.heal_faults()?;
     wait_for_handoffs(&mut simulation, 1)
 }
+
+#[test]
+#[should_panic(expected = "the handoff has not waited")]
+fn a_handoff_waits_for_a_joiner_with_a_hung_disk_that_the_next_quorum_needs() {
+    let mut config = Config::with_default_parameters(1, vec![1; 4]);
+    config.chain.epoch_duration_ms = 25_000;
+    let mut simulation = start_configured_network(config).unwrap();
+    let id = simulation.change_stake(StakeChange::Join { stake: 1 }).unwrap();
+    wait_for_commits(&mut simulation, vec![id]).unwrap();
+    simulation.run_for(8 * SECOND).unwrap();
+    simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY).unwrap();
+    let fault =
+        Fault::SlowActor { actor_id: handoff_engine::ActorId::Journal, max_delay: INDEFINITELY };
+    simulation.inject_fault(&[4], fault, INDEFINITELY).unwrap();
+    simulation.run_for(25 * SECOND).unwrap();
+    assert_eq!(get_phase(&simulation).0, 0, "the handoff has not waited");
+}
