@@ -5,12 +5,17 @@ exited with 7 for valid proofs.
 
 **Cause.** `restore_trust` stores the local time as `trusted_at_ms`, and the verification of handoffs refuses a value more than 10 minutes ahead.
 
-**Fix.** Both light clients lower such a value to the present before they verify, and keep it only if the call succeeds. That can only shorten the trust. They never lower it
-below the stored checkpoint's timestamp, which protects the state from a slow clock. Checking only the new handoffs' timestamps was rejected on paper, since the clock's
-error would then extend the trusting period.
+**Fix.** Both light clients lower such a value to the stored checkpoint's timestamp before they verify, and keep it only if the call succeeds. The trusted epoch had not
+ended at that time, and the value does not depend on the time of the call. A state without a checkpoint has an unknown age, so it stays unchanged and fails handoffs.
+`light-client` never saves such a state.
+
+**Failed attempts.** The first fix lowered the value to the time of the next call. A second model tester showed that this renewed expired trust: after 50 s offline, with a
+trusting period of 20 s, the client followed nine handoffs. Checking only the new handoffs' timestamps was rejected on paper, since it also extends the period.
 
 **Limits.** The verifiers and the contract are unchanged. So `verify --state` fails until the next update, and a contract that was deployed from the uncorrected state accepts
-no handoff until 10 minutes before that time.
+no handoff until 10 minutes before that time. No fix was attempted, because it would change the specified verifier in three languages, and the contract's anchor has no checkpoint.
+A client that makes no call until 10 minutes before the stored time cannot detect the error, and its trust lasts longer by that error.
 
-**Test.** `an_update_corrects_a_trusting_period_that_a_fast_clock_started` in `crates/client/tests/light_client.rs`, and the test of that name in
-`clients/typescript/test/failover.test.ts`, failed before the fix.
+**Test.** `an_update_corrects_a_trusting_period_that_a_fast_clock_started` and `the_correction_of_a_fast_clock_renews_no_expired_trust` in `crates/client/tests/light_client.rs`,
+and the tests of those names in `clients/typescript/test/failover.test.ts`, cover it. The second failed with the first fix, in both languages.
+`the_verifier_follows_a_handoff_from_a_state_that_a_fast_clock_started` is an expected failure. The contract has no such test.

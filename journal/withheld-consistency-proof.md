@@ -25,5 +25,11 @@ reads it. The file names the trusted log that the prefixes lead to, and counts o
 between the writes of the state and of this file loses the memory. `a_checkpoint_that_an_earlier_process_compared_needs_no_second_proof` in
 `crates/cli/tests/api/state_files.rs` failed before this fix.
 
+**Fourth fix.** A model tester lost that memory in four ways: an update whose `--node` omitted the stopped provider, a proof in the state's first update, an update by 0.4.0, and
+`SIGTERM` between the two writes. The client now keeps unlisted providers' entries up to a total of 256, and records every proof that succeeded. It accepts a file of an older log
+once a provider proves that the trusted log extends that log, which costs one request to each provider. The memory is still lost if none serves that proof in the next update that succeeds.
+`an_update_that_omits_a_provider_keeps_its_proven_prefix`, `a_prefix_that_the_first_update_proved_needs_no_second_proof` and
+`prefixes_of_an_older_log_count_only_if_the_trusted_log_extends_it` failed before this fix.
+
 **Test.** `an_update_fails_if_a_trusted_fork_withholds_the_proof_from_an_old_checkpoint` in `crates/client/tests/light_client.rs` failed before the fix.
 `a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider` requires the opposite result for indistinguishable input, and is an expected failure.

@@ -91,11 +91,15 @@ async function replaceNotFound<T>(
   }
 }
 
-/** Lowers a `trusted_at_ms` that `restoreTrust` took from a fast clock, since it fails every handoff. */
+/**
+ * Lowers a `trusted_at_ms` that `restoreTrust` took from a fast clock, since it fails every handoff.
+ * The new value is the stored checkpoint's timestamp, because `nowMs` would renew expired trust.
+ */
 function clampTrustStart(state: TrustedState, nowMs: number): TrustedState {
-  const maxStartMs = Math.max(nowMs, getTrustedCheckpoint(state)?.timestamp_ms ?? 0);
-  const isAhead = state.trusted_at_ms > maxStartMs + MAX_CLOCK_DRIFT_MS;
-  return isAhead ? { ...state, trusted_at_ms: maxStartMs } : state;
+  const checkpointMs = getTrustedCheckpoint(state)?.timestamp_ms;
+  if (checkpointMs === undefined) return state;
+  const isAhead = state.trusted_at_ms > Math.max(nowMs, checkpointMs) + MAX_CLOCK_DRIFT_MS;
+  return isAhead ? { ...state, trusted_at_ms: checkpointMs } : state;
 }
 
 /**
@@ -160,8 +164,8 @@ async function fetchHandoffs(
  */
 async function checkChain(node: NodeClient, trusted: TrustedState, nowMs: number): Promise<void> {
   const checkpoint = await replaceNotFound(node, "checkpoint", node.getCheckpoint());
-  const { handoffs } = await fetchHandoffs(node, trusted, checkpoint, nowMs, 1);
-  if (handoffs.length === 0) verifyCheckpoint(trusted, checkpoint, nowMs);
+  const { state, handoffs } = await fetchHandoffs(node, trusted, checkpoint, nowMs, 1);
+  if (handoffs.length === 0) verifyCheckpoint(state, checkpoint, nowMs);
 }
 
 /** Verifies that the logs of the trusted checkpoint and of the verified `signed` do not diverge. */

@@ -21,6 +21,7 @@ import {
   describeEpoch,
   parseTrustedState,
   restoreTrust,
+  verifyCheckpoint,
 } from "../src/index.js";
 import {
   NOW_MS,
@@ -843,11 +844,30 @@ test("not_found for the handoffs does not report an entry as absent", async (con
     await assert.rejects(light.fetchReceipt(position), { code: "stale" });
 });
 
-test("an update corrects a trusting period that a fast clock started", async (context) => {
+/** Returns the state after a trusted hash and one update, with a clock that is 8 hours ahead. */
+function buildFastClockState() {
   const { initial_state } = lightClientVectors;
-  const hash = initial_state.current.statement_hash;
-  const state = restoreTrust(initial_state, [], hash, NOW_MS + 8 * 3_600_000);
-  const url = await startProvider(context, getReceipt("transfer_epoch_2"));
-  const light = new LightClient(state, new Client([url]), () => NOW_MS);
-  assert.equal((await light.updateState()).state.trusted_at_ms, NOW_MS);
+  const fastTimeMs = NOW_MS + 8 * 3_600_000;
+  const state = restoreTrust(initial_state, [], initial_state.current.statement_hash, fastTimeMs);
+  return verifyCheckpoint(state, getCheckpoint("epoch_0"), fastTimeMs);
+}
+
+test("an update corrects a trusting period that a fast clock started", async (context) => {
+  const receipt = getReceipt("transfer_epoch_2");
+  const url = await startProvider(context, receipt);
+  const light = new LightClient(buildFastClockState(), new Client([url]), () => NOW_MS);
+  const { timestamp_ms } = decodeCheckpoint(receipt.checkpoint.message);
+  assert.equal((await light.updateState()).state.trusted_at_ms, timestamp_ms);
+});
+
+test("the correction of a fast clock renews no expired trust", async (context) => {
+  const client = new Client([await startProvider(context, getReceipt("transfer_epoch_2"))]);
+  const state = { ...buildFastClockState(), trusting_period_ms: 1_800_000 };
+  const light = new LightClient(state, client, () => NOW_MS);
+  await assert.rejects(light.updateState(), { code: "trust_expired" });
+
+  // Without a checkpoint, the age of the state is unknown.
+  const { checkpoint } = lightClientVectors.initial_state;
+  const withoutCheckpoint = new LightClient({ ...state, checkpoint }, client, () => NOW_MS);
+  await assert.rejects(withoutCheckpoint.updateState(), { code: "future_timestamp" });
 });

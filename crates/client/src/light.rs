@@ -16,7 +16,7 @@ use handoff_api::{ApiError, CheckpointInfo, ErrorCode, HandoffPage, MAX_PAGE_SIZ
 use handoff_crypto::hash_parts;
 use handoff_types::{
     AccountId, BalanceProof, DecodeError, Epoch, Hash, Position, Receipt, SignedCheckpoint,
-    SignedHandoff,
+    SignedHandoff, merkle,
 };
 use handoff_verifier::{
     Evidence, HandoffHistory, MAX_CLOCK_DRIFT_MS, TrustedEpoch, TrustedState, VerifyError,
@@ -29,6 +29,8 @@ use crate::{ClientError, NodeClient, get_unix_time_ms};
 /// A linked provider that answers its probes within this time always gets the full request timeout.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Above this number of proven checkpoints, `set_providers` drops those of unlisted providers.
+const MAX_PROVEN_CHECKPOINT_COUNT: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LightClientError {
@@ -67,6 +69,8 @@ struct Update<'a> {
     state: TrustedState,
     /// The provider answered `not_found`, but its checkpoint did not verify.
     is_not_found_discarded: bool,
+    /// The sizes of the shorter logs whose pruned proofs `check_shorter_logs` has tolerated.
+    unproven_log_sizes: Vec<u64>,
 }
 
 /// A response that is valid only with its checkpoint.
@@ -123,6 +127,8 @@ pub struct LightClient {
     providers: Vec<NodeClient>,
     /// By [`hash_url`], the last checkpoint whose log was proved to be a prefix of the trusted log.
     proven_checkpoints: BTreeMap<Hash, TreeHead>,
+    /// Saved prefixes of another log. They count once the trusted log is proved to extend that log.
+    pending_prefixes: ProvenPrefixes,
 }
 
 /// The size and the Merkle root of a checkpoint's log.
@@ -244,12 +250,12 @@ async fn fetch_checkpoint(provider: &NodeClient) -> Result<CheckpointInfo> {
 }
 
 /// Lowers a `trusted_at_ms` that `restore_trust` took from a fast clock, since it fails every handoff.
+/// The new value is the stored checkpoint's timestamp, because `now_ms` would renew expired trust.
 fn clamp_trust_start(mut state: TrustedState, now_ms: u64) -> TrustedState {
-    let checkpoint_ms =
-        state.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.timestamp_ms);
-    let max_start_ms = now_ms.max(checkpoint_ms);
-    if state.trusted_at_ms > max_start_ms.saturating_add(MAX_CLOCK_DRIFT_MS) {
-        state.trusted_at_ms = max_start_ms;
+    let Some(signed) = &state.checkpoint else { return state };
+    let checkpoint_ms = signed.checkpoint.timestamp_ms;
+    if state.trusted_at_ms > now_ms.max(checkpoint_ms).saturating_add(MAX_CLOCK_DRIFT_MS) {
+        state.trusted_at_ms = checkpoint_ms;
     }
     state
 }
@@ -309,13 +315,16 @@ impl LightClient {
             conflict: None,
             providers,
             proven_checkpoints: BTreeMap::new(),
+            pending_prefixes: ProvenPrefixes::default(),
         }
     }
 
     /// Replaces the providers of later calls.
     pub fn set_providers(&mut self, providers: Vec<NodeClient>) {
-        self.proven_checkpoints
-            .retain(|hash, _| providers.iter().any(|provider| hash_url(provider) == *hash));
+        if self.proven_checkpoints.len() > MAX_PROVEN_CHECKPOINT_COUNT {
+            self.proven_checkpoints
+                .retain(|hash, _| providers.iter().any(|provider| hash_url(provider) == *hash));
+        }
         self.providers = providers;
     }
 
@@ -332,11 +341,14 @@ impl LightClient {
         &self.history
     }
 
-    /// Restores a saved [`LightClient::get_proven_prefixes`], unless it is of another trusted log.
+    /// Restores a saved [`LightClient::get_proven_prefixes`]. One of another trusted log counts only
+    /// if a provider proves in the next update that the state's log extends that log.
     #[must_use]
     pub fn with_proven_prefixes(mut self, prefixes: ProvenPrefixes) -> Self {
         if prefixes.trusted_log == self.state.checkpoint.as_ref().map(TreeHead::from) {
             self.proven_checkpoints = prefixes.checkpoints;
+        } else {
+            self.pending_prefixes = prefixes;
         }
         self
     }
@@ -421,17 +433,23 @@ impl LightClient {
         if !self.is_history_complete {
             self.complete_history(&mut results).await;
         }
+        if self.verify_pending_prefixes(&results).await {
+            self.proven_checkpoints = std::mem::take(&mut self.pending_prefixes).checkpoints;
+        }
         let mut checkpoints: BTreeMap<_, _> = (results.iter())
             .filter_map(|(update, _)| {
                 Some((hash_url(update.provider), TreeHead::from(update.checkpoint.as_ref()?)))
             })
             .collect();
         match self.select_update(results).await {
-            Ok((Update { handoffs, state, .. }, proof)) => {
-                // Only with a trusted log has `check_shorter_logs` required every proof.
+            Ok((Update { handoffs, state, unproven_log_sizes, .. }, proof)) => {
+                self.pending_prefixes = ProvenPrefixes::default();
                 let selected = proof.get_checkpoint();
-                if self.get_trusted_size() > 0 && state.checkpoint.as_ref() == Some(selected) {
-                    checkpoints.retain(|_, head| head.log_size <= get_log_size(selected));
+                if state.checkpoint.as_ref() == Some(selected) {
+                    checkpoints.retain(|_, head| {
+                        head.log_size <= get_log_size(selected)
+                            && !unproven_log_sizes.contains(&head.log_size)
+                    });
                     self.proven_checkpoints.extend(checkpoints);
                 }
                 self.history.append_handoffs(&self.state, &handoffs);
@@ -445,6 +463,29 @@ impl LightClient {
                 Err(error)
             }
         }
+    }
+
+    /// Returns whether a provider proves that the trusted log extends that of `pending_prefixes`.
+    async fn verify_pending_prefixes<T>(&self, results: &[(Update<'_>, Result<T>)]) -> bool {
+        let trusted_log = self.state.checkpoint.as_ref().map(TreeHead::from);
+        let logs = self.pending_prefixes.trusted_log.zip(trusted_log);
+        let Some((old, new)) = logs.filter(|(old, new)| (1..new.log_size).contains(&old.log_size))
+        else {
+            return false;
+        };
+        let mut requests: FuturesUnordered<_> = (results.iter())
+            .filter(|(update, _)| update.checkpoint.is_some())
+            .map(|(update, _)| update.provider.get_consistency_proof(old.log_size, new.log_size))
+            .collect();
+        while let Some(result) = requests.next().await {
+            let roots = result.ok().and_then(|response| {
+                merkle::compute_consistency_roots(old.log_size, new.log_size, &response.proof)
+            });
+            if roots == Some([old.log_root, new.log_root]) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Fetches the handoffs before a trusted hash or a state of an earlier release, and compares
@@ -567,6 +608,7 @@ impl LightClient {
             checkpoint: None,
             state,
             is_not_found_discarded: false,
+            unproven_log_sizes: Vec::new(),
         };
         let verification = async {
             let proof = match request.await {
@@ -695,8 +737,10 @@ impl LightClient {
             match (comparison, result) {
                 (Err(conflict @ LightClientError::Conflict(_)), _) => return Err(conflict),
                 (_, Err(error)) | (Err(error), _) => errors.push(error),
-                (Ok(()), Ok(_)) if is_proof_missing && is_lagging => {}
-                (Ok(()), Ok(proof)) => return Ok((update, proof)),
+                (Ok(_), Ok(_)) if is_proof_missing && is_lagging => {}
+                (Ok(unproven_log_sizes), Ok(proof)) => {
+                    return Ok((Update { unproven_log_sizes, ..update }, proof));
+                }
             }
         }
         Err(select_error(errors).unwrap_or(LightClientError::NoProviders))
@@ -706,13 +750,14 @@ impl LightClient {
     ///
     /// A fork's provider can claim to have pruned any proof. That is tolerated only without a trusted
     /// log, where a lagging provider's checkpoint may be of any epoch. `fetch_update` has compared the
-    /// log of the trusted size, which extends those of `proven_checkpoints`.
+    /// log of the trusted size, which extends those of `proven_checkpoints`. Returns the sizes whose
+    /// pruned proofs were tolerated.
     async fn check_shorter_logs(
         &self,
         update: &Update<'_>,
         checkpoints: &[SignedCheckpoint],
-    ) -> Result<()> {
-        let Some(longer) = &update.checkpoint else { return Ok(()) };
+    ) -> Result<Vec<u64>> {
+        let Some(longer) = &update.checkpoint else { return Ok(Vec::new()) };
         let trusted_size = self.get_trusted_size();
         let mut checks = Vec::new();
         for shorter in checkpoints {
@@ -725,13 +770,21 @@ impl LightClient {
                 check_log(update.provider, shorter, longer).await.err().filter(
                     |error| match error {
                         LightClientError::Conflict(_) => true,
-                        LightClientError::PrunedLog { .. } if trusted_size == 0 => false,
                         _ => !is_proven && get_log_size(shorter) != trusted_size,
                     },
                 )
             });
         }
-        select_error(join_all(checks).await.into_iter().flatten()).map_or(Ok(()), Err)
+        let (mut errors, mut unproven_log_sizes) = (Vec::new(), Vec::new());
+        for error in join_all(checks).await.into_iter().flatten() {
+            match error {
+                LightClientError::PrunedLog { log_size } if trusted_size == 0 => {
+                    unproven_log_sizes.push(log_size);
+                }
+                error => errors.push(error),
+            }
+        }
+        select_error(errors).map_or(Ok(unproven_log_sizes), Err)
     }
 
     /// Starts a new trusting period: see [`TrustedState::restore_trust`]. It changes nothing if the

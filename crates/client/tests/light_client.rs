@@ -849,13 +849,131 @@ async fn a_trusted_hash_after_the_checkpoint_of_a_provider_is_no_failed_verifica
     assert_eq!(client.get_state().current.statement_hash, hash);
 }
 
+/// Returns the state after a trusted hash and one update, with a clock that is 8 hours ahead.
+fn build_fast_clock_state(genesis_state: &TrustedState, proofs: &Proofs) -> TrustedState {
+    let hash = proofs.handoffs[1].statement.compute_hash();
+    let fast_time_ms = get_unix_time_ms() + 8 * 3_600_000;
+    (genesis_state.restore_trust(&proofs.handoffs, hash, fast_time_ms))
+        .and_then(|state| state.verify_checkpoint(&proofs.checkpoint, fast_time_ms))
+        .expect("the hash and the checkpoint are of epoch 2")
+}
+
 #[tokio::test]
 async fn an_update_corrects_a_trusting_period_that_a_fast_clock_started() {
-    let (_, genesis_state, proofs) = build_chain();
-    let (hash, started_at_ms) = (genesis_state.current.statement_hash, get_unix_time_ms());
-    let result = genesis_state.restore_trust(&[], hash, started_at_ms + 8 * 3_600_000);
-    let mut client = start_client(&result.expect("the hash is that of genesis"), &[&proofs]).await;
+    let (mut chain, genesis_state, mut proofs) = build_chain();
+    let state = build_fast_clock_state(&genesis_state, &proofs);
+    append_epochs(&mut chain, &mut proofs, 1);
+    let mut client = start_client(&state, &[&proofs]).await;
     client.update_state().await.expect("no proof is ahead of the corrected clock");
-    let max_time_ms = get_unix_time_ms().max(proofs.checkpoint.checkpoint.timestamp_ms);
-    assert!((started_at_ms..=max_time_ms).contains(&client.get_state().trusted_at_ms));
+    assert_eq!(client.get_state().trusted_at_ms, proofs.checkpoint.checkpoint.timestamp_ms);
+}
+
+#[tokio::test]
+async fn the_correction_of_a_fast_clock_renews_no_expired_trust() {
+    let (mut chain, genesis_state, mut proofs) = build_chain();
+    let old_proofs = fork_checkpoint(&chain, &proofs, |checkpoint| {
+        checkpoint.timestamp_ms = get_unix_time_ms() - 3_600_000;
+    });
+    let mut state = build_fast_clock_state(&genesis_state, &old_proofs);
+    state.trusting_period_ms = 1_800_000;
+    append_epochs(&mut chain, &mut proofs, 1);
+    let result = start_client(&state, &[&proofs]).await.update_state().await;
+    assert!(matches!(result, Err(LightClientError::Verify(VerifyError::TrustExpired { .. }))));
+
+    // Without a checkpoint, the age of the state is unknown.
+    state.checkpoint = None;
+    let result = start_client(&state, &[&proofs]).await.update_state().await;
+    assert!(matches!(result, Err(LightClientError::Verify(VerifyError::FutureTimestamp { .. }))));
+}
+
+#[test]
+#[should_panic(expected = "FutureTimestamp")]
+fn the_verifier_follows_a_handoff_from_a_state_that_a_fast_clock_started() {
+    let (mut chain, genesis_state, mut proofs) = build_chain();
+    let state = build_fast_clock_state(&genesis_state, &proofs);
+    append_epochs(&mut chain, &mut proofs, 1);
+    (state.verify_handoffs(&proofs.handoffs, get_unix_time_ms(), std::num::NonZeroUsize::MIN))
+        .expect("no handoff is ahead of the corrected clock");
+}
+
+/// Returns providers of one log at sizes 1, 2 and 3. Each proves only the preceding size.
+fn build_growing_log() -> (TrustedState, [Proofs; 3]) {
+    let (chain, state, base) = build_chain();
+    let [first, second, third] = [1, 2, 3].map(|byte| merkle::hash_leaf(&[byte]));
+    let pair = merkle::hash_node(&first, &second);
+    let logs = [
+        (1, first, Vec::new()),
+        (2, pair, vec![first, second]),
+        (3, merkle::hash_node(&pair, &third), vec![pair, third]),
+    ];
+    let proofs = logs.map(|(log_size, log_root, consistency_proof)| {
+        let proofs = fork_checkpoint(&chain, &base, |checkpoint| {
+            checkpoint.height = Height(log_size);
+            (checkpoint.log_size, checkpoint.log_root) = (log_size, log_root);
+        });
+        Proofs { consistency_proof, ..proofs }
+    });
+    (state, proofs)
+}
+
+#[tokio::test]
+async fn a_prefix_that_the_first_update_proved_needs_no_second_proof() {
+    let (state, [old, trusted, _]) = build_growing_log();
+    let (provider, proofs) = start_provider(&trusted).await;
+    let mut client = LightClient::new(state, vec![start_provider(&old).await.0, provider]);
+    client.update_state().await.expect("the provider serves the proof");
+    proofs.lock().consistency_proof.clear();
+    client.update_state().await.expect("the old checkpoint has been compared");
+}
+
+#[tokio::test]
+async fn a_prefix_whose_pruned_proof_the_first_update_tolerated_is_not_proven() {
+    let (state, [old, trusted, _]) = build_growing_log();
+    let checkpoint = Json(CheckpointInfo::from(&trusted.checkpoint));
+    let refusal = (StatusCode::GONE, Json(ApiError::new(ErrorCode::Pruned, "position 0")));
+    let router = Router::new()
+        .route("/v1/checkpoint", get(checkpoint))
+        .route("/v1/consistency-proof", get(refusal))
+        .route("/v1/handoffs", get(serve_handoffs))
+        .with_state(Arc::new(Mutex::new(trusted)));
+    let providers = vec![start_provider(&old).await.0, start_gateway(router).await];
+    let mut client = LightClient::new(state, providers);
+    client.update_state().await.expect("the client trusts no log yet");
+    let result = client.update_state().await;
+    assert!(matches!(result, Err(LightClientError::PrunedLog { log_size: 1 })), "{result:?}");
+}
+
+#[tokio::test]
+async fn an_update_that_omits_a_provider_keeps_its_proven_prefix() {
+    let (state, [old, trusted, extended]) = build_growing_log();
+    let (provider, proofs) = start_provider(&trusted).await;
+    let providers = vec![start_provider(&old).await.0, provider.clone()];
+    let mut client = LightClient::new(state, providers.clone());
+    for _ in 0..2 {
+        client.update_state().await.expect("the provider serves the proof");
+    }
+    *proofs.lock() = extended;
+    for providers in [vec![provider], providers] {
+        client.set_providers(providers);
+        client.update_state().await.expect("the old checkpoint has been compared");
+    }
+}
+
+#[tokio::test]
+async fn prefixes_of_an_older_log_count_only_if_the_trusted_log_extends_it() {
+    let (state, [old, trusted, extended]) = build_growing_log();
+    let mut client = start_client(&state, &[&old, &trusted]).await;
+    for _ in 0..2 {
+        client.update_state().await.expect("the provider serves the proof");
+    }
+    let prefixes = client.get_proven_prefixes();
+    let mut json = serde_json::to_value(&prefixes).expect("the prefixes are serializable");
+    json["trusted_log"]["log_root"] = serde_json::json!(Hash::default());
+    let fork_prefixes = serde_json::from_value(json).expect("only log_root has changed");
+    let state = build_state_without_history(&state, &extended).await;
+    for (prefixes, is_valid) in [(fork_prefixes, false), (prefixes, true)] {
+        let client = start_client(&state, &[&old, &extended]).await;
+        let result = client.with_proven_prefixes(prefixes).update_state().await;
+        assert_eq!(result.is_ok(), is_valid, "{result:?}");
+    }
 }
