@@ -150,7 +150,10 @@ fn check_first_record(
     }
     let identities: Vec<_> = keyring.iter_identities().collect();
     let covered_keys = files::list_covered_keys(directory, &identities);
-    if !covered_keys.map_err(|error| FileError::new(directory, error))?.contains(&registered_key) {
+    if !covered_keys
+        .map_err(|error| FileError::from_storage_error(directory, error))?
+        .contains(&registered_key)
+    {
         let cause = "the safety record in data_directory does not cover the registered keys";
         return create_error(directory, cause);
     }

@@ -182,7 +182,7 @@ impl Command {
                     list_identities(&file),
                 ) {
                     std::fs::remove_file(&key_file)?;
-                    return Err(FileError::new(&data_directory, error).into());
+                    return Err(FileError::from_storage_error(&data_directory, error).into());
                 }
                 json!({
                     "identity_keys": list_identities(&file),

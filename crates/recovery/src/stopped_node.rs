@@ -58,7 +58,7 @@ impl StoppedNode {
     pub fn open(config: Config) -> Result<Self, RecoveryError> {
         let genesis = read_application_genesis::<Ledger>(&config.genesis_file)?;
         let path = &config.data_directory;
-        create_directories(path).map_err(|error| FileError::new(path, error))?;
+        create_directories(path).map_err(|error| FileError::from_write_error(path, error))?;
         let (storage, recovered) =
             Storage::open_for_recovery(Arc::new(OsDisk::open(&config.data_directory)?))?;
         storage.bind_genesis(genesis.compute_hash())?;

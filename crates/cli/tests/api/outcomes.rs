@@ -89,3 +89,18 @@ async fn a_failed_write_is_not_reported_as_invalid_input() -> Result<()> {
     run_command(directory.path(), arguments, 0).await?;
     assert_failure(directory.path(), arguments, 3, "already exists").await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failed_write_to_the_data_directory_is_not_reported_as_invalid_input() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    std::fs::write(directory.path().join("config.toml"), "")?;
+    // The key file is shorter than 160 bytes, and the journal's first segment is longer.
+    let mut command = tokio::process::Command::new("sh");
+    let script = "trap '' XFSZ; exec prlimit --fsize=160 \"$0\" keys generate --config config.toml";
+    command.args(["-c", script, env!("CARGO_BIN_EXE_handoff")]).current_dir(&directory);
+    let output = command.output().await?;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(stderr.contains("journal") && stderr.contains("File too large"), "{output:?}");
+    assert_eq!(output.status.code(), Some(1));
+    Ok(())
+}

@@ -60,6 +60,23 @@ impl FileError {
     pub fn new(path: &Path, cause: impl ToString) -> Self {
         Self { path: path.to_owned(), cause: cause.to_string(), is_disk_failure: false }
     }
+
+    pub fn from_write_error(path: &Path, error: std::io::Error) -> Self {
+        Self { is_disk_failure: is_disk_failure(&error), ..Self::new(path, error) }
+    }
+
+    pub fn from_storage_error(path: &Path, error: StorageError) -> Self {
+        let is_disk_failure =
+            matches!(&error, StorageError::Io { error, .. } if is_disk_failure(error));
+        Self { is_disk_failure, ..Self::new(path, error) }
+    }
+}
+
+fn is_disk_failure(error: &std::io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge
+    ) || error.raw_os_error() == Some(libc::EIO)
 }
 
 /// What a write does if the file exists.
@@ -134,13 +151,7 @@ fn write_file(
     };
     write().map_err(|error| match error.kind() {
         ErrorKind::AlreadyExists => FileError::new(path, "already exists and was not overwritten"),
-        _ => {
-            let is_disk_failure = matches!(
-                error.kind(),
-                ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge
-            ) || error.raw_os_error() == Some(libc::EIO);
-            FileError { is_disk_failure, ..FileError::new(path, error) }
-        }
+        _ => FileError::from_write_error(path, error),
     })
 }
 
