@@ -173,7 +173,7 @@ fn detect_rollback(record: Option<&SafetyRecord>, options: &Options) -> bool {
 
 /// Fails if `record` covers a validator's current key, and `keyring` has an earlier key of that
 /// validator instead. A run would end that coverage, so the right key file could not resume a
-/// stopped chain afterwards.
+/// stopped chain afterwards. A record of release 0.3.0 names no keys, and so may cover any.
 fn refuse_retired_keys(
     storage: &Storage,
     chain: &Chain,
@@ -185,19 +185,22 @@ fn refuse_retired_keys(
     if live_sets.any(|set| keyring.find_membership(set).is_some()) {
         return Ok(());
     }
-    let (validators, mut covered_keys) =
-        (view.get_validators(), record.covered_keys.iter().flatten());
-    let Some(index) = covered_keys.find_map(|key| validators.find_identity(key)) else {
+    let is_covered = |key| record.covered_keys.as_ref().is_none_or(|keys| keys.contains(key));
+    let members = view.get_validators().get_members().iter();
+    let covered_members: Vec<_> =
+        members.filter(|member| is_covered(&member.keys.identity_key)).collect();
+    if covered_members.is_empty() {
         return Ok(());
-    };
-    let Validator { account, keys, .. } = &validators[index];
+    }
     let mut set_hashes: Vec<_> =
         chain.iter_epoch_summaries(Epoch(0)).map(|summary| summary.validator_set_hash).collect();
     set_hashes.dedup();
     for set_hash in set_hashes.into_iter().rev() {
         let bytes = storage.blobs.get(set_hash)?;
         if let Some(set) = bytes.and_then(|bytes| decode::<ValidatorSet>(&bytes).ok())
-            && keyring.find_membership(&set).is_some_and(|own| set[own.index].account == *account)
+            && let Some(own) = keyring.find_membership(&set)
+            && let Some(Validator { account, keys, .. }) =
+                covered_members.iter().find(|member| member.account == set[own.index].account)
         {
             return Err(EngineError::State(format!(
                 "the key file has a retired key of validator {account}, but lacks its current \

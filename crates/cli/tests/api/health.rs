@@ -2,12 +2,14 @@
 
 use std::fs::{Permissions, set_permissions};
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use handoff_client::NodeClient;
 use handoff_client::api::{ErrorCode, Recovery, Status};
 use handoff_devnet::{CONFIG_FILE, NodePool, Process};
 use handoff_node::files::{Config, KeyFile, Seed, WriteMode};
+use handoff_storage::{JournalRecord, OsDisk, Storage};
 use handoff_types::{Action, Epoch, Parameters, Randomness, Stake};
 
 use crate::cluster::{
@@ -135,6 +137,16 @@ async fn rotate_keys_and_stop_node(cluster: &Cluster) -> Result<(KeyFile, KeyFil
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_file_from_before_a_rotation_is_refused_and_the_current_one_resumes() -> Result<()> {
+    check_refusal_of_old_key_file(false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_file_from_before_a_rotation_is_refused_with_a_legacy_record() -> Result<()> {
+    check_refusal_of_old_key_file(true).await
+}
+
+/// If `is_record_legacy`, the safety record names no keys, like one of release 0.3.0.
+async fn check_refusal_of_old_key_file(is_record_legacy: bool) -> Result<()> {
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
     let (old_file, new_file) = rotate_keys_and_stop_node(&cluster).await?;
     for other in &cluster.nodes[1..] {
@@ -142,6 +154,13 @@ async fn a_key_file_from_before_a_rotation_is_refused_and_the_current_one_resume
     }
     let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
     let path = Config::read(&local.directory.join(CONFIG_FILE))?.key_file;
+    if is_record_legacy {
+        let (storage, recovered) = Storage::open(Arc::new(OsDisk::open(&local.data_directory)?))?;
+        let mut record = recovered.safety.context("the journal has no safety record")?;
+        record.covered_keys = None;
+        storage.journal.append(&JournalRecord::Safety(record))?;
+        storage.journal.sync()?;
+    }
     old_file.write(&path, WriteMode::Replace)?;
     let process = Process::spawn(&local.command, &local.get_log_path()).await?;
     wait_until(async || process.get_exit_status().is_some() || node.get_status().await.is_ok())
