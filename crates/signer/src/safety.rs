@@ -373,6 +373,11 @@ impl SafetyRules {
         })
     }
 
+    /// Makes [`SafetyRules::take_sync_request`] return the record even if it is unchanged.
+    pub fn request_sync(&mut self) {
+        self.is_record_changed = true;
+    }
+
     pub fn complete_sync(&mut self, sync_id: u64) {
         self.completed_sync_id = self.completed_sync_id.max(sync_id);
     }

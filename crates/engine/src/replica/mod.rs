@@ -235,6 +235,7 @@ impl Replica {
         self.journal_snapshot_commit();
         self.post_records(None, host);
         self.update_sync_status(host);
+        self.probe_disk(now);
         self.recovery.detect_stall(&self.epochs.current, now);
         self.probe_peers(host);
         self.renew_subscription(host);

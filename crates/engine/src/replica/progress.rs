@@ -26,6 +26,8 @@ const PROBED_PEER_COUNT: usize = 2;
 const STALE_AFTER: Duration = Duration::from_secs(2);
 /// A node signs no `Ready` while one sync of its safety record has been pending for this long.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
+/// A joiner syncs its safety record at this interval, so that [`SYNC_TIMEOUT`] applies to it.
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A peer's unverified statement that it has committed more than this node.
 struct AdvertisedHeight {
@@ -44,6 +46,7 @@ pub(super) struct Progress {
     is_ready: bool,
     /// The oldest pending sync of the safety record, and since when it is that.
     pending_sync: Option<(u64, Duration)>,
+    next_disk_probe_at: Duration,
     /// The head's timestamp, and when it last changed.
     chain_time_ms: u64,
     chain_time_changed_at: Duration,
@@ -235,6 +238,28 @@ impl Replica {
         };
         self.limits.record_answer(sender.source, 0);
         progress.send(&[sender.identity], host);
+    }
+
+    /// Syncs the safety record of a joiner, which has no votes whose syncs would show a hung disk.
+    pub(super) fn probe_disk(&mut self, now: Duration) {
+        // A stopped chain cannot prune the journal, so only a current node appends the record.
+        if now < self.progress.next_disk_probe_at
+            || !self.progress.is_current
+            || self.safety.count_pending_syncs() > 0
+            || self.epochs.iter().any(|live| live.consensus.get_own_index().is_some())
+        {
+            return;
+        }
+        self.progress.next_disk_probe_at = now + DISK_PROBE_INTERVAL;
+        let frozen_set = self.get_state().get_next_validators();
+        let is_joiner = (frozen_set.into_iter().flat_map(|set| set.get_members()))
+            .chain(self.chain.list_pending_validators())
+            .any(|member| {
+                self.keyring.iter_identities().any(|key| key == member.keys.identity_key)
+            });
+        if is_joiner {
+            self.safety.request_sync();
+        }
     }
 
     pub(super) fn update_sync_status(&mut self, host: &mut dyn Host) {

@@ -244,7 +244,6 @@ fn a_handoff_waits_for_a_validator_with_a_hung_disk_that_the_next_quorum_needs()
 }
 
 #[test]
-#[should_panic(expected = "the handoff has not waited")]
 fn a_handoff_waits_for_a_joiner_with_a_hung_disk_that_the_next_quorum_needs() {
     let mut config = Config::with_default_parameters(1, vec![1; 4]);
     config.chain.epoch_duration_ms = 25_000;
@@ -258,4 +257,7 @@ fn a_handoff_waits_for_a_joiner_with_a_hung_disk_that_the_next_quorum_needs() {
     simulation.inject_fault(&[4], fault, INDEFINITELY).unwrap();
     simulation.run_for(25 * SECOND).unwrap();
     assert_eq!(get_phase(&simulation).0, 0, "the handoff has not waited");
+    simulation.inject_fault(&[4], Fault::PowerLoss, SECOND).unwrap();
+    simulation.heal_faults().unwrap();
+    wait_for_handoffs(&mut simulation, 1).unwrap();
 }
