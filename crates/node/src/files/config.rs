@@ -213,11 +213,9 @@ impl Config {
         write_toml(path, self, mode)
     }
 
-    /// Either path may be relative to the working directory. Symbolic links are not resolved.
+    /// Either path may be relative to the working directory.
     fn is_in_data_directory(&self, path: &Path) -> bool {
-        let make_absolute = |path: &Path| std::path::absolute(path).unwrap_or_else(|_| path.into());
-        (make_absolute(path).strip_prefix(make_absolute(&self.data_directory)))
-            .is_ok_and(|suffix| suffix.iter().all(|component| component != ".."))
+        normalize_path(path).starts_with(normalize_path(&self.data_directory))
     }
 
     fn validate(&self) -> Result<(), String> {
@@ -268,6 +266,22 @@ impl Config {
     }
 }
 
+/// Returns `path` as an absolute path without `..`. Only a symbolic link before `..` is resolved.
+fn normalize_path(path: &Path) -> PathBuf {
+    let mut normalized = PathBuf::new();
+    for component in &std::path::absolute(path).unwrap_or_else(|_| path.into()) {
+        if component == ".." {
+            if normalized.is_symlink() {
+                normalized = normalized.canonicalize().unwrap_or(normalized);
+            }
+            normalized.pop();
+        } else {
+            normalized.push(component);
+        }
+    }
+    normalized
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -287,6 +301,24 @@ mod tests {
                 assert!(error.to_string().contains("is inside data_directory"), "{error}");
             }
             valid.resolve_paths(Path::new("config.toml")).unwrap();
+        }
+    }
+
+    #[test]
+    fn parent_components_are_resolved_in_both_paths() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        std::fs::create_dir_all(root.join("other/keys")).unwrap();
+        std::os::unix::fs::symlink("other/keys", root.join("link")).unwrap();
+        for (data_directory, key_file, expected) in [
+            ("node", "other/../node/node.key", true),
+            ("node/../node", "node/node.key", true),
+            ("node/.", "node/../node/node.key", true),
+            ("node", "node/keys/../../node.key", false),
+            ("node", "link/../node/node.key", false),
+        ] {
+            let config = Config { data_directory: root.join(data_directory), ..Config::default() };
+            assert_eq!(config.is_in_data_directory(&root.join(key_file)), expected, "{key_file}");
         }
     }
 
