@@ -50,6 +50,8 @@ pub(super) struct Progress {
     /// The head's timestamp, and when it last changed.
     chain_time_ms: u64,
     chain_time_changed_at: Duration,
+    /// Whether a commit made that change, and the clock was already slow then.
+    was_clock_slow_at_commit: bool,
     /// The last commit of any kind, and the last that did not come from a page of old blocks.
     pub last_commit_at: Option<Duration>,
     pub last_live_commit_at: Option<Duration>,
@@ -69,9 +71,11 @@ impl Progress {
         }
     }
 
-    fn record_chain_time(&mut self, chain_time_ms: u64, now: Duration) {
-        if std::mem::replace(&mut self.chain_time_ms, chain_time_ms) != chain_time_ms {
-            self.chain_time_changed_at = now;
+    fn record_chain_time(&mut self, chain_time_ms: u64, now: Time) {
+        let previous_ms = std::mem::replace(&mut self.chain_time_ms, chain_time_ms);
+        if previous_ms != chain_time_ms {
+            self.chain_time_changed_at = now.monotonic;
+            self.was_clock_slow_at_commit = previous_ms > 0 && self.is_clock_slow(now);
         }
     }
 
@@ -274,14 +278,19 @@ impl Replica {
             tracing::info!(is_current, height = %self.chain.get_head().height, "the sync status changed");
             self.post_update(host);
         }
-        self.progress.record_chain_time(self.chain.get_head().timestamp_ms, now);
+        self.progress.record_chain_time(self.chain.get_head().timestamp_ms, host.get_time());
+        let is_clock_slow = self.progress.is_clock_slow(host.get_time());
+        // The correction of a forward jump of all clocks must not make every validator inactive.
+        for live in self.epochs.iter_mut() {
+            live.consensus.is_clock_slow = is_clock_slow && self.progress.was_clock_slow_at_commit;
+        }
         let is_disk_hung =
             self.progress.detect_sync_timeout(self.safety.find_pending_sync_id(), now);
         let is_ready = is_current
             && !is_disk_hung
             && self.safety.has_recovered_all_keys()
             && self.safety.is_coverage_durable()
-            && !self.progress.is_clock_slow(host.get_time());
+            && !is_clock_slow;
         if std::mem::replace(&mut self.progress.is_ready, is_ready) != is_ready {
             host.post(KeysInput::Ready(is_ready));
         }

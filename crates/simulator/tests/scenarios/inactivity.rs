@@ -68,7 +68,6 @@ fn a_validator_with_a_stalled_disk_stays_inactive_after_a_handoff() {
 }
 
 #[test]
-#[should_panic(expected = "the validator counts as active")]
 fn a_validator_whose_clock_prevents_its_votes_becomes_inactive() {
     let is_inactive = detect_inactivity(|simulation| {
         let fault = Fault::ClockSkew { skew_ms: -60_000 };
