@@ -6,7 +6,8 @@
 
 **Fix.** A node signs no `Ready` while one sync of its safety record has been pending for 10 s. Any completed sync ends that state, so a slow disk only delays its `Ready`.
 
-**State.** The bug is open for a joiner, which does not vote and so has no pending sync of its record. Periodic syncs during a handoff would show its fault, but that has not been tried.
-A disk that hangs less than 10 s before its `Ready` also goes unnoticed.
+A joiner does not vote, so it syncs its unchanged record every 2 s while it is current and the pending or the frozen set names it. That is also the cost.
 
-**Tests.** `a_handoff_waits_for_a_validator_with_a_hung_disk_that_the_next_quorum_needs` in `crates/simulator/tests/scenarios/restart.rs` fails without the fix. The next one, for a joiner, is marked `should_panic`.
+**Limit.** A disk that hangs less than 10 s before its `Ready`, or 12 s for a joiner, goes unnoticed.
+
+**Tests.** `a_handoff_waits_for_a_validator_with_a_hung_disk_that_the_next_quorum_needs` in `crates/simulator/tests/scenarios/restart.rs` fails without the fix. So does the next one, for a joiner.

@@ -5,8 +5,9 @@ so emptying the data directory would have deleted the key.
 
 **Cause.** The check compared a relative path with an absolute one.
 
-**Fix.** It makes both absolute, also for `vote_counter_file`. A path with `..` below the directory counts as outside, and symbolic links are not resolved.
+**Fix.** It makes both absolute, also for `vote_counter_file`. A second model tester found that `..` in either path still hid the file, so the check resolves it.
+It resolves a symbolic link only before `..`.
 
 **Cost.** A node with such a configuration no longer starts until the files are separated, which the upgrade steps say.
 
-**Test.** `a_file_inside_the_data_directory_is_refused_if_only_one_path_is_absolute` in `crates/node/src/files/config.rs`.
+**Test.** `a_file_inside_the_data_directory_is_refused_if_only_one_path_is_absolute` and `parent_components_are_resolved_in_both_paths` in `crates/node/src/files/config.rs`.
