@@ -153,6 +153,25 @@ fn a_handoff_waits_for_the_correction_of_a_slow_clock_that_the_next_quorum_needs
 }
 
 #[test]
+#[should_panic(expected = "the handoff has not waited")]
+fn a_handoff_waits_for_a_slow_clock_after_outages_of_another_validator() {
+    let mut config = create_config(4);
+    (config.has_clock_filter, config.chain.epoch_duration_ms) = (false, 8000);
+    let mut simulation = start_configured_network(config).unwrap();
+    let id = simulation.change_stake(StakeChange::Join { stake: 1 }).unwrap();
+    wait_for_commits(&mut simulation, vec![id]).unwrap();
+    simulation.inject_fault(&[4], Fault::Kill, INDEFINITELY).unwrap();
+    simulation.inject_fault(&[3], Fault::ClockSkew { skew_ms: -HOUR_MS }, INDEFINITELY).unwrap();
+    simulation.run_for(15 * SECOND).unwrap();
+    assert_eq!(get_phase(&simulation), (0, Stage::Frozen));
+    for node in (0..3).cycle().take(12) {
+        simulation.inject_fault(&[node], Fault::Kill, 17 * SECOND).unwrap();
+        simulation.run_for(30 * SECOND).unwrap();
+        assert_eq!(get_phase(&simulation).0, 0, "the handoff has not waited");
+    }
+}
+
+#[test]
 fn a_vote_to_freeze_completes_a_handoff_while_chain_time_is_ahead_of_all_clocks() -> Outcome {
     let mut config = create_config(4);
     config.chain.epoch_duration_ms = HOUR_MS as u64;
