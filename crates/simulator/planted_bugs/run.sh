@@ -31,6 +31,7 @@ find_failure() {
   { "$@" --max-failures 1 2>/dev/null || true; } | sed -n '/^seed /p' | sort -k2n | sed -n 1p
 }
 
+# Deletes the program of the bug $1 if it finds that bug.
 find_bug() {
   local name=$1 seed failure
   seed=$(sed -n "s/^$name //p" "$directory/seeds.txt")
@@ -38,7 +39,6 @@ find_bug() {
   failure=$(find_failure "$programs/$name" --seed "$seed")
   [[ $failure ]] || failure=$(find_failure "$programs/$name" --seed $((seed % 2)) --stride 2 \
     --count "${SEED_COUNT:-20000}" --threads "${THREADS:-$((($(nproc) + 3) / 4))}")
-  rm "$programs/$name"
   echo "$name: ${failure:-not found}"
   [[ $failure =~ ^seed\ ([0-9]+) ]] || return 1
   seed=${BASH_REMATCH[1]}
@@ -47,6 +47,7 @@ find_bug() {
     return 1
   fi
   [[ ! ${RECORD:-} ]] || flock "$directory" sed -i "s/^$name .*/$name $seed/" "$directory/seeds.txt"
+  rm "$programs/$name"
 }
 
 trap wait EXIT
@@ -56,7 +57,6 @@ git -C "$copy" fetch --quiet --update-shallow "$root" HEAD
 git -C "$copy" reset --quiet --hard FETCH_HEAD
 build_simulator unpatched
 
-search_pids=()
 for argument in "${names[@]}"; do
   name=$(basename "$argument" .patch)
   git -C "$copy" reset --quiet --hard FETCH_HEAD
@@ -64,6 +64,7 @@ for argument in "${names[@]}"; do
   build_simulator "$name"
   while (($(jobs -pr | wc -l) >= max_search_count)); do sleep 0.2; done
   find_bug "$name" &
-  search_pids+=($!)
 done
-for pid in "${search_pids[@]}"; do wait "$pid"; done
+# Bash forgets a search's exit status if a later child reuses its process id.
+wait
+for argument in "${names[@]}"; do [[ ! -e $programs/$(basename "$argument" .patch) ]] || exit 1; done
