@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_consensus::Certificates;
+use handoff_consensus::{Certificates, ConsensusMessage};
 use handoff_engine::*;
 use handoff_ledger::Ledger;
 use handoff_ledger::testing::{
@@ -180,20 +180,27 @@ fn build_chain_with_handoff(amount: u128, block_count: usize) -> TestChain {
 
 /// Returns whether a node that has transferred 1 adopts the last commit certificate of `peer_chain`.
 fn is_certificate_adopted(peer_chain: &TestChain) -> bool {
+    is_certificate_adopted_from(peer_chain, |certificates| Message::Progress {
+        height: peer_chain.ledger.get_head().height,
+        certificates,
+        next_certificates: None,
+        statement_hashes: vec![peer_chain.ledger.get_view().compute_statement_hash()],
+        stalled_challenge: None,
+        record_state: RecordState::Missing,
+    })
+}
+
+fn is_certificate_adopted_from(
+    peer_chain: &TestChain,
+    build_message: impl FnOnce(Box<Certificates>) -> Message,
+) -> bool {
     let chain = build_chain_with_handoff(1, 1);
     let (disk, host) = (build_disk(&chain, chain.history.len()), &mut RecordingHost::default());
     let mut replica = start_engine(&chain, &disk).unwrap().actors.replica;
     let (highest, _) = certify_last_block(peer_chain, 3).proof.get_commit();
     let certificates = Certificates { highest: highest.clone(), commit: None, timeout: None };
-    let progress = Message::Progress {
-        height: peer_chain.ledger.get_head().height,
-        certificates: Box::new(certificates),
-        next_certificates: None,
-        statement_hashes: vec![peer_chain.ledger.get_view().compute_statement_hash()],
-        stalled_challenge: None,
-        record_state: RecordState::Missing,
-    };
-    for message in [progress, Message::Probe { challenge: Barrier(Default::default()) }] {
+    let message = build_message(Box::new(certificates));
+    for message in [message, Message::Probe { challenge: Barrier(Default::default()) }] {
         let peer = Peer::new([derive_keys(0).get_public_keys().identity_key]);
         let input = ReplicaInput::Message { peer, bytes: encode(&message).into() };
         replica.handle_input(input, host).unwrap();
@@ -209,6 +216,16 @@ fn is_certificate_adopted(peer_chain: &TestChain) -> bool {
 fn a_certificate_of_an_epoch_that_began_with_another_handoff_is_not_adopted() {
     assert!(is_certificate_adopted(&build_chain_with_handoff(1, 3)));
     assert!(!is_certificate_adopted(&build_chain_with_handoff(2, 3)));
+}
+
+/// An honest validator that was partitioned during the recovery sends such messages.
+#[test]
+#[should_panic(expected = "the node adopts a discarded certificate")]
+fn a_certificate_in_a_consensus_message_of_a_discarded_epoch_is_not_adopted() {
+    let is_adopted = is_certificate_adopted_from(&build_chain_with_handoff(2, 3), |certificates| {
+        Message::Consensus(ConsensusMessage::Certificates(certificates))
+    });
+    assert!(!is_adopted, "the node adopts a discarded certificate");
 }
 
 /// Only a dishonest peer sends this page.

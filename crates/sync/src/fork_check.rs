@@ -54,7 +54,7 @@ fn build_request(epoch: Epoch) -> Request {
         log_size: 0,
         epoch,
         accepts_blocks: false,
-        statement_hash: None,
+        statement_timestamp_ms: None,
         max_page_bytes: u32::MAX,
     })
 }

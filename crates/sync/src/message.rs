@@ -103,8 +103,8 @@ pub struct CatchUpRequest {
     /// The sender has the handoffs up to this epoch.
     pub epoch: Epoch,
     pub accepts_blocks: bool,
-    /// The hash of the handoff statement that began the sender's own epoch, unless that is epoch 0.
-    pub statement_hash: Option<Hash>,
+    /// The timestamp of the statement that began the sender's own epoch, unless that is epoch 0.
+    pub statement_timestamp_ms: Option<u64>,
     /// A page of blocks ends at the last commit within this size, or else at the first. With 0, the
     /// answer is [`Response::Busy`], which shows that no earlier response is still in transit.
     pub max_page_bytes: u32,

@@ -54,14 +54,15 @@ fn is_far_behind(request: &CatchUpRequest, snapshot: &Snapshot) -> bool {
         || snapshot.get_view().get_epoch() > request.epoch.next()
 }
 
-/// Whether the sender's epoch began with a handoff that `snapshot` contradicts. A vote names only the
-/// number of its epoch, so this node's blocks could verify there and stop the sender, even if a
-/// recovery has discarded them. An offer leads to the fork check instead, which counts stake.
-fn is_on_other_history(request: &CatchUpRequest, snapshot: &Snapshot) -> bool {
+/// Whether the sender's epoch began later in chain time than the same epoch of `snapshot`, as a
+/// recovered epoch does after a discarded one. A vote names only the number of its epoch, so this
+/// node's blocks could verify there and stop the sender. An offer leads to the fork check instead,
+/// which counts stake. A sender on an older history gets the blocks, which prove the fork.
+fn is_on_newer_history(request: &CatchUpRequest, snapshot: &Snapshot) -> bool {
     let handoff =
         snapshot.get_epoch_summary(request.epoch).and_then(|summary| summary.handoff.as_ref());
-    (handoff.zip(request.statement_hash))
-        .is_some_and(|(handoff, hash)| handoff.statement.compute_hash() != hash)
+    (handoff.zip(request.statement_timestamp_ms))
+        .is_some_and(|(handoff, timestamp_ms)| handoff.statement.timestamp_ms < timestamp_ms)
 }
 
 impl Server {
@@ -253,7 +254,7 @@ impl Server {
             checkpoint.height > request.height || checkpoint.epoch > request.epoch
         });
         if request.accepts_blocks
-            && !is_on_other_history(request, &local.snapshot)
+            && !is_on_newer_history(request, &local.snapshot)
             && signed.is_none_or(|(_, snapshot)| !is_far_behind(request, snapshot))
             && let Some(page) = self.read_blocks(request)?
         {

@@ -394,10 +394,11 @@ fn a_fork_is_detected_if_the_chain_is_more_than_one_page_of_handoffs_behind() {
 /// Both histories have the same set in epoch 1, so the replica would accept such a page as the proof
 /// of a fork, and stop.
 #[test]
-fn a_peer_sends_no_blocks_of_an_epoch_that_began_with_another_handoff() {
+fn a_peer_sends_no_blocks_of_an_epoch_that_began_with_an_earlier_handoff() {
     let mut discarded = Cluster::new(1, 20);
     discarded.run_epochs(2);
     let mut recovered = TestChain::new(ACCOUNT_COUNT, build_parameters());
+    recovered.time_ms = discarded.chain.time_ms;
     recovered.commit_action(5, build_transfer(6, 2));
     recovered.finish_epoch();
     for (block, _) in &recovered.history {
@@ -414,4 +415,23 @@ fn a_peer_sends_no_blocks_of_an_epoch_that_began_with_another_handoff() {
     let responses = Vec::from_iter(receiver.try_iter());
     assert!(!responses.iter().any(|response| matches!(response, Response::Blocks(_))));
     assert!(responses.iter().any(|response| matches!(response, Response::Offer(_))));
+}
+
+#[test]
+fn a_peer_sends_blocks_of_an_epoch_that_began_with_a_later_handoff() {
+    let discarded = build_history(None, 1);
+    let mut cluster = Cluster::with_chain(build_history(Some(&discarded), 2), 1, 20);
+    cluster.publish_blocks();
+    for (block, _) in &discarded.history {
+        cluster.nodes[CLIENT].apply_block(block);
+    }
+    assert_eq!(cluster.chain.history[discarded.history.len()].0.header.epoch, Epoch(1));
+    cluster.silent_nodes = vec![1, 2, 3];
+    let (sender, receiver) = std::sync::mpsc::channel();
+    cluster.fault = Box::new(move |_, response| {
+        sender.send(response).unwrap();
+        None
+    });
+    cluster.run_for(10_000);
+    assert!(receiver.try_iter().any(|response| matches!(response, Response::Blocks(_))));
 }

@@ -91,7 +91,7 @@ fn server_answers_exactly_the_mutated_requests_that_decode() {
                 log_size: number,
                 epoch,
                 accepts_blocks: true,
-                statement_hash: None,
+                statement_timestamp_ms: None,
                 max_page_bytes: 1 << 22,
             }),
             Request::Chunk { height, id },
@@ -132,7 +132,7 @@ fn a_request_for_a_damaged_block_gets_a_snapshot_offer() {
         log_size: 0,
         epoch,
         accepts_blocks: true,
-        statement_hash: None,
+        statement_timestamp_ms: None,
         max_page_bytes: u32::MAX,
     });
     let (sender, bytes) = (cluster.identities[1], Message::Request { id: 1, request }.to_bytes());
