@@ -9,16 +9,27 @@
 - With both in the same epoch, restarted validators also adopted the certificates in its `Progress`. Those had their own signatures above their records, so they waited for a nonce
   for ever. That showed in 2 of 2 runs with real processes once the first path was closed.
 
-**Fix.** A catch-up request and `Progress` name the statement that began the epoch. A peer with another statement sends an offer instead of blocks, which leads to the
+**Fix.** A catch-up request and `Progress` name the statement that began the epoch. A peer with an earlier statement sends an offer instead of blocks, which leads to the
 [fork check](fork-check-stopped-the-wrong-side.md). Its certificates are not adopted, and its answer counts toward no resumption. A fork within one epoch is detected as before.
 
-**Cost.** 33 bytes in a request, and 36 or 68 in `Progress`, within the unreleased wire version 6.
+**Regressions.** The first version withheld blocks in both directions. A tester, a model, showed that a quorum then resumed a discarded epoch beside a witness and lost
+acknowledged transfers, and that an observer with one upstream kept serving discarded entries. The request now has the statement's timestamp, and only the older side
+withholds. `a_peer_sends_blocks_of_an_epoch_that_began_with_a_later_handoff` tests that.
 
-**Tests.** `a_peer_sends_no_blocks_of_an_epoch_that_began_with_another_handoff` in `crates/sync/tests/sync/catch_up.rs`, and
+**Cost.** 9 bytes in a request, and 36 or 68 in `Progress`, within the unreleased wire version 6.
+
+**Tests.** `a_peer_sends_no_blocks_of_an_epoch_that_began_with_an_earlier_handoff` in `crates/sync/tests/sync/catch_up.rs`, and
 `a_certificate_of_an_epoch_that_began_with_another_handoff_is_not_adopted` in `crates/engine/tests/stored_log.rs`.
 
 **Open.** A dishonest peer can still replay those blocks or certificates, until the chain has passed the discarded epochs. `a_replayed_page_of_a_discarded_epoch_does_not_stop_the_node`
 is marked `should_panic`. Votes would have to sign their epoch's first block, as timeouts do. That is untried: it changes stored locks, the remote signer and the proofs of conflicting
 votes. Ignoring such pages was rejected, because a node on a real fork would then keep serving it.
 
-**Result.** The unchanged test that CI failed passed 200 of 200 runs, 12 at a time.
+Two cases with honest peers are open too, each with an expected failure in `stored_log.rs`:
+
+- The same tester showed that a partitioned validator's `Complaint`, `Timeout` or `Certificates` delivers a discarded certificate, which becomes a lock and halts the recovered chain.
+- A node on the discarded epoch ignores the certificates in a `Progress` of the recovered one, so a witness at a lower height does not prevent its resumption.
+
+An untried fix puts the statement's timestamp into `Certificates`. The replica would drop the messages of an older epoch, adopt those of a newer one, and count their sender as ahead.
+
+**Result.** With the first version, the unchanged test that CI failed passed 200 of 200 runs, 12 at a time.

@@ -218,6 +218,19 @@ fn a_certificate_of_an_epoch_that_began_with_another_handoff_is_not_adopted() {
     assert!(!is_certificate_adopted(&build_chain_with_handoff(2, 3)));
 }
 
+/// Such a certificate can show a validator on a discarded epoch that its record is old.
+#[test]
+#[should_panic(expected = "the node ignores the recovered epoch")]
+fn a_certificate_of_an_epoch_that_began_with_a_later_handoff_is_adopted() {
+    let mut recovered = build_chain(&[2]);
+    recovered.time_ms = build_chain_with_handoff(1, 1).time_ms;
+    recovered.finish_epoch();
+    for _ in 0..3 {
+        recovered.commit_block(Vec::new(), None);
+    }
+    assert!(is_certificate_adopted(&recovered), "the node ignores the recovered epoch");
+}
+
 /// An honest validator that was partitioned during the recovery sends such messages.
 #[test]
 #[should_panic(expected = "the node adopts a discarded certificate")]
