@@ -14,9 +14,10 @@
 
 **Regressions.** The first version withheld blocks in both directions. A tester, a model, showed that a quorum then resumed a discarded epoch beside a witness and lost
 acknowledged transfers, and that an observer with one upstream kept serving discarded entries. The request now has the statement's timestamp, and only the older side
-withholds. `a_peer_sends_blocks_of_an_epoch_that_began_with_a_later_handoff` tests that.
+withholds. `a_peer_sends_blocks_of_an_epoch_that_began_with_a_later_handoff` tests that. `Progress` has the timestamp too, so the older side adopts the newer
+one's certificates again, as in `a_certificate_of_an_epoch_that_began_with_a_later_handoff_is_adopted`.
 
-**Cost.** 9 bytes in a request, and 36 or 68 in `Progress`, within the unreleased wire version 6.
+**Cost.** 9 bytes in a request, and up to 77 in `Progress`, within the unreleased wire version 6.
 
 **Tests.** `a_peer_sends_no_blocks_of_an_epoch_that_began_with_an_earlier_handoff` in `crates/sync/tests/sync/catch_up.rs`, and
 `a_certificate_of_an_epoch_that_began_with_another_handoff_is_not_adopted` in `crates/engine/tests/stored_log.rs`.
@@ -25,11 +26,9 @@ withholds. `a_peer_sends_blocks_of_an_epoch_that_began_with_a_later_handoff` tes
 is marked `should_panic`. Votes would have to sign their epoch's first block, as timeouts do. That is untried: it changes stored locks, the remote signer and the proofs of conflicting
 votes. Ignoring such pages was rejected, because a node on a real fork would then keep serving it.
 
-Two cases with honest peers are open too, each with an expected failure in `stored_log.rs`:
+The same tester showed that a partitioned, honest validator's `Complaint`, `Timeout` or `Certificates` delivers a discarded certificate, which becomes a lock and halts the recovered
+chain. That has an expected failure in `stored_log.rs`. An untried fix puts the statement's timestamp into `Certificates`, so that the replica can drop the messages of an older epoch.
 
-- The same tester showed that a partitioned validator's `Complaint`, `Timeout` or `Certificates` delivers a discarded certificate, which becomes a lock and halts the recovered chain.
-- A node on the discarded epoch ignores the certificates in a `Progress` of the recovered one, so a witness at a lower height does not prevent its resumption.
-
-An untried fix puts the statement's timestamp into `Certificates`. The replica would drop the messages of an older epoch, adopt those of a newer one, and count their sender as ahead.
+By the code, a witness whose height and rounds are both below those of the discarded epoch does not prevent a quorum from resuming that epoch, as before these fixes.
 
 **Result.** With the first version, the unchanged test that CI failed passed 200 of 200 runs, 12 at a time.

@@ -73,6 +73,8 @@ pub enum Message {
         /// The hashes of the statements that began those epochs. A certificate names only the number
         /// of its epoch, so one of a history that a recovery discarded would verify too.
         statement_hashes: Vec<Hash>,
+        /// The timestamp of the first of those statements.
+        statement_timestamp_ms: Option<u64>,
         /// The probe's challenge, if the sender sees no commits either and has reached its resume floor.
         stalled_challenge: Option<Barrier>,
         record_state: RecordState,
@@ -146,6 +148,7 @@ impl Message {
             certificates: Box::new(Certificates { highest, commit: None, timeout: None }),
             next_certificates: None,
             statement_hashes: vec![view.compute_statement_hash()],
+            statement_timestamp_ms: view.get_statement_timestamp_ms(),
             stalled_challenge: None,
             record_state: RecordState::Missing,
         }

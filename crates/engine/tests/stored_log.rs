@@ -185,6 +185,7 @@ fn is_certificate_adopted(peer_chain: &TestChain) -> bool {
         certificates,
         next_certificates: None,
         statement_hashes: vec![peer_chain.ledger.get_view().compute_statement_hash()],
+        statement_timestamp_ms: peer_chain.ledger.get_view().get_statement_timestamp_ms(),
         stalled_challenge: None,
         record_state: RecordState::Missing,
     })
@@ -220,7 +221,6 @@ fn a_certificate_of_an_epoch_that_began_with_another_handoff_is_not_adopted() {
 
 /// Such a certificate can show a validator on a discarded epoch that its record is old.
 #[test]
-#[should_panic(expected = "the node ignores the recovered epoch")]
 fn a_certificate_of_an_epoch_that_began_with_a_later_handoff_is_adopted() {
     let mut recovered = build_chain(&[2]);
     recovered.time_ms = build_chain_with_handoff(1, 1).time_ms;

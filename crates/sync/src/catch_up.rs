@@ -204,8 +204,7 @@ impl CatchUp {
             epoch: trust.get_last_epoch(),
             accepts_blocks: trust.get_last_epoch() == local.view.get_epoch()
                 && trust.find_expiry(now_ms).is_none(),
-            statement_timestamp_ms: (local.view.summary.handoff.as_ref())
-                .map(|handoff| handoff.statement.timestamp_ms),
+            statement_timestamp_ms: local.view.get_statement_timestamp_ms(),
             max_page_bytes: self.max_page_bytes as u32,
         }
     }

@@ -151,6 +151,7 @@ impl Replica {
                 certificates,
                 next_certificates,
                 statement_hashes,
+                statement_timestamp_ms,
                 stalled_challenge,
                 record_state,
             } => {
@@ -159,11 +160,14 @@ impl Replica {
                 };
                 let is_same_epoch = certificates.get_epoch() == self.get_state().get_epoch()
                     && is_shared(&self.epochs.current);
+                // A recovered epoch's certificates can show that this node's record is old.
+                let is_newer_history = certificates.get_epoch() == self.get_state().get_epoch()
+                    && statement_timestamp_ms > self.get_state().get_statement_timestamp_ms();
                 let is_feed_candidate =
                     is_same_epoch && self.is_feed_candidate(sender, &certificates);
                 for certificates in std::iter::once(&certificates).chain(&next_certificates) {
                     if let Some(live) = self.epochs.find_epoch(certificates.get_epoch())
-                        && is_shared(live)
+                        && (is_shared(live) || is_newer_history)
                     {
                         live.consensus.handle_certificates(certificates, now)?;
                     }

@@ -237,6 +237,7 @@ impl Replica {
                 .map(|it| Box::new(it.consensus.core.get_certificates().clone())),
             statement_hashes: (self.epochs.iter().map(|live| live.state.compute_statement_hash()))
                 .collect(),
+            statement_timestamp_ms: current.state.get_statement_timestamp_ms(),
             stalled_challenge: can_resume.then_some(challenge),
             record_state: self.recovery.get_record_state(current, &self.safety),
         };

@@ -56,6 +56,7 @@ fn a_false_height_does_not_prevent_the_fetch_of_a_certified_block() -> Outcome {
         certificates,
         next_certificates: None,
         statement_hashes: vec![simulation.get_genesis().compute_hash()],
+        statement_timestamp_ms: None,
         stalled_challenge: None,
         record_state: handoff_engine::RecordState::Present,
     }];
