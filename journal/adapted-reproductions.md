@@ -10,3 +10,5 @@ The model testers' scripts were written for `6d5550b`. These adapted copies keep
 | The light client's exit codes | List the archive in `archives` | Pruning otherwise needs two confirmations |
 | The providers with diverging logs | Block the honest node's peer port | It otherwise learns of the fork, and rightly does not resume |
 | The growth of memory by new accounts | Count refused transfers too, and also apply the limit to the last million alone | Only 1.1 million of them commit |
+
+The mock peer's false `Progress` has the two fields that name the epoch's statement, with the true values of epoch 0.

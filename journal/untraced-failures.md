@@ -17,8 +17,16 @@ Models saw each of these once, or suspect it from the code. None has a script or
   validators in five regions left a longest gap of 130 ms, in one run.
 - A remote signer signs false checkpoints for a compromised node, and an application that omits `ProvenKeys::verify` exposes the group secret ([review](dkg-proof-review.md)).
 
+## From the code
+
+- If a discarded history's chain time was ahead after a clock fault, it counts as the newer one, and its blocks may stop the recovered nodes.
+- A symbolic link can hide a key file inside `data_directory` from the configuration check.
+- `--restored` may open the storage before a full disk is pruned. `EROFS`, or `EIO` at the creation of a temporary file, may exit with 3 instead of 1.
+
 ## Seen by testers and fixers
 
+- In 3 of 7 runs with a slow clock and an outage, a handoff stayed late although enough stake had signed `Ready`. Starting the absent joiner completed it in the one run that tried.
+- The stake changes of 4 of 1,750 senders committed out of order while their first credit was pending. The probe's concurrent requests were not ruled out.
 - `slow_leader_is_replaced` failed once at a load average of 120 on 32 cores. A slow pace deposes no leader while the nodes wake late, which is the likely cause.
 - Seven overloaded validators on one core that other busy programs also used fell to about 3,000 entries/s, and most reads failed. That happened once with a release build and once with a development build.
   Beside one busy loop, two runs each before and after the admission of batches in parts kept 8,900 entries/s or more after their first 5 s.
