@@ -1,7 +1,7 @@
 //! Spreading the loading of a large state over temporary threads.
 //!
 //! The threads only fill memory that the caller allocated. glibc would not let the caller reuse
-//! memory from their arenas (`journal/large-data.md`).
+//! memory from their arenas (`journal/measurements/large-data.md`).
 
 const MAX_THREAD_COUNT: usize = 8;
 /// About 5 ms of work. A smaller state starts no thread.

@@ -1,6 +1,6 @@
 //! Lets the simulator compute a pure function once for all of its nodes.
 //!
-//! The `memoize` feature makes a seed several times cheaper (`journal/simulator.md`). It is off
+//! The `memoize` feature makes a seed several times cheaper (`journal/decisions/simulator.md`). It is off
 //! because a validator must do its own verification. Only the simulator's feature of the same name
 //! turns it on, and even then results are shared only on a thread that has called
 //! `enable_memoization`.

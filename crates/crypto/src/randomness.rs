@@ -14,7 +14,7 @@ enum Source {
 
 impl Randomness {
     /// Requests every value from the operating system, and so do its forks. A seed in this process
-    /// would reveal the polynomial of every earlier dealing (`journal/dkg-proof-review.md`).
+    /// would reveal the polynomial of every earlier dealing (`journal/decisions/dkg-proof-review.md`).
     pub fn from_os() -> Self {
         Self(Source::OperatingSystem)
     }

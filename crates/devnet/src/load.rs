@@ -367,7 +367,7 @@ impl Load {
     }
 
     /// The generator has a thread of its own. As a task it would wait behind the requests that it
-    /// had spawned on its worker: see `journal/benchmark-harness.md`.
+    /// had spawned on its worker: see `journal/decisions/benchmark-harness.md`.
     fn spawn_generator(
         self: Arc<Self>,
         start_us: u64,

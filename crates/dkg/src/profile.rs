@@ -1,5 +1,5 @@
 //! The numbers that depend on where the validators run. None of them affects safety, and nodes with
-//! different profiles interoperate through requests. `journal/dkg-without-timers.md` has the measurements.
+//! different profiles interoperate through requests. `journal/decisions/dkg-without-timers.md` has the measurements.
 
 use std::time::Duration;
 

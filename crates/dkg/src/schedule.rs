@@ -1,5 +1,5 @@
-//! Who collects messages, and when they are sent again. `journal/gate.md` and
-//! `journal/ready-before-endorsement.md` have the measurements.
+//! Who collects messages, and when they are sent again. `journal/decisions/gate.md` and
+//! `journal/decisions/ready-before-endorsement.md` have the measurements.
 //!
 //! Nothing here affects safety. All delays are multiples of one *step timeout*: the time that a
 //! request, some cryptography and the response normally take.
@@ -129,7 +129,7 @@ pub(crate) fn get_sum_delay(rank: usize, local: &Local) -> Duration {
 /// How long this node defers work that all of `validators` must do at the same point of the log.
 ///
 /// They start by descending stake, `interval` apart, which reaches a threshold with the least work.
-/// Observers come last. `journal/one-machine-latency.md` has the gain, and the cost to the gate.
+/// Observers come last. `journal/measurements/one-machine-latency.md` has the gain, and the cost to the gate.
 pub(crate) fn get_stagger_delay(
     validators: &ValidatorSet,
     interval: Duration,

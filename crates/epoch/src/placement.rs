@@ -14,7 +14,7 @@ use handoff_types::{
 /// Round trips and scores that differ by at most this much count as equal.
 const TOLERANCE_MS: u16 = 5;
 /// This share of the landmarks' weight must be exceeded to tell two validators apart. It is above
-/// what liars hold, also of nearly every sample (`journal/leader-placement.md`).
+/// what liars hold, also of nearly every sample (`journal/decisions/leader-placement.md`).
 const SEPARATION_BASIS_POINTS: u16 = 4000;
 
 /// A round trip or a score, and its weight.

@@ -632,7 +632,7 @@ fn a_transfer_reserves_its_funds_once_and_until_it_is_resolved() {
     }
 }
 
-/// This is an open bug: `journal/unfunded-transfers-in-blocks.md` describes it.
+/// This is an open bug: `journal/bugs/unfunded-transfers-in-blocks.md` describes it.
 #[test]
 #[should_panic(expected = "the block has transfers whose fees the sender cannot pay")]
 fn a_leader_proposes_only_those_transfers_of_a_peer_that_the_sender_can_pay_for() {

@@ -1,5 +1,5 @@
 //! Exhaustive checks of small models of the protocol. `docs/safety.md` has the rules and their
-//! proofs, and `journal/model-check.md` has the bounds.
+//! proofs, and `journal/measurements/model-check.md` has the bounds.
 //!
 //! The models share no code with the product. They have four validators of equal stake, and
 //! over-approximate the adversary: every leader is Byzantine, and so is the network. Each model has

@@ -1,4 +1,4 @@
-//! Measures how long a burst takes on one link: see `journal/peer-transport.md`.
+//! Measures how long a burst takes on one link: see `journal/decisions/peer-transport.md`.
 //!
 //!     burst echo IP:PORT
 //!     burst send IP:PORT CONGESTION_CONTROL BYTES IDLE_MS COUNT

@@ -385,7 +385,7 @@ pub(crate) fn select_archives(config: &Config) -> Archives {
 }
 
 /// Whether so many nodes share this machine that background work delays their rounds.
-/// `journal/handoff-on-shared-cores.md` has the gain of each setting that depends on it.
+/// `journal/measurements/handoff-on-shared-cores.md` has the gain of each setting that depends on it.
 fn is_cpu_bound_network(config: &Config, genesis: &Genesis) -> bool {
     config.shared_cores && genesis.spec.validators.len() >= MIN_CPU_BOUND_VALIDATOR_COUNT
 }
@@ -485,7 +485,7 @@ async fn run_loader<T: Send + 'static>(
 ///
 /// glibc reuses freed memory only for threads of the arena that allocated it. In another arena, each
 /// page that the executor copies would leave a permanent hole, up to a second copy of the state
-/// (`journal/large-data.md`).
+/// (`journal/measurements/large-data.md`).
 struct ExecutorThread {
     task_sender: oneshot::Sender<Task>,
 }

@@ -1,4 +1,4 @@
-//! The CPU time of each operation on the hosts of the reference run. `journal/cost-model.md` has the
+//! The CPU time of each operation on the hosts of the reference run. `journal/decisions/cost-model.md` has the
 //! source of each value.
 
 use std::time::Duration;

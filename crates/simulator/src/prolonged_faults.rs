@@ -264,7 +264,7 @@ fn run_paused_sync(
     simulation.check_latency(&nodes, SECOND, MAX_BYZANTINE_LATENCY).map(drop)
 }
 
-/// A slow clock in the quorum can stop handoffs (`journal/slow-clock-in-the-quorum.md`), so only safety
+/// A slow clock in the quorum can stop handoffs (`journal/bugs/slow-clock-in-the-quorum.md`), so only safety
 /// is checked until it is corrected.
 fn run_slow_clock(
     simulation: &mut Simulation,

@@ -54,7 +54,7 @@ pub struct Parameters {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub requires_join_approval: bool,
     /// Whether new, inactive and very small stakes are limited. Omitted if it is true. Only tests
-    /// of late handoffs need false (`journal/stake-limits.md`).
+    /// of late handoffs need false (`journal/decisions/stake-limits.md`).
     #[serde(skip_serializing_if = "Clone::clone")]
     pub has_stake_limits: bool,
 }

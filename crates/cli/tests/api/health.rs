@@ -95,7 +95,7 @@ async fn read_status_on_copied_directory() -> Result<Status> {
     process.terminate(TIMEOUT).await.map(|_| status)
 }
 
-/// This is an open bug: `journal/copied-directory-not-ready.md` describes it.
+/// This is an open bug: `journal/bugs/copied-directory-not-ready.md` describes it.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the node reports the source's key as its own")]
 async fn a_node_on_a_copy_of_a_stopped_validators_directory_is_ready() {

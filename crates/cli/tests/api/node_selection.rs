@@ -433,7 +433,7 @@ async fn read_from_unknown_chain() -> Result<Output> {
     Ok(build_command(tempfile::tempdir()?.path(), &arguments).output().await?)
 }
 
-/// The failing node stands for the intended chain. See `journal/read-from-only-another-chain.md`.
+/// The failing node stands for the intended chain. See `journal/bugs/read-from-only-another-chain.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the command prints the entries of another chain")]
 async fn a_read_without_a_genesis_fails_if_only_nodes_of_another_chain_answer() {

@@ -5,7 +5,7 @@
 //! that are regular but delayed therefore count as silence too.
 //!
 //! The jitter allowance is twice the longest recent gap between heartbeats, so an overloaded node,
-//! network or client raises its own timeout. `journal/client-heartbeats.md` has the measurements.
+//! network or client raises its own timeout. `journal/decisions/client-heartbeats.md` has the measurements.
 
 use std::time::Duration;
 

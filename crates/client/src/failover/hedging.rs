@@ -7,7 +7,7 @@
 //!
 //! A client that lacks CPU also sees attempts overtaken and heartbeats late, so these hedges and those
 //! that replace a failed node share one budget.
-//! `journal/client-failover.md` has the measurements.
+//! `journal/decisions/client-failover.md` has the measurements.
 
 use std::collections::VecDeque;
 use std::time::Duration;

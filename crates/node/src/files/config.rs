@@ -44,15 +44,15 @@ pub struct Config {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub archives: Option<Vec<String>>,
     /// Maintains the index behind `/v1/accounts/{id}/entries`. A node without clients can save its
-    /// disk space and CPU time: see `journal/account-history.md`.
+    /// disk space and CPU time: see `journal/decisions/account-history.md`.
     #[serde(skip_serializing_if = "Clone::clone")]
     pub account_index: bool,
     /// The TCP congestion control of connections to other hosts. Empty for the system's default,
-    /// which is slower after an idle period: see `journal/peer-transport.md`.
+    /// which is slower after an idle period: see `journal/decisions/peer-transport.md`.
     pub congestion_control: String,
     /// Many validators run on this machine's cores, so work that is not urgent is spread over
     /// time. It is off because that only adds delay for a validator that has its own cores. Turn
-    /// it on for a test network on one machine: see `journal/structure.md`.
+    /// it on for a test network on one machine: see `journal/decisions/structure.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub shared_cores: bool,
     pub limits: Limits,

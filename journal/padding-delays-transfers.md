@@ -1,25 +1,0 @@
-# A leader that pads its blocks delays transfers
-
-**Symptom.** A model found this in [a review](minority-review.md). A leader that pads its blocks and holds back its commits can delay
-transfers by more than 2 s in five regions.
-
-**Cause.** The commit deadline grows with the size of the blocks, and a voter cannot tell padding from load.
-
-**State.** The bug is open. A limit on the bytes that extend the deadline was built, and not kept. The test's p99, in ms:
-
-| Limit | A pair of blocks every 500 ms, as in the test | Every 750 ms |
-| --- | --- | --- |
-| None | 2,742 | Not run |
-| 4 MiB | 1,963 | 2,475 |
-| 2 MiB | 1,759 | 2,158 |
-| 0 | Under 2,000 | 1,431 |
-
-So a limit of one or two full blocks passes the test, but not against a leader that adapts. In 13 simulated overloads of five validators, 4 MiB caused no further timeout.
-Without any allowance, a full block would have to commit as quickly as an empty one. Three simulated overloads had no more timeouts with that, but they cannot show that it spares honest leaders
-of a large set on real links.
-
-Two options were rejected on paper: ending a block's allowance at its prepare certificate, and letting the next leaders form withheld certificates. A leader evades both by delaying the payload to one voter that the quorum needs.
-
-**Test.** `a_leader_that_pads_blocks_in_five_regions_leaves_the_p99_under_2_s` in `crates/simulator/tests/scenarios/stalling_leaders.rs`
-asserts the right behavior, and is marked `should_panic`. In a run without the padding, the leader was replaced and the p99 stayed under 2
-s.
