@@ -4,7 +4,7 @@ use std::any::Any;
 
 use handoff_types::{
     AccountId, Amount, DecodeError, Epoch, EpochState, EpochSummary, Genesis, GenesisError,
-    LogEntry, Outcome, Parameters, RulesVersion, Transaction, TransactionBody, Validator,
+    LogEntry, Outcome, Parameters, ProtocolVersion, Transaction, TransactionBody, Validator,
     ValidatorSet,
 };
 
@@ -201,7 +201,7 @@ pub struct ExecutionContext<'a> {
     /// The size of the log before the block.
     pub log_size: u64,
     /// A block of an earlier release must replay under that release's rules.
-    pub rules_version: RulesVersion,
+    pub protocol_version: ProtocolVersion,
     pub(crate) ended_epochs: &'a EndedEpochs,
 }
 

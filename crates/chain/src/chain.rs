@@ -8,7 +8,7 @@ use handoff_epoch::{BlockExecutor, EpochMachine, EpochTransition};
 use handoff_types::merkle::{Frontier, hash_leaf};
 use handoff_types::{
     AccountId, Amount, Block, ChainHead, Epoch, EpochState, Genesis, Hash, LogEntry, Parameters,
-    Position, RulesVersion, Transaction, TransactionId, ValidatorSet, encode_into,
+    Position, ProtocolVersion, Transaction, TransactionId, ValidatorSet, encode_into,
 };
 use parking_lot::RwLock;
 
@@ -67,7 +67,7 @@ impl Chain {
         let previous_interval = state.machine.head.timestamp_ms / interval_ms;
         let mut executor = Executor {
             parameters: &state.parameters,
-            rules_version: block.get_rules_version(),
+            protocol_version: block.get_protocol_version(),
             ended_epochs: &state.ended_epochs,
             frontier: &mut state.frontier,
             replay_buckets: &mut state.replay_buckets,
@@ -117,7 +117,7 @@ impl std::ops::Deref for Chain {
 /// Everything but the epoch machine, and the entries of the block that it is applying.
 struct Executor<'a> {
     parameters: &'a Parameters,
-    rules_version: RulesVersion,
+    protocol_version: ProtocolVersion,
     ended_epochs: &'a EndedEpochs,
     frontier: &'a mut Frontier,
     replay_buckets: &'a mut Buckets,
@@ -148,7 +148,7 @@ impl Executor<'_> {
         let (first_index, first_position) = (self.ids.len(), Position(self.frontier.get_size()));
         for (id, transaction) in accepted {
             if self.ids[first_index..].contains(&id)
-                || (context.rules_version >= RulesVersion::Revision3
+                || (context.protocol_version >= ProtocolVersion::V3
                     && self.application.check_transaction(context, &transaction.body).is_err())
             {
                 continue;
@@ -202,7 +202,7 @@ impl BlockExecutor for Executor<'_> {
             epoch_state,
             timestamp_ms,
             log_size: self.frontier.get_size(),
-            rules_version: self.rules_version,
+            protocol_version: self.protocol_version,
             ended_epochs: self.ended_epochs,
         };
         self.application.begin_block(&context);

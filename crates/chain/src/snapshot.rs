@@ -7,7 +7,7 @@ use handoff_epoch::EpochMachine;
 use handoff_types::merkle::Frontier;
 use handoff_types::{
     Amount, ChainHead, Checkpoint, Epoch, EpochState, EpochSummary, Hash, LogEntry, Parameters,
-    RulesVersion, Transaction, Validator,
+    ProtocolVersion, Transaction, Validator,
 };
 
 use crate::application::Restorer;
@@ -91,7 +91,7 @@ impl Snapshot {
             epoch_state: self.get_view(),
             timestamp_ms: self.get_head().timestamp_ms,
             log_size: self.get_log_size(),
-            rules_version: RulesVersion::default(),
+            protocol_version: ProtocolVersion::default(),
             ended_epochs: &self.ended_epochs,
         }
     }

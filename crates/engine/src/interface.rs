@@ -39,6 +39,8 @@ pub enum RecoveryState {
 #[derive(Clone, Debug)]
 pub struct ReplicaStatus {
     pub view: Arc<EpochState>,
+    /// The newest lineage that this node knows. That of `view` follows once `Recover` has committed.
+    pub lineage: handoff_types::Lineage,
     /// The members that a freeze at `head` would select.
     pub pending_members: Arc<[MemberIdentity]>,
     /// The parameters of the current epoch.

@@ -1,8 +1,8 @@
 //! Which command each phase accepts, and what a voter verifies about it.
 
 use handoff_types::{
-    CertificateError, EpochState, Landmarks, Phase, PlacementError, ReconfigurationCommand,
-    SignedHandoff,
+    CertificateError, EpochState, Landmarks, LineageError, Phase, PlacementError,
+    ReconfigurationCommand, SignedHandoff,
 };
 
 /// Why a command is not valid in the current phase.
@@ -16,6 +16,8 @@ pub enum CommandError {
     Readiness,
     #[error(transparent)]
     Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Lineage(#[from] LineageError),
     #[error(transparent)]
     Placement(#[from] PlacementError),
 }
@@ -46,6 +48,9 @@ pub fn match_command(
             ready.certified.session_id == session.session_id
                 && ready.certified.transcript == *transcript
         }
+        (_, ReconfigurationCommand::Recover(generation)) => {
+            return Ok(state.lineage.check_child(generation)?);
+        }
         (phase, _) => return Err(CommandError::Phase(phase.get_name())),
     };
     if is_match { Ok(()) } else { Err(CommandError::Session) }
@@ -75,8 +80,10 @@ pub fn verify_command(
             let endorsement = state.get_key().verify(&statement.encode_message(), signature);
             endorsement.map_err(CertificateError::from)?;
         }
-        // No phase matches it, because it has no proof: each voter consults its own recovery plan.
-        ReconfigurationCommand::Freeze => return Err(CommandError::Phase(state.phase.get_name())),
+        // A generation has no proof: each voter compares it with its own lineage.
+        ReconfigurationCommand::Freeze | ReconfigurationCommand::Recover(_) => {
+            return Err(CommandError::Phase(state.phase.get_name()));
+        }
     }
     Ok(())
 }

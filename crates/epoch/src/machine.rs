@@ -5,10 +5,10 @@ use std::sync::Arc;
 use handoff_crypto::Transcript;
 use handoff_types::merkle::Frontier;
 use handoff_types::{
-    AccountId, Block, ChainHead, Epoch, EpochState, EpochSummary, Genesis, GenesisError,
-    HandoffStatement, Hash, Header, Height, KeySession, LeaderPreference, MultiSignature,
-    Parameters, Phase, Placement, Position, ReconfigurationCommand, Round, RulesVersion, Switch,
-    Transaction, ValidatorSet,
+    AccountId, Block, ChainHead, Epoch, EpochState, EpochSummary, Generation, Genesis,
+    GenesisError, HandoffStatement, Hash, Header, Height, KeySession, LeaderPreference, Lineage,
+    MultiSignature, Parameters, Phase, Placement, Position, ProtocolVersion,
+    ReconfigurationCommand, Round, Switch, Transaction, ValidatorSet,
 };
 
 use crate::leaders::{select_first_leader, transfer_preference};
@@ -51,6 +51,7 @@ pub trait BlockExecutor {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum EpochTransition {
     None,
+    GenerationCommitted,
     LeadersSelected,
     Frozen,
     SessionRestarted,
@@ -107,9 +108,9 @@ impl EpochMachine {
         let restart = self.restart_session(executor);
         let applied = payload.command.as_ref().and_then(|command| match command {
             ReconfigurationCommand::Placement(placement) => {
-                self.apply_placement(placement, block.get_rules_version())
+                self.apply_placement(placement, block.get_protocol_version())
             }
-            _ => self.apply_command(header, command, executor.get_log()),
+            _ => self.apply_command(block, command, executor.get_log()),
         });
         let entry = self.enter_epoch_if_due(executor.get_log());
         entry.or(applied).or(restart).or(freeze).unwrap_or(EpochTransition::None)
@@ -128,6 +129,7 @@ impl EpochMachine {
         let timestamp_ms = self.head.timestamp_ms;
         let age_ms = timestamp_ms.saturating_sub(self.state.summary.start_timestamp_ms);
         let is_due = is_requested
+            || self.state.get_epoch() < self.state.lineage.get_first_trusted_epoch()
             || executor.is_freeze_requested(self.state.get_epoch())
             || age_ms >= parameters.epoch_duration_ms;
         if !matches!(self.state.phase, Phase::Active) || !is_due {
@@ -170,16 +172,16 @@ impl EpochMachine {
     fn apply_placement(
         &mut self,
         placement: &Placement,
-        rules_version: RulesVersion,
+        protocol_version: ProtocolVersion,
     ) -> Option<EpochTransition> {
-        let preference = compute_preference(&self.state, placement, rules_version)?;
+        let preference = compute_preference(&self.state, placement, protocol_version)?;
         self.make_state_mut().leader_preference = preference;
         Some(EpochTransition::LeadersSelected)
     }
 
     fn apply_command(
         &mut self,
-        header: &Header,
+        block: &Block,
         command: &ReconfigurationCommand,
         log: &Frontier,
     ) -> Option<EpochTransition> {
@@ -193,7 +195,12 @@ impl EpochMachine {
             (
                 Phase::KeyCommitted { session, transcript, .. },
                 ReconfigurationCommand::Switch(switch),
-            ) => self.commit_switch(session, transcript, header, switch),
+            ) => self.commit_switch(session, transcript, block, switch),
+            (_, ReconfigurationCommand::Recover(generation)) => {
+                let generation = Generation::clone(generation);
+                self.make_state_mut().lineage.append_generation(generation).ok()?;
+                EpochTransition::GenerationCommitted
+            }
             // Release 0.3.0 committed a transcript without `Ready`. The old key may have signed its
             // statement, so only the readiness is added later.
             (Phase::Frozen { session }, ReconfigurationCommand::Transcript(certified)) => {
@@ -225,7 +232,7 @@ impl EpochMachine {
             epoch: session.epoch,
             validator_set_hash: session.recipients.get_hash(),
             group_key: transcript.get_group_key(),
-            transcript_hash: transcript.get_hash(),
+            transcript_hash: self.state.lineage.commit_to_transcript(transcript.get_hash()),
             log_size: log.get_size(),
             log_root: log.compute_root(),
             timestamp_ms,
@@ -241,7 +248,7 @@ impl EpochMachine {
         &mut self,
         session: KeySession,
         transcript: Arc<Transcript>,
-        header: &Header,
+        block @ Block { header, .. }: &Block,
         switch: &Switch,
     ) -> EpochTransition {
         let mut next =
@@ -251,6 +258,7 @@ impl EpochMachine {
             transfer_preference(&self.state.leader_preference, dealers, recipients);
         next.first_leader =
             select_first_leader(dealers, recipients, next.get_preferred_leaders(), header, switch);
+        next.protocol_version = next.protocol_version.max(block.get_protocol_version());
         next.summary.handoff = Some(switch.handoff.clone());
         let boundary = header.get_switch_boundary();
         self.make_state_mut().phase = Phase::Switching { next: Arc::new(next), boundary };
@@ -265,6 +273,7 @@ impl EpochMachine {
         let mut next = EpochState::clone(next);
         next.summary.start_position = Position(log.get_size());
         next.summary.start_timestamp_ms = self.head.timestamp_ms;
+        next.lineage = self.state.lineage.clone();
         let ended = Box::new(self.state.summary.clone());
         self.state = Arc::new(next);
         self.head.round = Round(0);
@@ -300,5 +309,7 @@ fn build_state(
         transcript,
         start_block_hash,
         phase: Phase::Active,
+        protocol_version: ProtocolVersion::FIRST_EPOCH_VERSION,
+        lineage: Lineage::default(),
     }
 }

@@ -12,8 +12,8 @@ use handoff_chain::{
     Hashed, MerkleVector, Refusal,
 };
 use handoff_types::{
-    AccountId, Action, Amount, DecodeError, Genesis, GenesisError, Hash, Outcome, Rejection,
-    RulesVersion, TransactionBody, Validator, ValidatorSet, hash_balances,
+    AccountId, Action, Amount, DecodeError, Genesis, GenesisError, Hash, Outcome, ProtocolVersion,
+    Rejection, TransactionBody, Validator, ValidatorSet, hash_balances,
 };
 use parking_lot::RwLock;
 
@@ -127,7 +127,7 @@ impl Application for KeyValueStore {
             Action::Transfer { recipient, reference, .. }
                 if self.membership.writers.contains(&body.sender) =>
             {
-                if context.rules_version >= RulesVersion::Revision4 && !is_valid_key(&recipient.0) {
+                if context.protocol_version >= ProtocolVersion::V4 && !is_valid_key(&recipient.0) {
                     return Outcome::Rejected(Rejection::NoEffect);
                 }
                 self.put_value(recipient.0, reference.clone());

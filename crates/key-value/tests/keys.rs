@@ -3,20 +3,20 @@
 use handoff_chain::Chain;
 use handoff_key_value::KeyValueStore;
 use handoff_ledger::testing::{TestChain, build_parameters};
-use handoff_types::{Action, Amount, Outcome, PublicKey, Rejection, RulesVersion};
+use handoff_types::{Action, Amount, Outcome, ProtocolVersion, PublicKey, Rejection};
 
 #[test]
 fn put_of_an_invalid_key_is_rejected_unless_an_earlier_release_built_its_block() {
     let rejection = Outcome::Rejected(Rejection::NoEffect);
     let mut chain = TestChain::with_current_rules(1, build_parameters());
     chain.ledger = Chain::from_genesis::<KeyValueStore>(&chain.genesis, &chain.balances).unwrap();
-    for (rules_version, key, expected) in [
-        (RulesVersion::Revision3, "old.name", Outcome::Transferred),
-        (RulesVersion::Revision4, "user-name", Outcome::Transferred),
-        (RulesVersion::Revision4, "user.name", rejection),
-        (RulesVersion::Revision4, "user\0name", rejection),
+    for (protocol_version, key, expected) in [
+        (ProtocolVersion::V3, "old.name", Outcome::Transferred),
+        (ProtocolVersion::V4, "user-name", Outcome::Transferred),
+        (ProtocolVersion::V4, "user.name", rejection),
+        (ProtocolVersion::V4, "user\0name", rejection),
     ] {
-        chain.rules_version = rules_version;
+        chain.protocol_version = protocol_version;
         let mut recipient = PublicKey([0; 32]);
         recipient.0[..key.len()].copy_from_slice(key.as_bytes());
         let put = Action::Transfer { recipient, amount: Amount(1), reference: "value".into() };

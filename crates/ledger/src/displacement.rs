@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
-use handoff_types::{AccountId, Epoch, EpochState, Rejection, RulesVersion, Validator};
+use handoff_types::{AccountId, Epoch, EpochState, ProtocolVersion, Rejection, Validator};
 
 use crate::Ledger;
 use crate::owners::EpochSet;
@@ -33,7 +33,7 @@ pub struct PendingChanges {
 
 impl PendingChanges {
     pub fn record_change(&mut self, context: &ExecutionContext, account: AccountId) {
-        if context.rules_version >= RulesVersion::Revision4 {
+        if context.protocol_version >= ProtocolVersion::V4 {
             self.effective_epoch = Some(context.epoch_state.get_effective_epoch());
             self.changed_accounts.insert(account);
         }
@@ -117,7 +117,7 @@ impl Ledger {
             let changes =
                 std::mem::take(&mut Hashed::make_mut(&mut self.staking.value).pending_changes);
             let mut context = *context;
-            context.rules_version = RulesVersion::Revision4;
+            context.protocol_version = ProtocolVersion::V4;
             for account in changes.departing_accounts {
                 self.remove_member(&context, account);
             }

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed, Refusal};
 use handoff_types::{
-    AccountId, Amount, Epoch, FreeAction, LogEntry, Outcome, Position, PublicKey, Rejection,
-    RulesVersion, TransactionBody,
+    AccountId, Amount, Epoch, FreeAction, LogEntry, Outcome, Position, ProtocolVersion, PublicKey,
+    Rejection, TransactionBody,
 };
 
 use crate::owners::EpochSet;
@@ -125,7 +125,7 @@ impl Ledger {
         let is_owner = match (action, EpochSet::get_frozen(state)) {
             (FreeAction::AcceptOwnership { account }, _) => {
                 require(owners.offers.get(&account) == Some(sender), Rejection::NoOwnershipOffer)?;
-                let is_own_allowance = context.rules_version >= RulesVersion::Revision4;
+                let is_own_allowance = context.protocol_version >= ProtocolVersion::V4;
                 return Ok(if is_own_allowance { *sender } else { account });
             }
             (FreeAction::Vote, _) => {
@@ -154,7 +154,7 @@ impl Ledger {
         let fee = context.parameters.transaction_fee;
         if let Ok(Some(owner)) = self.authorize_free_action(context, body) {
             let retry_at_ms = self.get_free_entry_time_ms(&owner);
-            let can_pay = context.rules_version >= RulesVersion::Revision4
+            let can_pay = context.protocol_version >= ProtocolVersion::V4
                 && self.accounts.get_balance(&body.sender) >= fee;
             let is_covered = fee.0 == 0 || context.timestamp_ms >= retry_at_ms || can_pay;
             return if is_covered { Ok(()) } else { Err(Refusal::FreeEntryLimit { retry_at_ms }) };
@@ -173,7 +173,7 @@ impl Ledger {
         context: &ExecutionContext,
         body: &TransactionBody,
     ) -> Result<(), Rejection> {
-        if context.rules_version < RulesVersion::Revision3 {
+        if context.protocol_version < ProtocolVersion::V3 {
             return self.collect_fee(&body.sender, legacy::get_fee(context, body));
         }
         let fee = context.parameters.transaction_fee;

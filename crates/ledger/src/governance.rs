@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
 use handoff_types::{
-    AccountId, Epoch, EpochState, Outcome, Parameters, Phase, Proposal, Rejection, RulesVersion,
+    AccountId, Epoch, EpochState, Outcome, Parameters, Phase, Proposal, ProtocolVersion, Rejection,
     Stake, Threshold,
 };
 
@@ -90,7 +90,7 @@ impl Governance {
         epoch: Epoch,
     ) -> &'a Parameters {
         match self.scheduled_parameters.range(..=epoch).next_back() {
-            Some((_, parameters)) if context.rules_version >= RulesVersion::Revision4 => parameters,
+            Some((_, parameters)) if context.protocol_version >= ProtocolVersion::V4 => parameters,
             _ => context.parameters,
         }
     }
@@ -155,7 +155,7 @@ impl Ledger {
     /// validator: the first that it has in the current, the frozen or the pending set. Earlier
     /// rules select all of them, and also the validator of a dropped member's last owner.
     fn select_removed(&self, context: &ExecutionContext, accounts: &[AccountId]) -> Vec<AccountId> {
-        let is_revision_4 = context.rules_version >= RulesVersion::Revision4;
+        let is_revision_4 = context.protocol_version >= ProtocolVersion::V4;
         let max_count = if is_revision_4 { 1 } else { usize::MAX };
         let selected = accounts.iter().flat_map(|account| {
             (EpochSet::iter_sets(context.epoch_state).skip(1))
@@ -198,8 +198,7 @@ impl Ledger {
             }
             Proposal::Admit { account, stake } => {
                 // An admitted account can enter the pending set by a change of owner.
-                let is_revocation =
-                    stake.0 == 0 && context.rules_version >= RulesVersion::Revision4;
+                let is_revocation = stake.0 == 0 && context.protocol_version >= ProtocolVersion::V4;
                 require(is_revocation || !pending_set.contains_key(account), Rejection::NoEffect)?;
                 let approved_stake = governance.admissions.get(account).copied();
                 require(approved_stake.unwrap_or_default() != *stake, Rejection::NoEffect)?;
@@ -210,7 +209,7 @@ impl Ledger {
                 let parameters = changes.apply_to(pending);
                 require(parameters != *pending, Rejection::NoEffect)?;
                 let member_count = self.staking.iter_remaining_members().count();
-                let is_valid = match context.rules_version >= RulesVersion::Revision3 {
+                let is_valid = match context.protocol_version >= ProtocolVersion::V3 {
                     true => changes.check_changes(pending, member_count).is_ok(),
                     false => parameters.validate().is_ok(),
                 };

@@ -9,7 +9,7 @@ use handoff_chain::{
 };
 use handoff_types::{
     AccountId, Action, Amount, DecodeError, Epoch, EpochState, Genesis, GenesisError, Hash,
-    LogEntry, Outcome, Parameters, RulesVersion, Transaction, TransactionBody, Validator,
+    LogEntry, Outcome, Parameters, ProtocolVersion, Transaction, TransactionBody, Validator,
     ValidatorSet, hash_balances,
 };
 
@@ -111,11 +111,11 @@ impl Application for Ledger {
     }
 
     fn begin_block(&mut self, context: &ExecutionContext) {
-        if context.rules_version >= RulesVersion::Revision3 {
+        if context.protocol_version >= ProtocolVersion::V3 {
             self.migrate_state(context);
             self.record_fee(context);
         }
-        if context.rules_version >= RulesVersion::Revision4 {
+        if context.protocol_version >= ProtocolVersion::V4 {
             self.migrate_to_revision_4(context.epoch_state);
             self.staking.clear_former_inactivity(context.epoch_state);
             self.update_initial_account_count(context);

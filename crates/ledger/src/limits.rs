@@ -6,7 +6,7 @@
 use handoff_chain::{ExecutionContext, Hashed};
 use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
-    AccountId, EpochState, Parameters, Rejection, RulesVersion, Stake, UNKNOWN_ROUND_TRIP_MS,
+    AccountId, EpochState, Parameters, ProtocolVersion, Rejection, Stake, UNKNOWN_ROUND_TRIP_MS,
     Validator,
 };
 
@@ -23,7 +23,7 @@ pub const INACTIVE_PLACEMENT_COUNT: u8 = 2;
 const MEAN_STAKE_DIVISOR: u128 = 100;
 
 fn has_stake_limits(context: &ExecutionContext, parameters: &Parameters) -> bool {
-    parameters.has_stake_limits && context.rules_version != RulesVersion::Release030
+    parameters.has_stake_limits && context.protocol_version != ProtocolVersion::V1
 }
 
 impl Staking {
@@ -84,8 +84,8 @@ impl Staking {
         (owner, member): OwnedMember,
     ) -> u128 {
         let state = context.epoch_state;
-        let find_member = |set: EpochSet<'a>, member: &Validator| match context.rules_version
-            >= RulesVersion::Revision3
+        let find_member = |set: EpochSet<'a>, member: &Validator| match context.protocol_version
+            >= ProtocolVersion::V3
         {
             true => self.get_owners().find_member(set, &owner),
             false => legacy::find_member(set.validators, member),
@@ -171,7 +171,7 @@ impl Staking {
         removed_owners: &[AccountId],
     ) -> Result<(), Rejection> {
         let parameters = self.value.governance.get_stake_parameters(context);
-        if context.rules_version < RulesVersion::Revision4 || !parameters.has_stake_limits {
+        if context.protocol_version < ProtocolVersion::V4 || !parameters.has_stake_limits {
             return Ok(());
         }
         let has_proven_stake = |member: &&Validator| {
@@ -211,10 +211,10 @@ impl Staking {
         context: &ExecutionContext,
         stake: Stake,
     ) -> Option<&Validator> {
-        let smallest = if context.rules_version >= RulesVersion::Revision3 {
+        let smallest = if context.protocol_version >= ProtocolVersion::V3 {
             let (state, pending_set) = (context.epoch_state, &self.value.pending_set);
             let has_capacity = pending_set.len() < MAX_VALIDATORS
-                || context.rules_version < RulesVersion::Revision4;
+                || context.protocol_version < ProtocolVersion::V4;
             let members = (self.get_owners().iter_members(EpochSet::get_latest(state)))
                 .filter_map(|(owner, _)| pending_set.get(&owner))
                 .filter(|member| !self.is_departing(&member.account))

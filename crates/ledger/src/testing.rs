@@ -78,7 +78,7 @@ pub struct TestChain {
     /// The term of the next block. Term 0 gives the blocks of release 0.3.0, whose switch has no tail.
     pub term: Term,
     /// The rules of the next block, unless its term is 0.
-    pub rules_version: RulesVersion,
+    pub protocol_version: ProtocolVersion,
     /// Every block so far, and its result.
     pub history: Vec<(Block, ExecutedBlock)>,
     keyring: Keyring,
@@ -121,7 +121,7 @@ impl TestChain {
             balances,
             time_ms: START_TIME_MS,
             term: Term(0),
-            rules_version: RulesVersion::default(),
+            protocol_version: ProtocolVersion::default(),
             history: Vec::new(),
             keyring,
             transcripts: vec![(session.recipients, verified)],
@@ -155,9 +155,10 @@ impl TestChain {
         step: Option<ReconfigurationCommand>,
     ) -> Block {
         let (head, epoch) = (self.ledger.get_head(), self.ledger.get_view().get_epoch());
-        let rules_version =
-            if self.term < Term::FIRST { RulesVersion::Release030 } else { self.rules_version };
-        let payload = Payload { transactions, command: step, rules_version, ..Payload::default() };
+        let protocol_version =
+            if self.term < Term::FIRST { ProtocolVersion::V1 } else { self.protocol_version };
+        let payload =
+            Payload { transactions, command: step, protocol_version, ..Payload::default() };
         let parent_hash = self.ledger.get_view().get_expected_parent_hash(&head);
         let mut parent = QuorumCertificate::from_block(epoch, Round(0), parent_hash);
         parent.target.round = head.round;

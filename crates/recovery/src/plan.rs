@@ -356,8 +356,8 @@ impl Plan {
 }
 
 fn has_dkg_result(block: &Block) -> bool {
-    use ReconfigurationCommand::{Freeze, Placement};
-    !matches!(block.payload.command, None | Some(Freeze | Placement(_)))
+    use ReconfigurationCommand::{Freeze, Placement, Recover};
+    !matches!(block.payload.command, None | Some(Freeze | Placement(_) | Recover(_)))
 }
 
 fn describe_invalid(file: &str, cause: impl ToString) -> RecoveryError {

@@ -453,7 +453,8 @@ impl Rewriter<'_> {
         match &mut step {
             ReconfigurationCommand::Placement(_)
             | ReconfigurationCommand::Transcript(_)
-            | ReconfigurationCommand::Freeze => {}
+            | ReconfigurationCommand::Freeze
+            | ReconfigurationCommand::Recover(_) => {}
             ReconfigurationCommand::ReadyTranscript(ready) => {
                 let ReadyTranscript { certified, readiness } = Arc::make_mut(ready);
                 certified.session_id = session.session_id;

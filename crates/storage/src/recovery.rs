@@ -1,13 +1,14 @@
 //! What a node and `handoff recover` tell each other, apart from the safety record.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_types::{Epoch, PublicKey, Round, SafetyRecord};
+use handoff_types::{Epoch, Lineage, PublicKey, Round, SafetyRecord};
 
 use crate::frame::Format;
 use crate::volume::Volume;
 use crate::{AccountIndex, DEFAULT_RUN_LENGTH, Storage, StorageError, conflict};
 
 const PATH: &str = "journal/recovery";
+const LINEAGE_PATH: &str = "journal/lineage";
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryMetadata {
@@ -62,6 +63,16 @@ impl Storage {
 
     pub fn write_recovery_metadata(&self, metadata: &RecoveryMetadata) -> Result<(), StorageError> {
         self.volume.write_value(PATH, Format::Recovery, metadata)
+    }
+
+    /// Returns the lineage that a recovery plan or a peer's proof gave this node. That of the chain's
+    /// state applies instead if its number is higher.
+    pub fn read_lineage(&self) -> Result<Lineage, StorageError> {
+        Ok(self.volume.read_value(LINEAGE_PATH, Format::Lineage)?.unwrap_or_default())
+    }
+
+    pub fn write_lineage(&self, lineage: &Lineage) -> Result<(), StorageError> {
+        self.volume.write_value(LINEAGE_PATH, Format::Lineage, lineage)
     }
 
     /// Durably removes the entries from position `log_size` on, their part of the account index and

@@ -9,8 +9,8 @@ use handoff_crypto::{Hash, define_bytes};
 use crate::limited::read_command;
 use crate::limits::{MAX_PAYLOAD_BYTES, MAX_PLACEMENT_BYTES, MAX_SWITCH_BYTES};
 use crate::{
-    CertifiedTranscript, Domain, Epoch, Height, Placement, QuorumCertificate, ReadyTranscript,
-    Round, Switch, Transaction, ValidatorIndex, VoteTarget,
+    CertifiedTranscript, Domain, Epoch, Generation, Height, Placement, QuorumCertificate,
+    ReadyTranscript, Round, Switch, Transaction, ValidatorIndex, VoteTarget,
 };
 
 /// The number of blocks that the outgoing set executes after its switch block.
@@ -90,9 +90,10 @@ pub enum ReconfigurationCommand {
     ReadyTranscript(
         #[borsh(deserialize_with = "read_command::<_, MAX_PAYLOAD_BYTES>")] Arc<ReadyTranscript>,
     ),
-    /// Makes the freeze due at the start of its block. Only a validator whose operator has applied a
-    /// recovery plan that distrusts the epoch's key proposes it or votes for it.
+    /// Makes the freeze due at the start of its block. Only blocks from before version 5 carry it.
     Freeze,
+    /// Appends the next generation of the voters' lineage to that of the state.
+    Recover(Arc<Generation>),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -100,8 +101,8 @@ pub struct Payload {
     pub transactions: Vec<Transaction>,
     pub barriers: Vec<Barrier>,
     pub command: Option<ReconfigurationCommand>,
-    /// The execution rules of the release that built it. An empty payload does not encode them.
-    pub rules_version: crate::RulesVersion,
+    /// The version that built it. An empty payload does not encode it.
+    pub protocol_version: crate::ProtocolVersion,
 }
 
 impl Payload {

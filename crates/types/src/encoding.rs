@@ -25,6 +25,8 @@ pub enum Domain {
     Commit,
     Complaint,
     Connection,
+    Generation,
+    GenerationTranscript,
     Genesis,
     GenesisSpec,
     Handoff,
@@ -42,6 +44,7 @@ pub enum Domain {
     Transaction,
     ValidatorSet,
     Vote,
+    VoteDomain,
 }
 
 impl Domain {
@@ -54,6 +57,8 @@ impl Domain {
             Self::Commit => b"handoff/commit/v1",
             Self::Complaint => b"handoff/complaint/v1",
             Self::Connection => b"handoff/connection/v1",
+            Self::Generation => b"handoff/generation/v1",
+            Self::GenerationTranscript => b"handoff/generation-transcript/v1",
             Self::Genesis => b"handoff/genesis/v1",
             Self::GenesisSpec => b"handoff/genesis-spec/v1",
             Self::Handoff => b"handoff/statement/v1",
@@ -71,6 +76,7 @@ impl Domain {
             Self::Transaction => b"handoff/transaction/v1",
             Self::ValidatorSet => b"handoff/validator-set/v1",
             Self::Vote => b"handoff/vote/v1",
+            Self::VoteDomain => b"handoff/vote-domain/v1",
         }
     }
 

@@ -9,8 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{DkgSession, GroupKey, Hash, Transcript};
 
 use crate::{
-    ChainHead, ChainId, Domain, Epoch, EpochKey, HandoffStatement, Header, Height,
-    LeaderPreference, MultiSignature, Position, Round, SignedHandoff, ValidatorIndex, ValidatorSet,
+    ChainHead, ChainId, Domain, Epoch, EpochKey, GenerationPreimage, HandoffStatement, Header,
+    Height, LeaderPreference, Lineage, MultiSignature, Position, ProtocolVersion, Round,
+    SignedHandoff, ValidatorIndex, ValidatorSet,
 };
 
 /// The DKG in which `dealers` create the group key of `epoch` for `recipients`.
@@ -124,10 +125,19 @@ pub struct EpochSummary {
     pub transcript_timestamp_ms: Option<u64>,
 }
 
+impl EpochSummary {
+    /// Returns the preimage of the handoff that began this epoch, unless that is of generation 0.
+    /// `lineage` is that of any later state of the same history.
+    pub fn find_preimage(&self, lineage: &Lineage) -> Option<GenerationPreimage> {
+        lineage.find_preimage(&self.handoff.as_ref()?.statement, self.transcript_hash)
+    }
+}
+
 /// The current epoch. A block that changes it replaces it.
 ///
-/// The encoding ends with `leader_preference`, and omits it if no placement has affected it, so a
-/// state of release 0.3.0 keeps its bytes. Decoding therefore reads to the end of the input.
+/// A state that an earlier release can have written keeps that release's encoding, since the state
+/// root covers it. That encoding ends with `leader_preference`, and omits it if no placement has
+/// affected it. Decoding therefore reads to the end of the input.
 #[derive(Clone, Debug)]
 pub struct EpochState {
     pub summary: EpochSummary,
@@ -139,7 +149,14 @@ pub struct EpochState {
     pub first_leader: ValidatorIndex,
     pub phase: Phase,
     pub leader_preference: LeaderPreference,
+    /// The version of the switch block that began this epoch.
+    pub protocol_version: ProtocolVersion,
+    /// The generations whose `Recover` command has committed. It is empty until the epoch is entered.
+    pub lineage: Lineage,
 }
+
+/// Takes the position of the phase's tag in a state that has a version and a lineage.
+const VERSIONED_STATE_TAG: u8 = 5;
 
 fn serialize_start(state: &EpochState, writer: &mut impl Write) -> io::Result<()> {
     let EpochState { summary, session, transcript, start_block_hash, first_leader, .. } = state;
@@ -159,6 +176,8 @@ fn deserialize_start(reader: &mut impl Read) -> io::Result<EpochState> {
         first_leader,
         phase,
         leader_preference,
+        protocol_version: ProtocolVersion::FIRST_EPOCH_VERSION,
+        lineage: Lineage::default(),
     })
 }
 
@@ -222,6 +241,13 @@ impl BorshDeserialize for Phase {
 impl BorshSerialize for EpochState {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         serialize_start(self, writer)?;
+        let next_version = self.get_next_epoch().map(|(next, _)| next.protocol_version);
+        let versions = [self.protocol_version, next_version.unwrap_or(self.protocol_version)];
+        if versions != [ProtocolVersion::FIRST_EPOCH_VERSION; 2] || self.lineage.get_number() > 0 {
+            let Self { lineage, phase, leader_preference, .. } = self;
+            return (VERSIONED_STATE_TAG, versions, lineage, phase, leader_preference)
+                .serialize(writer);
+        }
         self.phase.serialize(writer)?;
         if self.leader_preference == LeaderPreference::for_whole_set(self.get_validators()) {
             return Ok(());
@@ -233,7 +259,18 @@ impl BorshSerialize for EpochState {
 impl BorshDeserialize for EpochState {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut state = deserialize_start(reader)?;
-        state.phase = Phase::deserialize_reader(reader)?;
+        let tag = u8::deserialize_reader(reader)?;
+        if tag == VERSIONED_STATE_TAG {
+            let [version, next_version] = BorshDeserialize::deserialize_reader(reader)?;
+            state.protocol_version = version;
+            (state.lineage, state.phase, state.leader_preference) =
+                BorshDeserialize::deserialize_reader(reader)?;
+            if let Phase::Switching { next, .. } = &mut state.phase {
+                Arc::make_mut(next).protocol_version = next_version;
+            }
+            return Ok(state);
+        }
+        state.phase = Phase::deserialize_reader(&mut [tag].chain(&mut *reader))?;
         let mut remaining_bytes = Vec::new();
         if reader.read_to_end(&mut remaining_bytes)? > 0 {
             state.leader_preference = borsh::from_slice(&remaining_bytes)?;
@@ -274,7 +311,7 @@ impl EpochState {
     /// Returns the hash of the statement that began this epoch, or the genesis hash.
     pub fn compute_statement_hash(&self) -> Hash {
         let handoff = self.summary.handoff.as_ref();
-        handoff.map_or(self.start_block_hash, |it| it.statement.compute_hash())
+        handoff.map_or(self.start_block_hash, |handoff| handoff.statement.compute_hash())
     }
 
     /// Returns the timestamp of the statement that began this epoch, unless this is epoch 0.

@@ -29,3 +29,5 @@ pub const MAX_MESSAGE_BYTES: usize = 24 << 20;
 pub const MAX_KEYRING_KEYS: usize = 8;
 /// Latest expiry time. A transaction id stores it in 48 bits.
 pub const MAX_EXPIRY_TIME_MS: u64 = (1 << 48) - 1;
+/// A chain can recover with a loss this many times.
+pub const MAX_GENERATION_COUNT: usize = 1024;

@@ -80,6 +80,8 @@ pub fn create_view(session: &KeySession, transcript: &Arc<Transcript>) -> EpochS
         first_leader: 0,
         phase: Phase::Active,
         leader_preference: handoff_types::LeaderPreference::for_whole_set(&session.recipients),
+        protocol_version: Default::default(),
+        lineage: Default::default(),
     }
 }
 

@@ -322,6 +322,7 @@ impl Replica {
         host.notify(Notification::ReplicaStatus(ReplicaStatus {
             parameters: self.chain.get_parameters().clone(),
             view: live.state.clone(),
+            lineage: live.state.lineage.clone(),
             pending_members: self
                 .chain
                 .list_pending_validators()

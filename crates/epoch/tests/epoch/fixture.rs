@@ -94,8 +94,8 @@ impl Fixture {
             header,
             payload: Arc::new(Payload {
                 command,
-                rules_version: if self.is_legacy {
-                    handoff_types::RulesVersion::Release040
+                protocol_version: if self.is_legacy {
+                    handoff_types::ProtocolVersion::V2
                 } else {
                     Default::default()
                 },

@@ -292,15 +292,13 @@ fn the_owners_can_end_a_handoff_to_a_set_of_only_absent_members() {
 
 #[test]
 fn a_removal_of_all_proven_stake_is_rejected_from_revision_4() {
-    use handoff_types::RulesVersion::{Revision3, Revision4};
+    use handoff_types::ProtocolVersion::{V3, V4};
     let rejected = Outcome::Rejected(Rejection::TooMuchUnprovenStake);
-    for (rules_version, removed_count, expected) in [
-        (Revision3, 4, Outcome::VoteRecorded),
-        (Revision4, 3, Outcome::VoteRecorded),
-        (Revision4, 4, rejected),
-    ] {
+    for (protocol_version, removed_count, expected) in
+        [(V3, 4, Outcome::VoteRecorded), (V4, 3, Outcome::VoteRecorded), (V4, 4, rejected)]
+    {
         let mut chain = start_chain(Parameters { min_validators: 1, ..build_parameters() });
-        chain.rules_version = rules_version;
+        chain.protocol_version = protocol_version;
         assert_eq!(chain.commit_action(5, build_join(5, 5, 100)), expect_change(1));
         let mut accounts: Vec<_> = (0..removed_count).map(derive_account).collect();
         accounts.sort();
@@ -347,10 +345,10 @@ fn only_a_quorum_of_current_validators_replaces_a_frozen_set() {
         assert_eq!(outcome, Outcome::Rejected(Rejection::TooFewValidators));
         assert_eq!(chain.commit_action(seed, build_join(seed, seed, 100)), expect_change(2));
     }
-    chain.rules_version = handoff_types::RulesVersion::Revision3;
+    chain.protocol_version = handoff_types::ProtocolVersion::V3;
     let outcome = commit_vote(&mut chain, 0, &propose_drop(&[5]));
     assert_eq!(outcome, Outcome::Rejected(Rejection::TooFewValidators));
-    chain.rules_version = Default::default();
+    chain.protocol_version = Default::default();
     assert_eq!(pass_proposal(&mut chain, propose_drop(&[5])), expect_pass(1));
     for expected in [&[0, 1, 2][..], &[0, 1, 2, 6]] {
         chain.finish_epoch();
@@ -432,9 +430,9 @@ fn start_chain_with_large_frozen_set() -> TestChain {
 fn one_vote_replaces_a_frozen_set_of_more_than_32_members_and_advances_its_unbondings() {
     let mut chain = start_chain_with_large_frozen_set();
     let proposal = Proposal::Drop { epoch: Epoch(1), accounts: vec![Proposal::ALL_MEMBERS] };
-    chain.rules_version = handoff_types::RulesVersion::Revision3;
+    chain.protocol_version = handoff_types::ProtocolVersion::V3;
     assert_eq!(commit_vote(&mut chain, 0, &proposal), NO_EFFECT);
-    chain.rules_version = Default::default();
+    chain.protocol_version = Default::default();
     assert_eq!(pass_proposal(&mut chain, proposal.clone()), expect_pass(1));
     let late_outcome = commit_vote(&mut chain, 0, &proposal);
     assert_eq!(late_outcome, Outcome::Rejected(Rejection::TooFewValidators));

@@ -62,7 +62,7 @@ fn a_rejection_of_release_0_4_0_that_may_not_have_paid_its_fee_is_refused() {
     let mut chain =
         start_legacy_chain(Parameters { transaction_fee: Amount(600_000), ..build_parameters() });
     chain.commit_action(8, build_transfer(9, u128::MAX));
-    chain.rules_version = Default::default();
+    chain.protocol_version = Default::default();
     chain.commit_action(7, build_transfer(9, u128::MAX));
     assert_eq!(rewind_to(&chain, 7, 0), Ok(GENESIS_BALANCE));
     assert_eq!(rewind_to(&chain, 8, 0), Err(RewindError::UnknownFee(Position(0))));

@@ -1,7 +1,7 @@
 use handoff_ledger::LedgerQueries;
 use handoff_ledger::testing::{TestChain, build_parameters, derive_account};
 use handoff_types::{
-    Action, Amount, Epoch, Outcome, Parameters, Phase, Proposal, Rejection, RulesVersion, Stake,
+    Action, Amount, Epoch, Outcome, Parameters, Phase, Proposal, ProtocolVersion, Rejection, Stake,
     Term, UNKNOWN_ROUND_TRIP_MS,
 };
 
@@ -106,11 +106,11 @@ fn join_displaces_the_smallest_member_that_a_freeze_has_included() {
 #[test]
 fn join_displaces_the_smallest_member_despite_its_pending_change() {
     // Only revision 4 keeps member 4 for the epoch in which its change takes effect.
-    for (rules_version, is_deferred) in
-        [(RulesVersion::Revision3, false), (RulesVersion::Revision4, true)]
+    for (protocol_version, is_deferred) in
+        [(ProtocolVersion::V3, false), (ProtocolVersion::V4, true)]
     {
         let mut chain = start_chain(build_parameters());
-        chain.rules_version = rules_version;
+        chain.protocol_version = protocol_version;
         let (supply, account) = (chain.ledger.compute_supply(), derive_account(4));
         chain.commit_action(4, build_join(4, 4, 10));
         chain.commit_action(5, build_join(5, 5, 11));

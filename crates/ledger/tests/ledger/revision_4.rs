@@ -7,8 +7,8 @@ use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, deriv
 use handoff_ledger::{FEE_ACCOUNT, LedgerQueries};
 use handoff_types::Outcome::{Rejected, VoteRecorded};
 use handoff_types::{
-    Action, Amount, Epoch, Outcome, ParameterChanges, Parameters, Proposal, Rejection,
-    RulesVersion, Stake, UNKNOWN_ROUND_TRIP_MS,
+    Action, Amount, Epoch, Outcome, ParameterChanges, Parameters, Proposal, ProtocolVersion,
+    Rejection, Stake, UNKNOWN_ROUND_TRIP_MS,
 };
 
 use crate::governance::{
@@ -28,9 +28,9 @@ fn compare_revisions<T: Debug + PartialEq>(
     expected: [T; 2],
     run_scenario: impl Fn(&mut TestChain) -> T,
 ) {
-    let actual = [RulesVersion::Revision3, RulesVersion::Revision4].map(|rules_version| {
+    let actual = [ProtocolVersion::V3, ProtocolVersion::V4].map(|protocol_version| {
         let mut chain = start_chain(parameters.clone());
-        chain.rules_version = rules_version;
+        chain.protocol_version = protocol_version;
         run_scenario(&mut chain)
     });
     assert_eq!(actual, expected);
@@ -77,8 +77,8 @@ fn owner_key_that_release_0_4_0_replaced_with_the_node_keys_loses_its_vote() {
         (2, true, [false, false, true]),
     ] {
         compare_revisions(build_parameters(), [[true, false, true], expected], |chain| {
-            let rules_version =
-                std::mem::replace(&mut chain.rules_version, RulesVersion::Release040);
+            let protocol_version =
+                std::mem::replace(&mut chain.protocol_version, ProtocolVersion::V2);
             assert_eq!(chain.commit_action(3, Action::Leave {}), expect_change(1));
             for (old_owner, owner) in (0..changed_count).zip(6..) {
                 chain.commit_action(old_owner, build_offer(owner));
@@ -93,7 +93,7 @@ fn owner_key_that_release_0_4_0_replaced_with_the_node_keys_loses_its_vote() {
                     );
                 }
             }
-            chain.rules_version = rules_version;
+            chain.protocol_version = protocol_version;
             let proposal = Proposal::FreezeNow { epoch: Epoch(0) };
             [0, 6, 3].map(|voter| commit_vote(chain, voter, &proposal) == VoteRecorded)
         });
@@ -296,7 +296,7 @@ fn owner_of_a_dropped_member_controls_the_next_validator_that_it_accepts() {
 fn drop_of_revision_3_counts_an_owner_of_two_frozen_members_twice() {
     let parameters = Parameters { min_validators: 1, max_validators: 7, ..build_parameters() };
     let chain = &mut start_chain(Parameters { has_stake_limits: false, ..parameters });
-    chain.rules_version = RulesVersion::Revision3;
+    chain.protocol_version = ProtocolVersion::V3;
     let joiners = list_joiners_by_account();
     withdraw_transferred_joiner(chain, &joiners);
     change_owner(chain, joiners[1], 8);
@@ -336,7 +336,7 @@ fn can_vote_after_migration(actions: &[(u64, Action)], voter: u64) -> bool {
     for (sender, action) in [(0, build_offer(6)), (6, rotation)].iter().chain(actions) {
         assert_eq!(chain.commit_action(*sender, action.clone()), expect_change(1));
     }
-    chain.rules_version = RulesVersion::Revision4;
+    chain.protocol_version = ProtocolVersion::V4;
     commit_vote(&mut chain, voter, &Proposal::FreezeNow { epoch: Epoch(0) }) == VoteRecorded
 }
 
@@ -388,9 +388,9 @@ fn upgrade_ends_the_vote_of_a_replaced_owner_that_revision_3_has_migrated() {
     let mut chain = start_legacy_chain(build_parameters());
     chain.commit_action(0, build_offer(6));
     chain.commit_action(6, Action::RotateKeys { keys: TestChain::prove_keys(6, 6) });
-    chain.rules_version = RulesVersion::Revision3;
+    chain.protocol_version = ProtocolVersion::V3;
     chain.commit_action(1, set_stake(99));
-    chain.rules_version = RulesVersion::Revision4;
+    chain.protocol_version = ProtocolVersion::V4;
     let outcome = commit_vote(&mut chain, 0, &propose_removal(1));
     assert_ne!(outcome, VoteRecorded, "the replaced owner key votes");
     assert_eq!(commit_vote(&mut chain, 6, &propose_removal(1)), VoteRecorded);
@@ -399,11 +399,11 @@ fn upgrade_ends_the_vote_of_a_replaced_owner_that_revision_3_has_migrated() {
 #[test]
 fn upgrade_keeps_the_vote_of_an_owner_that_revision_3_has_recorded() {
     let mut chain = start_chain(build_parameters());
-    chain.rules_version = RulesVersion::Revision3;
+    chain.protocol_version = ProtocolVersion::V3;
     chain.commit_action(0, set_stake(90));
     change_owner(&mut chain, 0, 6);
     assert_eq!(chain.commit_action(6, Action::Leave {}), expect_change(1));
-    chain.rules_version = RulesVersion::Revision4;
+    chain.protocol_version = ProtocolVersion::V4;
     assert_eq!(commit_vote(&mut chain, 6, &Proposal::FreezeNow { epoch: Epoch(0) }), VoteRecorded);
 }
 
@@ -461,13 +461,13 @@ fn decreases_of_one_account_for_one_epoch_take_at_most_16_queue_items() {
 #[test]
 fn upgrade_clears_the_inactivity_of_a_validator_that_returned_under_revision_3() {
     let chain = &mut start_chain(build_parameters());
-    chain.rules_version = RulesVersion::Revision3;
+    chain.protocol_version = ProtocolVersion::V3;
     (0..2).for_each(|_| commit_placement(chain, [UNKNOWN_ROUND_TRIP_MS, 1, 1, 1]));
     pass_proposal(chain, propose_removal(0));
     chain.advance_phase();
     assert_eq!(chain.commit_action(0, build_join(0, 0, 100)), expect_change(2));
     (0..2).for_each(|_| chain.finish_epoch());
-    chain.rules_version = RulesVersion::Revision4;
+    chain.protocol_version = ProtocolVersion::V4;
     chain.finish_epoch();
     let inactive_validators = chain.ledger.summarize_governance().inactive_validators;
     assert_eq!(inactive_validators, [], "the returned validator is inactive");
@@ -477,10 +477,10 @@ fn upgrade_clears_the_inactivity_of_a_validator_that_returned_under_revision_3()
 fn upgrade_keeps_the_inactivity_of_a_validator_that_has_stayed_in_the_set() {
     for epoch_count in 0..3 {
         let chain = &mut start_chain(build_parameters());
-        chain.rules_version = RulesVersion::Revision3;
+        chain.protocol_version = ProtocolVersion::V3;
         (0..2).for_each(|_| commit_placement(chain, [UNKNOWN_ROUND_TRIP_MS, 1, 1, 1]));
         (0..epoch_count).for_each(|_| chain.finish_epoch());
-        chain.rules_version = RulesVersion::Revision4;
+        chain.protocol_version = ProtocolVersion::V4;
         chain.finish_epoch();
         assert_eq!(chain.ledger.summarize_governance().inactive_validators, [derive_account(0)]);
     }

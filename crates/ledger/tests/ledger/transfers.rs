@@ -195,9 +195,9 @@ fn an_account_cannot_grow_the_state_without_limit_with_the_default_parameters() 
     let transfer = chain.build_transaction(5, build_transfer(99, 3));
     let refusal = chain.ledger.check_transaction(&transfer).unwrap_err().to_string();
     assert!(refusal.contains("at least 4"), "{refusal}");
-    chain.rules_version = RulesVersion::Revision3;
+    chain.protocol_version = ProtocolVersion::V3;
     assert_eq!(chain.commit_action(5, build_transfer(98, 1)), Outcome::Transferred);
-    chain.rules_version = RulesVersion::default();
+    chain.protocol_version = ProtocolVersion::default();
 
     // A fee lifts the limit, and the count restarts when the fee is 0 again.
     chain.finish_epoch();
@@ -212,9 +212,9 @@ fn an_account_cannot_grow_the_state_without_limit_with_the_default_parameters() 
 #[test]
 fn a_whole_balance_creates_3_million_accounts_beyond_those_at_the_upgrade() {
     let mut chain = TestChain::with_current_rules(10, Parameters::default());
-    chain.rules_version = RulesVersion::Revision3;
+    chain.protocol_version = ProtocolVersion::V3;
     create_empty_accounts(&mut chain, 1, 5000);
-    chain.rules_version = RulesVersion::default();
+    chain.protocol_version = ProtocolVersion::default();
     create_empty_accounts(&mut chain, GENESIS_BALANCE.0, 3_010_000);
     assert_eq!(chain.ledger.get_account_count(), 3_005_010);
     let transfer = chain.build_transaction(5, build_transfer(99, GENESIS_BALANCE.0));

@@ -6,8 +6,8 @@ use handoff_chain::Chain;
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
 use handoff_ledger::{FEE_ACCOUNT, Ledger, LedgerQueries};
 use handoff_types::{
-    Action, Amount, Epoch, Outcome, ParameterChanges, Parameters, Proposal, Randomness, Rejection,
-    RulesVersion, Stake, Term, UNKNOWN_ROUND_TRIP_MS, decode, encode,
+    Action, Amount, Epoch, Outcome, ParameterChanges, Parameters, Proposal, ProtocolVersion,
+    Randomness, Rejection, Stake, Term, UNKNOWN_ROUND_TRIP_MS, decode, encode,
 };
 
 use crate::governance::expect_change;
@@ -20,7 +20,7 @@ const ACCOUNT_COUNT: usize = 14;
 
 pub fn start_legacy_chain(parameters: Parameters) -> TestChain {
     let mut chain = TestChain::new(10, parameters);
-    (chain.term, chain.rules_version) = (Term::FIRST, RulesVersion::Release040);
+    (chain.term, chain.protocol_version) = (Term::FIRST, ProtocolVersion::V2);
     chain.commit_block(Vec::new(), None);
     chain
 }
@@ -119,10 +119,10 @@ fn nodes_that_upgrade_at_different_heights_compute_one_state_and_every_fee() {
         let (legacy_block_count, supply) = (chain.history.len(), chain.ledger.compute_supply());
         let legacy_fees = chain.ledger.get_balance(&FEE_ACCOUNT);
         if seed % 2 == 1 {
-            chain.rules_version = RulesVersion::Revision3;
+            chain.protocol_version = ProtocolVersion::V3;
             run_random_workload(&mut chain, seed + 200);
         }
-        chain.rules_version = RulesVersion::default();
+        chain.protocol_version = ProtocolVersion::default();
         run_random_workload(&mut chain, seed + 100);
         assert_eq!(chain.ledger.compute_supply(), supply, "seed {seed}");
 
@@ -153,7 +153,7 @@ fn an_owner_change_of_release_0_4_0_gives_the_new_owner_the_frozen_member() {
     let mut chain = start_legacy_chain(build_parameters());
     chain.advance_phase();
     assert_eq!(chain.commit_action(0, build_offer(8)), expect_change(2));
-    chain.rules_version = RulesVersion::default();
+    chain.protocol_version = ProtocolVersion::default();
     chain.time_ms += 5000;
     let outcomes =
         [0, 8].map(|seed| chain.commit_action(seed, Action::Withdraw { epoch: Epoch(1) }));
@@ -171,7 +171,7 @@ fn blocks_of_commit_6d5550b_replay_to_its_state_roots() {
         if seed % 3 == 0 {
             run_random_workload(&mut chain, seed + 100);
         }
-        chain.rules_version = RulesVersion::Revision3;
+        chain.protocol_version = ProtocolVersion::V3;
         for (account, voter) in
             (0..ACCOUNT_COUNT as u64).flat_map(|account| (0..4).map(move |voter| (account, voter)))
         {

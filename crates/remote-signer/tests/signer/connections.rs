@@ -81,6 +81,8 @@ fn build_state(
         first_leader: 0,
         phase: Phase::Active,
         leader_preference: LeaderPreference::for_whole_set(&key.session.recipients),
+        protocol_version: Default::default(),
+        lineage: Default::default(),
     })
 }
 
