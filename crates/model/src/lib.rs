@@ -7,6 +7,7 @@
 
 pub mod consensus;
 pub mod floor_proofs;
+pub mod generations;
 pub mod governance;
 pub mod resume;
 pub mod switch;
