@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use handoff_types::{Threshold, ValidatorIndex, ValidatorSet, compute_transfer_time};
+use handoff_types::{Threshold, ValidatorIndex, ValidatorSet, compute_transfer_time, planted_bug};
 
 use crate::health::{PeerHealth, is_within};
 use crate::{RoundTrips, TuningProfile};
@@ -141,6 +141,9 @@ impl NetworkCondition {
     }
 
     pub fn get_sync_delay(&self) -> Duration {
+        if planted_bug!("median-sync-delay") {
+            return self.median.sync;
+        }
         self.median.sync.max(self.quorum_sync)
     }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use handoff_crypto::{ConsensusSignature, Transcript, VerifiedTranscript};
-use handoff_types::{Hash, Peer, PublicKey, Threshold, ValidatorIndex};
+use handoff_types::{Hash, Peer, PublicKey, Threshold, ValidatorIndex, planted_bug};
 use tracing::{debug, error};
 
 use crate::context::Context;
@@ -99,7 +99,7 @@ impl Attester {
     pub fn add_verified(&mut self, verified: VerifiedTranscript) {
         if self.candidates.len() == MAX_CACHED_CANDIDATES {
             // The first candidate stays, since it is the one that this node proposes and certifies.
-            self.candidates.remove(1);
+            self.candidates.remove(if planted_bug!("own-candidate-evicted") { 0 } else { 1 });
         }
         let hash = verified.get_transcript().get_hash();
         let (attestation, share_count, readiness) = (None, None, None);

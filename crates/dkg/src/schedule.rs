@@ -10,6 +10,7 @@ use handoff_crypto::hash_parts;
 use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
     EpochState, Hash, ReconfigurationCommand, Threshold, Transport, ValidatorIndex, ValidatorSet,
+    planted_bug,
 };
 
 use crate::Event;
@@ -169,7 +170,7 @@ impl Backoff {
         let attempt = self.attempt_count;
         self.deadline = now + (first_interval * double(1, attempt) as u32).min(MAX_RESEND_INTERVAL);
         self.attempt_count = attempt.saturating_add(1);
-        Some(attempt)
+        (attempt == 0 || !planted_bug!("dkg-message-sent-once")).then_some(attempt)
     }
 }
 

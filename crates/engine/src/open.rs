@@ -9,7 +9,7 @@ use handoff_storage::{JournalRecord, Storage, StorageError};
 use handoff_sync::Archives;
 use handoff_types::{
     AccountId, Amount, Epoch, Genesis, Position, Randomness, SafetyRecord, SignedCheckpoint,
-    Validator, ValidatorSet, decode,
+    Validator, ValidatorSet, decode, planted_bug,
 };
 
 use crate::archive::Archive;
@@ -37,7 +37,8 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     let metadata = storage.read_recovery_metadata()?;
 
     setup.options.is_restored |= detect_rollback(recovered.safety.as_ref(), &setup.options);
-    let requires_nonce = setup.options.is_restored || recovered.safety.is_none();
+    let requires_nonce = (setup.options.is_restored || recovered.safety.is_none())
+        && !planted_bug!("no-recovery-nonce");
     let mut record = recovered.safety.unwrap_or_default();
     if requires_nonce {
         tracing::warn!(

@@ -16,7 +16,7 @@ use handoff_types::limits::{
 use handoff_types::{
     Block, ChainId, Epoch, EpochState, Hash, HashedTransaction, Payload, PublicKey, Randomness,
     ReconfigurationCommand, TransactionError, TransactionVerifier, VerifiedTransaction,
-    get_encoded_size,
+    get_encoded_size, planted_bug,
 };
 
 use crate::{Actor, EngineError, Host, PayloadInput, ReplicaInput, VerifierInput};
@@ -129,6 +129,9 @@ impl Verifier {
         }
         if let (Some(command), Some(state)) = (&payload.command, state) {
             verify_command(state, command)?;
+        }
+        if planted_bug!("no-signature-check") {
+            return Ok(());
         }
         Ok(self.transactions.verify_block(&payload.transactions)?)
     }

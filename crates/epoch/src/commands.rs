@@ -2,7 +2,7 @@
 
 use handoff_types::{
     CertificateError, EpochState, Landmarks, LineageError, Phase, PlacementError,
-    ReconfigurationCommand, SignedHandoff,
+    ReconfigurationCommand, SignedHandoff, planted_bug,
 };
 
 /// Why a command is not valid in the current phase.
@@ -51,6 +51,11 @@ pub fn match_command(
         (_, ReconfigurationCommand::Recover(generation)) => {
             return Ok(state.lineage.check_child(generation)?);
         }
+        (Phase::Frozen { .. }, ReconfigurationCommand::Switch(_))
+            if planted_bug!("switch-without-transcript") =>
+        {
+            true
+        }
         (phase, _) => return Err(CommandError::Phase(phase.get_name())),
     };
     if is_match { Ok(()) } else { Err(CommandError::Session) }
@@ -65,6 +70,15 @@ pub fn verify_command(
     match_command(state, command)?;
     let get_session = || state.phase.get_session().ok_or(CommandError::Session);
     match command {
+        ReconfigurationCommand::Placement(_) if planted_bug!("no-placement-check") => {}
+        ReconfigurationCommand::Transcript(certified)
+            if planted_bug!("vote-for-legacy-transcript") =>
+        {
+            certified.verify(get_session()?)?
+        }
+        ReconfigurationCommand::Switch(_)
+            if planted_bug!("switch-without-transcript")
+                && matches!(state.phase, Phase::Frozen { .. }) => {}
         ReconfigurationCommand::Placement(placement) => {
             placement.reports.iter().try_for_each(|report| report.verify(state))?;
         }
@@ -78,7 +92,9 @@ pub fn verify_command(
             }
             let SignedHandoff { statement, signature } = &switch.handoff;
             let endorsement = state.get_key().verify(&statement.encode_message(), signature);
-            endorsement.map_err(CertificateError::from)?;
+            if !planted_bug!("no-endorsement-check") {
+                endorsement.map_err(CertificateError::from)?;
+            }
         }
         // A generation has no proof: each voter compares it with its own lineage.
         ReconfigurationCommand::Freeze | ReconfigurationCommand::Recover(_) => {

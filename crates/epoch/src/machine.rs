@@ -8,7 +8,7 @@ use handoff_types::{
     AccountId, Block, ChainHead, Epoch, EpochState, EpochSummary, Generation, Genesis,
     GenesisError, HandoffStatement, Hash, Header, Height, KeySession, LeaderPreference, Lineage,
     MultiSignature, Parameters, Phase, Placement, Position, ProtocolVersion,
-    ReconfigurationCommand, Round, Switch, Transaction, ValidatorSet,
+    ReconfigurationCommand, Round, Switch, Transaction, ValidatorSet, planted_bug,
 };
 
 use crate::leaders::{select_first_leader, transfer_preference};
@@ -103,8 +103,13 @@ impl EpochMachine {
         self.head = ChainHead { height, block_hash: header.compute_hash(), round, timestamp_ms };
 
         let is_requested = matches!(payload.command, Some(ReconfigurationCommand::Freeze));
+        if planted_bug!("freeze-after-transactions") {
+            executor.execute_transactions(&self.state, timestamp_ms, &payload.transactions);
+        }
         let freeze = self.freeze_if_due(is_requested, parameters, executor);
-        executor.execute_transactions(&self.state, timestamp_ms, &payload.transactions);
+        if !planted_bug!("freeze-after-transactions") {
+            executor.execute_transactions(&self.state, timestamp_ms, &payload.transactions);
+        }
         let restart = self.restart_session(executor);
         let applied = payload.command.as_ref().and_then(|command| match command {
             ReconfigurationCommand::Placement(placement) => {
@@ -214,6 +219,11 @@ impl EpochMachine {
                 self.make_state_mut().phase =
                     Phase::KeyCommitted { session, transcript, statement, readiness };
                 EpochTransition::KeyCommitted
+            }
+            (Phase::Frozen { session }, ReconfigurationCommand::Switch(switch))
+                if planted_bug!("switch-without-transcript") =>
+            {
+                self.commit_switch(session, self.state.transcript.clone(), block, switch)
             }
             _ => return None,
         })

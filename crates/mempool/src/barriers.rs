@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use handoff_types::{Barrier, Randomness};
+use handoff_types::{Barrier, Randomness, planted_bug};
 
 use crate::item::ItemId;
 use crate::{Item, Mempool};
@@ -85,7 +85,10 @@ impl Mempool {
         now: Duration,
     ) -> Option<u64> {
         let outstanding = &mut self.barriers.outstanding;
-        let index = outstanding.iter().rposition(|own| committed.contains(&own.barrier));
+        let mut index = outstanding.iter().rposition(|own| committed.contains(&own.barrier));
+        if planted_bug!("old-barrier-answers-read") {
+            index = index.map(|_| outstanding.len() - 1);
+        }
         let completed: Vec<_> = outstanding.drain(..index.map_or(0, |index| index + 1)).collect();
         for barrier in completed.iter().map(|own| &own.barrier).chain(committed) {
             self.stream.remove_item(&ItemId::from(*barrier), now);

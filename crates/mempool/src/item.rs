@@ -5,6 +5,7 @@ use handoff_types::limits::MAX_STAKE_CHANGES_PER_BLOCK;
 use handoff_types::merkle::hash_leaf;
 use handoff_types::{
     Barrier, HashedTransaction, Transaction, TransactionId, VerifiedTransaction, get_encoded_size,
+    planted_bug,
 };
 
 use crate::{CommittedState, FlowTuning, Resolution};
@@ -39,6 +40,9 @@ impl From<TransactionId> for ItemId {
 
 impl From<Barrier> for ItemId {
     fn from(barrier: Barrier) -> Self {
+        if planted_bug!("truncated-barrier-id") {
+            return Self::new(barrier.0, true);
+        }
         // A leader can invert a bit that the id omits, but cannot find a second preimage.
         Self::new(*hash_leaf(&barrier.0).0.last_chunk().expect("a hash has 32 bytes"), true)
     }

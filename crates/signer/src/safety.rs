@@ -18,7 +18,7 @@ use handoff_crypto::ConsensusSignature;
 use handoff_types::{
     Certificate, ChainId, Epoch, Hash, Header, PublicKey, Round, SafetyRecord, Term,
     TimeoutCertificate, VoteKind, VotingRecord, encode_complaint_message, encode_timeout_message,
-    is_regular_link,
+    is_regular_link, planted_bug,
 };
 
 use crate::{
@@ -263,7 +263,9 @@ impl SafetyRules {
         self.find_anchor(voter, &request)?;
         let target = request.path.last()?.compute_vote_target();
         let request = VoteRequest::Prepare(Box::new(request));
-        self.find_term_proof(voter, &request)?;
+        if !planted_bug!("fetched-handovers") {
+            self.find_term_proof(voter, &request)?;
+        }
         let record = self.get_voting_record_mut(voter.epoch);
         (record.last_voted_round, record.last_voted_hash) = (target.round, target.block_hash);
         let message = target.encode_message(VoteKind::Prepare, &voter.chain_id);
@@ -303,10 +305,16 @@ impl SafetyRules {
     ) -> Option<Reservation> {
         let target = certificate.get_target();
         let record = self.find_voting_record(voter)?;
-        if target.epoch != voter.epoch || target.round.get_term() <= record.abandoned_term {
+        let is_abandoned = target.round.get_term() <= record.abandoned_term;
+        if target.epoch != voter.epoch
+            || (is_abandoned && !planted_bug!("commit-vote-after-timeout"))
+        {
             return None;
         }
-        raise_lock(self.get_voting_record_mut(voter.epoch), certificate);
+        let record = self.get_voting_record_mut(voter.epoch);
+        if !planted_bug!("commit-vote-without-lock") {
+            raise_lock(record, certificate);
+        }
         let message = target.encode_message(VoteKind::Commit, &voter.chain_id);
         Some(self.reserve_message(voter, message, VoteRequest::Commit(certificate.clone())))
     }
@@ -329,6 +337,8 @@ impl SafetyRules {
         self.find_term_proof(voter, &request)?;
         // A stopped chain repeats its timeouts, and cannot prune the journal.
         if term > record.abandoned_term || target.round > record.get_lock_round() {
+            let term =
+                if planted_bug!("timeout-not-recorded") { record.abandoned_term } else { term };
             self.abandon_term(voter.epoch, term, highest);
         }
         let message =
@@ -346,7 +356,7 @@ impl SafetyRules {
 
     /// Whether the record is durable and a remote signer, if there is one, has answered or failed.
     pub fn is_releasable(&self, reservation: &Reservation) -> bool {
-        reservation.sync_id <= self.completed_sync_id
+        (reservation.sync_id <= self.completed_sync_id || planted_bug!("vote-before-sync"))
             && reservation.remote_vote.as_ref().is_none_or(|vote| vote.get().is_some())
     }
 
@@ -460,9 +470,11 @@ fn check_anchor(
             (certificate.get_round() >= min_round, certificate)
         }
         Anchor::Timeout(timeout, certificate) => {
+            let lock_round =
+                if planted_bug!("no-lock") { Round(0) } else { timeout.get_lock_round() };
             let is_valid = first_round == timeout.term.next().get_first_round()
                 && first_round > last_voted_round
-                && (timeout.get_lock_round()..first_round).contains(&certificate.get_round());
+                && (lock_round..first_round).contains(&certificate.get_round());
             (is_valid, certificate)
         }
     };

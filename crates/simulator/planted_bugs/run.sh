@@ -1,70 +1,90 @@
 #!/usr/bin/env bash
-# Applies each planted bug to a copy of HEAD, and prints a seed that finds it.
+# Enables each bug of bugs.txt in the simulator, and prints a seed that fails only with that bug.
 #
-# It first tries the bug's seed in seeds.txt. A change to the protocol changes what a seed does, so
-# it then searches the seeds of the same parity from the lowest. Exits with 1 if a bug is not found.
+# It first tries the recorded seeds. A change to the protocol changes what a seed does, so it then
+# searches the seeds of the same parity from the lowest. Exits with 1 if a bug is not detected.
 #
-# Usage: run.sh [NAME...]     By default it runs every bug in seeds.txt.
-# Environment: SEED_COUNT (default 20000), THREADS (for each bug; default: a quarter of the cores),
-# RECORD (if it is set, the seed that was found replaces the one in seeds.txt)
+# Usage: run.sh [--build | --record] [NAME...]     By default it runs every bug that has a seed.
+#   --build    only builds the simulator
+#   --record   writes the seeds that it finds to bugs.txt
+# Environment: SEED_COUNT (the length of a search, default 20000), THREADS (default: all cores)
 set -euo pipefail
+cd "$(dirname "$0")/../../.."
 
-directory=$(cd "$(dirname "$0")" && pwd)
-root=$(git -C "$directory" rev-parse --show-toplevel)
-export CARGO_TARGET_DIR=$root/target/planted-bugs
-copy=$CARGO_TARGET_DIR/source
-programs=$CARGO_TARGET_DIR/programs
-max_search_count=4
+bugs=crates/simulator/planted_bugs/bugs.txt
+simulator=target/planted-bugs/simulate/handoff-simulate
+thread_count=${THREADS:-$(nproc)}
+mode=
+[[ ${1:-} != --* ]] || { mode=$1 && shift; }
 names=("$@")
-(($# > 0)) || mapfile -t names < <(cut -d ' ' -f 1 "$directory/seeds.txt")
+(($# > 0)) || mapfile -t names < <(awk '$2 != "-" { print $1 }' "$bugs")
 
-# Builds the copy, and stores the simulator under the name $1.
-build_simulator() {
-  cargo build --quiet --locked --manifest-path "$copy/Cargo.toml" --profile planted-bugs \
-    -p handoff-simulator --features memoize 2>"$CARGO_TARGET_DIR/build.log" ||
-    { cat "$CARGO_TARGET_DIR/build.log" >&2; exit 2; }
-  cp "$CARGO_TARGET_DIR/planted-bugs/handoff-simulate" "$programs/$1"
+list_switches() {
+  grep -rhzoP --include='*.rs' 'planted_bug!\(\K[^)]*' crates | tr '\0' '\n' | grep -oP '"\K[a-z-]+(?=")' | sort -u
 }
 
-# Runs the command, and prints the first line of its lowest failing seed.
+get_seed() {
+  awk -v name="$1" '$1 == name { print $2 + 0; is_known = 1 } END { exit !is_known }' "$bugs" ||
+    { echo "error: $bugs has no bug named $1" >&2 && return 1; }
+}
+
+# Runs the simulator with the bug $1 and the other arguments, and stores the lowest failing seed's line.
 find_failure() {
-  { "$@" --max-failures 1 2>/dev/null || true; } | sed -n '/^seed /p' | sort -k2n | sed -n 1p
+  { "$simulator" --planted-bug "$@" --max-failures 1 2>/dev/null || true; } |
+    sed -n '/^seed /p' | sort -k2n | sed -n 1p >"$results/$1"
 }
 
-# Deletes the program of the bug $1 if it finds that bug.
-find_bug() {
-  local name=$1 seed failure
-  seed=$(sed -n "s/^$name //p" "$directory/seeds.txt")
-  seed=${seed:-0}
-  failure=$(find_failure "$programs/$name" --seed "$seed")
-  [[ $failure ]] || failure=$(find_failure "$programs/$name" --seed $((seed % 2)) --stride 2 \
-    --count "${SEED_COUNT:-20000}" --threads "${THREADS:-$((($(nproc) + 3) / 4))}")
-  echo "$name: ${failure:-not found}"
-  [[ $failure =~ ^seed\ ([0-9]+) ]] || return 1
-  seed=${BASH_REMATCH[1]}
-  if ! "$programs/unpatched" --seed "$seed" >/dev/null; then
-    echo "$name: seed $seed also fails without the planted bug"
-    return 1
+# Creates $results/$1.detected if the seed that failed with the bug $1 passes without it.
+confirm_failure() {
+  local failure
+  failure=$(<"$results/$1")
+  echo "$1: ${failure:-not detected}"
+  [[ $failure =~ ^seed\ ([0-9]+) ]] || return 0
+  if "$simulator" --seed "${BASH_REMATCH[1]}" --threads 1 >/dev/null; then
+    echo "${BASH_REMATCH[1]}" >"$results/$1.detected"
+  else
+    echo "$1: seed ${BASH_REMATCH[1]} also fails without the planted bug"
   fi
-  [[ ! ${RECORD:-} ]] || flock "$directory" sed -i "s/^$name .*/$name $seed/" "$directory/seeds.txt"
-  rm "$programs/$name"
 }
 
-trap wait EXIT
-mkdir -p "$programs"
-git init --quiet "$copy"
-git -C "$copy" fetch --quiet --update-shallow "$root" HEAD
-git -C "$copy" reset --quiet --hard FETCH_HEAD
-build_simulator unpatched
+wait_for_thread() {
+  while (($(jobs -pr | wc -l) >= thread_count)); do wait -n || true; done
+}
 
-for argument in "${names[@]}"; do
-  name=$(basename "$argument" .patch)
-  git -C "$copy" reset --quiet --hard FETCH_HEAD
-  git -C "$copy" apply "$directory/$name.patch"
-  build_simulator "$name"
-  while (($(jobs -pr | wc -l) >= max_search_count)); do sleep 0.2; done
-  find_bug "$name" &
+if ! diff <(cut -d ' ' -f 1 "$bugs" | sort) <(list_switches); then
+  echo "error: $bugs (<) and the uses of planted_bug! (>) name different bugs" >&2
+  exit 1
+fi
+RUSTFLAGS="${RUSTFLAGS:-} --cfg planted_bugs" cargo build --locked --target-dir target/planted-bugs \
+  --profile simulate --package handoff-simulator --features memoize
+[[ $mode != --build ]] || exit 0
+
+results=$(mktemp -d)
+trap 'wait; rm -r "$results"' EXIT
+for name in "${names[@]}"; do
+  seed=$(get_seed "$name")
+  wait_for_thread
+  find_failure "$name" --seed "$seed" --threads 1 &
 done
-# Bash forgets a search's exit status if a later child reuses its process id.
 wait
-for argument in "${names[@]}"; do [[ ! -e $programs/$(basename "$argument" .patch) ]] || exit 1; done
+for name in "${names[@]}"; do
+  [[ ! -s $results/$name ]] || continue
+  echo "$name: the recorded seed passes, so a search begins; --record stores its result"
+  find_failure "$name" --seed $(($(get_seed "$name") % 2)) --stride 2 --count "${SEED_COUNT:-20000}" \
+    --threads "$thread_count"
+done
+for name in "${names[@]}"; do
+  wait_for_thread
+  confirm_failure "$name" &
+done
+wait
+
+status=0
+for name in "${names[@]}"; do
+  if [[ ! -e $results/$name.detected ]]; then
+    status=1
+  elif [[ $mode == --record ]]; then
+    sed -i -E "s/^$name [^ ]+/$name $(<"$results/$name.detected")/" "$bugs"
+  fi
+done
+exit "$status"

@@ -10,7 +10,7 @@ use crate::limited::read_command;
 use crate::limits::{MAX_PAYLOAD_BYTES, MAX_PLACEMENT_BYTES, MAX_SWITCH_BYTES};
 use crate::{
     CertifiedTranscript, Domain, Epoch, Generation, Height, Placement, QuorumCertificate,
-    ReadyTranscript, Round, Switch, Transaction, ValidatorIndex, VoteTarget,
+    ReadyTranscript, Round, Switch, Transaction, ValidatorIndex, VoteTarget, planted_bug,
 };
 
 /// The number of blocks that the outgoing set executes after its switch block.
@@ -62,7 +62,11 @@ impl Header {
 
     /// Returns the height of the epoch's last executed block, if this is its first switch block.
     pub fn get_switch_boundary(&self) -> Height {
-        let tail_length = if self.round.is_legacy() { 0 } else { SWITCH_TAIL_LENGTH };
+        let tail_length = if self.round.is_legacy() {
+            0
+        } else {
+            SWITCH_TAIL_LENGTH - u64::from(planted_bug!("short-tail"))
+        };
         Height(self.height.0.saturating_add(tail_length))
     }
 

@@ -11,7 +11,7 @@ use handoff_crypto::{DkgSession, GroupKey, Hash, Transcript};
 use crate::{
     ChainHead, ChainId, Domain, Epoch, EpochKey, GenerationPreimage, HandoffStatement, Header,
     Height, LeaderPreference, Lineage, MultiSignature, Position, ProtocolVersion, Round,
-    SignedHandoff, ValidatorIndex, ValidatorSet,
+    SignedHandoff, ValidatorIndex, ValidatorSet, planted_bug,
 };
 
 /// The DKG in which `dealers` create the group key of `epoch` for `recipients`.
@@ -52,11 +52,17 @@ impl KeySession {
     }
 
     pub fn encode_attestation_message(&self, transcript_hash: &Hash) -> Vec<u8> {
+        if planted_bug!("no-session-binding") {
+            return Domain::Attestation.encode(&(self.chain_id, transcript_hash));
+        }
         Domain::Attestation.encode(&(self.chain_id, self.epoch, self.session_id, transcript_hash))
     }
 
     /// What an incoming validator signs once it can take over with that transcript.
     pub fn encode_ready_message(&self, transcript_hash: &Hash) -> Vec<u8> {
+        if planted_bug!("no-session-binding") {
+            return Domain::Ready.encode(&(self.chain_id, transcript_hash));
+        }
         Domain::Ready.encode(&(self.chain_id, self.epoch, self.session_id, transcript_hash))
     }
 }

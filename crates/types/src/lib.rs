@@ -19,6 +19,8 @@ pub mod limits;
 pub mod merkle;
 mod numbers;
 mod placement;
+#[doc(hidden)]
+pub mod planted_bugs;
 mod proposal;
 mod protocol;
 mod safety_record;

@@ -9,7 +9,7 @@ use handoff_crypto::{
 
 use crate::{
     CertificateError, ChainId, Domain, Epoch, Height, KeySession, LogEntry, MultiSignature,
-    Threshold,
+    Threshold, planted_bug,
 };
 
 /// The old group key's endorsement of the next epoch's set and key.
@@ -109,7 +109,12 @@ pub struct ReadyTranscript {
 impl ReadyTranscript {
     /// Verifies the attestations and the `Ready` signatures, not the transcript.
     pub fn verify(&self, session: &KeySession) -> Result<(), CertificateError> {
-        self.certified.verify(session)?;
+        if !planted_bug!("no-attestation-check") {
+            self.certified.verify(session)?;
+        }
+        if planted_bug!("no-readiness-check") {
+            return Ok(());
+        }
         let message = session.encode_ready_message(&self.certified.transcript.get_hash());
         self.readiness.verify(&session.recipients, Threshold::TwoThirds, &message)
     }

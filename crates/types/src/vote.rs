@@ -7,7 +7,7 @@ use handoff_crypto::{ConsensusSignature, Hash};
 
 use crate::{
     CertificateError, ChainId, Domain, Epoch, MultiSignature, Round, Signers, Term, Threshold,
-    ValidatorSet, check_stake,
+    ValidatorSet, check_stake, planted_bug,
 };
 
 /// The two voting phases of a block.
@@ -102,7 +102,9 @@ impl Certificate {
         validators: &ValidatorSet,
     ) -> Result<(), CertificateError> {
         let message = self.quorum.target.get_signed_target().encode_message(self.kind, chain_id);
-        self.quorum.votes.verify(validators, Threshold::TwoThirds, &message)
+        let threshold =
+            if planted_bug!("majority-quorum") { Threshold::OneHalf } else { Threshold::TwoThirds };
+        self.quorum.votes.verify(validators, threshold, &message)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use handoff_types::{Hash, Header, Term, ValidatorIndex, is_regular_link};
+use handoff_types::{Hash, Header, Term, ValidatorIndex, is_regular_link, planted_bug};
 
 use super::Consensus;
 use crate::leaders::{Leadership, Succession, Tip};
@@ -200,7 +200,8 @@ impl Consensus {
                 let target = proof.parent.get_target();
                 round == proof.timeout.term.next().get_first_round()
                     && (target.round, target.block_hash) == (parent.round, parent.block_hash)
-                    && (proof.timeout.get_lock_round()..round).contains(&parent.round)
+                    && parent.round < round
+                    && (parent.round >= proof.timeout.get_lock_round() || planted_bug!("no-lock"))
             });
         if !is_justified || certificates.len() > 2 {
             return Err(ConsensusError::Unjustified { round, parent_round: parent.round });
@@ -211,6 +212,9 @@ impl Consensus {
         if let Some(justification) = justification {
             self.handle_certificate(&justification.parent, now)?;
             self.handle_timeout_certificate(&justification.timeout, now)?;
+            if planted_bug!("repeated-justification") {
+                self.core.store.verify_timeout(&justification.timeout)?;
+            }
             // This holds at most once in a term.
             if self.leadership.awaits_justification(header) {
                 self.core.store.verify_certificate(&justification.parent)?;

@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use handoff_signer::SafetyRules;
-use handoff_types::{Certificate, Round, Signers, TimeoutCertificate, ValidatorIndex, VoteKind};
+use handoff_types::{
+    Certificate, Round, Signers, TimeoutCertificate, ValidatorIndex, VoteKind, planted_bug,
+};
 
 use super::Consensus;
 use crate::health::is_within;
@@ -75,7 +77,12 @@ impl Consensus {
                 ConsensusMessage::Pong { id, sync_delay_ms, can_lead, can_sign, .. },
                 Some(sender),
             ) => {
-                let sync_delay = Duration::from_millis(sync_delay_ms.into()).min(MAX_SYNC_DELAY);
+                let limit = if planted_bug!("pause-as-sync-delay") {
+                    Duration::MAX
+                } else {
+                    MAX_SYNC_DELAY
+                };
+                let sync_delay = Duration::from_millis(sync_delay_ms.into()).min(limit);
                 self.condition.record_pong((id, sender), sync_delay, now);
                 self.health[sender].unanswered_pings.take_if(|_| can_sign);
                 if can_lead {
@@ -121,7 +128,9 @@ impl Consensus {
     ) -> Result<(), ConsensusError> {
         self.context.check_epoch(certificate.get_target().epoch)?;
         if self.core.store.is_new(certificate.kind, certificate.get_round()) {
-            self.core.store.verify_certificate(certificate)?;
+            if !planted_bug!("unverified-certificate") {
+                self.core.store.verify_certificate(certificate)?;
+            }
             self.adopt_certificate(certificate, now);
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use handoff_signer::SafetyRules;
-use handoff_types::{Certificate, Time, ValidatorIndex, VoteKind, VotingRecord};
+use handoff_types::{Certificate, Time, ValidatorIndex, VoteKind, VotingRecord, planted_bug};
 
 use super::Consensus;
 use crate::leaders::LeaderFault;
@@ -345,10 +345,16 @@ impl Consensus {
         let is_silent = has_resigned
             || (is_disconnected && !has_standby)
             || (is_calm && has_passed(silence_deadline));
+        let is_commit_timer_stopped = planted_bug!("unknown-parents")
+            && tip.is_some_and(|tip| {
+                self.core.tree.find_path(tip.get_id()).is_err()
+                    && self.core.tree.iter_ancestors(tip.get_id()).count() == 1
+            });
         let faults = [
             (expects_proposals && is_silent, LeaderFault::Silent),
             (
-                has_passed(monitor.get_commit_deadline(condition, voted_bytes)),
+                has_passed(monitor.get_commit_deadline(condition, voted_bytes))
+                    && !is_commit_timer_stopped,
                 LeaderFault::NoCommit,
             ),
             (split_deadline.is_some_and(has_passed), LeaderFault::NoCommit),

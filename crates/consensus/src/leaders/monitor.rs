@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
-use handoff_types::{Header, Payload, Round, Time, compute_transfer_time};
+use handoff_types::{Header, Payload, Round, Time, compute_transfer_time, planted_bug};
 
 use super::pacer::compute_interval;
 use crate::MAX_CLOCK_DRIFT_MS;
@@ -231,7 +231,9 @@ impl LeaderMonitor {
             // The allowance is left out, since the answer on which it rests may expire.
             let timeout = condition.get_commit_timeout() - 2 * condition.get_load_allowance();
             let factor = (2 * self.commit_delay).div_duration_f64(timeout);
-            self.retained_factor = (factor.ceil() as u32).clamp(1, self.backoff_factor);
+            let max_factor =
+                if planted_bug!("median-sync-delay") { 1 } else { self.backoff_factor };
+            self.retained_factor = (factor.ceil() as u32).clamp(1, max_factor);
         }
         if is_current_term {
             let factor = compute_factor(condition, 2 * now.saturating_sub(self.term_started_at));

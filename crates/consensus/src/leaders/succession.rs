@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use handoff_types::{Hash, Round, Term, ValidatorIndex};
+use handoff_types::{Hash, Round, Term, ValidatorIndex, planted_bug};
 
 use super::schedule::MAX_PREFERRED_TIMEOUTS;
 use super::{LeaderMonitor, Leadership};
@@ -105,7 +105,8 @@ impl Succession {
     /// Returns the first round for which a dispute withholds this node's vote. A certified handover
     /// voids the complaints, and takes fewer message delays than the view change that they cause.
     pub fn find_withheld_round(&self, certified_term: Term, now: Duration) -> Option<Round> {
-        (now < self.disputed_until).then(|| self.disputed_term.max(certified_term).get_last_round())
+        (now < self.disputed_until && !planted_bug!("vote-for-disputed-handover"))
+            .then(|| self.disputed_term.max(certified_term).get_last_round())
     }
 
     /// Returns the `next_leader` of the leader's next block, and whether the term should end with it.

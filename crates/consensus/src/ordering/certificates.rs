@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use handoff_types::{Certificate, Round, Term, TimeoutCertificate, VoteKind};
+use handoff_types::{Certificate, Round, Term, TimeoutCertificate, VoteKind, planted_bug};
 
 use crate::context::EpochContext;
 use crate::{Certificates, ConsensusError};
@@ -81,7 +81,9 @@ impl CertificateStore {
         if !self.is_new(certificate.kind, round) {
             return false;
         }
-        if certificate.kind == VoteKind::Commit {
+        if certificate.kind == VoteKind::Commit
+            || (planted_bug!("commit-on-prepare-certificate") && round > self.get_commit_round())
+        {
             self.certificates.commit = Some(certificate.clone());
             self.commits.push_front(certificate.clone());
             self.commits.truncate(self.context.tuning.leader_window.block_count);

@@ -2,6 +2,7 @@
 
 use handoff_types::{
     Certificate, ChainHead, CommitProof, CommittedBlocks, Header, Height, Round, is_regular_link,
+    planted_bug,
 };
 
 use super::{Node, OrderingCore, check_payload_hash};
@@ -59,7 +60,9 @@ impl OrderingCore {
             return Err(ConsensusError::BrokenChain);
         }
         self.store.verify_certificate(&certificate)?;
-        blocks.iter().try_for_each(check_payload_hash)?;
+        if !planted_bug!("unverified-block-page") {
+            blocks.iter().try_for_each(check_payload_hash)?;
+        }
         if other_hash != local_hash {
             let page = Box::new(CommittedBlocks { blocks: blocks.clone(), proof: proof.clone() });
             return Err(ConsensusError::Fork { height, local_hash, other_hash, page });

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use handoff_types::{
     Block, ChainHead, Epoch, Hash, Header, Height, Payload, QuorumCertificate, Round, Term,
-    ValidatorIndex, VoteTarget, is_regular_link,
+    ValidatorIndex, VoteTarget, is_regular_link, planted_bug,
 };
 
 pub(crate) use certificates::CertificateStore;
@@ -133,7 +133,8 @@ impl OrderingCore {
             self.tree.get_size().block_count < self.context.tuning.tree_limit.block_count;
         self.check_header_form(header).is_ok()
             && header.round > self.get_head().round
-            && header.round.get_term() <= self.get_term().next()
+            && (header.round.get_term() <= self.get_term().next()
+                || planted_bug!("fetched-handovers", "future-term-ancestors"))
             && self.is_within_reach(header.height)
             && (has_room || is_exempt)
             && !self.is_finished()
@@ -242,7 +243,11 @@ impl OrderingCore {
         followed: Option<BlockId>,
     ) -> Result<Option<MissingBlock>, ConsensusError> {
         let (header, hash) = (&block.header, block.header.compute_hash());
-        let is_match = |block: &MissingBlock| (block.round, block.hash) == (header.round, hash);
+        let is_match = |block: &MissingBlock| {
+            block.hash == hash
+                && (block.round == header.round
+                    || planted_bug!("fetched-handovers", "future-term-ancestors"))
+        };
         let missing = self.list_missing_blocks(followed).into_iter().find(is_match);
         let Some(MissingBlock { is_certified, .. }) = missing else { return Ok(None) };
         check_payload_hash(block)?;

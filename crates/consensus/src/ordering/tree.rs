@@ -5,7 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use handoff_types::{Block, ChainHead, Hash, Header, Payload, Round, get_encoded_size};
+use handoff_types::{
+    Block, ChainHead, Hash, Header, Payload, Round, get_encoded_size, planted_bug,
+};
 
 use crate::tuning::Window;
 
@@ -128,7 +130,11 @@ impl BlockTree {
     /// Iterates over the block with `id` and those of its ancestors that are present, newest first.
     pub fn iter_ancestors(&self, id: BlockId) -> impl Iterator<Item = &Node> {
         let find_node = |(round, hash): BlockId| {
-            self.nodes.get(&hash).filter(|node| node.header.round == round)
+            self.nodes.get(&hash).filter(|node| {
+                node.header.round == round
+                    || (planted_bug!("fetched-handovers", "future-term-ancestors")
+                        && round > Round(0))
+            })
         };
         std::iter::successors(find_node(id), move |node| find_node(node.get_parent_id()))
     }
@@ -139,7 +145,10 @@ impl BlockTree {
     pub fn remove_orphans(&mut self, (round, hash): BlockId) {
         let has_path = self.find_path((round, hash)).is_ok();
         let is_needed = |node: &&Node| {
-            node.hash == hash || (node.is_journaled && (node.header.round > round || !has_path))
+            node.hash == hash
+                || (node.is_journaled && (node.header.round > round || !has_path))
+                || (planted_bug!("future-term-ancestors")
+                    && node.header.round.get_term() > round.get_term().next())
         };
         let mut kept_hashes = BTreeSet::new();
         for node in self.nodes.values().filter(is_needed) {

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use handoff_signer::{PrepareRequest, Reservation, SafetyRules, Voter};
-use handoff_types::{Certificate, Round, Term, Time, VoteKind, VoteTarget};
+use handoff_types::{Certificate, Round, Term, Time, VoteKind, VoteTarget, planted_bug};
 
 use super::{BlockId, Node, OrderingCore, Verification};
 use crate::effect::Outbox;
@@ -220,6 +220,9 @@ impl OwnVotes {
             self.recent_waits[0] = now.saturating_sub(since).min(MAX_SYNC_DELAY);
             let mut waits = self.recent_waits;
             self.sync_delay = *waits.select_nth_unstable(WAIT_SAMPLE_COUNT - 2).1;
+            if planted_bug!("pause-as-sync-delay") {
+                self.sync_delay = now.saturating_sub(since);
+            }
         }
         let is_overtaken =
             |vote: &mut ReservedVote| !core.store.is_new(vote.kind, vote.target.round);
@@ -289,7 +292,11 @@ impl OrderingCore {
         self.tree.find_path((target.round, target.block_hash)).is_ok_and(|path| {
             let states = path.iter().rev().map(|node| node.verification);
             let mut uncertified = states.take_while(|state| *state != Verification::Certified);
-            uncertified.all(|state| state == Verification::Approved)
+            uncertified.all(|state| {
+                state == Verification::Approved
+                    || (planted_bug!("vote-before-verification")
+                        && state != Verification::Unrequested)
+            })
         })
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use handoff_types::{
     Certificate, QuorumCertificate, Threshold, ValidatorIndex, VoteKind, VoteTarget,
-    compute_transfer_time,
+    compute_transfer_time, planted_bug,
 };
 
 use super::router::Route;
@@ -124,7 +124,9 @@ impl Aggregator {
         now: Duration,
     ) -> Vec<Certificate> {
         let (context, mut certificates) = (&*self.context, Vec::new());
-        let quorum = context.validators.get_required_stake(Threshold::TwoThirds);
+        let threshold =
+            if planted_bug!("majority-quorum") { Threshold::OneHalf } else { Threshold::TwoThirds };
+        let quorum = context.validators.get_required_stake(threshold);
         self.tallies.retain(|(kind, target), _| {
             core.store.is_new(*kind, target.round)
                 && (*kind == VoteKind::Commit || core.is_known_target(target))

@@ -19,6 +19,7 @@ use handoff_dissemination::compress_payload;
 use handoff_mempool::{CommittedState, Conditions, FlowTuning, Mempool};
 use handoff_types::{
     Payload, Position, Randomness, Time, Transaction, TransactionId, encode, get_encoded_size,
+    planted_bug,
 };
 
 use crate::penalties::Penalties;
@@ -226,6 +227,10 @@ impl Actor for PayloadActor {
                 .use_mempool(host.get_time(), |mempool, conditions| {
                     mempool.submit_transactions(transactions, conditions)
                 }),
+            PayloadInput::Read { read_id } if planted_bug!("no-read-barrier") => {
+                let snapshot = self.chain.take_snapshot();
+                host.notify(Notification::ReadReady { last_read_id: read_id, snapshot })
+            }
             PayloadInput::Read { read_id } => self.mempool.barriers.add_read(read_id),
             PayloadInput::Update(update) => self.apply_update(*update, host),
             PayloadInput::Verified(batches) => self.receive_verified(batches, host),

@@ -11,6 +11,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::{
     Block, CommitProof, Header as BlockHeader, decode, encode_into, exceeds_decoding_limit,
+    planted_bug,
 };
 
 use super::JournalRecord;
@@ -160,10 +161,14 @@ impl SegmentWriter {
     pub fn sync(&mut self) -> Result<(), StorageError> {
         if self.has_unsynced_records {
             self.flush()?;
-            self.file.sync()?;
+            if !planted_bug!("journal-without-sync") {
+                self.file.sync()?;
+            }
             (self.has_unsynced_records, self.writeback_offset) = (false, self.buffer.offset);
             self.synced_length = self.buffer.offset;
-            self.write_marker(SYNCED_MARKER)?;
+            if !planted_bug!("journal-without-sync") {
+                self.write_marker(SYNCED_MARKER)?;
+            }
         }
         Ok(())
     }
