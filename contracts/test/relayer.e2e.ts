@@ -10,6 +10,7 @@ import { promisify } from "node:util";
 import {
   Client,
   LightClient,
+  computeGenesisHash,
   createTrustedState,
   describeEpoch,
   parseGenesis,
@@ -54,7 +55,8 @@ test(
       startDevnet(context, "--epoch-seconds 1 --rate 50 --remote-signers 1"),
       startEvm(context),
     ]);
-    const client = new Client(urls);
+    const genesisHash = computeGenesisHash(parseGenesis(readFileSync(genesisPath, "utf8")));
+    const client = new Client(urls, { genesisHash });
 
     async function followChain(name: string, address: Address): Promise<void> {
       const waitForEpoch = (fraction: number) =>

@@ -6,6 +6,7 @@ import { parseArgs } from "node:util";
 import {
   Client,
   computeChainId,
+  computeGenesisHash,
   computeTransactionId,
   decodeHex,
   parseGenesis,
@@ -45,14 +46,16 @@ try {
   if (!api || !genesis || !key || !to || !amount) throw new Error(USAGE);
   if (!/^\d+$/.test(amount)) throw new Error(`--amount is ${amount}, expected a decimal integer`);
 
-  const chainId = computeChainId(parseGenesis(readFileSync(genesis, "utf8")).spec.chain_name);
+  const parsedGenesis = parseGenesis(readFileSync(genesis, "utf8"));
+  const chainId = computeChainId(parsedGenesis.spec.chain_name);
   const transaction = signTransfer(chainId, readOwnerSeed(key), {
     recipient: to,
     amount: BigInt(amount),
     reference,
   });
   console.error(`Submitting transaction ${computeTransactionId(chainId, transaction.body)}`);
-  const commit = await new Client(api).submitTransaction(transaction);
+  const client = new Client(api, { genesisHash: computeGenesisHash(parsedGenesis) });
+  const commit = await client.submitTransaction(transaction);
   console.log(JSON.stringify(commit));
   if (commit.outcome === "rejected") process.exitCode = 1;
 } catch (error) {

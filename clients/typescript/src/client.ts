@@ -4,7 +4,7 @@ import { base64 } from "@scure/base";
 
 import { parseAccount } from "./account.js";
 import type { BalanceProof } from "./balance.js";
-import { ChainCheck, IDENTITY_TIMEOUT_MS } from "./chain-check.js";
+import { ChainCheck } from "./chain-check.js";
 import { type Hex, bytesToHex, decodeHex, parseExactJson } from "./encoding.js";
 import { ApiError, UnknownOutcomeError, hasApiErrorCode } from "./errors.js";
 import { NodePool } from "./failover.js";
@@ -22,14 +22,11 @@ export interface ClientOptions {
   attemptTimeoutMs?: number;
   /** No attempt starts this long after the first, once each node was tried. The default is 60 s. */
   retryTimeoutMs?: number;
-  /** Requests use only nodes that report this hash. Without it, nodes are compared only with each other. */
+  /**
+   * Requests use only nodes of this chain. With several nodes, every request but those of a
+   * `LightClient` requires it. With one node, the default is the hash of its first response.
+   */
   genesisHash?: Hex;
-}
-
-/** The additional headers of one POST request, and the headers of any complete response. */
-export interface HeaderExchange {
-  postHeaders?: Record<string, string>;
-  responseHeaders?: Headers;
 }
 
 export type TransactionStatus =
@@ -83,21 +80,21 @@ export class NodeClient {
   constructor(
     url: string,
     readonly timeoutMs = 15_000,
+    private readonly chainCheck?: ChainCheck,
   ) {
     ({ url: this.url, headers: this.#headers } = parseNodeUrl(url));
   }
 
   /** Requests any route. A `body` makes the request a POST. The result's type is not checked. */
-  async requestJson<T>(
-    path: string,
-    body?: unknown,
-    waitMs = 0,
-    exchange?: HeaderExchange,
-  ): Promise<T> {
+  async requestJson<T>(path: string, body?: unknown, waitMs = 0): Promise<T> {
     const url = this.url + path;
     const post = {
       method: "POST",
-      headers: { ...this.#headers, ...exchange?.postHeaders, "content-type": "application/json" },
+      headers: {
+        ...this.#headers,
+        ...this.chainCheck?.getSubmissionHeaders(),
+        "content-type": "application/json",
+      },
       body: JSON.stringify(body),
     };
     let status: number | undefined;
@@ -116,7 +113,7 @@ export class NodeClient {
       }
       const text = await new Response(limitBody(response, MAX_RESPONSE_BYTES, signal)).text();
       status = response.status;
-      if (exchange) exchange.responseHeaders = response.headers;
+      this.chainCheck?.checkResponse(this.url, response);
       const value = parseExactJson(text);
       if (response.ok) return value as T;
       const { code, message, retryable } = value as Partial<ApiError>;
@@ -174,19 +171,26 @@ export class NodeClient {
 
 export class Client {
   readonly #pool: NodePool;
-  readonly #chainCheck: ChainCheck;
   readonly #nodeCount: number;
+  readonly #hasChainCheck: boolean;
 
   constructor(urls: readonly string[], options: ClientOptions = {}) {
     if (urls.length === 0) throw new TypeError("urls must name at least one node");
-    const nodes = urls.map((url) => new NodeClient(url, options.attemptTimeoutMs));
+    const { attemptTimeoutMs, genesisHash } = options;
+    this.#hasChainCheck = genesisHash !== undefined || urls.length === 1;
+    const chainCheck = this.#hasChainCheck ? new ChainCheck(genesisHash) : undefined;
+    const nodes = urls.map((url) => new NodeClient(url, attemptTimeoutMs, chainCheck));
     this.#pool = new NodePool(nodes, options.retryTimeoutMs ?? 60_000);
-    const { genesisHash } = options;
-    this.#chainCheck = new ChainCheck(
-      urls.map((url) => new NodeClient(url, IDENTITY_TIMEOUT_MS)),
-      genesisHash === undefined ? undefined : bytesToHex(decodeHex("genesisHash", genesisHash, 32)),
-    );
     this.#nodeCount = nodes.length;
+  }
+
+  /** Any one node may be the only one that responds, so comparing the nodes would not suffice. */
+  #requireChainCheck(): void {
+    if (this.#hasChainCheck) return;
+    throw new TypeError(
+      "a Client with several nodes needs the option genesisHash: pass computeGenesisHash(genesis), " +
+        "or the output of `handoff status --field genesis_hash` for a node that you trust",
+    );
   }
 
   /**
@@ -195,7 +199,7 @@ export class Client {
    * While a node is silent, `operation` also runs on another. After an error for which
    * `endsRetries` holds, each other node is asked once, and that error is thrown unless one succeeds.
    * A silent node then gets its full timeout only if `awaitsSilentNodes` holds.
-   * With `genesisHash`, `operation` runs only on nodes that report that hash.
+   * This needs no `genesisHash`, so `operation` must verify the responses.
    */
   runWithFailover<T>(
     operation: (node: NodeClient) => Promise<T>,
@@ -203,18 +207,15 @@ export class Client {
     endsRetries?: (error: unknown) => boolean,
     awaitsSilentNodes?: () => boolean,
   ): Promise<T> {
-    const runCheckedOperation = async (node: NodeClient) => {
-      await this.#chainCheck.checkGenesisHash(node);
-      return operation(node);
-    };
-    return this.#pool.runOperation(runCheckedOperation, isFinal, endsRetries, awaitsSilentNodes);
+    return this.#pool.runOperation(operation, isFinal, endsRetries, awaitsSilentNodes);
   }
 
-  /** Requests any `GET` route with failover. Throws `chain_mismatch` if the nodes' chains differ. */
-  getJson<T>(path: string, waitMs = 0): Promise<T> {
+  /** Requests any `GET` route with failover. Throws `chain_mismatch` if only other chains respond. */
+  async getJson<T>(path: string, waitMs = 0): Promise<T> {
+    this.#requireChainCheck();
     return this.#pool.runOperation(
-      (node) => this.#chainCheck.requestJson<T>(node, path, undefined, waitMs),
-      (error) => hasApiErrorCode(error, "not_found") || this.#chainCheck.isFinalError(error),
+      (node) => node.requestJson<T>(path, undefined, waitMs),
+      (error) => hasApiErrorCode(error, "not_found"),
       // These describe the request, so an unavailable node would repeat them.
       (error) => hasApiErrorCode(error, "invalid_request") || hasApiErrorCode(error, "too_large"),
     );
@@ -225,24 +226,19 @@ export class Client {
    * `ApiError` only if the transaction can never commit, and `UnknownOutcomeError` otherwise.
    */
   async submitTransaction(transaction: Transaction): Promise<Commit> {
+    this.#requireChainCheck();
     // A node of another chain answers `invalid_transaction` too, so that is final only from every node.
     const refusingNodes = new Set<NodeClient>();
     const isInvalid = (error: unknown) => hasApiErrorCode(error, "invalid_transaction");
     const isFinal = (error: unknown) =>
       hasApiErrorCode(error, "expired") || refusingNodes.size === this.#nodeCount;
     const submitToNode = (node: NodeClient) =>
-      this.#chainCheck
-        .requestJson<Commit>(node, "/v1/transactions", transaction)
-        .catch((error: unknown) => {
-          if (isInvalid(error)) refusingNodes.add(node);
-          throw error;
-        });
+      node.requestJson<Commit>("/v1/transactions", transaction).catch((error: unknown) => {
+        if (isInvalid(error)) refusingNodes.add(node);
+        throw error;
+      });
     try {
-      return await this.#pool.runOperation(
-        submitToNode,
-        (error) => isFinal(error) || this.#chainCheck.isFinalError(error),
-        isInvalid,
-      );
+      return await this.#pool.runOperation(submitToNode, isFinal, isInvalid);
     } catch (error) {
       throw isFinal(error) ? error : new UnknownOutcomeError(error as Error);
     }

@@ -33,7 +33,7 @@ export class VerificationError extends Error {
 
 /**
  * A node's error response, or the code `unreachable` or `access_denied` if none arrived. The code
- * `chain_mismatch` means that the nodes of a `Client` belong to different chains.
+ * `chain_mismatch` means that a node belongs to another chain than the `Client`.
  */
 export class ApiError extends Error {
   override readonly name = "ApiError";

@@ -6,13 +6,13 @@ import { type IncomingHttpHeaders, type ServerResponse, createServer } from "nod
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
 import {
   Client,
+  type ClientOptions,
   LightClient,
   type Receipt,
   type SignedMessage,
@@ -43,6 +43,14 @@ type Reply =
 const { transaction, id } = getItem(transactionVectors.valid, 0);
 const commit = { id, position: 0, epoch: 0, outcome: "success" };
 
+const GENESIS_HASH = "aa".repeat(32);
+const CHAIN_HEADERS = { "handoff-genesis-hash": GENESIS_HASH };
+const OTHER_CHAIN_HEADERS = { "handoff-genesis-hash": "bb".repeat(32) };
+
+function createClient(urls: string[], options: ClientOptions = {}): Client {
+  return new Client(urls, { genesisHash: GENESIS_HASH, ...options });
+}
+
 function createError(status: number, code: string): Reply {
   return [status, { code, message: code, retryable: status === 429 || status >= 500 }];
 }
@@ -57,7 +65,7 @@ function streamHeartbeats(response: ServerResponse, shouldSend: () => boolean): 
   });
 }
 
-/** Without `shouldSendHeartbeat`, the server lacks heartbeats, like a node of release 0.4.0. */
+/** Without `shouldSendHeartbeat`, the server lacks heartbeats, like a proxy that hides them. */
 async function startServer(
   context: TestContext,
   createReply: (url: URL, body: string, headers: IncomingHttpHeaders) => Reply,
@@ -78,7 +86,7 @@ async function startServer(
       if (reply === "disconnect") response.destroy();
       else if (reply === "incomplete_body") response.write("{");
       else if (reply !== "no_response")
-        response.writeHead(reply[0], reply[2]).end(JSON.stringify(reply[1]));
+        response.writeHead(reply[0], reply[2] ?? CHAIN_HEADERS).end(JSON.stringify(reply[1]));
     });
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
@@ -105,13 +113,12 @@ test("a submission sends the same transaction to each node until one commits it"
     createError(503, "commit_timeout"),
     createError(429, "overloaded"),
   ];
-  const createReply = ({ pathname }: URL, body: string): Reply => {
-    if (pathname === "/v1/status") return [200, { chain_id: "aa" }];
+  const createReply = (_url: URL, body: string): Reply => {
     bodies.push(JSON.parse(body));
     return replies.shift() ?? [200, commit];
   };
   const urls = [await startServer(context, createReply), await startServer(context, createReply)];
-  assert.deepEqual(await new Client(urls).submitTransaction(transaction), commit);
+  assert.deepEqual(await createClient(urls).submitTransaction(transaction), commit);
   assert.deepEqual(bodies, Array(5).fill(transaction));
 });
 
@@ -121,7 +128,7 @@ test("a node that does not respond is abandoned after the attempt timeout", asyn
     await startServer(context, () => [200, commit]),
   ];
   assert.deepEqual(
-    await new Client(urls, { attemptTimeoutMs: 200 }).submitTransaction(transaction),
+    await createClient(urls, { attemptTimeoutMs: 200 }).submitTransaction(transaction),
     commit,
   );
 });
@@ -134,8 +141,7 @@ test(
   HEARTBEAT_OPTIONS,
   async (context) => {
     let [heartbeatCount, requestCount] = [0, 0];
-    const holdRequest = ({ pathname }: URL): Reply =>
-      pathname === "/v1/status" ? [200, { chain_id: "aa" }] : (requestCount++, "no_response");
+    const holdRequest = (): Reply => (requestCount++, "no_response");
     const urls = [
       await startServer(context, holdRequest, () => ++heartbeatCount <= 5 || requestCount < 20),
       await startServer(
@@ -144,7 +150,7 @@ test(
         () => true,
       ),
     ];
-    const client = new Client(urls, HEARTBEAT_OPTIONS);
+    const client = createClient(urls, HEARTBEAT_OPTIONS);
     for (let round = 0; round < 2; round++) {
       const submissions = Array.from({ length: 20 }, () => client.submitTransaction(transaction));
       assert.deepEqual(await Promise.all(submissions), Array(20).fill(commit));
@@ -163,7 +169,7 @@ test("a retry does not wait for a silent node", HEARTBEAT_OPTIONS, async (contex
     ),
     await startServer(context, () => replies.shift() ?? [200, commit]),
   ];
-  assert.deepEqual(await new Client(urls, HEARTBEAT_OPTIONS).getJson("/v1/status"), commit);
+  assert.deepEqual(await createClient(urls, HEARTBEAT_OPTIONS).getJson("/v1/status"), commit);
 });
 
 test("a stall of the client moves no request", HEARTBEAT_OPTIONS, async (context) => {
@@ -176,7 +182,7 @@ test("a stall of the client moves no request", HEARTBEAT_OPTIONS, async (context
     await startServer(context, () => "no_response", shouldSendHeartbeat),
     await startServer(context, () => ((heartbeatCountAtMove = heartbeatCount), [200, commit])),
   ];
-  await new Client(urls, HEARTBEAT_OPTIONS).submitTransaction(transaction);
+  await createClient(urls, HEARTBEAT_OPTIONS).submitTransaction(transaction);
   assert.ok(
     heartbeatCountAtMove > 20,
     `the request moved after ${heartbeatCountAtMove} heartbeats`,
@@ -186,7 +192,7 @@ test("a stall of the client moves no request", HEARTBEAT_OPTIONS, async (context
 test("only an error that rules out the commit is reported as final", async (context) => {
   const submitWith = async (...replies: Reply[]) => {
     const urls = await Promise.all(replies.map((reply) => startServer(context, () => reply)));
-    return new Client(urls, { retryTimeoutMs: 0 }).submitTransaction(transaction);
+    return createClient(urls, { retryTimeoutMs: 0 }).submitTransaction(transaction);
   };
   await assert.rejects(submitWith("disconnect"), UnknownOutcomeError);
   await assert.rejects(
@@ -203,8 +209,8 @@ test("a refusal that is not final moves a submission to every other node", async
   const committingUrl = await startServer(context, () => [200, commit]);
   for (const code of ["pruned", "expiry_too_far", "unknown_account", "invalid_request"]) {
     const urls = Array<string>(5).fill(await startServer(context, () => createError(400, code)));
-    await assert.rejects(new Client(urls).submitTransaction(transaction), UnknownOutcomeError);
-    const client = new Client([...urls, committingUrl]);
+    await assert.rejects(createClient(urls).submitTransaction(transaction), UnknownOutcomeError);
+    const client = createClient([...urls, committingUrl]);
     assert.deepEqual(await client.submitTransaction(transaction), commit);
   }
 });
@@ -213,14 +219,16 @@ test("credentials in a URL are sent and never shown", async (context) => {
   const url = await startServer(context, (_url, _body, { authorization }) =>
     authorization === `Basic ${btoa("user:secret/1")}` ? [200, commit] : [401, "denied"],
   );
-  const createClient = (password: string) =>
+  const createUserClient = (password: string) =>
     new Client([url.replace("//", `//user:${password}@`)], { retryTimeoutMs: 0 });
-  assert.deepEqual(await createClient("secret%2F1").submitTransaction(transaction), commit);
-  assert.deepEqual(await createClient("secret%2F1").getJson("/v1/status"), commit);
+  assert.deepEqual(await createUserClient("secret%2F1").submitTransaction(transaction), commit);
+  assert.deepEqual(await createUserClient("secret%2F1").getJson("/v1/status"), commit);
   const isRedacted = (error: unknown) => !inspect(error).includes("secret");
-  await assert.rejects(createClient("secret2").getJson("/v1/status"), { code: "access_denied" });
-  await assert.rejects(createClient("secret2").submitTransaction(transaction), isRedacted);
-  assert.throws(() => createClient("1/secret"), isRedacted);
+  await assert.rejects(createUserClient("secret2").getJson("/v1/status"), {
+    code: "access_denied",
+  });
+  await assert.rejects(createUserClient("secret2").submitTransaction(transaction), isRedacted);
+  assert.throws(() => createUserClient("1/secret"), isRedacted);
 });
 
 test("a status query skips a node that has pruned the entry", async (context) => {
@@ -228,7 +236,7 @@ test("a status query skips a node that has pruned the entry", async (context) =>
     await startServer(context, () => createError(410, "pruned")),
     await startServer(context, () => createError(404, "not_found")),
   ];
-  assert.deepEqual(await new Client(urls).getTransactionStatus(id), { status: "unknown", id });
+  assert.deepEqual(await createClient(urls).getTransactionStatus(id), { status: "unknown", id });
 });
 
 test("the light client skips nodes with invalid proofs and follows the handoffs", async (context) => {
@@ -339,7 +347,7 @@ test("invalid_transaction is final only if every node answers it", async (contex
     startServer(context, () => [200, commit]),
   ]);
   const submitTo = (...urls: string[]) =>
-    new Client(urls, { retryTimeoutMs: Infinity }).submitTransaction(transaction);
+    createClient(urls, { retryTimeoutMs: Infinity }).submitTransaction(transaction);
   assert.deepEqual(await submitTo(failingUrl, refusingUrl, committingUrl), commit);
   await assert.rejects(submitTo(failingUrl, refusingUrl), UnknownOutcomeError);
   await assert.rejects(submitTo(refusingUrl, refusingUrl), {
@@ -348,26 +356,17 @@ test("invalid_transaction is final only if every node answers it", async (contex
   });
 });
 
-test("a read fails if two nodes belong to different chains", async (context) => {
-  const startNode = (chain_id: string, genesis_hash?: string) => {
-    let hasAnswered = false;
-    return startServer(context, ({ pathname }) => {
-      if (pathname === "/v1/status") return [200, { chain_id, genesis_hash }];
-      const reply: Reply = hasAnswered ? "disconnect" : [200, { status: "expired", id }];
-      hasAnswered = true;
-      return reply;
-    });
-  };
-  // Each node answers one read, so the second read moves to the other node.
-  const readFromBothNodes = async (chainId: string, genesisHash?: string) => {
-    const client = new Client([await startNode("aa", "01"), await startNode(chainId, genesisHash)]);
-    await client.getTransactionStatus(id);
-    await client.getTransactionStatus(id);
-  };
-  await assert.rejects(readFromBothNodes("bb", "01"), { code: "chain_mismatch" });
-  await assert.rejects(readFromBothNodes("aa", "02"), { code: "chain_mismatch" });
-  await readFromBothNodes("aa", "01");
-  await readFromBothNodes("aa");
+test("several nodes require genesisHash, except for a light client", async (context) => {
+  let submissionCount = 0;
+  const url = await startServer(context, (_url, body) => {
+    if (body) submissionCount++;
+    return [200, getCheckpoint("epoch_0")];
+  });
+  const client = new Client([url, url]);
+  await assert.rejects(client.getLog(0), { name: "TypeError", message: /genesisHash/ });
+  await assert.rejects(client.submitTransaction(transaction), TypeError);
+  assert.equal(submissionCount, 0);
+  await new LightClient(lightClientVectors.initial_state, client, () => NOW_MS).updateState();
 });
 
 test(
@@ -384,7 +383,7 @@ test(
       await startServer(context, () => [200, commit]),
     ];
     assert.deepEqual(
-      await new Client(urls, HEARTBEAT_OPTIONS).submitTransaction(transaction),
+      await createClient(urls, HEARTBEAT_OPTIONS).submitTransaction(transaction),
       commit,
     );
   },
@@ -414,7 +413,7 @@ test("an old checkpoint of the first node does not end an update", async (contex
     startProvider(context, getReceipt("transfer_epoch_2")),
     startServer(context, () => "disconnect"),
   ]);
-  const client = new Client(urls, { retryTimeoutMs: Infinity });
+  const client = createClient(urls, { retryTimeoutMs: Infinity });
   const light = new LightClient(lightClientVectors.initial_state, client, () => NOW_MS + 60_000);
   const { state, handoffs } = await light.updateState();
   assert.deepEqual([state.current.epoch, handoffs.length], [2, 2]);
@@ -442,7 +441,8 @@ test("an integer of 2^53 or more is returned exactly, as a decimal string", asyn
 
 test("a read succeeds if proxies hide the status route with an HTML page", async (context) => {
   const server = createServer((request, response) => {
-    if (request.url === "/v1/log/0") response.end(JSON.stringify(commit));
+    if (request.url === "/v1/log/0")
+      response.writeHead(200, CHAIN_HEADERS).end(JSON.stringify(commit));
     else response.writeHead(404).end("<html></html>");
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
@@ -450,7 +450,7 @@ test("a read succeeds if proxies hide the status route with an HTML page", async
     server.close().closeAllConnections();
   });
   const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-  const client = new Client([url, url], { retryTimeoutMs: 5000 });
+  const client = createClient([url, url], { retryTimeoutMs: 5000 });
   assert.deepEqual(await client.getJson("/v1/log/0"), commit);
 });
 
@@ -492,22 +492,6 @@ test("an update waits for a silent node if the checkpoint is an hour old", async
   assert.ok(performance.now() - startTimeMs > 3900);
 });
 
-for (const status of [200, 404]) {
-  test(`a node's chain is checked after a temporary page with status ${status}`, async (context) => {
-    let isFirstRead = true;
-    const urls = [
-      await startServer(context, () => (isFirstRead ? [200, { chain_id: "a" }] : "disconnect")),
-      await startServer(context, () =>
-        isFirstRead ? [status, { message: "no backend" }] : [200, { chain_id: "b" }],
-      ),
-    ];
-    const client = new Client(urls);
-    await client.getJson("/v1/status");
-    isFirstRead = false;
-    await assert.rejects(client.getJson("/v1/status"), { code: "chain_mismatch" });
-  });
-}
-
 test("an unproven not_found waits for a silent node", async (context) => {
   const light = await startClientWithSilentNode(context, 0, 20_000);
   const startTimeMs = performance.now();
@@ -520,20 +504,20 @@ for (const reply of [[502, "bad gateway"], [302, ""], "disconnect"] satisfies Re
     const url = await startServer(context, ({ pathname }) =>
       pathname === "/v1/status" ? reply : [200, commit],
     );
-    const client = new Client([url, url], { retryTimeoutMs: 0 });
+    const client = createClient([url, url], { retryTimeoutMs: 0 });
     assert.deepEqual(await client.getJson("/v1/log/0"), commit);
   });
 }
 
 test("a read fails if the only node that answers has another genesisHash", async (context) => {
   const failingUrl = await startServer(context, () => "disconnect");
-  const readFromNode = async (status: object) => {
-    const urls = [failingUrl, await startServer(context, () => [200, status])];
+  const readFromNode = async (headers: Record<string, string>) => {
+    const urls = [failingUrl, await startServer(context, () => [200, commit, headers])];
     return new Client(urls, { genesisHash: "AA".repeat(32), retryTimeoutMs: 0 }).getLog(0);
   };
-  await readFromNode({ genesis_hash: "aa".repeat(32) });
-  await assert.rejects(readFromNode({ genesis_hash: "bb".repeat(32) }), { code: "chain_mismatch" });
-  await assert.rejects(readFromNode({}), /reports no genesis_hash/);
+  await readFromNode(CHAIN_HEADERS);
+  await assert.rejects(readFromNode(OTHER_CHAIN_HEADERS), { code: "chain_mismatch" });
+  await assert.rejects(readFromNode({}), /lacks the header handoff-genesis-hash/);
 });
 
 test("a saved state proves the replacement of a verified handoff", async (context) => {
@@ -549,83 +533,45 @@ test("a saved state proves the replacement of a verified handoff", async (contex
   await assert.rejects(restarted.updateState(), { code: "conflicting_handoff" });
 });
 
-test("a submission's outcome is unknown if two nodes belong to different chains", async (context) => {
-  const startNode = (genesis_hash: string, reply: Reply) =>
-    startServer(context, ({ pathname }) =>
-      pathname === "/v1/status" ? [200, { chain_id: "aa", genesis_hash }] : reply,
-    );
-  for (const reply of [createError(400, "expired"), [200, commit]] satisfies Reply[]) {
-    const client = new Client([await startNode("01", reply), await startNode("02", [200, commit])]);
-    await assert.rejects(client.submitTransaction(transaction), {
+test("a submission's outcome is unknown if only another chain answers", async (context) => {
+  const expiry = { code: "expired", message: "expired", retryable: false };
+  for (const [status, body] of [
+    [400, expiry],
+    [200, commit],
+  ] as const) {
+    const url = await startServer(context, () => [status, body, OTHER_CHAIN_HEADERS]);
+    await assert.rejects(createClient([url, url]).submitTransaction(transaction), {
       name: "UnknownOutcomeError",
-      message: /list only nodes of one chain/,
+      message: /belongs to another chain/,
     });
   }
-});
-
-test("a node that failed during the first read is identified later", async (context) => {
-  let isRunning = false;
-  const client = new Client([
-    await startServer(context, () => (isRunning ? [200, { chain_id: "aa" }] : "disconnect")),
-    await startServer(context, () => [200, { chain_id: "bb" }]),
-  ]);
-  await client.getLog(0);
-  isRunning = true;
-  await sleep(1100);
-  await assert.rejects(client.getLog(0), { code: "chain_mismatch" });
 });
 
 test("pruned is reported only if no unavailable node may have the entry", async (context) => {
   const prunedUrl = await startServer(context, () => createError(410, "pruned"));
   const archiveUrl = await startServer(context, () => "disconnect");
-  const readLog = (...urls: string[]) => new Client(urls, { retryTimeoutMs: 0 }).getLog(0);
+  const readLog = (...urls: string[]) => createClient(urls, { retryTimeoutMs: 0 }).getLog(0);
   await assert.rejects(readLog(prunedUrl, archiveUrl), { code: "unreachable", retryable: true });
   await assert.rejects(readLog(archiveUrl, prunedUrl), { code: "unreachable", retryable: true });
   await assert.rejects(readLog(prunedUrl, prunedUrl), { code: "pruned" });
 });
 
-test("genesisHash is compared again after the node at a URL is replaced", async (context) => {
-  const status = { genesis_hash: "aa".repeat(32) };
-  const url = await startServer(context, () => [200, status]);
-  const client = new Client([url], { genesisHash: status.genesis_hash });
-  await client.getLog(0);
-  status.genesis_hash = "bb".repeat(32);
-  await assert.rejects(client.getLog(0), { code: "chain_mismatch" });
-});
-
-for (const hasHeader of [true, false]) {
-  const release = hasHeader ? "this release" : "release 0.4.0";
-  test(`another chain of ${release} at a known URL is detected without genesisHash`, async (context) => {
-    let genesisHash = "aa";
-    const expectedHashes: unknown[] = [];
-    const url = await startServer(context, ({ pathname }, body, requestHeaders) => {
-      if (body) expectedHashes.push(requestHeaders["handoff-genesis-hash"]);
-      const headers = { "handoff-chain-id": "cc", "handoff-genesis-hash": genesisHash };
-      const status = { chain_id: "cc", genesis_hash: genesisHash };
-      const reply = pathname === "/v1/status" ? status : commit;
-      return [200, reply, hasHeader ? headers : { "handoff-chain-id": "cc" }];
-    });
-    for (const urls of [[url], [url, url]]) {
-      const client = new Client(urls);
-      await client.getLog(0);
-      genesisHash = "bb";
-      await assert.rejects(client.getLog(0), { code: "chain_mismatch" });
-      await assert.rejects(client.submitTransaction(transaction), UnknownOutcomeError);
-      assert.equal(expectedHashes.pop(), hasHeader ? "aa" : undefined);
-      genesisHash = "aa";
-      assert.deepEqual(await client.submitTransaction(transaction), commit);
-    }
+test("another chain at a known URL is detected, with one node also without genesisHash", async (context) => {
+  let headers = CHAIN_HEADERS;
+  const expectedHashes: unknown[] = [];
+  const url = await startServer(context, (_url, body, requestHeaders) => {
+    if (body) expectedHashes.push(requestHeaders["handoff-genesis-hash"]);
+    return [200, commit, headers];
   });
-}
-
-test("genesisHash is compared with a node that replaces another after the status request", async (context) => {
-  const url = await startServer(context, ({ pathname }) =>
-    pathname === "/v1/status"
-      ? [200, { genesis_hash: "aa".repeat(32) }]
-      : [200, commit, { "handoff-genesis-hash": "bb".repeat(32) }],
-  );
-  const client = new Client([url], { genesisHash: "aa".repeat(32) });
-  await assert.rejects(client.getLog(0), { code: "chain_mismatch" });
+  for (const client of [new Client([url]), createClient([url, url])]) {
+    await client.getLog(0);
+    headers = OTHER_CHAIN_HEADERS;
+    await assert.rejects(client.getLog(0), { code: "chain_mismatch" });
+    await assert.rejects(client.submitTransaction(transaction), UnknownOutcomeError);
+    assert.equal(expectedHashes.pop(), GENESIS_HASH);
+    headers = CHAIN_HEADERS;
+    assert.deepEqual(await client.submitTransaction(transaction), commit);
+  }
 });
 
 /** Returns a client that has updated once from the hash of `epoch`, and the proofs of its provider. */
@@ -679,15 +625,11 @@ test("an ancestor with an invalid signature does not enter the history", async (
 });
 
 test("a light client uses only nodes that report genesisHash", async (context) => {
-  const startNode = (genesis_hash: string) =>
-    startServer(context, ({ pathname }) => [
-      200,
-      pathname === "/v1/status" ? { genesis_hash } : getCheckpoint("epoch_0"),
-    ]);
-  const genesisHash = "aa".repeat(32);
-  const [url, otherUrl] = [await startNode(genesisHash), await startNode("bb".repeat(32))];
+  const startNode = (headers: Record<string, string>) =>
+    startServer(context, () => [200, getCheckpoint("epoch_0"), headers]);
+  const [url, otherUrl] = [await startNode(CHAIN_HEADERS), await startNode(OTHER_CHAIN_HEADERS)];
   const updateState = (...urls: string[]) => {
-    const client = new Client(urls, { genesisHash });
+    const client = createClient(urls);
     return new LightClient(lightClientVectors.initial_state, client, () => NOW_MS).updateState();
   };
   await assert.rejects(updateState(otherUrl), { code: "chain_mismatch" });
@@ -734,13 +676,12 @@ test("a node cannot extend its timeout with short pages of handoffs", async (con
 });
 
 test("with genesisHash, a node of another chain is skipped until it is corrected", async (context) => {
-  const [genesisHash, otherHash] = ["aa".repeat(32), "bb".repeat(32)];
-  const hashes = [otherHash, genesisHash];
+  const headers = [OTHER_CHAIN_HEADERS, CHAIN_HEADERS];
   const startNode = (index: number) =>
-    startServer(context, () => [200, { genesis_hash: hashes[index], position: index }]);
-  const client = new Client([await startNode(0), await startNode(1)], { genesisHash });
+    startServer(context, () => [200, { position: index }, headers[index] ?? {}]);
+  const client = createClient([await startNode(0), await startNode(1)]);
   assert.equal((await client.getJson<typeof commit>("/v1/log/0")).position, 1);
-  hashes.reverse();
+  headers.reverse();
   assert.equal((await client.submitTransaction(transaction)).position, 0);
 });
 
@@ -759,7 +700,7 @@ test(
     });
     const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
     const urls = [url, await startServer(context, () => [200, commit])];
-    const client = new Client(urls, { attemptTimeoutMs: 600_000 });
+    const client = createClient(urls, { attemptTimeoutMs: 600_000 });
     assert.deepEqual(await client.getJson("/v1/log/0"), commit);
   },
 );
@@ -817,7 +758,7 @@ test("a stopped node is not retried after another has refused the request", asyn
       await startServer(context, disconnectClient),
       await startServer(context, () => createError(400, code)),
     ];
-    const client = new Client(urls, { retryTimeoutMs: 3000 });
+    const client = createClient(urls, { retryTimeoutMs: 3000 });
     await assert.rejects(client.getBalance("11".repeat(32), 0), { code });
     assert.equal(requestCount, 1);
   }

@@ -9,7 +9,7 @@ use handoff_client::{LightClient, LightClientError, NodeClient};
 use handoff_types::{AccountId, Action, BalanceProof, Position};
 use serde_json::json;
 
-use crate::nodes::Nodes;
+use crate::nodes::{NodeList, Nodes};
 use crate::output::Output;
 use crate::proofs::TrustSource;
 
@@ -118,7 +118,9 @@ impl VerifyBalance {
             // This read fails if the chain has stopped, and then no checkpoint follows.
             let fetch_present =
                 async |node: &NodeClient| node.get_balance(&self.account, None).await;
-            let log_size = match self.nodes.query(fetch_present).await {
+            // The size only selects a checkpoint, which is verified, so it needs no genesis hash.
+            let nodes = NodeList(self.nodes.create_linked_clients()?);
+            let log_size = match nodes.query(fetch_present).await {
                 // That node's checkpoint is unverified, so its `not_found` does not count.
                 Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
                     return Err(proof_error.into());

@@ -60,10 +60,6 @@ pub fn classify_error(error: &anyhow::Error) -> Exit {
         classify_request_error(error)
     } else if let Some(SubmitError::Refused(_)) = error.downcast_ref() {
         Exit::Rejected
-    } else if let Some(SubmitError::Unresolved(ClientError::ChainMismatch { .. })) =
-        error.downcast_ref()
-    {
-        Exit::InvalidInput
     } else if error.is::<SubmitError>() {
         Exit::OutcomeUnknown
     } else if let Some(error) = error.downcast_ref() {

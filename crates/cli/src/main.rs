@@ -178,7 +178,7 @@ async fn run_client_command(command: ClientCommand, output: &Output) -> Result<(
             transactions::submit_files(&files, &reachability, &nodes, output).await
         }
         ClientCommand::Transaction { id, nodes } => {
-            output.print_result(&nodes.find_transaction(&id).await?)
+            output.print_result(&nodes.select_chain()?.find_transaction(&id).await?)
         }
         ClientCommand::Account { account, nodes } => {
             queries::show_account(account, &nodes, output).await

@@ -1,43 +1,25 @@
 //! The nodes that a command talks to.
 //!
-//! With several nodes, an answer counts only if all nodes that respond belong to one chain. Otherwise
-//! a failover could report a committed transaction as expired, or return a cursor of another log.
-//! The nodes that respond may all belong to the wrong chain, which only an expected genesis reveals.
+//! Any one of several nodes may be the only one that responds, so comparing them with each other
+//! cannot show that they belong to the intended chain. A command that trusts their responses needs
+//! the genesis hash, and skips a node that has another.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::path::Path;
 use std::time::Duration;
 
+use anyhow::Result;
 use handoff_client::api::{ErrorCode, Status, TransactionStatus};
-use handoff_client::{ChainIdentity, Client, ClientError, NodeClient};
+use handoff_client::{Client, ClientError, ClientOptions, NodeClient};
 use handoff_node::files;
-use handoff_types::{ChainId, Hash, TransactionId};
-use tokio::sync::OnceCell;
-use tokio::task::JoinSet;
+use handoff_types::{Genesis, Hash, TransactionId};
+
+use crate::exit::Exit;
+use crate::output::print_progress;
 
 const LOCAL_GENESIS_PATH: &str = "./genesis.json";
 const OPTIONAL_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
-
-async fn fetch_identity(node: &NodeClient) -> Result<ChainIdentity, ClientError> {
-    node.get_json("/v1/status").await
-}
-
-/// Fails unless `node` reports the `expected` hash, or serves a genesis with that hash.
-async fn check_genesis_hash(node: &NodeClient, expected: Hash) -> Result<(), ClientError> {
-    let actual = match fetch_identity(node).await {
-        Ok(ChainIdentity { genesis_hash: Some(hash), .. }) => hash,
-        Err(error @ (ClientError::Silent { .. } | ClientError::Timeout { .. })) => {
-            return Err(error);
-        }
-        _ => node.get_genesis().await?.compute_hash(),
-    };
-    if actual != expected {
-        let (url, other_url) = (node.get_url().into(), format!("--genesis-hash {expected}"));
-        return Err(ClientError::ChainMismatch { url, other_url });
-    }
-    Ok(())
-}
 
 #[derive(clap::Args)]
 pub struct Nodes {
@@ -47,19 +29,49 @@ pub struct Nodes {
     #[arg(long = "node", value_name = "URL", env = "HANDOFF_NODE", value_delimiter = ',')]
     #[arg(default_value = "http://127.0.0.1:7480", hide_env_values = true)]
     urls: Vec<String>,
-    /// Trust only answers from the chain with this genesis hash. Without it, the nodes are compared
-    /// with each other, and with ./genesis.json if one of them does not respond
+    /// Use only nodes of the chain with this genesis hash. Several nodes require it, and its default
+    /// is then the hash of ./genesis.json
     #[arg(long, value_name = "HASH", env = "HANDOFF_GENESIS_HASH")]
     genesis_hash: Option<Hash>,
-    /// The URL and the identity of each node that responded during the first query. The local
-    /// genesis file, if there is one, represents the others.
-    #[arg(skip)]
-    identities: OnceCell<Vec<(String, ChainIdentity)>>,
 }
 
 impl Nodes {
+    /// Takes the genesis hash from `genesis`, unless the option is set.
+    pub fn set_default_chain(&mut self, genesis: &Genesis) {
+        self.genesis_hash.get_or_insert_with(|| genesis.compute_hash());
+    }
+
+    /// Returns `None` only for a single node, which then names the chain.
+    fn require_genesis_hash(&self) -> Result<Option<Hash>> {
+        if self.genesis_hash.is_some() || self.urls.len() == 1 {
+            return Ok(self.genesis_hash);
+        }
+        let path = Path::new(LOCAL_GENESIS_PATH);
+        if !path.try_exists()? {
+            return Err(Exit::InvalidInput.create_error(format!(
+                "several nodes require the genesis hash of their chain: pass --genesis-hash, set \
+                 HANDOFF_GENESIS_HASH or provide {LOCAL_GENESIS_PATH}. If you trust {}, run\n  \
+                 export HANDOFF_GENESIS_HASH=$(handoff status --node {0} --field genesis_hash)",
+                self.create_first_client()?.get_url()
+            )));
+        }
+        Ok(Some(files::read_json::<Genesis>(path)?.compute_hash()))
+    }
+
+    fn create_clients_for_chain(
+        &self,
+        genesis_hash: Option<Hash>,
+    ) -> Result<Vec<NodeClient>, ClientError> {
+        let create_client = |url: &String| {
+            let client = NodeClient::new(url)?;
+            Ok(genesis_hash.map(|hash| client.with_genesis_hash(hash)).unwrap_or(client))
+        };
+        self.urls.iter().map(create_client).collect()
+    }
+
+    /// Returns clients for responses that the caller verifies, so no genesis hash is required.
     pub fn create_clients(&self) -> Result<Vec<NodeClient>, ClientError> {
-        self.urls.iter().map(|url| NodeClient::new(url)).collect()
+        self.create_clients_for_chain(self.genesis_hash)
     }
 
     /// Returns the first node, for questions about one node's own state, which no other can answer.
@@ -67,124 +79,80 @@ impl Nodes {
         Ok(self.create_clients()?.swap_remove(0))
     }
 
-    /// A call of one of these clients fails early if its node is silent and another answers.
+    /// Like [`Nodes::create_clients`], with the early failure of [`link_clients`].
     pub fn create_linked_clients(&self) -> Result<Vec<NodeClient>, ClientError> {
-        let clients = self.create_clients()?;
-        Ok(clients.iter().map(|client| client.with_alternatives(&clients)).collect())
+        Ok(link_clients(&self.create_clients()?))
     }
 
-    /// The client uses only nodes of the chain that has `chain_id`, and the genesis hash of `status`.
-    pub fn create_failover_client(
-        &self,
-        chain_id: ChainId,
-        status: Option<&Status>,
-    ) -> Result<Client, ClientError> {
-        let client = Client::new(&self.urls)?;
-        let genesis_hash = self.genesis_hash.or(status.and_then(|status| status.genesis_hash));
-        client.set_chain(ChainIdentity { chain_id, genesis_hash });
-        Ok(client)
+    /// Returns the nodes for responses that the caller does not verify.
+    pub fn select_chain(&self) -> Result<NodeList> {
+        Ok(NodeList(link_clients(&self.create_clients_for_chain(self.require_genesis_hash()?)?)))
     }
 
-    /// Checks `--genesis-hash`, and returns a node's status if one arrives in time. A submission must
-    /// not depend on it, since the nodes may be restarting or may hide that route.
-    pub async fn fetch_optional_status(&self) -> Result<Option<Status>, ClientError> {
-        if self.genesis_hash.is_some() {
-            self.query(async |_| Ok(())).await?;
-        }
-        // The identities are requested concurrently, so the delays of silent nodes do not add up.
-        let request = async {
-            let identities = self.fetch_identities().await?;
-            let has_responded =
-                |node: &NodeClient| identities.iter().any(|(url, _)| url == node.get_url());
-            let node = self.create_linked_clients()?.into_iter().find(has_responded);
-            let Some(node) = node else { return Ok(None) };
-            self.run_with_chain_check(&node, node.get_status()).await.map(Some)
-        };
+    /// Without a configured genesis hash, the client uses that of `status`.
+    pub fn create_failover_client(&self, status: Option<&Status>) -> Result<Client> {
+        let genesis_hash =
+            self.require_genesis_hash()?.or(status.and_then(|status| status.genesis_hash));
+        Ok(Client::with_options(&self.urls, ClientOptions { genesis_hash, ..Default::default() })?)
+    }
+
+    /// Returns a node's status if one arrives in time, and fails if all nodes belong to another chain.
+    /// A submission must not depend on the status, since the nodes may be restarting.
+    pub async fn fetch_optional_status(&self) -> Result<Option<Status>> {
+        let nodes = self.select_chain()?;
+        let request = nodes.query(NodeClient::get_status);
         match tokio::time::timeout(OPTIONAL_STATUS_TIMEOUT, request).await {
-            Ok(result @ (Ok(_) | Err(ClientError::ChainMismatch { .. }))) => result,
-            _ => Ok(None),
+            Ok(Err(error @ ClientError::WrongChain { .. })) => Err(error.into()),
+            result => Ok(result.ok().and_then(Result::ok)),
         }
     }
 
-    /// Returns the status of `node` alone, which must match `--genesis-hash` if that is set.
-    pub async fn fetch_node_status(&self, node: &NodeClient) -> Result<Status, ClientError> {
-        if let Some(expected) = self.genesis_hash {
-            check_genesis_hash(node, expected).await?;
-        }
-        node.get_status().await
-    }
-
-    async fn fetch_identities(&self) -> Result<&Vec<(String, ChainIdentity)>, ClientError> {
-        let fetch_all = async || {
-            let requests = self.create_linked_clients()?.into_iter().map(|node| async move {
-                Some((node.get_url().to_owned(), fetch_identity(&node).await.ok()?))
-            });
-            let responses = JoinSet::from_iter(requests).join_all().await;
-            let mut identities: Vec<_> = responses.into_iter().flatten().collect();
-            if identities.len() < self.urls.len()
-                && let Ok(genesis) = files::read_json(Path::new(LOCAL_GENESIS_PATH))
-            {
-                identities.push((LOCAL_GENESIS_PATH.into(), ChainIdentity::from_genesis(&genesis)));
-            }
-            Ok(identities)
-        };
-        self.identities.get_or_try_init(fetch_all).await
-    }
-
-    /// Returns the result of `request` to `node`, unless another node belongs to another chain.
-    async fn run_with_chain_check<T>(
+    /// See [`NodeList::query`].
+    pub async fn query<T>(
         &self,
-        node: &NodeClient,
-        request: impl Future<Output = Result<T, ClientError>>,
-    ) -> Result<T, ClientError> {
-        if let Some(expected) = self.genesis_hash {
-            check_genesis_hash(node, expected).await?;
-            return request.await;
-        }
-        if self.urls.len() == 1 {
-            return request.await;
-        }
-        let (result, identities) = tokio::join!(request, self.fetch_identities());
-        if result.as_ref().is_err_and(ClientError::is_retryable) {
-            return result;
-        }
-        let (url, identities) = (node.get_url().to_owned(), identities?);
-        let identity = match identities.iter().find(|(other_url, _)| *other_url == url) {
-            Some((_, identity)) => *identity,
-            // The node's identity could not differ from any other, so its status is not needed.
-            None if identities.is_empty() => return result,
-            None => match fetch_identity(node).await {
-                Err(error) if error.is_route_denied() => return result,
-                identity => identity?,
-            },
-        };
-        match identities.iter().find(|(_, other)| identity.is_other_chain(other)) {
-            Some((other_url, _)) => {
-                Err(ClientError::ChainMismatch { url, other_url: other_url.clone() })
-            }
-            None => result,
-        }
+        request: impl AsyncFn(&NodeClient) -> Result<T, ClientError>,
+    ) -> Result<T> {
+        Ok(self.select_chain()?.query(request).await?)
     }
+}
 
+/// A call of one of the returned clients fails early if its node is silent and another answers.
+fn link_clients(clients: &[NodeClient]) -> Vec<NodeClient> {
+    clients.iter().map(|client| client.with_alternatives(clients)).collect()
+}
+
+/// The linked clients of one or more nodes, in order of preference.
+pub struct NodeList(pub Vec<NodeClient>);
+
+impl NodeList {
     /// Asks each node in turn until one answers, or shows that the item does not exist. A silent
     /// node is asked again last, with the full timeout.
     pub async fn query<T>(
         &self,
         request: impl AsyncFn(&NodeClient) -> Result<T, ClientError>,
     ) -> Result<T, ClientError> {
-        let (mut nodes, mut errors) = (VecDeque::from(self.create_linked_clients()?), Vec::new());
+        let (mut nodes, mut errors) = (VecDeque::from(self.0.clone()), Vec::new());
         while let Some(node) = nodes.pop_front() {
-            match self.run_with_chain_check(&node, request(&node)).await {
-                Err(error @ ClientError::ChainMismatch { .. }) => return Err(error),
+            match request(&node).await {
                 Err(ClientError::Silent { .. }) => nodes.push_back(node.with_alternatives(&[])),
-                Err(error) if error.get_code() != Some(ErrorCode::NotFound) => errors.push(error),
+                Err(error) if error.get_code() != Some(ErrorCode::NotFound) => {
+                    self.record_error(error, &mut errors);
+                }
                 result => return result,
             }
         }
         Err(select_error(errors))
     }
 
-    /// Like [`Nodes::query`], for an answer without a read barrier, which is current only on a ready
+    /// Warns about a node of another chain, since another node's answer would hide that mistake.
+    fn record_error(&self, error: ClientError, errors: &mut Vec<ClientError>) {
+        if self.0.len() > 1 && matches!(error, ClientError::WrongChain { .. }) {
+            print_progress(format_args!("warning: {error}"));
+        }
+        errors.push(error);
+    }
+
+    /// Like [`NodeList::query`], for an answer without a read barrier, which is current only on a ready
     /// node. While the chain is stopped no node is ready, so the highest `get_rank` then decides.
     pub async fn query_ready_node<T, Rank: Ord>(
         &self,
@@ -202,22 +170,14 @@ impl Nodes {
             }
             let answer = request(node).await?;
             if let Err(error) = readiness {
-                fallback_answers.borrow_mut().push((node.with_alternatives(&[]), answer));
+                fallback_answers.borrow_mut().push(answer);
                 return Err(error);
             }
             Ok(answer)
         };
         match self.query(request_if_ready).await {
-            Err(error @ ClientError::ChainMismatch { .. }) => Err(error),
             Err(error) if error.get_code() != Some(ErrorCode::NotFound) => {
-                let mut answers = Vec::new();
-                for (node, answer) in fallback_answers.take() {
-                    match self.run_with_chain_check(&node, async { Ok(answer) }).await {
-                        Err(error @ ClientError::ChainMismatch { .. }) => return Err(error),
-                        result => answers.extend(result.ok()),
-                    }
-                }
-                answers.into_iter().max_by_key(get_rank).ok_or(error)
+                fallback_answers.take().into_iter().max_by_key(get_rank).ok_or(error)
             }
             result => result,
         }
@@ -229,12 +189,11 @@ impl Nodes {
         id: &TransactionId,
     ) -> Result<TransactionStatus, ClientError> {
         let (mut unknown_status, mut errors) = (None, Vec::new());
-        for node in self.create_linked_clients()? {
-            match self.run_with_chain_check(&node, node.get_transaction(id)).await {
-                Err(error @ ClientError::ChainMismatch { .. }) => return Err(error),
+        for node in &self.0 {
+            match node.get_transaction(id).await {
                 Ok(status @ TransactionStatus::Unknown { .. }) => unknown_status = Some(status),
                 Ok(status) => return Ok(status),
-                Err(error) => errors.push(error),
+                Err(error) => self.record_error(error, &mut errors),
             }
         }
         match unknown_status {
@@ -254,7 +213,8 @@ fn select_error(errors: Vec<ClientError>) -> ClientError {
         let code = error.get_code();
         let describes_request =
             matches!(code, Some(ErrorCode::InvalidRequest | ErrorCode::TooLarge));
-        (describes_request, error.is_retryable(), code == Some(ErrorCode::Pruned))
+        let is_own_chain = !matches!(error, ClientError::WrongChain { .. });
+        (describes_request, error.is_retryable(), code == Some(ErrorCode::Pruned), is_own_chain)
     };
     errors.into_iter().max_by_key(get_priority).expect("--node has at least one value")
 }

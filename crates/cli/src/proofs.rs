@@ -114,8 +114,11 @@ impl FetchReceipt {
 
     pub async fn run_command(self, output: &Output) -> Result<()> {
         let fetch_file = async |node: &NodeClient| self.fetch_file(node).await;
-        let file =
-            self.nodes.query_ready_node(fetch_file, |file| file.receipt.checkpoint.height).await?;
+        let file = self
+            .nodes
+            .select_chain()?
+            .query_ready_node(fetch_file, |file| file.receipt.checkpoint.height)
+            .await?;
         files::write_json(&self.output, &file, WriteMode::CreateNew)?;
         output.print_result(&json!({
             "position": self.position,
@@ -361,8 +364,10 @@ pub struct Audit {
 }
 
 impl Audit {
-    pub async fn run_command(self, output: &Output) -> Result<()> {
+    pub async fn run_command(mut self, output: &Output) -> Result<()> {
         let genesis = files::read_genesis(&self.genesis)?;
+        self.nodes.set_default_chain(&genesis);
+        let nodes = self.nodes.select_chain()?;
         let report_progress = |audited: &AuditedEpoch| {
             let (epoch, dealers, validators) =
                 (audited.epoch, audited.dealer_count, audited.validator_count);
@@ -385,10 +390,10 @@ impl Audit {
         let get_rank = |result: &Result<AuditedEpoch, AuditError>| {
             (result.is_err(), result.as_ref().ok().map(|audited| audited.epoch))
         };
-        let result = match self.nodes.query_ready_node(audit_node, get_rank).await {
+        let result = match nodes.query_ready_node(audit_node, get_rank).await {
             Err(error) if error.is_retryable() => {
                 print_progress(format_args!("later epochs may have started: {error}"));
-                self.nodes.query_ready_node(audit_stale_node, get_rank).await
+                nodes.query_ready_node(audit_stale_node, get_rank).await
             }
             result => result,
         };

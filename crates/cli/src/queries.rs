@@ -59,8 +59,10 @@ pub async fn show_trusted_hash(
     output: &Output,
 ) -> Result<()> {
     // A recovery may lower the epoch and the height, so the newest block decides.
-    let (status, hash) =
-        nodes.query_ready_node(fetch_trusted_hash, |(status, _)| status.timestamp_ms).await?;
+    let (status, hash) = nodes
+        .select_chain()?
+        .query_ready_node(fetch_trusted_hash, |(status, _)| status.timestamp_ms)
+        .await?;
     let (epoch, hash) = (status.local_epoch, hash?);
     if let Some(reason) = &status.not_ready_reason {
         let message = format!("epoch {epoch} may have ended, since no --node is ready: {reason}");

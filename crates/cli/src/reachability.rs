@@ -79,7 +79,7 @@ impl ReachabilityCheck {
             _ => return Ok(()),
         };
         // A node that has pruned recent entries cannot tell, and then the keys are checked anyway.
-        let status = nodes.find_transaction(&body.compute_id(&chain_id)).await;
+        let status = nodes.select_chain()?.find_transaction(&body.compute_id(&chain_id)).await;
         if !status.is_ok_and(|status| status.get_commit().is_some()) {
             measure_round_trip(chain_id, keys.keys.identity_key, &address).await.context(
                 "nothing was submitted; start the node with these keys, or pass \

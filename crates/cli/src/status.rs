@@ -4,12 +4,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use handoff_client::api::{DkgPhase, HandoffGate, MissingValidator, Status};
-use handoff_client::{ClientError, NodeClient, get_unix_time_ms};
+use handoff_client::{NodeClient, get_unix_time_ms};
 use handoff_types::Epoch;
 use serde_json::{Value, json};
 
 use crate::exit::Exit;
-use crate::nodes::Nodes;
+use crate::nodes::{NodeList, Nodes};
 use crate::output::{Output, print_progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -122,7 +122,7 @@ fn print_status(status: &Status, output: &Output) -> Result<()> {
 }
 
 pub async fn show_status(allow_not_ready: bool, nodes: &Nodes, output: &Output) -> Result<()> {
-    let status = nodes.fetch_node_status(&nodes.create_first_client()?).await?;
+    let status = nodes.create_first_client()?.get_status().await?;
     print_status(&status, output)?;
     status.not_ready_reason.filter(|_| !allow_not_ready).map_or(Ok(()), |reason| {
         Err(Exit::Unavailable.create_error(format!("the node is not ready: {reason}")))
@@ -177,22 +177,24 @@ impl Wait {
         error.filter(|_| self.disk_removable && status.has_retired)
     }
 
-    /// Any node can show that the chain has reached `--epoch`. The other conditions concern `first_node`.
-    async fn fetch_status(&self, first_node: &NodeClient) -> Result<Status, ClientError> {
+    /// Any node can show that the chain has reached `--epoch`. The other conditions concern the first.
+    fn select_nodes(&self) -> Result<NodeList> {
         if self.epoch.is_none() || self.retired || self.disk_removable {
-            return self.nodes.fetch_node_status(first_node).await;
+            return Ok(NodeList(vec![self.nodes.create_first_client()?]));
         }
-        self.nodes.query_ready_node(NodeClient::get_status, |status| status.timestamp_ms).await
+        self.nodes.select_chain()
     }
 
     pub async fn run_command(self, output: &Output) -> Result<()> {
-        let first_node = self.nodes.create_first_client()?;
+        let nodes = self.select_nodes()?;
         let mut last_condition = "the node has not answered".to_owned();
         let mut next_report_at = Instant::now();
         let mut first_pass_count = None;
         let poll = async {
             loop {
-                let condition = match self.fetch_status(&first_node).await {
+                let status =
+                    nodes.query_ready_node(NodeClient::get_status, |status| status.timestamp_ms);
+                let condition = match status.await {
                     Ok(status) if let Some(reason) = self.find_removal_error(&status) => {
                         return Err(Exit::Unavailable.create_error(reason));
                     }

@@ -119,7 +119,7 @@ impl Sender {
             )));
         }
         self.reachability.check_transaction(&transaction.body, &[], chain_id, &self.nodes).await?;
-        let client = self.nodes.create_failover_client(chain_id, status.as_ref())?;
+        let client = self.nodes.create_failover_client(status.as_ref())?;
         submit_transactions(vec![transaction], &chain_id, &client, output).await
     }
 }
@@ -205,7 +205,7 @@ pub async fn submit_files(
             .check_transaction(&transaction.body, &transactions, status.chain_id, nodes)
             .await?;
     }
-    let client = nodes.create_failover_client(status.chain_id, Some(&status))?;
+    let client = nodes.create_failover_client(Some(&status))?;
     submit_transactions(transactions, &status.chain_id, &client, output).await
 }
 

@@ -68,7 +68,9 @@ async fn run_case(node_count: u32, rate: u32, latency: Duration, policy: Policy,
     )
     .await;
     let protocol = if let Policy::Sdk(protocol) = policy { protocol } else { Protocol::Http2 };
-    let client = Client::with_protocol(nodes.iter().map(|node| &node.url), protocol)
+    let options =
+        handoff_client::ClientOptions { genesis_hash: Some(support::GENESIS_HASH), protocol };
+    let client = Client::with_options(nodes.iter().map(|node| &node.url), options)
         .expect("the URLs are valid");
     let (node_clients, started_at) = (Arc::new(client.get_nodes()), Instant::now());
     let inject_fault = async {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt, TryStreamExt};
-use handoff_api::{EpochStart, EpochTranscript, ErrorCode, MAX_PAGE_SIZE};
+use handoff_api::{EpochStart, EpochTranscript, MAX_PAGE_SIZE};
 use handoff_crypto::CryptoError;
 use handoff_types::{
     Amount, ChainId, DecodeError, Epoch, Genesis, GenesisError, GroupKey, Hash, KeySession,
@@ -129,15 +129,8 @@ async fn fetch_epoch(
     handoff: SignedHandoff,
 ) -> Result<(SignedHandoff, Arc<ValidatorSet>, EpochTranscript), AuditError> {
     let epoch = handoff.statement.epoch;
-    let fetch_start = async {
-        match provider.get_epoch(epoch).await {
-            // This route needs no read barrier, but releases before 0.5.0 lack it.
-            Err(error) if error.get_code() == Some(ErrorCode::Stale) => {
-                provider.get_json(&format!("/v1/epochs/{epoch}/start")).await
-            }
-            result => result.map(EpochStart::from),
-        }
-    };
+    let start_path = format!("/v1/epochs/{epoch}/start");
+    let fetch_start = provider.get_json::<EpochStart>(&start_path);
     let (info, transcript) = tokio::try_join!(fetch_start, provider.get_transcript(epoch))?;
     let set = ValidatorSet::new(info.validators);
     let set = set.map_err(|cause| AuditError::ValidatorSet { epoch, cause })?;

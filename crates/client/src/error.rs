@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use handoff_api::{ApiError, ErrorCode};
+use handoff_types::Hash;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
@@ -29,25 +30,16 @@ pub enum ClientError {
     Silent { url: String },
     #[error("{url} sent an invalid response with status {status}: {cause}")]
     InvalidResponse { url: String, status: u16, cause: String },
-    #[error("{url} and {other_url} belong to different chains: list only nodes of one chain")]
-    ChainMismatch { url: String, other_url: String },
-    /// A request of a [`crate::Client`] has met another chain. Earlier requests may have had an effect.
-    #[error("{url} failed the chain check: {cause}")]
-    WrongChain { url: String, cause: String },
+    #[error("a client with several nodes needs the genesis hash of its chain")]
+    MissingGenesisHash,
+    /// This request had no effect, but earlier ones may have had one.
+    #[error("{url} belongs to another chain: its genesis hash is {actual}, expected {expected}")]
+    WrongChain { url: String, expected: Hash, actual: Hash },
 }
 
 impl ClientError {
     pub fn get_code(&self) -> Option<ErrorCode> {
         if let Self::Api(error) = self { Some(error.code) } else { None }
-    }
-
-    /// Whether the node or its proxy refuses the route. A proxy may answer with its own page, of which
-    /// statuses 408, 429 and 5xx are temporary failures.
-    pub fn is_route_denied(&self) -> bool {
-        match self {
-            Self::InvalidResponse { status, .. } => !matches!(status, 408 | 429 | 500..),
-            _ => !self.is_retryable(),
-        }
     }
 
     /// Whether the same request may succeed later on the same node.
@@ -56,7 +48,7 @@ impl ClientError {
             Self::InvalidUrl(_)
             | Self::InvalidProxy
             | Self::AccessDenied { .. }
-            | Self::ChainMismatch { .. }
+            | Self::MissingGenesisHash
             | Self::WrongChain { .. } => false,
             Self::Api(error) => error.retryable,
             Self::Transport { .. }

@@ -18,7 +18,7 @@ pub(crate) struct HeartbeatStream {
 }
 
 impl HeartbeatStream {
-    /// Returns `None` if the node answers with an error, as releases before 0.5.0 do.
+    /// Returns `None` if the node or its proxy responds with an error.
     pub async fn open(
         node: &NodeClient,
         duration: Duration,

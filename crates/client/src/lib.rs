@@ -7,6 +7,7 @@
 
 mod alternatives;
 mod audit;
+mod chain_check;
 mod connector;
 mod endpoint;
 mod error;
@@ -18,7 +19,7 @@ mod signing;
 
 pub use audit::{AuditError, AuditedEpoch, audit_chain, audit_to_epoch};
 pub use error::ClientError;
-pub use failover::{Attempt, AttemptResult, ChainIdentity, Client, SubmitError};
+pub use failover::{Attempt, AttemptResult, Client, ClientOptions, SubmitError};
 pub use handoff_api as api;
 pub use handoff_verifier as verifier;
 pub use light::{LightClient, LightClientError, PageReader, ProvenPrefixes};

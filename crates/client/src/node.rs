@@ -12,7 +12,7 @@ use handoff_api::{
     EpochWeights, ErrorCode, HandoffPage, Health, LatencySamples, LogPage, NextValidators,
     Participation, ReceiptInfo, Status, TransactionStatus, headers,
 };
-use handoff_types::{AccountId, Epoch, Genesis, Position, Transaction, TransactionId};
+use handoff_types::{AccountId, Epoch, Genesis, Hash, Position, Transaction, TransactionId};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
@@ -25,9 +25,9 @@ use tokio::sync::Semaphore;
 
 use crate::ClientError;
 use crate::alternatives::PROBE_TIMEOUT;
+use crate::chain_check::ChainCheck;
 use crate::connector::{Connector, build_connector};
 use crate::endpoint::Endpoint;
-use crate::failover::ChainCheck;
 
 /// Longer than the server's longest wait, not counting a long poll.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS + 5000);
@@ -118,6 +118,13 @@ impl NodeClient {
         Self { timeout, ..self.clone() }
     }
 
+    /// Returns a client whose calls fail with [`ClientError::WrongChain`], and have no effect, if the
+    /// node belongs to a chain with another genesis hash.
+    #[must_use]
+    pub fn with_genesis_hash(&self, genesis_hash: Hash) -> Self {
+        Self { chain_check: Some(ChainCheck::new(Some(genesis_hash))), ..self.clone() }
+    }
+
     /// Returns the URL without its credentials.
     pub fn get_url(&self) -> &str {
         &self.endpoint.url
@@ -160,19 +167,15 @@ impl NodeClient {
 
     /// Returns the status and the body of a successful response.
     async fn send_request(&self, path: &str, body: Option<Bytes>) -> Result<(u16, Bytes)> {
-        let response = match &self.chain_check {
-            Some(chain_check) => chain_check.fetch_response(self, path, body).await,
-            None => self.fetch_response(path, body).await,
-        };
-        self.check_status(path, response?)
+        let response = self.fetch_response(path, body).await?;
+        if let Some(chain_check) = &self.chain_check {
+            chain_check.check_response(self.get_url(), &response)?;
+        }
+        self.check_status(path, response)
     }
 
     /// Returns any response, from any chain.
-    pub(crate) async fn fetch_response(
-        &self,
-        path: &str,
-        body: Option<Bytes>,
-    ) -> Result<Response<Bytes>> {
+    async fn fetch_response(&self, path: &str, body: Option<Bytes>) -> Result<Response<Bytes>> {
         let _permit = self.calls.acquire().await;
         let url = format!("{}{path}", self.get_url());
         let silence =
@@ -190,11 +193,7 @@ impl NodeClient {
     }
 
     /// Returns the status and the body of `response`, if it is a success.
-    pub(crate) fn check_status(
-        &self,
-        path: &str,
-        response: Response<Bytes>,
-    ) -> Result<(u16, Bytes)> {
+    fn check_status(&self, path: &str, response: Response<Bytes>) -> Result<(u16, Bytes)> {
         match (response.status().as_u16(), response.into_body()) {
             (status @ 200..300, body) => Ok((status, body)),
             (status @ (401 | 403), _) => {
@@ -204,7 +203,7 @@ impl NodeClient {
         }
     }
 
-    pub(crate) fn parse_json<T: DeserializeOwned>(&self, status: u16, body: &[u8]) -> Result<T> {
+    fn parse_json<T: DeserializeOwned>(&self, status: u16, body: &[u8]) -> Result<T> {
         serde_json::from_slice(body).map_err(|error| ClientError::InvalidResponse {
             url: self.get_url().into(),
             status,

@@ -8,15 +8,18 @@ use axum::routing::post;
 use axum::{Json, Router};
 use futures_util::future::join_all;
 use handoff_api::{ApiError, Batch, BatchItem, BatchResults, Commit, ErrorCode, MAX_BATCH_SIZE};
-use handoff_client::{AttemptResult, Client, ClientError, NodeClient, Protocol, SubmitError};
+use handoff_client::{
+    AttemptResult, Client, ClientError, ClientOptions, NodeClient, Protocol, SubmitError,
+};
 use handoff_types::{AccountId, Action, Position, Proposal, Transaction};
-use support::{Behavior, MockNode, build_status, build_transaction};
+use support::{Behavior, GENESIS_HASH, MockNode, build_status, build_transaction};
 
 const COMMIT: Behavior = Behavior::Commit { latency: Duration::ZERO };
 
 async fn start_nodes<const N: usize>(behaviors: [Behavior; N]) -> (Vec<MockNode>, Client) {
     let nodes = join_all(behaviors.map(MockNode::start)).await;
-    let client = Client::new(nodes.iter().map(|node| &node.url)).expect("the URLs are valid");
+    let client = Client::with_genesis_hash(nodes.iter().map(|node| &node.url), GENESIS_HASH)
+        .expect("the URLs are valid");
     (nodes, client)
 }
 
@@ -80,8 +83,11 @@ async fn the_observer_sees_failed_abandoned_and_committed_attempts() {
 async fn all_requests_leave_a_paused_node_which_is_avoided_until_it_resumes() {
     for protocol in [Protocol::Http1, Protocol::Http2] {
         let nodes = join_all([Behavior::Hang; 2].map(MockNode::start)).await;
-        let client = Client::with_protocol(nodes.iter().map(|node| &node.url), protocol)
-            .expect("the URLs are valid");
+        let client = Client::with_options(
+            nodes.iter().map(|node| &node.url),
+            ClientOptions { genesis_hash: Some(GENESIS_HASH), protocol },
+        )
+        .expect("the URLs are valid");
         let transactions: Vec<_> = (0..100).map(build_transaction).collect();
         let singles =
             join_all(transactions.iter().map(|transaction| client.submit_transaction(transaction)));
@@ -119,7 +125,7 @@ async fn all_requests_leave_a_paused_node_which_is_avoided_until_it_resumes() {
 
 #[tokio::test]
 async fn nodes_without_heartbeats_get_each_transaction_once() {
-    let (nodes, client) = start_nodes([Behavior::OldRelease; 2]).await;
+    let (nodes, client) = start_nodes([Behavior::HideHeartbeats; 2]).await;
     let batch = [build_transaction(0), build_transaction(1)];
     for _ in 0..10 {
         assert!(client.submit_batch(&batch).await.iter().all(Result::is_ok));
@@ -258,7 +264,11 @@ async fn a_stall_of_the_whole_chain_causes_few_hedges() {
 #[tokio::test]
 async fn submissions_past_the_limit_wait_and_then_fail_without_a_request() {
     let node = MockNode::start(Behavior::Hang).await;
-    let client = Client::with_protocol([&node.url], Protocol::Http2).expect("the URL is valid");
+    let client = Client::with_options(
+        [&node.url],
+        ClientOptions { genesis_hash: None, protocol: Protocol::Http2 },
+    )
+    .expect("the URL is valid");
     let mut active = tokio::task::JoinSet::new();
     for nonce in 0..2048 {
         let client = client.clone();
@@ -378,7 +388,8 @@ async fn submit_batch_after_failures(
     timeout: Duration,
 ) -> Result<Commit, SubmitError> {
     let nodes = join_all((0..=count).map(|_| MockNode::start(failure))).await;
-    let client = Client::new(nodes.iter().map(|node| &node.url)).expect("the URLs are valid");
+    let client = Client::with_genesis_hash(nodes.iter().map(|node| &node.url), GENESIS_HASH)
+        .expect("the URLs are valid");
     // The round-robin order returns to this node last.
     let last = client.select_node().expect("the client has nodes");
     let last = nodes.iter().find(|node| node.url == last.get_url()).expect("it is a mock node");

@@ -174,8 +174,10 @@ async fn run_cluster(
     print_line(format_args!(
         "The chain is committing. Press Ctrl-C to stop it.\n  \
          API and status page  {}\n  All nodes            {directory}/{MANIFEST_FILE}\n  \
-         A funded account     {directory}/{OWNER_KEY_FILE}",
-        first_node.client.get_url()
+         A funded account     {directory}/{OWNER_KEY_FILE}\n  \
+         For several nodes    export HANDOFF_GENESIS_HASH={}",
+        first_node.client.get_url(),
+        network.genesis.compute_hash()
     ));
     let load = Arc::new(Load::new(network.clone(), load, LoadShare::WHOLE)?);
     tokio::try_join!(

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use handoff_api::Commit;
 use handoff_client::{
-    Attempt, AttemptResult, Client, ClientError, DEFAULT_EXPIRY, NodeClient, Protocol,
+    Attempt, AttemptResult, Client, ClientError, ClientOptions, DEFAULT_EXPIRY, NodeClient,
+    Protocol,
 };
 use handoff_types::{
     AccountId, ChainId, Epoch, Genesis, Position, Round, Stake, Transaction, TransactionId,
@@ -97,7 +98,7 @@ pub fn describe_error(error: &ClientError) -> String {
         }
         ClientError::InvalidResponse { .. }
         | ClientError::AccessDenied { .. }
-        | ClientError::ChainMismatch { .. }
+        | ClientError::MissingGenesisHash
         | ClientError::WrongChain { .. } => "invalid_response".into(),
     }
 }
@@ -122,12 +123,14 @@ pub struct Network {
 
 impl Network {
     pub fn new(genesis: Genesis, keys: KeySource) -> Result<Self> {
+        let genesis_hash = Some(genesis.compute_hash());
+        let options = ClientOptions { genesis_hash, protocol: Protocol::Http2 };
         Ok(Self {
             chain_id: genesis.spec.get_chain_id(),
             genesis,
             keys,
             clock: Clock::start(),
-            client: Client::with_protocol([""; 0], Protocol::Http2)?,
+            client: Client::with_options([""; 0], options)?,
             timeline: watch::Sender::default(),
             submissions: Mutex::default(),
             failed_attempts: Mutex::default(),

@@ -56,7 +56,9 @@ impl Cluster {
         let directory = tempfile::tempdir()?;
         let local = LocalCluster::create(spec, directory.path(), &[program.into()])?;
         local.start_nodes(TIMEOUT).await?;
-        let client = Client::new(local.list_nodes().iter().map(|it| it.node.client.get_url()))?;
+        let nodes = local.list_nodes();
+        let urls = nodes.iter().map(|local| local.node.client.get_url());
+        let client = Client::with_genesis_hash(urls, local.network.genesis.compute_hash())?;
         Ok(Self { local, client, _directory: directory })
     }
 

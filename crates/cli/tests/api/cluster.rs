@@ -141,8 +141,13 @@ impl Cluster {
         let mut config = Config::read(&config_path)?;
         change_config(&mut config);
         config.write(&config_path, WriteMode::Replace)?;
-        let client = Client::new(nodes.iter().map(|local| local.node.client.get_url()))?;
+        let urls = nodes.iter().map(|local| local.node.client.get_url());
+        let client = Client::with_genesis_hash(urls, local.network.genesis.compute_hash())?;
         Ok(Self { local, nodes, client, directory })
+    }
+
+    pub fn get_genesis_hash(&self) -> Hash {
+        self.local.network.genesis.compute_hash()
     }
 
     pub fn get_node(&self, index: usize) -> &NodeClient {

@@ -29,7 +29,6 @@ async fn an_isolated_node_serves_immutable_facts_and_nothing_about_the_present()
     let epoch = status.local_epoch;
     let paths = [
         "/v1/epoch".into(),
-        "/v1/status/epoch".into(),
         format!("/v1/epochs/{epoch}"),
         format!("/v1/epochs/{}", epoch.next()),
         format!("/v1/handoffs?from={}", epoch.next()),
@@ -174,11 +173,11 @@ async fn request_epoch_after_false_report() -> Result<Response> {
             && status.missing_validators.iter().all(|validator| validator.account != account)
     })
     .await?;
-    let mut response = cluster.send_request("GET /v1/status/epoch", b"").await?;
+    let mut response = cluster.send_request("GET /v1/epoch", b"").await?;
     // On a loaded machine, a late heartbeat can invalidate the report for a moment.
     for _ in 0..5 {
         if response.status != 200 {
-            response = cluster.send_request("GET /v1/status/epoch", b"").await?;
+            response = cluster.send_request("GET /v1/epoch", b"").await?;
         }
     }
     Ok(response)

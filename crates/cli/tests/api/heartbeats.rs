@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use handoff_client::api::{ErrorCode, Heartbeat, Status};
-use handoff_client::{Attempt, AttemptResult, Client, NodeClient, Protocol};
+use handoff_client::{Attempt, AttemptResult, Client, ClientOptions, NodeClient, Protocol};
 use handoff_devnet::Signal;
 use handoff_types::{Parameters, Transaction};
 use tokio::task::JoinSet;
@@ -38,7 +38,9 @@ async fn pending_transfers_leave_a_paused_node_and_commit_once() -> Result<()> {
     const TRANSFER_COUNT: u64 = 1000;
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let urls = [0, 1].map(|index| cluster.get_node(index).get_url());
-    let client = Client::with_protocol(urls, Protocol::Http2)?;
+    let genesis_hash = Some(cluster.get_genesis_hash());
+    let client =
+        Client::with_options(urls, ClientOptions { genesis_hash, protocol: Protocol::Http2 })?;
     let transfers = sign_transfers(0..TRANSFER_COUNT + 2);
     for transfer in &transfers[..2] {
         client.submit_transaction(transfer).await?;

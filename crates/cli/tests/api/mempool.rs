@@ -37,7 +37,8 @@ async fn start_cluster_with_fee() -> Result<Cluster> {
     let local =
         LocalCluster::create_with_shared_cores(spec, directory.path(), &[program.into()], false)?;
     let nodes = local.list_nodes();
-    let client = Client::new(nodes.iter().map(|local| local.node.client.get_url()))?;
+    let urls = nodes.iter().map(|local| local.node.client.get_url());
+    let client = Client::with_genesis_hash(urls, local.network.genesis.compute_hash())?;
     local.start_nodes(TIMEOUT).await?;
     Ok(Cluster { local, nodes, client, directory })
 }

@@ -66,15 +66,21 @@ async fn a_pruned_node_does_not_prevent_the_reachability_check() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn reads_refuse_nodes_of_two_chains_with_one_name() -> Result<()> {
+async fn reads_skip_a_node_of_another_chain_with_the_same_name() -> Result<()> {
     let (cluster, other) =
         tokio::try_join!(Cluster::start(LONG_EPOCH_MS), Cluster::start(LONG_EPOCH_MS + 1))?;
     let id = cluster.commit_transfers(0..1).await?[0].id;
-    let account = KEYS.derive_load_key(0).get_public_key();
+    other.commit_transfers(1..3).await?;
+    let (directory, account) = (cluster.directory.path(), KEYS.derive_load_key(0).get_public_key());
     let urls = [&other, &cluster].map(|cluster| cluster.get_node(0).get_url()).join(",");
-    for command in [format!("transaction {id}"), format!("entries {account}")] {
-        let arguments = format!("{command} --node {urls}");
-        assert_failure(cluster.directory.path(), &arguments, 3, "different chains").await?;
+    let other_urls = [0, 1].map(|index| other.get_node(index).get_url()).join(",");
+    for (command, field) in
+        [(format!("transaction {id}"), "/id"), (format!("entries {account}"), "/entries/0/id")]
+    {
+        let result = run_command(directory, &format!("{command} --node {urls}"), 0).await?;
+        assert_eq!(result.pointer(field), Some(&id.to_string().into()), "{result}");
+        let arguments = format!("{command} --node {other_urls}");
+        assert_failure(directory, &arguments, 3, "another chain").await?;
     }
     Ok(())
 }
@@ -281,19 +287,24 @@ async fn no_trusted_hash_is_printed_if_only_stale_nodes_answer() {
 async fn the_genesis_hash_is_checked_for_a_ready_node_and_for_a_fallback() -> Result<()> {
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
     let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
-    let stale_url = start_stale_provider(&cluster).await?;
-    let hash = node.get_genesis().await?.compute_hash();
-    for url in [node.get_url(), &stale_url] {
+    cluster.wait_for_epoch(Epoch(1)).await?;
+    let hash = cluster.get_genesis_hash();
+    for is_ready in [true, false] {
+        if !is_ready {
+            cluster.send_signal(&[1, 2, 3], Signal::STOP)?;
+            wait_until(async || node.check_readiness().await.is_err()).await?;
+        }
+        let url = node.get_url();
         let command = format!("trusted-hash --allow-not-ready --node {url} --genesis-hash");
         run_command(directory, &format!("{command} {hash}"), 0).await?;
         let arguments = format!("{command} {}", "00".repeat(32));
-        assert_failure(directory, &arguments, 3, "different chains").await?;
+        assert_failure(directory, &arguments, 3, "another chain").await?;
     }
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_submission_refuses_nodes_of_two_chains_with_one_name() -> Result<()> {
+async fn a_submission_reaches_only_the_chain_of_the_genesis_hash() -> Result<()> {
     let (cluster, other) =
         tokio::try_join!(Cluster::start(LONG_EPOCH_MS), Cluster::start(LONG_EPOCH_MS + 1))?;
     tokio::try_join!(cluster.commit_transfers(0..1), other.commit_transfers(0..1))?;
@@ -305,20 +316,24 @@ async fn a_submission_refuses_nodes_of_two_chains_with_one_name() -> Result<()> 
         let arguments = format!("{command} --node {url} --genesis-hash {hash}");
         let output = build_command(cluster.directory.path(), &arguments).output().await?;
         assert_eq!(output.status.code(), Some(3), "{output:?}");
-        assert!(String::from_utf8(output.stderr)?.contains("different chains"));
+        assert!(String::from_utf8(output.stderr)?.contains("another chain"));
     }
-    let mixed_nodes = format!("{},{urls} --genesis-hash {hash}", cluster.get_node(0).get_url());
-    for nodes in
-        [urls, mixed_nodes, format!("{} --genesis-hash {hash}", other.get_node(0).get_url())]
-    {
+    let other_url = other.get_node(0).get_url();
+    for (nodes, expected_code) in [
+        (urls.clone(), 0),
+        (format!("{urls} --genesis-hash {hash}"), 0),
+        (format!("{other_url} --genesis-hash {hash}"), 3),
+    ] {
         let arguments = format!(
             "transfer --owner-key owner.key --recipient {account} --amount 1 --node {nodes}"
         );
         let mut command = build_command(cluster.directory.path(), &arguments);
         let output = command.args(["--chain-name", CHAIN_NAME]).output().await?;
-        assert_eq!(output.status.code(), Some(3), "{output:?}");
-        assert!(String::from_utf8(output.stderr)?.contains("different chains"));
+        assert_eq!(output.status.code(), Some(expected_code), "{output:?}");
+        assert!(String::from_utf8(output.stderr)?.contains("another chain"));
     }
+    assert_eq!(cluster.commit_transfers(1..2).await?[0].position, Position(3));
+    assert_eq!(other.commit_transfers(1..2).await?[0].position, Position(1));
     Ok(())
 }
 
@@ -433,12 +448,12 @@ async fn read_from_unknown_chain() -> Result<Output> {
     Ok(build_command(tempfile::tempdir()?.path(), &arguments).output().await?)
 }
 
-/// The failing node stands for the intended chain. See `journal/bugs/read-from-only-another-chain.md`.
+/// The failing node stands for the intended chain.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the command prints the entries of another chain")]
 async fn a_read_without_a_genesis_fails_if_only_nodes_of_another_chain_answer() {
     let output = read_from_unknown_chain().await.expect("the set-up succeeds");
     assert!(!output.status.success(), "the command prints the entries of another chain");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("HANDOFF_GENESIS_HASH"), "{output:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

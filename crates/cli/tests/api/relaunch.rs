@@ -125,7 +125,8 @@ async fn a_new_chain_starts_from_an_export_with_the_same_supply() -> Result<()> 
     assert_failure(path, &format!("submit --node {url} old.json"), 3, "signature").await?;
     let chain_id = ChainId::from_name(spec["chain_name"].as_str().context("no chain_name")?);
     let transfer = old_transfer.body.sign(&chain_id, &KEYS.derive_load_key(0));
-    let commit = Client::new(urls)?.submit_transaction(&transfer).await?;
+    let client = Client::with_genesis_hash(urls, node.get_genesis().await?.compute_hash())?;
+    let commit = client.submit_transaction(&transfer).await?;
     assert_eq!(commit.get_outcome(), Outcome::Transferred);
     Ok(())
 }

@@ -3,7 +3,7 @@
 mod tests;
 
 use anyhow::Result;
-use handoff_client::api::{ApiError, ErrorCode};
+use handoff_client::api::{ApiError, ErrorCode, headers};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -21,7 +21,11 @@ async fn send_response(stream: TcpStream, routes: Vec<(&str, String)>) -> Result
         let error = ApiError::new(ErrorCode::Stale, "the node has no peers");
         ("503 Service Unavailable", serde_json::to_string(&error)?)
     };
-    let response = format!("HTTP/1.1 {status}\r\nconnection: close\r\n\r\n{body}");
+    // The mock belongs to the chain that the request names.
+    let chain_header =
+        head.split_inclusive('\n').find(|line| line.starts_with(headers::GENESIS_HASH));
+    let chain_header = chain_header.unwrap_or_default();
+    let response = format!("HTTP/1.1 {status}\r\n{chain_header}connection: close\r\n\r\n{body}");
     Ok(stream.write_all(response.as_bytes()).await?)
 }
 

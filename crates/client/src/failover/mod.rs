@@ -15,7 +15,6 @@
 //! timeout.
 
 mod batch;
-mod chain_check;
 mod detector;
 mod health;
 mod hedging;
@@ -30,17 +29,16 @@ use bytes::Bytes;
 use futures_util::future::{FutureExt, OptionFuture};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use handoff_api::{ApiError, Commit, ErrorCode};
-use handoff_types::{Randomness, Transaction};
+use handoff_types::{Hash, Randomness, Transaction};
 use parking_lot::Mutex;
 use tokio::sync::{AcquireError, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-pub(crate) use self::chain_check::ChainCheck;
-pub use self::chain_check::ChainIdentity;
 use self::health::Node;
 use self::hedging::HedgePolicy;
 use self::pool::Pool;
 use self::refusals::Refusals;
+use crate::chain_check::ChainCheck;
 use crate::node::{MAX_CALLS_IN_FLIGHT, encode_json};
 use crate::{ClientError, DEFAULT_EXPIRY, NodeClient, Protocol, get_unix_time_ms};
 
@@ -58,8 +56,7 @@ pub enum SubmitError {
     Refused(ApiError),
     /// No node accepted the transaction or ruled it out, so it may have committed, and may still.
     /// The usual codes are `pruned`, `expiry_too_far` and `unknown_account`. `overloaded` means that
-    /// this client's own queue was too long, and that this call sent nothing. It also sent nothing
-    /// if the error is [`ClientError::ChainMismatch`].
+    /// this client's own queue was too long, and that this call sent nothing.
     #[error("the outcome is unknown, and the transaction may have committed or may still: {0}")]
     Unresolved(ClientError),
     /// The transaction may have committed, and may still. Submit it again or look up its id.
@@ -140,6 +137,13 @@ async fn wait_for_replacement(
     }
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClientOptions {
+    /// Several nodes require it, since any of them may be the only one that responds.
+    pub genesis_hash: Option<Hash>,
+    pub protocol: Protocol,
+}
+
 /// Clones share their nodes, connections and latency estimate.
 #[derive(Clone)]
 pub struct Client {
@@ -151,13 +155,25 @@ pub struct Client {
 }
 
 impl Client {
+    /// Creates a client of one node, whose first response names the chain. Several nodes need
+    /// [`Client::with_genesis_hash`].
     pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, ClientError> {
-        Self::with_protocol(urls, Protocol::default())
+        Self::with_options(urls, ClientOptions::default())
     }
 
-    pub fn with_protocol(
+    /// Creates a client that skips the nodes of other chains. The hash is that of
+    /// [`handoff_types::Genesis::compute_hash`].
+    pub fn with_genesis_hash(
         urls: impl IntoIterator<Item = impl AsRef<str>>,
-        protocol: Protocol,
+        genesis_hash: Hash,
+    ) -> Result<Self, ClientError> {
+        let options = ClientOptions { genesis_hash: Some(genesis_hash), ..Default::default() };
+        Self::with_options(urls, options)
+    }
+
+    pub fn with_options(
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        ClientOptions { genesis_hash, protocol }: ClientOptions,
     ) -> Result<Self, ClientError> {
         let mut randomness = Randomness::from_os();
         let pool = Pool::new(&mut randomness);
@@ -171,7 +187,7 @@ impl Client {
         let client = Self {
             state: Arc::new(Mutex::new(state)),
             active_submissions: Arc::new(Semaphore::new(0)),
-            chain_check: ChainCheck::default(),
+            chain_check: ChainCheck::new(genesis_hash),
             protocol,
             timeout: DEFAULT_TIMEOUT,
         };
@@ -194,20 +210,17 @@ impl Client {
         let clients =
             urls.into_iter().map(|url| NodeClient::with_protocol(url.as_ref(), self.protocol));
         let mut clients: Vec<_> = clients.collect::<Result<_, _>>()?;
+        if clients.len() > 1 && self.chain_check.get_genesis_hash().is_none() {
+            return Err(ClientError::MissingGenesisHash);
+        }
         let state = &mut *self.state.lock();
         state.permit_limit = clients.len() * MAX_CALLS_IN_FLIGHT;
         let added_count = state.permit_limit.saturating_sub(state.permit_count);
         state.permit_count += added_count;
         self.active_submissions.add_permits(added_count);
-        self.chain_check.replace_nodes(&clients);
         clients.iter_mut().for_each(|client| client.chain_check = Some(self.chain_check.clone()));
         state.pool.replace_nodes(clients);
         Ok(())
-    }
-
-    /// Names the chain of this client and its clones. Without it, the first node to answer decides.
-    pub fn set_chain(&self, identity: ChainIdentity) {
-        self.chain_check.set_chain(identity);
     }
 
     pub fn get_nodes(&self) -> Vec<NodeClient> {
@@ -274,15 +287,13 @@ impl Client {
         }
     }
 
-    /// Waits until a submission that counts as `permit_count` may become active. Fails if the
-    /// nodes belong to different chains.
+    /// Waits until a submission that counts as `permit_count` may become active.
     async fn acquire_permits(
         &self,
         permit_count: u32,
         expires_at_ms: u64,
         deadline: Instant,
     ) -> Result<SemaphorePermit<'_>, SubmitError> {
-        self.chain_check.check_nodes(deadline).await.map_err(SubmitError::Unresolved)?;
         // Without this timeout, sustained overload would send each transaction after its expiry.
         let lifetime = Duration::from_millis(expires_at_ms.saturating_sub(get_unix_time_ms()));
         let queue_timeout = lifetime.min(deadline - Instant::now()) / 2;
@@ -474,7 +485,8 @@ mod tests {
     async fn the_limit_of_active_submissions_shrinks_with_the_node_list() {
         // No request is sent to these URLs.
         let urls = ["http://first.invalid", "http://second.invalid"];
-        let client = Client::new(urls).expect("the URLs are valid");
+        let client =
+            Client::with_genesis_hash(urls, Default::default()).expect("the URLs are valid");
         let all_permits = client.acquire_within_limit(2 * MAX_CALLS_IN_FLIGHT as u32).await;
         client.set_nodes(&urls[..1]).expect("the URL is valid");
         drop(all_permits);

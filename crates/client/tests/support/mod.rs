@@ -8,6 +8,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::serve::ListenerExt;
@@ -15,15 +16,17 @@ use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
 use handoff_api::{
     ApiError, Batch, BatchItem, BatchResults, Commit, ErrorCode, HEARTBEAT_INTERVAL_MS, Health,
-    Heartbeat, TransactionStatus,
+    Heartbeat, TransactionStatus, headers,
 };
 use handoff_types::{
-    AccountId, Action, Epoch, Nonce, Outcome, Position, Transaction, TransactionBody, TransactionId,
+    AccountId, Action, Epoch, Hash, Nonce, Outcome, Position, Transaction, TransactionBody,
+    TransactionId,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+pub const GENESIS_HASH: Hash = Hash([1; 32]);
 const HEARTBEATS_PER_STREAM: usize = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,7 +40,7 @@ pub enum Behavior {
     /// Sends nothing until the behavior changes.
     Pause,
     /// Commits at once, and answers 404 to a request for heartbeats.
-    OldRelease,
+    HideHeartbeats,
 }
 
 /// The time at which the transaction with each nonce first reached the chain.
@@ -68,7 +71,7 @@ pub fn build_status(transaction: &Transaction) -> TransactionStatus {
 }
 
 async fn stream_heartbeats(State(node): State<MockNode>) -> Response {
-    if *node.behavior.borrow() == Behavior::OldRelease {
+    if *node.behavior.borrow() == Behavior::HideHeartbeats {
         return StatusCode::NOT_FOUND.into_response();
     }
     let lines = stream::unfold((node, Instant::now()), async |(node, due_at)| {
@@ -119,6 +122,9 @@ impl MockNode {
             .route("/v1/transactions/batch", post(submit_batch))
             .route("/health/ready", get(check_readiness))
             .route("/v1/heartbeats", get(stream_heartbeats))
+            .layer(map_response(async |response: Response| {
+                ([(headers::GENESIS_HASH, GENESIS_HASH.to_string())], response)
+            }))
             .with_state(node.clone());
         let listener =
             listener.tap_io(|stream| stream.set_nodelay(true).expect("it is a TCP socket"));
@@ -138,7 +144,7 @@ impl MockNode {
         let is_answering =
             |behavior: &Behavior| !matches!(behavior, Behavior::Hang | Behavior::Pause);
         match self.wait_for_behavior(is_answering).await {
-            Behavior::OldRelease => success.into_response(),
+            Behavior::HideHeartbeats => success.into_response(),
             Behavior::Commit { latency } => {
                 // The transaction and the response are both delayed.
                 let send_delay = *self.send_delay.borrow();

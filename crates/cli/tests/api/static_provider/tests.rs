@@ -130,7 +130,8 @@ async fn a_read_succeeds_if_the_status_route_of_every_node_fails() -> Result<()>
     let id = cluster.commit_transfers(0..1).await?[0].id;
     let status = retry_request(async || cluster.get_node(0).get_transaction(&id).await).await?;
     let url = start_static_provider(format!("/v1/transactions/{id}").leak(), &status).await?;
-    let arguments = format!("transaction {id} --node {url},{url}");
+    let hash = cluster.get_genesis_hash();
+    let arguments = format!("transaction {id} --node {url},{url} --genesis-hash {hash}");
     run_command(tempfile::tempdir()?.path(), &arguments, 0).await.map(drop)
 }
 

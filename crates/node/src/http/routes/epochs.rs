@@ -136,16 +136,6 @@ impl Api {
     }
 }
 
-/// The same as `/v1/epoch`.
-#[utoipa::path(
-    get,
-    path = "/v1/status/epoch",
-    responses((status = 200, body = EpochInfo, description = "The current epoch."))
-)]
-pub async fn get_local_epoch(api: ApiState) -> Result<Response> {
-    get_current_epoch(api).await
-}
-
 /// Returns the current epoch, from behind the read barrier.
 #[utoipa::path(
     get,

@@ -120,7 +120,6 @@ pub(super) fn build_router(state: &Snapshot) -> Router<Arc<Api>> {
         .routes(routes!(epochs::get_handoffs))
         .routes(routes!(epochs::get_genesis))
         .routes(routes!(diagnostics::get_status))
-        .routes(routes!(epochs::get_local_epoch))
         .routes(routes!(diagnostics::get_latency))
         .routes(routes!(heartbeats::stream_heartbeats))
         .routes(routes!(diagnostics::check_liveness))
