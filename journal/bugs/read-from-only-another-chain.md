@@ -15,7 +15,7 @@ comparison, and now makes it.
 arguments and receives the same bytes whether `A` belongs to X or to another chain. In the first case it must fail over to `B`, so it does in the
 second too. An SDK client [keeps the first identity](url-moves-to-another-chain.md) that it sees, which leaves only the time before `A`'s first answer.
 Refusing every failover would not suffice either, since the list `B` alone gives the same wrong answer.
-`a_read_without_a_genesis_fails_if_only_nodes_of_another_chain_answer` is an expected failure.
+Several nodes therefore [require the genesis hash](../decisions/explicit-genesis-hash.md) now.
 
 **Test.** `a_read_fails_if_only_nodes_of_another_chain_answer` and `the_genesis_hash_is_checked_for_a_ready_node_and_for_a_fallback` in
 `crates/cli/tests/api/node_selection.rs`, and "a read fails if the only node that answers has another genesisHash" in TypeScript.
