@@ -23,6 +23,7 @@ mod verifier;
 pub use executor::{BlockOutcome, ExecutionResult};
 pub use handoff_consensus::TuningProfile;
 pub use handoff_mempool::{Admission, Resolution, Segment};
+pub use handoff_resume::{Freshness, RecordState};
 pub use inputs::{
     ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, PayloadInput,
     ReplicaInput, SignedSnapshot, SnapshotsInput, SyncInput, VerifierInput,
@@ -31,7 +32,7 @@ pub use interface::{
     Actor, Actors, BoxedActor, Engine, EngineError, Host, MIN_CPU_BOUND_VALIDATOR_COUNT,
     MemberIdentity, Notification, Options, RecoveryState, ReplicaStatus, Setup,
 };
-pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, RecordState, hash_proposal};
+pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, hash_proposal};
 pub use open::{load_snapshot, open_engine, read_chain, suspend_voting};
 pub use overflow::{MAX_BACKLOG_BYTES, OverflowPolicy, QueuedInput};
 pub use relay_plan::RelayPlan;

@@ -8,6 +8,7 @@ use handoff_consensus::{Certificates, ConsensusMessage, Proposal};
 use handoff_crypto::Signature;
 use handoff_dissemination::{Manifest, Shard};
 use handoff_mempool::Segment;
+use handoff_resume::RecordState;
 use handoff_sync::ProgressEvidence;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
@@ -25,17 +26,6 @@ pub const MAX_REPLICA_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + (256 << 10);
 pub enum Delivery {
     Inline(Arc<Payload>),
     Shards { manifest: Manifest, plan: RelayPlan },
-}
-
-/// What a node reports about its safety record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum RecordState {
-    /// The node cannot vote without a committed nonce.
-    Missing,
-    Present,
-    /// The node has a record, but has entered its epoch by a snapshot: the record has no entry for
-    /// the epoch, and the journal ends below the previous epoch's last block.
-    BeforeBoundary,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -158,6 +158,12 @@ impl SafetyRules {
         self.get_covered_keys_mut().clear();
     }
 
+    /// Makes every key, recovered or not, sign nothing until [`Self::recover_with_nonce`].
+    pub fn require_nonce(&mut self) {
+        self.keys.values_mut().for_each(|last_epoch| *last_epoch = None);
+        self.report_rollback();
+    }
+
     /// Returns the record of the voter's epoch, if the voter may sign in it.
     pub fn find_voting_record(&self, voter: &Voter) -> Option<&VotingRecord> {
         let record = self.record.get_voting_record(voter.epoch);

@@ -8,7 +8,7 @@ use handoff_sync::ProgressEvidence;
 use handoff_types::{Epoch, Height, ResumeFloor, SignedCheckpoint, decode, encode};
 
 use super::Replica;
-use super::recovery::has_reached_floor;
+use super::resumption::has_reached_floor;
 use crate::penalties::Sender;
 use crate::{ArchiveInput, ExecutionResult, Host, Message, SyncInput};
 
@@ -113,19 +113,19 @@ impl Replica {
         for evidence in decode::<Vec<_>>(&encoded_proof).unwrap_or_default() {
             self.floor_evidence.evidence.add_evidence(&evidence);
         }
-        self.recovery.floor = floor;
+        self.resumption.floor = floor;
     }
 
     /// Restores the height of the journal's highest block.
     pub fn set_journaled_height(&mut self, height: Height) {
-        self.recovery.record_journaled_height(height);
+        self.resumption.record_journaled_height(height);
     }
 
     /// Sends the proof of a later history for a peer in `epoch`, if there is one. Below its floor, this
     /// node does so even while it executes blocks, because those may come from peers with old records.
     pub(super) fn send_floor_proof(&mut self, sender: &Sender, epoch: Epoch, host: &mut dyn Host) {
-        let stall = self.recovery.measure_stall(&self.epochs.current, host.get_time().monotonic);
-        let proof = match has_reached_floor(&self.epochs, &self.recovery.floor) {
+        let stall = self.resumption.measure_stall(&self.epochs.current, host.get_time().monotonic);
+        let proof = match has_reached_floor(&self.epochs, &self.resumption.floor) {
             true => stall.and_then(|_| self.pending_evidence.build_proof(epoch)),
             false => self.floor_evidence.evidence.build_proof(epoch),
         };
@@ -170,7 +170,8 @@ impl Replica {
         proof: &[ProgressEvidence],
         host: &dyn Host,
     ) {
-        let (key, floor, now) = (self.get_state().get_key(), &self.recovery.floor, host.get_time());
+        let (key, floor, now) =
+            (self.get_state().get_key(), &self.resumption.floor, host.get_time());
         let claimed_floor =
             proof.iter().fold(floor.clone(), |floor, evidence| evidence.raise_floor(floor));
         let is_relevant = !self.safety.has_recovered_all_keys()
@@ -197,7 +198,7 @@ impl Replica {
             result
                 .outcomes
                 .iter()
-                .find_map(|outcome| self.recovery.find_nonce_conflict(&outcome.block))
+                .find_map(|outcome| self.resumption.find_nonce_conflict(&outcome.block))
         })
     }
 
@@ -214,11 +215,11 @@ impl Replica {
         // A node that follows the chain journals the commits that this evidence covers.
         if !evidence.is_ahead_of(&self.chain)
             && self.safety.has_recovered_all_keys()
-            && has_reached_floor(&self.epochs, &self.recovery.floor)
+            && has_reached_floor(&self.epochs, &self.resumption.floor)
         {
             return;
         }
-        self.recovery.floor = evidence.raise_floor(self.recovery.floor.clone());
+        self.resumption.floor = evidence.raise_floor(self.resumption.floor.clone());
         self.floor_evidence.is_journal_outdated |=
             self.floor_evidence.evidence.add_evidence(evidence);
     }

@@ -174,7 +174,7 @@ impl Replica {
 
     fn begin_job(&mut self, origin: Origin, blocks: Vec<Block>, host: &dyn Host) {
         self.progress.record_commit(false, host.get_time().monotonic);
-        self.recovery.record_commit(&blocks, host.get_time().monotonic);
+        self.resumption.record_commit(&blocks, host.get_time().monotonic);
         self.execution.running = Some((origin, blocks));
     }
 
@@ -222,7 +222,7 @@ impl Replica {
         self.unposted_records.extend(self.execution.commit_record.take());
         self.chain = chain;
         self.progress.record_commit(origin != Origin::Synchronizer, host.get_time().monotonic);
-        self.recovery.record_commit(&blocks, host.get_time().monotonic);
+        self.resumption.record_commit(&blocks, host.get_time().monotonic);
         if outcomes.is_empty() {
             self.adopt_snapshot(host);
         } else {
@@ -260,7 +260,13 @@ impl Replica {
             let follows_switch = previous_state.get_next_epoch().is_some();
             let (barriers, consensus) =
                 (&block.payload.barriers, &mut self.epochs.current.consensus);
-            self.recovery.record_barriers(barriers, follows_switch, consensus, &mut self.safety);
+            self.resumption.record_barriers(
+                barriers,
+                follows_switch,
+                consensus,
+                &mut self.safety,
+                host.get_time().monotonic,
+            );
             if !Arc::ptr_eq(&previous_state, epoch_state) {
                 // The other actors need the state before a checkpoint or an entry that follows it.
                 host.post(KeysInput::EpochState(epoch_state.clone()));
@@ -292,7 +298,7 @@ impl Replica {
         let ExecutionQueue { pages, early_pages, .. } = &mut self.execution;
         early_pages.drain(..).rev().for_each(|entry| pages.push_front(entry));
         // A skipped block may have had the nonce.
-        self.recovery.nonce = None;
+        self.resumption.discard_nonce();
     }
 
     fn adopt_chain_state(&mut self, host: &mut dyn Host) {
@@ -304,7 +310,7 @@ impl Replica {
         if previous.get_epoch() != state.get_epoch()
             || previous.get_next_epoch().is_some() != state.get_next_epoch().is_some()
         {
-            self.recovery.end_stall(now);
+            self.resumption.end_stall(now);
         }
         if !Arc::ptr_eq(&previous, &state) {
             let (epoch, phase) = (state.get_epoch(), state.phase.get_name());

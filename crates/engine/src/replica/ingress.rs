@@ -8,7 +8,6 @@ use handoff_types::{Epoch, Peer, Term, ValidatorIndex, decode};
 use super::Replica;
 use super::epochs::LiveEpoch;
 use super::execution::Origin;
-use super::recovery::Answer;
 use crate::penalties::Sender;
 use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message, SyncInput};
 
@@ -180,25 +179,22 @@ impl Replica {
                 }
                 let state = &self.epochs.current.state;
                 let index = state.get_validators().find_peer(&sender.peer);
-                let previous_index = state.session.dealers.find_peer(&sender.peer);
                 let is_ahead = certificates.get_epoch() > state.get_epoch()
                     || height > self.chain.get_head().height;
                 let is_behind = certificates.get_epoch() < state.get_epoch()
                     || height < self.chain.get_head().height;
                 if let Some(index) = index.filter(|_| is_behind)
-                    && self.recovery.measure_stall(&self.epochs.current, now)
+                    && self.resumption.measure_stall(&self.epochs.current, now)
                         >= Some(FORK_CHECK_DELAY)
                 {
                     host.post(SyncInput::ValidatorBehind(
                         state.get_validators()[index].keys.identity_key,
                     ));
                 }
-                self.recovery.record_peer_report(&sender.peer, is_ahead, now);
-                self.recovery.record_answer(
-                    index.filter(|_| is_same_epoch),
-                    stalled_challenge,
-                    Answer { record_state, previous_index },
-                );
+                self.resumption.record_peer_report(&sender.peer, is_ahead, now);
+                if is_same_epoch && stalled_challenge == Some(self.resumption.challenge) {
+                    self.resumption.record_answer(&sender.peer, state, record_state, now);
+                }
             }
             Message::Proposers(proposers) if self.observers.is_upstream(&sender.peer) => {
                 self.observers.set_upstream_proposers(proposers)

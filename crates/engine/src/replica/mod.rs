@@ -19,7 +19,7 @@ mod payloads;
 mod peer_limits;
 mod progress;
 mod proposing;
-mod recovery;
+mod resumption;
 mod verification;
 
 use std::sync::Arc;
@@ -74,7 +74,7 @@ pub(crate) struct Replica {
     penalties: Penalties,
     progress: progress::Progress,
     recent_blocks: blocks::RecentBlocks,
-    recovery: recovery::Recovery,
+    resumption: resumption::Resumption,
     verification: verification::VerificationQueue,
 
     leaderships: ingress::Leaderships,
@@ -114,7 +114,10 @@ impl Replica {
             fetcher: Fetcher::new(epochs.current.consensus.get_tuning().stage_margin / 4),
             epochs,
             verification: Default::default(),
-            recovery: recovery::Recovery::new(&mut randomness),
+            resumption: resumption::Resumption::new(
+                handoff_resume::Freshness::Confirmed,
+                &mut randomness,
+            ),
             spec,
             keyring,
             randomness,
@@ -194,7 +197,7 @@ impl Replica {
             while let Some(effect) = live.consensus.pop_effect() {
                 match effect {
                     Effect::Append(block) => {
-                        self.recovery.record_journaled_height(block.header.height);
+                        self.resumption.record_journaled_height(block.header.height);
                         self.unposted_records.push(JournalRecord::Block(block))
                     }
                     Effect::VerifyPayload(block) => self.verification.add_block(block),
@@ -218,10 +221,10 @@ impl Replica {
 
     /// Commit records of empty blocks wait for the next vote's post or tick, to save a wake-up.
     fn post_records(&mut self, mut sync_id: Option<u64>, host: &mut dyn Host) {
-        if let Some(record) = self.floor_evidence.take_record(&self.recovery.floor) {
+        if let Some(record) = self.floor_evidence.take_record(&self.resumption.floor) {
             self.unposted_records.push(record);
             // Below the floor, no vote may follow to sync the record. No vote waits for id 0.
-            if !recovery::has_reached_floor(&self.epochs, &self.recovery.floor) {
+            if !resumption::has_reached_floor(&self.epochs, &self.resumption.floor) {
                 sync_id.get_or_insert(0);
             }
         }
@@ -236,7 +239,7 @@ impl Replica {
         self.post_records(None, host);
         self.update_sync_status(host);
         self.probe_disk(now);
-        self.recovery.detect_stall(&self.epochs.current, now);
+        self.resumption.detect_stall(&self.epochs.current, now);
         self.probe_peers(host);
         self.renew_subscription(host);
         self.clock_check.query_validators(self.epochs.current.state.get_validators(), host);
@@ -251,7 +254,7 @@ impl Replica {
 
     fn set_keyring(&mut self, keyring: Keyring, host: &mut dyn Host) {
         if self.safety.set_keys(&keyring.iter_identities().collect::<Vec<_>>()) {
-            self.recovery.nonce = None;
+            self.resumption.discard_nonce();
         }
         for live in self.epochs.iter_mut() {
             live.consensus.set_membership(keyring.find_membership(live.state.get_validators()));
@@ -306,7 +309,7 @@ impl Actor for Replica {
         let now = host.get_time().monotonic;
         if self.next_tick_at.is_none() {
             let head_height = self.chain.get_head().height;
-            self.recovery.record_start(head_height, self.spec.created_at_ms, host.get_time());
+            self.resumption.record_start(head_height, self.spec.created_at_ms, host.get_time());
             self.execution.lacks_commit_record = self.journaled_commit.is_none();
             host.post(KeysInput::EpochState(self.get_state().clone()));
             self.publish_peers(host);
@@ -317,7 +320,7 @@ impl Actor for Replica {
             self.run_tick(now, host);
         }
         self.start_execution(host);
-        self.recovery.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.keyring, host);
+        self.resumption.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.keyring, host);
         let proposal_deadline = self.drive_consensus(host);
         self.update_payload_actor(host);
         let deadlines = [self.next_tick_at, proposal_deadline, self.fetch_missing_blocks(host)];

@@ -77,7 +77,7 @@ impl Replica {
 
     /// Posts an update if this step has had an event, or has changed the proposers.
     pub(super) fn update_payload_actor(&mut self, host: &mut dyn Host) {
-        let nonce = self.recovery.sample_nonce(&self.safety, &mut self.randomness);
+        let nonce = self.resumption.sample_nonce(&self.safety, &mut self.randomness);
         self.payloads.events.extend(nonce.map(ReplicaEvent::NonceSampled));
         // Under load, redundant copies would cost capacity. A standby gets its own when it leads.
         self.payloads.is_loaded =

@@ -193,7 +193,7 @@ impl Replica {
         let needs_feed = self.feeds.poll_probe(self.chain.get_head().timestamp_ms, max_lag, now);
         if is_stalled || (needs_feed && self.can_use_feeds(now)) {
             let live = &self.epochs.current;
-            let mut peers = self.recovery.list_unanswered_members(live, &self.safety, host);
+            let mut peers = self.resumption.list_challenged_peers(live, &self.safety, host);
             let validators = live.state.get_validators();
             peers.extend(
                 (0..PROBED_PEER_COUNT)
@@ -204,7 +204,7 @@ impl Replica {
             if epoch > Epoch(0) && !self.safety.has_recovered_all_keys() {
                 Message::FloorQuery(epoch).send(&peers, host);
             }
-            Message::Probe { challenge: self.recovery.challenge }.send(&peers, host);
+            Message::Probe { challenge: self.resumption.challenge }.send(&peers, host);
         }
     }
 
@@ -216,9 +216,9 @@ impl Replica {
     ) {
         self.send_floor_proof(sender, self.get_state().get_epoch(), host);
         let (current, now) = (&self.epochs.current, host.get_time().monotonic);
-        let is_stalled = self.recovery.measure_stall(current, now).is_some();
-        let can_resume =
-            is_stalled && super::recovery::has_reached_floor(&self.epochs, &self.recovery.floor);
+        let is_stalled = self.resumption.measure_stall(current, now).is_some();
+        let can_resume = is_stalled
+            && super::resumption::has_reached_floor(&self.epochs, &self.resumption.floor);
         let mut certificates = Box::new(current.consensus.core.get_certificates().clone());
         let journaled_commit = self.journaled_commit.clone().filter(|commit| {
             commit.kind == VoteKind::Commit && commit.get_target().epoch == certificates.get_epoch()
@@ -239,7 +239,7 @@ impl Replica {
                 .collect(),
             statement_timestamp_ms: current.state.get_statement_timestamp_ms(),
             stalled_challenge: can_resume.then_some(challenge),
-            record_state: self.recovery.get_record_state(current, &self.safety),
+            record_state: self.resumption.get_record_state(current, &self.safety),
         };
         self.limits.record_answer(sender.source, 0);
         progress.send(&[sender.identity], host);
@@ -272,7 +272,7 @@ impl Replica {
             + 2 * self.epochs.current.consensus.get_sync_delay();
         let (max_age, now) = (STALE_AFTER + 2 * timeout, host.get_time().monotonic);
         // A nonce in the tail recovers only the epoch that is ending, which makes no node current.
-        let is_current = super::recovery::has_recovered(&self.epochs.current, &self.safety)
+        let is_current = super::resumption::has_recovered(&self.epochs.current, &self.safety)
             && self.safety.has_recovered_any_key()
             && self.progress.last_live_commit_at.is_some_and(|at| now < at + max_age);
         if std::mem::replace(&mut self.progress.is_current, is_current) != is_current {
@@ -335,7 +335,7 @@ impl Replica {
             round: live.consensus.core.get_round(),
             leader: live.consensus.get_leader(),
             own_index: live.consensus.get_own_index(),
-            recovery: super::recovery::get_recovery_state(live, &self.safety),
+            recovery: super::resumption::get_recovery_state(live, &self.safety),
             is_current: self.progress.is_current,
             is_clock_confirmed: self.clock_check.is_confirmed(live.state.get_validators()),
             last_commit_at: self.progress.last_commit_at,

@@ -1,0 +1,336 @@
+//! The end of a recovery: by a committed nonce, or when [`ResumeMachine`] allows a resumption.
+//!
+//! This module turns the replica's state into the machine's inputs, and applies its outputs to the
+//! safety rules.
+
+use std::time::Duration;
+
+use handoff_consensus::Consensus;
+use handoff_resume::{
+    Answer, Freshness, Input, LocalView, Output, RecordState, ResumeMachine, WaitReason,
+};
+use handoff_signer::{Keyring, SafetyRules};
+use handoff_storage::Conflict;
+use handoff_types::{
+    Barrier, Block, EpochState, Height, Peer, PublicKey, Randomness, ResumeFloor, Round, Time,
+    ValidatorIndex, encode,
+};
+
+use super::epochs::{LiveEpoch, LiveEpochs};
+use crate::{Host, RecoveryState};
+
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The barrier that ends the recovery. It is younger than every key in the key file.
+struct Nonce {
+    barrier: Barrier,
+    /// The floor when `barrier` was sampled. Its blocks are older, so they cannot contain `barrier`.
+    floor: ResumeFloor,
+}
+
+pub(super) struct Resumption {
+    machine: ResumeMachine,
+    /// An answer with this value was sent during this run.
+    pub challenge: Barrier,
+    pub floor: ResumeFloor,
+    nonce: Option<Nonce>,
+    /// The height of the highest block in the journal. A snapshot does not raise it.
+    journaled_height: Height,
+    /// The last reason that the log has named.
+    logged_reason: Option<WaitReason>,
+}
+
+/// Whether the key that signs in the epoch has recovered or, outside its set, any key.
+pub(super) fn has_recovered(live: &LiveEpoch, safety: &SafetyRules) -> bool {
+    let voter = live.consensus.get_voter();
+    voter.map_or(safety.has_recovered_any_key(), |voter| {
+        safety.is_recovered(&voter.get_identity(), voter.epoch)
+    })
+}
+
+pub(super) fn get_recovery_state(live: &LiveEpoch, safety: &SafetyRules) -> RecoveryState {
+    if has_recovered(live, safety) {
+        RecoveryState::Recovered
+    } else if live
+        .consensus
+        .get_voter()
+        .is_some_and(|voter| safety.is_covered(&voter.get_identity()))
+    {
+        RecoveryState::AwaitingNonceOrQuorum
+    } else {
+        RecoveryState::AwaitingNonce
+    }
+}
+
+fn can_resume(live: &LiveEpoch, safety: &SafetyRules) -> bool {
+    get_recovery_state(live, safety) == RecoveryState::AwaitingNonceOrQuorum
+}
+
+fn get_stall_timeout(live: &LiveEpoch) -> Duration {
+    STALL_TIMEOUT.max(2 * live.get_progress_timeout())
+}
+
+/// A certified block suffices, since a power loss can erase every node's record of its commit.
+/// A head above every certificate, as after a snapshot, does not: an intact quorum has a lock there.
+pub(super) fn has_reached_floor(epochs: &LiveEpochs, floor: &ResumeFloor) -> bool {
+    epochs.current.state.get_epoch() >= floor.epoch
+        && epochs.iter().all(|live| {
+            let core = &live.consensus.core;
+            let (head, highest) = (core.get_head(), core.get_certificates().highest.get_target());
+            let height = match core.get_block(&highest.block_hash) {
+                Some(block) => block.header.height,
+                None if highest.round >= head.round => head.height,
+                None => Height(0),
+            };
+            height >= floor.height
+                || live.state.get_next_epoch().is_some_and(|(_, boundary)| height >= boundary)
+        })
+}
+
+fn build_answer(
+    state: &EpochState,
+    (index, previous_index): (ValidatorIndex, Option<ValidatorIndex>),
+    record_state: RecordState,
+) -> Answer {
+    let previous_membership =
+        previous_index.map(|index| (index, state.session.dealers.sum_stake([index])));
+    Answer {
+        index,
+        stake: state.get_validators().sum_stake([index]),
+        previous_membership,
+        record_state,
+    }
+}
+
+impl Resumption {
+    pub fn new(freshness: Freshness, randomness: &mut Randomness) -> Self {
+        Self {
+            machine: ResumeMachine::new(freshness),
+            challenge: Barrier(randomness.sample_bytes()),
+            floor: ResumeFloor::default(),
+            nonce: None,
+            journaled_height: Height(0),
+            logged_reason: None,
+        }
+    }
+
+    /// Every run waits for [`STALL_TIMEOUT`] before the chain's first signature.
+    pub fn record_start(&mut self, head_height: Height, created_at_ms: u64, now: Time) {
+        let genesis_age = Duration::from_millis(now.wall_ms.abs_diff(created_at_ms));
+        let is_launch = head_height == Height(0) && genesis_age < STALL_TIMEOUT;
+        self.machine.apply_input(Input::Start { is_launch }, now.monotonic);
+    }
+
+    /// Begins another recovery, which only a nonce that is sampled from now on can end.
+    #[expect(dead_code, reason = "the adoption of a generation will call it")]
+    pub fn require_nonce(&mut self, safety: &mut SafetyRules, now: Duration) {
+        safety.require_nonce();
+        self.discard_nonce();
+        self.end_stall(now);
+    }
+
+    /// Returns a new nonce, if a key has not recovered and no nonce is waiting for its commit.
+    pub fn sample_nonce(
+        &mut self,
+        safety: &SafetyRules,
+        randomness: &mut Randomness,
+    ) -> Option<Barrier> {
+        if safety.has_recovered_all_keys() {
+            self.discard_nonce();
+            return None;
+        }
+        self.nonce.is_none().then(|| {
+            let barrier = Barrier(randomness.sample_bytes());
+            self.nonce.insert(Nonce { barrier, floor: self.floor.clone() }).barrier
+        })
+    }
+
+    pub fn discard_nonce(&mut self) {
+        self.nonce = None;
+    }
+
+    /// A committed `block` that has the nonce below [`Nonce::floor`] is on a fork.
+    pub fn find_nonce_conflict(&self, block: &Block) -> Option<Conflict> {
+        let (header, Nonce { barrier, floor }) = (&block.header, self.nonce.as_ref()?);
+        let is_below_floor = header.epoch < floor.epoch || header.height <= floor.height;
+        (is_below_floor && block.payload.barriers.contains(barrier)).then(|| Conflict {
+            description: format!(
+                "this node's nonce committed in epoch {} at height {}, below the resume floor \
+                 (epoch {}, height {}) that it had verified before",
+                header.epoch, header.height, floor.epoch, floor.height
+            ),
+            evidence: encode(header),
+        })
+    }
+
+    /// `barriers` committed in the epoch of `consensus`.
+    pub fn record_barriers(
+        &mut self,
+        barriers: &[Barrier],
+        follows_switch: bool,
+        consensus: &mut Consensus,
+        safety: &mut SafetyRules,
+        now: Duration,
+    ) {
+        if self.nonce.take_if(|nonce| barriers.contains(&nonce.barrier)).is_some()
+            && !safety.has_recovered_all_keys()
+        {
+            tracing::info!(epoch = %consensus.core.get_epoch(), "recovered: the nonce is committed");
+            consensus.abandon_for_recovery(safety, true);
+            safety.recover_with_nonce(consensus.core.get_epoch(), follows_switch);
+            if safety.has_recovered_all_keys() {
+                self.machine.apply_input(Input::NonceCommitted, now);
+            }
+        }
+    }
+
+    pub fn record_journaled_height(&mut self, height: Height) {
+        self.journaled_height = self.journaled_height.max(height);
+    }
+
+    pub fn get_record_state(&self, live: &LiveEpoch, safety: &SafetyRules) -> RecordState {
+        let head = live.consensus.core.get_head();
+        let stored_state = if get_recovery_state(live, safety) == RecoveryState::AwaitingNonce {
+            RecordState::Missing
+        } else if head.round == Round(0)
+            && self.journaled_height < head.height
+            && safety.get_record().get_progress() <= (live.state.get_epoch(), Round(0))
+        {
+            RecordState::BeforeBoundary
+        } else {
+            RecordState::Present
+        };
+        self.machine.get_record_state(stored_state)
+    }
+
+    /// The answer of `peer` is from the epoch of `state`, and its certificates have been adopted.
+    pub fn record_answer(
+        &mut self,
+        peer: &Peer,
+        state: &EpochState,
+        record_state: RecordState,
+        now: Duration,
+    ) {
+        if let Some(index) = state.get_validators().find_peer(peer) {
+            let indices = (index, state.session.dealers.find_peer(peer));
+            let answer = build_answer(state, indices, record_state);
+            self.machine.apply_input(Input::Answer(answer), now);
+        }
+    }
+
+    /// The certificates in the answer of `peer` have been adopted, if their epoch is live.
+    pub fn record_peer_report(&mut self, peer: &Peer, is_ahead: bool, now: Duration) {
+        for identity in peer.get_identities() {
+            self.machine.apply_input(Input::PeerReport { peer: *identity, is_ahead }, now);
+        }
+    }
+
+    /// Reports the highest certified block during a stall.
+    pub fn detect_stall(&mut self, live: &LiveEpoch, now: Duration) {
+        if self.measure_stall(live, now).is_some() {
+            let core = &live.consensus.core;
+            let highest = core.get_certificates().highest.get_target();
+            // A node that is further behind than a voter can be is catching up.
+            let window = live.consensus.get_tuning().voter_window.block_count as u64;
+            let is_near = (core.get_block(&highest.block_hash))
+                .is_some_and(|block| block.header.height.0 <= core.get_head().height.0 + window);
+            let round = if is_near { highest.round } else { Round(0) };
+            self.machine.apply_input(Input::Stall(highest.epoch, round), now);
+        }
+    }
+
+    /// `blocks` is empty for a snapshot.
+    pub fn record_commit(&mut self, blocks: &[Block], now: Duration) {
+        let input =
+            blocks.last().map(|block| Input::Commit(block.header.epoch, block.header.round));
+        self.machine.apply_input(input.unwrap_or(Input::StateReplaced), now);
+    }
+
+    pub fn end_stall(&mut self, now: Duration) {
+        self.machine.apply_input(Input::StateReplaced, now);
+    }
+
+    /// Returns how long this node has seen no commit, if that is a stall.
+    pub fn measure_stall(&self, live: &LiveEpoch, now: Duration) -> Option<Duration> {
+        self.machine.measure_stall(get_stall_timeout(live), now)
+    }
+
+    /// Lists the members and the other connected peers to challenge now.
+    pub fn list_challenged_peers(
+        &mut self,
+        live: &LiveEpoch,
+        safety: &SafetyRules,
+        host: &dyn Host,
+    ) -> Vec<PublicKey> {
+        let now = host.get_time().monotonic;
+        if !can_resume(live, safety) || self.measure_stall(live, now).is_none() {
+            return Vec::new();
+        }
+        let members: Vec<_> = live.state.get_validators().iter_identities().collect();
+        let input = Input::Challenge { members: &members, connected_peers: &host.list_peers() };
+        match self.machine.apply_input(input, now) {
+            Some(Output::Challenge(peers)) => peers,
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn resume_if_stalled(
+        &mut self,
+        epochs: &mut LiveEpochs,
+        safety: &mut SafetyRules,
+        keyring: &Keyring,
+        host: &dyn Host,
+    ) {
+        if safety.has_recovered_all_keys() {
+            return;
+        }
+        epochs.iter().for_each(|live| live.consensus.detect_rollback(safety));
+        let (live, now) = (&epochs.current, host.get_time().monotonic);
+        let is_stalled = self.measure_stall(live, now).is_some();
+        let has_reached_floor = has_reached_floor(epochs, &self.floor);
+        // Only a nonce that is younger than the floor can reveal a fork below it.
+        self.nonce.take_if(|nonce| is_stalled && !has_reached_floor && nonce.floor != self.floor);
+        let own_index = live.consensus.get_own_index().filter(|_| can_resume(live, safety));
+        let previous_set = &live.state.session.dealers;
+        let own_answer = own_index.map(|index| {
+            let previous_index = keyring.find_membership(previous_set).map(|member| member.index);
+            build_answer(&live.state, (index, previous_index), self.get_record_state(live, safety))
+        });
+        let view = LocalView {
+            stall_timeout: get_stall_timeout(live),
+            own_answer,
+            validators: (&**live.state.get_validators()).into(),
+            previous_validators: (&**previous_set).into(),
+            connected_peers: &if is_stalled { host.list_peers() } else { Vec::new() },
+            has_reached_floor,
+        };
+        match self.machine.apply_input(Input::Poll(view), now) {
+            Some(Output::Resume) => {
+                tracing::info!(
+                    "recovered: the other validators are stalled too, so resuming from the safety record"
+                );
+                for live in epochs.iter_mut() {
+                    live.consensus.abandon_for_recovery(safety, false);
+                }
+                safety.resume_from_record();
+            }
+            Some(Output::Wait(reason)) => self.log_wait(reason),
+            _ => {}
+        }
+    }
+
+    /// Logs a reason that time alone does not remove, unless it was the last such reason.
+    fn log_wait(&mut self, reason: WaitReason) {
+        let ResumeFloor { epoch, height, .. } = self.floor;
+        match reason {
+            _ if self.logged_reason == Some(reason) => return,
+            WaitReason::BelowFloor | WaitReason::LostBoundaryVotes => tracing::warn!(
+                %epoch, %height,
+                "a quorum is stalled below a signed checkpoint or handoff, so its data directories \
+                 may be old: this node does not resume before it has caught up"
+            ),
+            _ => return,
+        }
+        self.logged_reason = Some(reason);
+    }
+}
