@@ -209,8 +209,7 @@ pub fn run_application_node<A: Application>(
     let (end_sender, counter_end) = std::sync::mpsc::channel::<Infallible>();
     spawn_thread("vote-counter".into(), &failures, move || {
         let _end_sender = end_sender;
-        write_vote_counters(counter_file, &counter_node, &stop_receiver);
-        Ok::<_, Infallible>(())
+        write_vote_counters(counter_file, &counter_node, &stop_receiver)
     })?;
     if config.account_index {
         let index = node.accounts.clone();
@@ -280,9 +279,13 @@ pub fn run_application_node<A: Application>(
 
 /// Writes the counter periodically, and once more when the sender of `stop` is dropped.
 ///
-/// A failure is not fatal: the key file may be on a read-only mount, and the safety record does
-/// not depend on the counter.
-fn write_vote_counters(mut file: VoteCounterFile, node: &Node, stop: &Receiver<Infallible>) {
+/// A failed write is not fatal: the key file may be on a read-only mount, and the safety record does
+/// not depend on the counter. The loss of a written file is.
+fn write_vote_counters(
+    mut file: VoteCounterFile,
+    node: &Node,
+    stop: &Receiver<Infallible>,
+) -> Result<(), FileError> {
     let (mut is_running, mut has_failed) = (true, false);
     while is_running {
         is_running = stop.recv_timeout(VOTE_COUNTER_INTERVAL) == Err(RecvTimeoutError::Timeout);
@@ -296,7 +299,9 @@ fn write_vote_counters(mut file: VoteCounterFile, node: &Node, stop: &Receiver<I
             );
         }
         has_failed = error.is_some();
+        file.check_identity()?;
     }
+    Ok(())
 }
 
 fn report_generated_keys(config: &Config, keyring: &Keyring, mailboxes: &Mailboxes) {

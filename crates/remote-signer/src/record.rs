@@ -7,10 +7,11 @@
 use std::fs::{File, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{GroupKey, hash_parts};
+use handoff_storage::check_file_identity;
 use handoff_types::{
     Checkpoint, Epoch, Genesis, GenesisError, HandoffStatement, Hash, SafetyRecord, encode,
 };
@@ -119,6 +120,7 @@ pub fn encode_first_record(genesis: &Genesis) -> Result<Vec<u8>, GenesisError> {
 /// It holds an exclusive lock on the file, so two signers cannot share a record.
 pub struct RecordFile {
     file: File,
+    path: PathBuf,
     sequence: u64,
     durable_record: SignerRecord,
 }
@@ -148,14 +150,14 @@ impl RecordFile {
         }
         // A killed signer may have left the newest slot in the page cache.
         file.sync_data()?;
-        Ok(Self { file, sequence, durable_record: record })
+        Ok(Self { file, path: path.to_owned(), sequence, durable_record: record })
     }
 
     pub(crate) fn get_record(&self) -> &SignerRecord {
         &self.durable_record
     }
 
-    /// Returns once `record` is durable.
+    /// Returns once `record` is durable. Fails if a restart would not find it at its path.
     pub(crate) fn write_record(&mut self, record: &SignerRecord) -> io::Result<()> {
         if *record != self.durable_record {
             let sequence = self.sequence + 1;
@@ -164,6 +166,6 @@ impl RecordFile {
             self.file.sync_data()?;
             (self.sequence, self.durable_record) = (sequence, record.clone());
         }
-        Ok(())
+        check_file_identity(&self.file, &self.path)
     }
 }

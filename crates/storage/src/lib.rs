@@ -29,7 +29,9 @@ use handoff_types::{Hash, PublicKey, SafetyRecord};
 pub use account_index::{AccountIndex, AccountPage, DEFAULT_RUN_LENGTH};
 pub use blobs::Blobs;
 pub use conflict::Conflict;
-pub use disk::{Disk, DiskFile, MemoryDisk, OsDisk, find_inherited_owner, inherit_owner};
+pub use disk::{
+    Disk, DiskFile, MemoryDisk, OsDisk, check_file_identity, find_inherited_owner, inherit_owner,
+};
 pub use error::{ReadError, StorageError};
 pub use history::{Gap, History, LogPage, PageError, Scrubber};
 pub use inspection::{check_stored_genesis, has_genesis_file, has_journal_file, has_snapshot_file};

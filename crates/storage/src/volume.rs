@@ -151,7 +151,8 @@ impl Volume {
             file.write_paced(offset, part.as_ref())?;
             offset = end;
         }
-        file.sync()
+        // The file has its temporary name.
+        self.mutate(&file.path, || file.file.sync())
     }
 
     pub fn sync_directory(&self, directory: &str) -> Result<(), StorageError> {
@@ -342,7 +343,24 @@ impl File {
         self.volume.mutate(&self.path, || self.file.truncate(length))
     }
 
+    /// Makes the content durable at this file's path.
     pub fn sync(&self) -> Result<(), StorageError> {
-        self.volume.mutate(&self.path, || self.file.sync())
+        self.volume.mutate(&self.path, || self.file.sync())?;
+        self.check_identity()
+    }
+
+    /// Fails like a write if the path names no file or another one.
+    pub fn check_identity(&self) -> Result<(), StorageError> {
+        self.volume.mutate(&self.path, || self.file.check_identity(&self.path))
+    }
+
+    /// Fails like a write if another program has changed the length, as a copy onto the file does.
+    pub fn check_length(&self, expected: u64) -> Result<(), StorageError> {
+        self.volume.mutate(&self.path, || match self.file.get_length()? {
+            actual if actual == expected => Ok(()),
+            actual => Err(std::io::Error::other(format!(
+                "it was overwritten while this process used it: expected {expected} bytes, found {actual}"
+            ))),
+        })
     }
 }

@@ -82,6 +82,7 @@ impl DurableRanges {
         };
         let verified_end = verify_prefix(query.positions)?;
         let audited_end = verify_prefix(query.audited_positions)?;
+        self.history.check_open_files()?;
         let log_size = query.log_size.min(self.history.get_size());
         let log_root = self.history.compute_root(log_size)?;
         let positions = find_covered_prefix(durable, &self.history.list_present());

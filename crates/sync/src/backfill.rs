@@ -147,6 +147,7 @@ impl Backfill {
         }
         if now >= self.next_scrub_at {
             self.next_scrub_at = now + SCAN_INTERVAL;
+            self.storage.journal.check_files()?;
             self.scrubber.run_step()?;
         }
         // The installation of a snapshot may add a gap at any time, so the size comes first.

@@ -73,14 +73,11 @@ async fn an_old_data_directory_needs_a_nonce_even_without_the_restored_flag() ->
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_cannot_write_its_vote_counter_logs_one_error_and_keeps_voting() -> Result<()> {
-    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    // Unlike a permission, a link into a missing directory also stops a test that runs as root.
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
     let (local, message) = (&cluster.nodes[0], "cannot write the vote counter");
-    // Unlike a permission, a directory at the file's path also stops a test that runs as root.
-    let path = local.directory.join("node.key.counter");
-    wait_until(async || {
-        std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).is_ok()
-    })
-    .await?;
+    std::os::unix::fs::symlink("missing/counter", local.directory.join("node.key.counter"))?;
+    cluster.local.start_nodes(TIMEOUT).await?;
     wait_until(async || count_log_lines(local, message) > 0).await?;
     stop_node(&cluster.nodes[3]).await?;
     cluster.commit_transfers(0..1).await?;

@@ -4,9 +4,10 @@
 //! It may lag, which only hides a rollback of that length.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::path::{Path, PathBuf};
 
+use handoff_storage::check_file_identity;
 use handoff_types::{Epoch, Hash, Round};
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +30,8 @@ pub struct VoteCounterFile {
     path: PathBuf,
     genesis_hash: Hash,
     counter: (Epoch, Round),
-    /// Whether the last write succeeded, so that the file exists and has its padded size.
-    is_padded: bool,
+    /// The file of the last write, if that succeeded. It has its padded size.
+    written_file: Option<File>,
 }
 
 impl VoteCounterFile {
@@ -54,7 +55,7 @@ impl VoteCounterFile {
                 counter = (content.epoch, content.round);
             }
         }
-        Ok(Self { path: path.to_owned(), genesis_hash, counter, is_padded: false })
+        Ok(Self { path: path.to_owned(), genesis_hash, counter, written_file: None })
     }
 
     pub fn get_counter(&self) -> (Epoch, Round) {
@@ -79,16 +80,26 @@ impl VoteCounterFile {
             file.write_all(text.as_bytes())
         };
         // An overwrite needs one sync of data. A replacement needs two, with metadata.
-        let overwrite_file = || -> io::Result<()> {
-            let mut file = File::options().write(true).open(&self.path)?;
+        let overwrite_file = |mut file: File| -> io::Result<File> {
+            file.rewind()?;
             write_content(&mut file)?;
-            file.sync_data()
+            file.sync_data().map(|()| file)
         };
-        if !std::mem::take(&mut self.is_padded) || overwrite_file().is_err() {
+        self.written_file = self.written_file.take().and_then(|file| overwrite_file(file).ok());
+        if self.written_file.is_none() {
             write_file(&self.path, Visibility::Public, WriteMode::Replace, write_content)?;
+            let file = File::options().write(true).open(&self.path);
+            self.written_file = Some(file.map_err(|error| FileError::new(&self.path, error))?);
         }
-        (self.counter, self.is_padded) = (counter, true);
+        self.counter = counter;
         Ok(())
+    }
+
+    /// Fails if the written file has lost its name, so that a restart would read another counter.
+    pub fn check_identity(&self) -> Result<(), FileError> {
+        let result =
+            self.written_file.iter().try_for_each(|file| check_file_identity(file, &self.path));
+        result.map_err(|error| FileError::new(&self.path, error))
     }
 }
 
@@ -110,9 +121,10 @@ mod tests {
         assert_eq!(read_counter(GENESIS_HASH), (Epoch(2), Round(3)));
         assert_eq!(read_counter(Hash([2; 32])), (Epoch(0), Round(0)));
 
+        file.check_identity().unwrap();
         std::fs::remove_file(&path).unwrap();
         file.raise_counter((Epoch(2), Round(4))).unwrap();
-        assert_eq!(read_counter(GENESIS_HASH), (Epoch(2), Round(4)));
+        file.check_identity().unwrap_err();
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! The record's file under damage and misuse.
 
 use handoff_remote_signer::RecordFile;
-use handoff_remote_signer::protocol::Response;
-use handoff_types::Hash;
+use handoff_remote_signer::protocol::{ConsensusRequest, Response};
+use handoff_types::{Epoch, Hash};
 
 use crate::fixture::{Fixture, assert_refused, build_round, request_vote};
 
@@ -52,4 +52,22 @@ fn a_record_that_is_in_use_foreign_cut_or_destroyed_does_not_open() {
     assert_error(fixture.open_record(), "expected 16384 bytes, found 8192");
     std::fs::write(&path, vec![0; bytes.len()]).unwrap();
     assert_error(fixture.open_record(), "every copy is damaged");
+}
+
+#[test]
+fn a_signer_whose_record_is_deleted_or_replaced_releases_no_vote() {
+    for is_replaced in [false, true] {
+        let fixture = Fixture::new();
+        let (service, path) = (fixture.start_service(), fixture.get_record_path());
+        let bytes = std::fs::read(&path).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        if is_replaced {
+            std::fs::write(&path, bytes).unwrap();
+        }
+        let header = fixture.build_header(None, build_round(1, 0), 1);
+        let request = fixture.build_prepare(&[&header], None).into();
+        let request = ConsensusRequest::Vote { epoch: Epoch(0), request };
+        let error = service.answer_consensus_requests(vec![request]).err().unwrap();
+        assert!(error.to_string().contains("deleted, replaced"), "{error}");
+    }
 }

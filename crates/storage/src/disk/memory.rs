@@ -14,7 +14,7 @@ use std::sync::Arc;
 use handoff_types::Randomness;
 use parking_lot::Mutex;
 
-use super::{Disk, DiskFile, get_directory};
+use super::{Disk, DiskFile, get_directory, report_detached_file};
 use crate::volume::PAGE_BYTES;
 
 const SECTOR_BYTES: usize = 512;
@@ -383,6 +383,11 @@ impl DiskFile for MemoryFile {
         content.bytes.truncate(length as usize);
         content.unreadable_pages.retain(|offset| *offset < length as usize);
         Ok(())
+    }
+
+    fn check_identity(&self, path: &str) -> io::Result<()> {
+        let is_same = self.disk.0.lock().names.get(path) == Some(&self.file_id);
+        is_same.then_some(()).ok_or_else(report_detached_file)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use memory::MemoryDisk;
-pub use os::{OsDisk, find_inherited_owner, inherit_owner};
+pub use os::{OsDisk, check_file_identity, find_inherited_owner, inherit_owner};
 
 pub(crate) const DIRECTORIES: [&str; 4] = ["blobs", "history", "journal", "snapshots"];
 
@@ -53,6 +53,9 @@ pub trait DiskFile: Send + Sync {
 
     fn truncate(&self, length: u64) -> io::Result<()>;
 
+    /// Fails unless `path` names this file, so that a restart would open it.
+    fn check_identity(&self, path: &str) -> io::Result<()>;
+
     /// Makes the content and the length durable.
     fn sync(&self) -> io::Result<()>;
 
@@ -62,4 +65,9 @@ pub trait DiskFile: Send + Sync {
 
 pub(crate) fn get_directory(path: &str) -> &str {
     path.split_once('/').map_or("", |(directory, _)| directory)
+}
+
+/// Its kind is not `NotFound`, which callers take for an absent file that they can do without.
+fn report_detached_file() -> io::Error {
+    io::Error::other("it was deleted, replaced, renamed or unmounted while this process used it")
 }

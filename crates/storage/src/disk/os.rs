@@ -9,14 +9,15 @@ use std::sync::Arc;
 
 use handoff_types::Randomness;
 
-use super::{DIRECTORIES, Disk, DiskFile};
+use super::{DIRECTORIES, Disk, DiskFile, report_detached_file};
 use crate::StorageError;
 use crate::error::WithPath;
 
+const LOCK_PATH: &str = "lock";
 const SEGMENT_BYTES: u64 = 32 << 20;
 
 pub struct OsDisk {
-    root: PathBuf,
+    root: Arc<Path>,
     /// The operating system releases the lock when this file closes, also after a crash.
     lock: File,
 }
@@ -27,18 +28,24 @@ impl OsDisk {
         let name = data_directory.as_ref().display().to_string();
         let root = std::path::absolute(data_directory).with_path(&name)?;
         create_owned_directories(&root).with_path(&name)?;
-        let lock = File::create(root.join("lock")).with_path(&name)?;
+        let lock = File::create(root.join(LOCK_PATH)).with_path(&name)?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(StorageError::Locked(name)),
             Err(TryLockError::Error(error)) => return Err(StorageError::Io { path: name, error }),
         }
-        inherit_owner(&root.join("lock")).ok();
+        inherit_owner(&root.join(LOCK_PATH)).ok();
         for directory in DIRECTORIES {
             create_owned_directories(&root.join(directory)).with_path(&name)?;
         }
         sync_directories(&root).with_path(&name)?;
-        Ok(Self { root, lock })
+        Ok(Self { root: root.into(), lock })
+    }
+
+    /// Returns the absolute form of `path`, unless another directory has replaced the locked one.
+    fn resolve_owned_path(&self, path: &str) -> io::Result<PathBuf> {
+        check_file_identity(&self.lock, &self.root.join(LOCK_PATH))?;
+        Ok(self.root.join(path))
     }
 }
 
@@ -47,6 +54,17 @@ impl Drop for OsDisk {
     fn drop(&mut self) {
         let _ = self.lock.unlock();
     }
+}
+
+/// Fails unless `path` names the open `file`. Call it after a sync, because a write to a file that
+/// has lost its name succeeds too. No other file can have the inode number of an open one.
+pub fn check_file_identity(file: &File, path: &Path) -> io::Result<()> {
+    let get_id = |metadata: Metadata| (metadata.dev(), metadata.ino());
+    let named_id = match path.metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        result => Some(get_id(result?)),
+    };
+    (named_id == Some(get_id(file.metadata()?))).then_some(()).ok_or_else(report_detached_file)
 }
 
 /// Returns the metadata of `directory` if this process is root and another user owns it.
@@ -91,23 +109,24 @@ fn sync_directories(path: &Path) -> io::Result<()> {
 
 impl Disk for OsDisk {
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(File::options().read(true).write(true).open(self.root.join(path))?))
+        let file = File::options().read(true).write(true).open(self.root.join(path))?;
+        Ok(Arc::new(OsFile { file, root: self.root.clone() }))
     }
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let path = self.root.join(path);
+        let path = self.resolve_owned_path(path)?;
         let file = File::create_new(&path)?;
         // Root may lack `CAP_CHOWN`, as in a container, and can use the file all the same.
         inherit_owner(&path).ok();
-        Ok(Arc::new(file))
+        Ok(Arc::new(OsFile { file, root: self.root.clone() }))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+        fs::rename(self.resolve_owned_path(from)?, self.root.join(to))
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        fs::remove_file(self.root.join(path))
+        fs::remove_file(self.resolve_owned_path(path)?)
     }
 
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -116,7 +135,7 @@ impl Disk for OsDisk {
     }
 
     fn sync_directory(&self, directory: &str) -> io::Result<()> {
-        File::open(self.root.join(directory))?.sync_all()
+        File::open(self.resolve_owned_path(directory)?)?.sync_all()
     }
 
     fn get_available_bytes(&self) -> Option<u64> {
@@ -133,25 +152,34 @@ impl Disk for OsDisk {
     }
 }
 
-impl DiskFile for File {
+struct OsFile {
+    file: File,
+    root: Arc<Path>,
+}
+
+impl DiskFile for OsFile {
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_exact_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        FileExt::read_exact_at(self, bytes, offset)
+        self.file.read_exact_at(bytes, offset)
     }
 
     fn write_all_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        FileExt::write_all_at(self, bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {
-        self.set_len(length)
+        self.file.set_len(length)
+    }
+
+    fn check_identity(&self, path: &str) -> io::Result<()> {
+        check_file_identity(&self.file, &self.root.join(path))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()
     }
 
     /// `POSIX_FADV_DONTNEED` starts the writeback of dirty pages and leaves them cached. The file's
@@ -159,7 +187,7 @@ impl DiskFile for File {
     #[cfg(target_os = "linux")]
     fn start_writeback(&self, range: Range<u64>) {
         let length = std::num::NonZero::new(range.end - range.start);
-        let _ = rustix::fs::fadvise(self, range.start, length, rustix::fs::Advice::DontNeed);
+        let _ = rustix::fs::fadvise(&self.file, range.start, length, rustix::fs::Advice::DontNeed);
     }
 
     #[cfg(not(target_os = "linux"))]

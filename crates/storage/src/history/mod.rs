@@ -29,7 +29,7 @@ use parking_lot::{Mutex, RwLock};
 pub use page::{LogPage, PageError};
 pub use scrubber::Scrubber;
 
-use crate::volume::Volume;
+use crate::volume::{File, Volume};
 use crate::{ReadError, StorageError};
 use reader::{Damage, Reader, State};
 use segment::{GroupError, Record};
@@ -213,6 +213,12 @@ impl History {
 
     pub fn sync(&self) -> Result<(), StorageError> {
         self.lock_writer()?.sync()
+    }
+
+    /// Fails if the file of an open segment has lost its name. Reads of its entries still succeed
+    /// then, but a restart would lack them.
+    pub fn check_open_files(&self) -> Result<(), StorageError> {
+        self.lock_writer()?.list_open_files().iter().try_for_each(File::check_identity)
     }
 
     /// Like [`History::sync`], and also stores the last segment's index, so that damage to its present

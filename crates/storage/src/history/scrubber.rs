@@ -102,6 +102,7 @@ impl Scrubber {
 
     /// Call this about once a second.
     pub fn run_step(&mut self) -> Result<(), StorageError> {
+        self.history.check_open_files()?;
         self.check_lengths()?;
         match self.remaining_pause_steps.checked_sub(1) {
             Some(remaining) => self.remaining_pause_steps = remaining,

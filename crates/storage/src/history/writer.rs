@@ -753,12 +753,14 @@ impl Writer<'_> {
         Ok(())
     }
 
-    pub fn sync(&mut self) -> Result<(), StorageError> {
+    pub fn list_open_files(&self) -> Vec<File> {
         let state = self.state.read();
         let open = state.segments.values().filter_map(|segment| segment.open.as_ref());
-        let files: Vec<_> = open.map(|open| open.file.clone()).collect();
-        drop(state);
-        files.iter().try_for_each(|file| file.sync())
+        open.map(|open| open.file.clone()).collect()
+    }
+
+    pub fn sync(&mut self) -> Result<(), StorageError> {
+        self.list_open_files().iter().try_for_each(File::sync)
     }
 
     pub fn sync_with_index(&mut self) -> Result<(), StorageError> {

@@ -4,6 +4,8 @@
 //! overwritten after each sync. It fits one sector and is not synced itself: a power loss may leave
 //! an older value, which is still true. It is durable before the first segment of its version.
 
+use std::ops::RangeInclusive;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
@@ -48,12 +50,15 @@ impl Bounds {
         {
             return Ok(Some(present));
         }
-        let mut required = bounds.first_segment..=newest.max(bounds.synced_end.0);
-        match required.find(|segment| segments.binary_search(segment).is_err()) {
-            Some(missing) => Err(StorageError::report_corruption(&get_path(missing), 0)),
-            None => Ok(Some(bounds)),
-        }
+        check_presence(bounds.first_segment..=newest.max(bounds.synced_end.0), segments)?;
+        Ok(Some(bounds))
     }
+}
+
+/// Fails unless the sorted `segments` include all `required` ones.
+fn check_presence(mut required: RangeInclusive<u32>, segments: &[u32]) -> Result<(), StorageError> {
+    let missing = required.find(|segment| segments.binary_search(segment).is_err());
+    missing.map_or(Ok(()), |segment| Err(StorageError::report_corruption(&get_path(segment), 0)))
 }
 
 pub struct BoundsFile {
@@ -74,7 +79,19 @@ impl BoundsFile {
     }
 
     pub fn record_sync(&self, synced_end: (u32, u32)) -> Result<(), StorageError> {
-        self.update_bounds(|bounds| bounds.synced_end = synced_end)
+        self.update_bounds(|bounds| bounds.synced_end = synced_end)?;
+        self.file.check_identity()
+    }
+
+    /// Fails if this file or a segment within its bounds is missing, since a start would then fail.
+    pub fn check_segments(&self, volume: &Volume) -> Result<(), StorageError> {
+        self.file.check_identity()?;
+        // Other threads create and prune segments during the listing.
+        let last_segment = self.bounds.lock().synced_end.0;
+        let segments = list_segments(volume)?;
+        let first_segment = self.bounds.lock().first_segment;
+        check_presence(first_segment..=last_segment, &segments)
+            .inspect_err(|error| volume.record_failure(error))
     }
 
     /// Durably permits the removal of the segments before `segment`.

@@ -147,12 +147,19 @@ impl Journal {
         })
     }
 
-    /// Makes the appended records durable.
+    /// Makes the appended records durable. Fails if a restart would not find them, because another
+    /// program has deleted, replaced, renamed or unmounted their file or the bounds.
     pub fn sync(&self) -> Result<(), StorageError> {
         self.flush_then(|segment| {
             segment.sync()?;
             self.0.bounds.record_sync(segment.get_synced_end())
         })
+    }
+
+    /// Fails if a file that a restart requires is gone. Call it periodically: [`Journal::sync`] checks
+    /// only the newest segment, and an observer never calls that.
+    pub fn check_files(&self) -> Result<(), StorageError> {
+        self.0.bounds.check_segments(&self.0.volume)
     }
 
     /// Identifies the flush or sync that is in progress. It does not wait for the disk.

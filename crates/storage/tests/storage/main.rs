@@ -4,6 +4,7 @@
 mod account_index;
 mod conflicts;
 mod damaged_source;
+mod detached_files;
 mod directory;
 mod fixtures;
 mod history;
