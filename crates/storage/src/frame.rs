@@ -11,8 +11,8 @@ use crate::StorageError;
 
 pub const FRAME_OVERHEAD: usize = 8;
 /// The version of every file that this build writes.
-pub const VERSION: u32 = 5;
-/// Versions 2 to 4 have the same layout, and a subset of the journal's records, payloads and actions.
+pub const VERSION: u32 = 6;
+/// Versions 2 to 5 have the same layout, and a subset of the journal's records, payloads and actions.
 const OLDEST_VERSION: u32 = 2;
 
 /// The kind of a file.

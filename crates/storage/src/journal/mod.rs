@@ -119,13 +119,13 @@ impl Journal {
         let segment = segment::recover_segments(&volume, bounds.synced_end, &mut state)?;
         let bounds =
             BoundsFile::open(&volume, Bounds { synced_end: segment.get_synced_end(), ..bounds })?;
+        // A segment of this version requires the bounds, so those come first.
+        segment.write_version()?;
         let recovered = state.get_recovered();
         let committed = RwLock::new(state.take_committed().collect());
         let writer = Mutex::new(Writer { segment, state });
         let write_sequence = AtomicU64::new(0);
         let journal = Self(Arc::new(Shared { volume, writer, bounds, write_sequence, committed }));
-        // After a segment of an older version, this starts one that older releases refuse.
-        journal.flush()?;
         Ok((journal, recovered))
     }
 

@@ -17,7 +17,7 @@ use handoff_types::{
 use super::JournalRecord;
 use super::state::{Extent, State};
 use crate::StorageError;
-use crate::frame::{FRAME_OVERHEAD, Format, VERSION, append_frame, parse_frame};
+use crate::frame::{FRAME_OVERHEAD, Format, append_frame, parse_frame};
 use crate::volume::{File, Volume, WRITEBACK_BYTES, format_path};
 
 pub(crate) const DIRECTORY: &str = "journal";
@@ -141,11 +141,26 @@ impl SegmentWriter {
     }
 
     pub fn flush(&mut self) -> Result<(), StorageError> {
-        if !self.buffer.bytes.is_empty() {
-            self.file.write_bytes(self.buffer.offset.into(), &self.buffer.bytes)?;
-            self.buffer.advance();
+        if self.buffer.bytes.is_empty() {
+            return Ok(());
         }
+        self.file.check_length(self.buffer.offset.into())?;
+        self.write_buffer()
+    }
+
+    fn write_buffer(&mut self) -> Result<(), StorageError> {
+        self.file.write_bytes(self.buffer.offset.into(), &self.buffer.bytes)?;
+        self.buffer.advance();
         Ok(())
+    }
+
+    /// Durably gives the segment this build's format version, so that earlier releases refuse it.
+    ///
+    /// The header is within one sector, and an overwrite needs no free space. Every start repeats
+    /// it, because a failed sync may have left the new version only in the page cache.
+    pub fn write_version(&self) -> Result<(), StorageError> {
+        self.file.write_bytes(0, &Format::Journal.encode_header(&self.buffer.header))?;
+        self.file.sync()
     }
 
     /// An observer never syncs. Without this, its first vote as a validator would wait for all that
@@ -302,7 +317,7 @@ pub fn recover_segments(
         let scan = reader.scan(state)?;
         newest = Some((reader, scan));
     }
-    let Some((SegmentReader { file, header, version, .. }, scan)) = newest else {
+    let Some((SegmentReader { file, header, .. }, scan)) = newest else {
         return Ok(SegmentWriter::create(volume, None, &[])?.0);
     };
     if scan.last_marker == Some(SEALED_MARKER) {
@@ -320,14 +335,9 @@ pub fn recover_segments(
     for body in &scan.tail_bodies {
         buffer.append_body(|bytes| bytes.extend_from_slice(body));
     }
-    // A segment of an older version counts as full, so that it receives no new record.
-    // Any other does not, so that a node can open a full disk and prune it.
-    let full_length = match version < VERSION {
-        true => 0,
-        false => {
-            volume.sample_segment_bytes().max(u64::from(scan.length) + MARKER_BYTES as u64 + 1)
-        }
-    };
+    // The segment does not count as full, so that a node can open a full disk and prune it.
+    let full_length =
+        volume.sample_segment_bytes().max(u64::from(scan.length) + MARKER_BYTES as u64 + 1);
     let mut writer = SegmentWriter {
         file,
         buffer,
@@ -338,7 +348,7 @@ pub fn recover_segments(
         full_length,
     };
     // A marker would need free space at every start, so only the bounds record this sync.
-    writer.flush()?;
+    writer.write_buffer()?;
     writer.file.sync()?;
     Ok(writer)
 }

@@ -110,16 +110,16 @@ fn list_segment_versions(disk: &MemoryDisk) -> Vec<u8> {
 fn a_newer_format_version_is_named_in_the_error() {
     let disk = MemoryDisk::new();
     open_storage(&disk).bind_genesis(Hash::default()).unwrap();
-    set_format_version(&disk, "journal/genesis", 6);
+    set_format_version(&disk, "journal/genesis", 7);
     let result = open_storage(&disk).bind_genesis(Hash::default());
-    assert!(matches!(result, Err(StorageError::Version { expected: 5, actual: 6, .. })));
+    assert!(matches!(result, Err(StorageError::Version { expected: 6, actual: 7, .. })));
 }
 
-/// Copies the data directory that the storage of release 0.3.0 wrote.
-fn load_version_2() -> MemoryDisk {
-    let disk = MemoryDisk::new();
+/// Copies a data directory. The storage of release 0.3.0 wrote version 2, and that of 0.5.0 version 5.
+pub fn load_version(version: u8) -> MemoryDisk {
+    let (disk, name) = (MemoryDisk::new(), format!("tests/version_{version}"));
     for directory in ["blobs", "history", "journal", "snapshots"] {
-        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/version_2").join(directory);
+        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join(&name).join(directory);
         for entry in source.read_dir().unwrap().map(Result::unwrap) {
             let file = disk.create_file(&format!("{directory}/{}", entry.file_name().display()));
             let file = file.unwrap();
@@ -139,7 +139,7 @@ fn a_directory_of_version_2_is_upgraded_whole_despite_a_crash_at_any_operation()
         Arc::make_mut(&mut block.payload).protocol_version = handoff_types::ProtocolVersion::V2
     });
     for seed in 0..300 {
-        let disk = load_version_2();
+        let disk = load_version(2);
         disk.fail_after(seed / 10);
         drop(try_open(&disk));
         disk.crash(seed);
@@ -156,19 +156,63 @@ fn a_directory_of_version_2_is_upgraded_whole_despite_a_crash_at_any_operation()
 
         // Release 0.3.0 reads the version of every segment before it changes any.
         disk.crash(0);
-        assert_eq!(list_segment_versions(&disk), [2, 5], "seed {seed}");
+        assert_eq!(list_segment_versions(&disk), [6], "seed {seed}");
     }
+}
+
+#[test]
+fn a_directory_of_version_5_is_upgraded_whole_despite_a_crash_at_any_operation() {
+    let (chain, log) = (build_chain(5, 100), Log::new(65_560));
+    let list_heights =
+        |blocks: &[Block]| Vec::from_iter(blocks.iter().map(|block| block.header.height.0));
+    for seed in 0..300 {
+        let disk = load_version(5);
+        disk.fail_after(seed / 10);
+        drop(try_open(&disk));
+        disk.crash(seed);
+        let (storage, recovered) = try_open(&disk).unwrap();
+        storage.bind_genesis(Hash([1; 32])).unwrap();
+        let record = recovered.safety.unwrap();
+        assert_eq!(record.get_progress(), (Epoch(0), Round(5)));
+        assert_eq!(record.covered_keys, Some(vec![PublicKey([2; 32])]));
+        assert_eq!(recovered.resume_floor.height, Height(3));
+        let page = storage.journal.read_committed(Height(1), 0).unwrap().unwrap();
+        let blocks = [page.blocks, recovered.blocks].concat();
+        assert_eq!(list_heights(&blocks), [1, 2, 3, 4, 5]);
+        for (actual, expected) in blocks.iter().zip(&chain) {
+            assert_eq!(actual.payload.transactions, expected.payload.transactions);
+        }
+        log.assert_served(&storage.history, 2..30, 30);
+        log.assert_served(&storage.history, 65_520..65_560, 65_560);
+        assert_eq!(storage.history.get_first_retained(), Position(2));
+        assert_eq!(read_snapshot(&storage).unwrap(), (Height(3), vec![b"chunk".to_vec()]));
+        assert_eq!(storage.blobs.get(Hash([4; 32])).unwrap().unwrap(), b"transcript");
+        let metadata = storage.read_recovery_metadata().unwrap();
+        assert_eq!(metadata.first_trusted_epoch, Epoch(7));
+        assert_eq!(metadata.suspended_keys, [PublicKey([3; 32])]);
+        assert_eq!(storage.read_validator_record().unwrap().unwrap().account, PublicKey([5; 32]));
+
+        disk.crash(0);
+        assert_eq!(list_segment_versions(&disk), [6], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_full_disk_of_version_5_is_converted_without_a_new_file() {
+    let disk = load_version(5);
+    open_without_space(&disk, 0).unwrap();
+    assert_eq!(list_segment_versions(&disk), [6]);
 }
 
 /// An older release would report a current record in a segment of its own version as corruption.
 #[test]
-fn a_journal_of_version_3_or_4_continues_in_a_segment_that_its_release_refuses() {
+fn a_journal_of_version_3_or_4_gets_a_version_that_its_release_refuses() {
     for version in [3, 4] {
-        let disk = load_version_2();
+        let disk = load_version(2);
         set_format_version(&disk, &list_paths(&disk, ".segment")[0], version);
         let (_, recovered) = try_open(&disk).unwrap();
         assert_eq!(recovered.safety.unwrap().get_progress().1, Round(5));
-        assert_eq!(list_segment_versions(&disk), [version, 5]);
+        assert_eq!(list_segment_versions(&disk), [6]);
     }
 }
 
@@ -227,14 +271,14 @@ fn open_without_space(disk: &MemoryDisk, run_count: u64) -> Result<Storage, Stor
 
 #[test]
 fn an_older_releases_full_disk_opens_at_the_cost_of_account_index_files() {
-    let disk = load_version_2();
+    let disk = load_version(2);
     let storage = open_without_space(&disk, 10).unwrap();
     assert_eq!(storage.history.read_entries(Position(2), 100).unwrap().len(), 28);
-    assert_eq!(list_segment_versions(&disk), [2, 5]);
-    // The new files are the bounds, a journal segment, a genesis hash, the prefix and its backup.
-    assert_eq!(list_paths(&disk, ".accounts").len(), 5);
+    assert_eq!(list_segment_versions(&disk), [6]);
+    // The new files are the bounds, a genesis hash, the prefix and its backup.
+    assert_eq!(list_paths(&disk, ".accounts").len(), 6);
     open_without_space(&disk, 0).unwrap();
-    assert_eq!(list_paths(&disk, ".accounts").len(), 5);
+    assert_eq!(list_paths(&disk, ".accounts").len(), 6);
     disk.crash(0);
     assert_eq!(try_open(&disk).unwrap().1.safety.unwrap().get_progress().1, Round(5));
 }
@@ -242,7 +286,7 @@ fn an_older_releases_full_disk_opens_at_the_cost_of_account_index_files() {
 #[test]
 #[should_panic(expected = "StorageFull")]
 fn an_older_releases_full_disk_opens_without_an_account_index() {
-    open_without_space(&load_version_2(), 0).unwrap();
+    open_without_space(&load_version(2), 0).unwrap();
 }
 
 #[test]
@@ -293,7 +337,7 @@ fn bounds_from_an_interrupted_upgrade_are_ignored_after_the_older_release_has_pr
 
 #[test]
 fn damage_before_the_first_snapshot_after_an_upgrade_does_not_truncate_the_history() {
-    let disk = load_version_2();
+    let disk = load_version(2);
     open_storage(&disk);
     disk.edit_file(&list_paths(&disk, ".entries").pop().unwrap(), |bytes| {
         let offset = bytes.len() / 2;
