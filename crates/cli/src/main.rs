@@ -1,8 +1,5 @@
 //! The `handoff` command. `docs/cli.md` lists its subcommands and exit codes.
 
-#[cfg(planted_bugs)]
-compile_error!("`--cfg planted_bugs` is only for the simulator, and must not be set for `handoff`");
-
 mod accounts;
 mod agreement;
 mod config;

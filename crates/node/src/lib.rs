@@ -1,5 +1,10 @@
 //! A running node: its files, the threads of its actors, its metrics and its HTTP API.
 
+#[cfg(planted_bugs)]
+compile_error!(
+    "`--cfg planted_bugs` is only for the simulator: a node must not contain those bugs"
+);
+
 mod clock;
 mod diagnosis;
 mod disk_usage;

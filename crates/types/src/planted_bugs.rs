@@ -1,6 +1,6 @@
 //! Switches for deliberate bugs, which show that the simulator detects them (docs/testing.md).
 //!
-//! They exist only with `--cfg planted_bugs`, under which `handoff` does not compile. A Cargo feature
+//! They exist only with `--cfg planted_bugs`, under which a node does not compile. A Cargo feature
 //! would not do, because a workspace build would enable it for every binary.
 
 /// The name of the bug that the simulator has enabled for its process.

@@ -1,0 +1,154 @@
+# shellcheck shell=bash
+# The stages of .ci/run. Stage `a-b` is the function `run_a_b`, and stage `a:x:y` is `run_a x y`.
+
+binary=target/release/handoff
+
+# A phase begins when the previous one has ended, so that no cluster competes with a compiler.
+# Within a phase, the stages start in this order, which is the longest first.
+# shellcheck disable=SC2034
+{
+  setup_stages=(packages)
+  build_stages=(
+    build-tests build-release planted-bugs install lint-rust
+    build-old:{0.5.0,6d5550b,0.4.0,0.3.0}
+    lint-crate:{fuzz,benchmarks/consensus-comparison,benchmarks/dkg-comparison}
+    python-environment lint-scripts journal-index
+  )
+  test_stages=(tests)
+  network_stages=(
+    clients checker
+    upgrade:0.5.0:{switch,lagging,key_committed,frozen,active}
+    upgrade:0.4.0:{switch,lagging} upgrade:0.3.0:{switch,lagging,key_committed} upgrade:6d5550b:active
+    openapi simd deployment
+  )
+  scale_stages=(scale)
+}
+
+# Prints the stages of earlier phases whose results the stage $1 uses.
+list_prerequisites() {
+  case $1 in
+    lint-scripts) echo packages ;;
+    tests | simd) echo build-tests ;;
+    clients | openapi | scale) echo build-release ;;
+    deployment) echo packages build-release ;;
+    checker) echo build-release python-environment ;;
+    upgrade:*) echo build-release python-environment "build-old:$(cut -d : -f 2 <<<"$1")" ;;
+  esac
+}
+
+run_packages() {
+  type chromium nginx promtool shellcheck && return
+  apt-get update -qq
+  apt-get install -y -qq --no-install-recommends chromium nginx-light prometheus shellcheck
+}
+
+run_build_tests() {
+  scripts/test.sh --no-run
+}
+
+run_build_release() {
+  cargo build --locked --release
+  if grep -aoFf <(cut -d ' ' -f 1 crates/simulator/planted_bugs/bugs.txt) "$binary"; then
+    echo "error: $binary contains the name of a planted bug" >&2
+    return 1
+  fi
+}
+
+run_build_old() {
+  scripts/build-release.sh "$1"
+}
+
+run_planted_bugs() {
+  crates/simulator/planted_bugs/run.sh
+}
+
+run_install() {
+  scripts/test-install.sh --debug
+}
+
+run_lint_rust() {
+  # Cargo locks its target directory, so sharing that of the tests would serialize the two stages.
+  local -x CARGO_TARGET_DIR=target/lint
+  local output
+  cargo fmt --all --check
+  cargo clippy --locked --workspace --all-targets -- -D warnings
+  RUSTDOCFLAGS="-D warnings" cargo doc --locked --workspace --no-deps
+  # Built alone, the product lacks the feature that exposes secret keys to tests.
+  cargo check --locked --package handoff-cli
+  cargo clippy --locked --package handoff-simulator --features memoize -- -D warnings --cfg planted_bugs
+  output=$(cargo clippy --locked --package handoff-cli -- --cfg planted_bugs 2>&1) || true
+  if [[ $output != *'is only for the simulator'* ]]; then
+    printf '%s\nerror: expected handoff-cli to refuse --cfg planted_bugs\n' "$output" >&2
+    return 1
+  fi
+}
+
+run_lint_crate() {
+  cargo fmt --manifest-path "$1/Cargo.toml" --check
+  cargo clippy --locked --manifest-path "$1/Cargo.toml" --all-targets -- -D warnings
+}
+
+run_python_environment() {
+  python3 -m venv checker/.venv
+  checker/.venv/bin/pip install --quiet --requirement checker/requirements.txt
+}
+
+# The stages `checker`, `openapi` and `clients` lint their own Python, TypeScript and Solidity.
+run_lint_scripts() {
+  git ls-files -z .ci/run '*.sh' | xargs -0 shellcheck
+  python3 -m venv target/lint-venv
+  PATH=$PWD/target/lint-venv/bin:$PATH
+  pip install --quiet --requirement checker/requirements.txt --requirement benchmarks/wan/requirements.txt
+  cd benchmarks/wan || return
+  ruff format --check
+  ruff check
+  mypy
+}
+
+run_journal_index() {
+  scripts/index-journal.sh --check
+}
+
+run_tests() {
+  scripts/test.sh
+}
+
+run_simd() {
+  local filter='package(handoff-crypto) | package(handoff-ed25519)'
+  HANDOFF_SIMD=off scripts/test.sh --test-threads 4 --filterset "$filter"
+  HANDOFF_SIMD=off cargo test --locked --workspace --doc pvss
+  if grep -q avx512ifma /proc/cpuinfo; then
+    scripts/test.sh --test-threads 4 --run-ignored only --filterset "($filter) & kind(lib)"
+  else
+    echo "note: this CPU lacks AVX-512 IFMA, so the IFMA backends were not tested"
+  fi
+}
+
+# These two stages both replace node_modules/ and dist/.
+run_clients() {
+  flock --close package-lock.json scripts/test-clients.sh "$binary"
+}
+
+run_deployment() {
+  flock --close package-lock.json scripts/test-deployment.sh "$binary"
+}
+
+run_openapi() {
+  scripts/test-openapi-client.sh "$binary"
+}
+
+run_checker() {
+  checker/run.sh "$binary"
+}
+
+run_upgrade() {
+  OLD_RELEASE=$1 scripts/test-upgrade.sh "$binary" 1 "$2"
+}
+
+run_scale() {
+  if (($(nproc) < 32)); then
+    echo "note: the 150 processes did not run, because they need 32 cores and this machine has $(nproc)"
+    return
+  fi
+  target/release/handoff-bench run scenarios/correctness.toml --report target/correctness.json --directory "$TMPDIR"
+}
