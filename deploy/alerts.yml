@@ -1,4 +1,5 @@
 # Prometheus alerting rules for nodes that are scraped as the job "handoff".
+# An alert about the chain or one of its validators omits `instance`, so it fires once for all nodes.
 groups:
   - name: handoff
     rules:
@@ -17,20 +18,20 @@ groups:
           summary: The node has committed nothing for {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#the-chain-has-stopped
       - alert: HandoffChainStopped
-        expr: handoff_chain_stopped_seconds > 15
+        expr: max without (instance) (handoff_chain_stopped_seconds) > 15
         labels: { severity: critical }
         annotations:
           summary: The chain has been stopped for {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#the-chain-has-stopped
       - alert: HandoffMissingStake
-        expr: handoff_missing_stake_ratio >= 1 / 6
+        expr: max without (instance) (handoff_missing_stake_ratio) >= 1 / 6
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the stake is missing, and the chain stops at a third"
           runbook: docs/runbook.md#missing-validators
       - alert: HandoffValidatorMissing
-        expr: max without (reason) (handoff_missing_validator_stake)
+        expr: max without (instance, reason) (handoff_missing_validator_stake)
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -106,13 +107,13 @@ groups:
           summary: The validator has not finished its recovery
           runbook: docs/runbook.md#lost-or-restored-disk
       - alert: HandoffLate
-        expr: handoff_delay_seconds > 60
+        expr: max without (instance) (handoff_delay_seconds) > 60
         labels: { severity: warning }
         annotations:
           summary: The handoff has been running for {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#late-handoff
       - alert: HandoffValidatorDelaysHandoff
-        expr: max without (reason) (handoff_late_validator_stake)
+        expr: max without (instance, reason) (handoff_late_validator_stake)
         for: 50s
         labels: { severity: warning }
         annotations:
@@ -132,11 +133,14 @@ groups:
           summary: No checkpoint is being signed, so new transfers have no receipts
           runbook: docs/runbook.md#late-handoff
       - alert: HandoffFewPeers
-        expr: handoff_peers + handoff_is_validator < handoff_validators * 0.8
+        # A validator that no node reaches fires HandoffValidatorMissing instead.
+        expr: >
+          handoff_peers + handoff_is_validator
+          < ignoring (instance) group_left 0.8 * max without (instance) (handoff_peers + handoff_is_validator)
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: The node reaches only {{ $value }} validators, itself included
+          summary: The node reaches only {{ $value }} validators, itself included, and another node reaches more
           runbook: docs/runbook.md#a-node-is-not-ready
       - alert: HandoffTrustExpired
         expr: handoff_is_trust_expired == 1

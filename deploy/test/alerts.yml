@@ -36,6 +36,30 @@ tests:
               summary: Validator aa at host:7400, with stake 1000, is missing
               runbook: docs/runbook.md#missing-validators
 
+  - name: Two nodes miss one of four validators, and later one of them loses another peer
+    interval: 1m
+    input_series:
+      - { series: 'handoff_missing_stake_ratio{instance="a"}', values: 0.25x20 }
+      - { series: 'handoff_missing_stake_ratio{instance="b"}', values: 0.25x20 }
+      - { series: 'handoff_missing_validator_stake{instance="a",account="aa",address="host:7400",reason="silent"}', values: 1000x20 }
+      - { series: 'handoff_missing_validator_stake{instance="b",account="aa",address="host:7400",reason="unreachable"}', values: 1000x20 }
+      - { series: 'handoff_validators{instance="a"}', values: 4x20 }
+      - { series: 'handoff_validators{instance="b"}', values: 4x20 }
+      - { series: 'handoff_is_validator{instance="a"}', values: 1x20 }
+      - { series: 'handoff_is_validator{instance="b"}', values: 1x20 }
+      - { series: 'handoff_peers{instance="a"}', values: 2x20 }
+      - { series: 'handoff_peers{instance="b"}', values: 2x10 1x9 }
+    promql_expr_test:
+      - eval_time: 10m
+        expr: count by (alertname) (ALERTS)
+        exp_samples:
+          - { labels: '{alertname="HandoffMissingStake"}', value: 1 }
+          - { labels: '{alertname="HandoffValidatorMissing"}', value: 1 }
+      - eval_time: 20m
+        expr: count by (instance, alertstate) (ALERTS{alertname="HandoffFewPeers"})
+        exp_samples:
+          - { labels: '{instance="b",alertstate="firing"}', value: 1 }
+
   - name: A late handoff names a validator
     interval: 1m
     input_series:

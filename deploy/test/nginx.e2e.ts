@@ -17,6 +17,8 @@ const BODY_BYTES = 1_000_000;
 const MAX_INCOMING_BODY_COUNT = 33;
 const REFUSED_BODY_COUNT = 20;
 const ROUND_COUNT = 10;
+const MAX_CONNECTIONS_PER_ADDRESS = 128;
+const MAX_BURST_REQUESTS = 400;
 
 /** Returns the path of the socket on which nginx listens. */
 async function startNginx(context: TestContext, site: string, nodeUrl: string): Promise<string> {
@@ -48,6 +50,18 @@ function prepareBatch(pending: ClientRequest): () => Promise<number | undefined>
 
 function postBatch(socketPath: string): Promise<number | undefined> {
   return prepareBatch(request({ socketPath, method: "POST", path: BATCH_PATH }))();
+}
+
+/** Resolves once the head of the response has arrived. */
+async function getResponse(socketPath: string, path: string): Promise<IncomingMessage> {
+  const pending = request({ socketPath, path, agent: false }).end();
+  return ((await once(pending, "response")) as [IncomingMessage])[0];
+}
+
+/** Returns the status code, and the `code` and `retryable` of the body. */
+async function readError(response: IncomingMessage): Promise<unknown[]> {
+  const { code, retryable } = (await json(response)) as Record<string, unknown>;
+  return [response.statusCode, code, retryable];
 }
 
 /** Withholds the body. The node sends `100 Continue` only after it has reserved the bytes. */
@@ -121,8 +135,46 @@ test(
     const headers = { "content-length": 2 ** 20 + 1, expect: "100-continue" };
     const pending = request({ socketPath, method: "POST", path: BATCH_PATH, headers });
     const [response] = (await once(pending, "response")) as [IncomingMessage];
-    const { code, retryable } = (await json(response)) as Record<string, unknown>;
+    const error = await readError(response);
     pending.destroy();
-    assert.deepEqual([response.statusCode, code, retryable], [413, "too_large", false]);
+    assert.deepEqual(error, [413, "too_large", false]);
   },
 );
+
+test("nginx hides the metrics", TEST_OPTIONS, async (context) => {
+  const { nodes } = await startDevnet(context, "--rate 0");
+  const socketPath = await startNginx(context, SITE, nodes[0].api_url);
+  for (const path of ["/metrics", "/metrics?a=1", "//metrics", "/%6detrics"]) {
+    const error = await readError(await getResponse(socketPath, path));
+    assert.deepEqual(error, [404, "unknown_route", false], path);
+  }
+});
+
+test("nginx limits the connections of one address", TEST_OPTIONS, async (context) => {
+  const { nodes } = await startDevnet(context, "--rate 0");
+  const socketPath = await startNginx(context, SITE, nodes[0].api_url);
+  const streams = await Promise.all(
+    Array.from({ length: MAX_CONNECTIONS_PER_ADDRESS }, () =>
+      getResponse(socketPath, "/v1/heartbeats?wait_ms=30000"),
+    ),
+  );
+  assert.deepEqual(new Set(streams.map((stream) => stream.statusCode)), new Set([200]));
+  const error = await readError(await getResponse(socketPath, "/health/live"));
+  for (const stream of streams) stream.destroy();
+  assert.deepEqual(error, [429, "overloaded", true]);
+});
+
+test("nginx limits the request rate of one address", TEST_OPTIONS, async (context) => {
+  const { nodes } = await startDevnet(context, "--rate 0");
+  // A slow machine might not reach the supplied rate.
+  const site = SITE.replace(/rate=\d+r\/s/, "rate=1r/m");
+  const socketPath = await startNginx(context, site, nodes[0].api_url);
+  let acceptedCount = 0;
+  let response = await getResponse(socketPath, "/health/live");
+  while (response.statusCode === 200 && acceptedCount++ < 2 * MAX_BURST_REQUESTS) {
+    await json(response);
+    response = await getResponse(socketPath, "/health/live");
+  }
+  assert.deepEqual(await readError(response), [429, "overloaded", true]);
+  assert.ok(acceptedCount >= MAX_BURST_REQUESTS, `nginx accepted ${acceptedCount} requests`);
+});

@@ -9,7 +9,8 @@ use handoff_node::files::{self, Config, FileError, WriteMode};
 use handoff_signer::Keyring;
 use handoff_storage::{has_genesis_file, has_journal_file};
 use handoff_types::{
-    GENESIS_FORMAT_VERSION, Genesis, GenesisSpec, PublicKey, Randomness, Registration, Stake,
+    GENESIS_FORMAT_VERSION, Genesis, GenesisSpec, Parameters, PublicKey, Randomness, Registration,
+    Stake,
 };
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -91,7 +92,17 @@ pub enum Command {
 }
 
 pub fn read_json_files<T: DeserializeOwned>(paths: &[PathBuf]) -> Result<Vec<T>, FileError> {
-    paths.iter().map(|path| files::read_json(path)).collect()
+    paths.iter().map(|path| files::read_json_object(path)).collect()
+}
+
+/// A file that sets nothing is valid, but may be the result of a failed command.
+fn read_parameters(path: &Path) -> Result<Parameters, FileError> {
+    let parameters = files::read_toml(path)?;
+    if parameters == Parameters::default() {
+        let path = path.display();
+        print_progress(format_args!("warning: {path} changes no parameter, so the defaults apply"));
+    }
+    Ok(parameters)
 }
 
 fn describe_genesis(genesis: &Genesis, balances: Option<&Balances>) -> Value {
@@ -195,7 +206,7 @@ impl Command {
                     created_at_ms: get_unix_time_ms(),
                     parameters: parameters
                         .as_deref()
-                        .map_or(Ok(Default::default()), files::read_toml)?,
+                        .map_or(Ok(Default::default()), read_parameters)?,
                     balances_hash: balances.hash,
                     validators,
                 }

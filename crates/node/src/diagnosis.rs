@@ -223,6 +223,7 @@ struct Observation<'a> {
     node: &'a Node,
     replica: &'a ReplicaStatus,
     now: Time,
+    loaded_at: Duration,
     own_activity: Activity,
     /// Of the current and the next set.
     presences: HashMap<PublicKey, Presence>,
@@ -265,7 +266,7 @@ impl Observation<'_> {
         });
         let committing_stake: u128 = committing_members.map(|it| u128::from(it.stake.0)).sum();
         let idle_duration =
-            now.monotonic.saturating_sub(replica.last_commit_at.unwrap_or_default());
+            now.monotonic.saturating_sub(replica.last_commit_at.unwrap_or(self.loaded_at));
         if matches!(self.own_activity, Activity::Committing | Activity::CatchingUp)
             || idle_duration < MIN_STOP_DURATION
             || committing_stake >= set.get_required_stake(Threshold::OneThird)
@@ -313,6 +314,8 @@ impl Observation<'_> {
 
 #[derive(Default)]
 pub(crate) struct DiagnosisMonitor {
+    /// The monotonic time of the first diagnosis. Before it, the node was loading its state.
+    loaded_at: Option<Duration>,
     /// The monotonic time at which each absent identity was first observed to be absent.
     missing_since: HashMap<PublicKey, Duration>,
     /// The monotonic time from which this node has been a current validator.
@@ -346,6 +349,8 @@ impl DiagnosisMonitor {
     /// Publishes this node's activity to its peers, and the diagnosis to the HTTP layer.
     pub(crate) fn update_diagnosis(&mut self, node: &Node, replica: &ReplicaStatus) {
         let now = node.get_time();
+        let loaded_at = *self.loaded_at.get_or_insert(now.monotonic);
+        let running_duration = now.monotonic - loaded_at;
         let lacks_votes = self.detect_missing_votes(node, replica, now.monotonic);
         let own_activity = get_own_activity(node, replica, lacks_votes);
         node.network.set_activity(own_activity);
@@ -382,7 +387,7 @@ impl DiagnosisMonitor {
             None => own_identity.filter(|_| own_identities.contains(identity)),
         };
         let expects_votes =
-            own_activity != Activity::CatchingUp && now.monotonic >= MIN_STOP_DURATION;
+            own_activity != Activity::CatchingUp && running_duration >= MIN_STOP_DURATION;
         for member in set.get_members().iter().filter(|_| expects_votes) {
             let identity = member.keys.identity_key;
             match presences[&identity] {
@@ -406,7 +411,7 @@ impl DiagnosisMonitor {
 
         let missing_since = &self.missing_since;
         let observation =
-            Observation { node, replica, now, own_activity, presences, missing_since };
+            Observation { node, replica, now, loaded_at, own_activity, presences, missing_since };
         let missing_validators = observation.list_missing_validators(set, |_| None);
         let mut diagnosis = Diagnosis {
             epoch: state.get_epoch(),
@@ -422,7 +427,7 @@ impl DiagnosisMonitor {
         };
         // A node that has just started is still connecting, and one that lags has an old set.
         let is_informed = own_activity != Activity::CatchingUp
-            && now.monotonic >= MIN_STOP_DURATION
+            && running_duration >= MIN_STOP_DURATION
             && node.network.find_duplicate_process().is_none_or(|other| !other.has_priority);
         let mut warnings = list_warnings(&diagnosis);
         warnings.retain(|(kind, _)| is_informed || *kind == WarningKind::FillingDisk);

@@ -2,7 +2,7 @@
 #![cfg(test)]
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::PathBuf;
 
 use handoff_node::files::{
@@ -92,6 +92,20 @@ fn key_file_is_private_and_never_overwritten() {
     assert_error(OwnerKeyFile::read(&path), &["kind owner, found node"]);
     fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
     assert_error(KeyFile::read(&path), &["mode 644", "chmod 600"]);
+}
+
+#[test]
+fn a_group_may_read_a_key_file_only_if_root_owns_it() {
+    let (_directory, path) = create_file("");
+    KeyFile { seeds: vec![Seed::generate()] }.write(&path, WriteMode::Replace).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o660)).unwrap();
+    assert_error(KeyFile::read(&path), &["mode 660"]);
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o440)).unwrap();
+    if path.metadata().unwrap().uid() == 0 {
+        KeyFile::read(&path).unwrap();
+        chown(&path, Some(54_321), None).unwrap();
+    }
+    assert_error(KeyFile::read(&path), &["mode 440"]);
 }
 
 #[test]

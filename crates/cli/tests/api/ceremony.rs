@@ -55,6 +55,14 @@ async fn a_balances_row_is_never_dropped() -> Result<()> {
 }
 
 #[tokio::test]
+async fn an_empty_parameters_file_causes_a_warning() -> Result<()> {
+    let (directory, _) = register_validator().await?;
+    fs::write(directory.path().join("parameters.toml"), "")?;
+    let command = format!("{SPEC_COMMAND} --parameters parameters.toml");
+    assert_failure(directory.path(), &command, 0, "warning: parameters.toml changes no").await
+}
+
+#[tokio::test]
 async fn a_dealer_sees_and_checks_what_it_agrees_to() -> Result<()> {
     let (directory, account) = register_validator().await?;
     let path = directory.path();

@@ -1,8 +1,13 @@
 //! What the status, the command and the metrics say about a stopped chain and a late handoff.
 
+use std::fs::File;
+use std::io::Write;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
 use handoff_client::api::{AbsenceReason, MissingValidator, Status};
-use handoff_devnet::{NodePool, Signal};
+use handoff_devnet::{GENESIS_FILE, NodePool, Signal};
 use handoff_types::{Action, Amount, Randomness, Stake};
 
 use crate::cluster::{Cluster, KEYS, LONG_EPOCH_MS, TIMEOUT, wait_until};
@@ -179,5 +184,25 @@ async fn the_first_status_of_an_epoch_lists_no_validator_that_has_left() -> Resu
         "{status:?}"
     );
     assert_eq!(status.total_stake, Amount(3000));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_load_time_of_a_node_does_not_count_as_a_stop_of_the_chain() -> Result<()> {
+    const LOAD_DURATION: Duration = Duration::from_secs(5);
+    let cluster = Cluster::create(LONG_EPOCH_MS, |config| config.genesis_file = "pipe".into())?;
+    let pipe_path = cluster.nodes[0].directory.join("pipe");
+    assert!(Command::new("mkfifo").arg(&pipe_path).status()?.success());
+    cluster.nodes[0].start_process().await?;
+    // This returns once the node has opened the pipe.
+    let mut pipe = File::options().write(true).open(&pipe_path)?;
+    tokio::time::sleep(LOAD_DURATION).await;
+    let loaded_at = Instant::now();
+    pipe.write_all(&std::fs::read(cluster.local.directory.join(GENESIS_FILE))?)?;
+    drop(pipe);
+    // No other node runs, so the chain is stopped.
+    let status = wait_for_status(&cluster, |status| status.chain_stopped_for_ms.is_some()).await?;
+    let running_ms = loaded_at.elapsed().as_millis() as u64;
+    assert!(status.chain_stopped_for_ms <= Some(running_ms), "{running_ms} ms: {status:?}");
     Ok(())
 }

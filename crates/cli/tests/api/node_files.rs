@@ -235,3 +235,16 @@ async fn keys_add_changes_no_key_if_it_cannot_write_the_data_directory() -> Resu
     fs::remove_file(markers)?;
     run_command(path, "keys add", 0).await.map(drop)
 }
+
+#[tokio::test]
+async fn systemd_restarts_a_node_whose_key_file_is_not_mounted_yet() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |config| config.key_file = "keys/key".into())?;
+    assert_failure(&cluster.nodes[0].directory, "node", 3, "keys/key").await?;
+    for name in ["handoff.service", "handoff-signer.service"] {
+        let unit =
+            fs::read_to_string(format!("{}/../../deploy/{name}", env!("CARGO_MANIFEST_DIR")))?;
+        let codes = unit.lines().filter_map(|line| line.strip_prefix("RestartPreventExitStatus="));
+        assert!(codes.flat_map(str::split_whitespace).all(|code| code != "3"), "{name}");
+    }
+    Ok(())
+}

@@ -77,3 +77,10 @@ async fn config_check_refuses_an_unknown_congestion_control() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn submit_names_a_json_array_as_the_error() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    std::fs::write(directory.path().join("all.json"), serde_json::to_vec(&sign_transfers(0..2))?)?;
+    assert_failure(directory.path(), "submit all.json", 3, "all.json: found a JSON array").await
+}

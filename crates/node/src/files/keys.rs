@@ -3,7 +3,7 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use handoff_crypto::SigningKey;
@@ -87,8 +87,10 @@ fn read_seeds(
     let (content, passphrase) = read_content(path, source)?;
     content.validate(kind).map_err(|cause| FileError::new(path, cause))?;
     let metadata = path.metadata().map_err(|error| FileError::new(path, error))?;
-    let mode = metadata.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
+    let mode = metadata.mode() & 0o777;
+    // Kubernetes and systemd give a secret to a service as a file of root that the group may read.
+    let forbidden_bits = if metadata.uid() == 0 { 0o037 } else { 0o077 };
+    if mode & forbidden_bits != 0 {
         let cause = format!("mode {mode:o} gives other users access to the key; run chmod 600");
         return Err(FileError::new(path, cause));
     }

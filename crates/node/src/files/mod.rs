@@ -177,8 +177,21 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 
 /// An error names the field.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    parse_json(path, &read_text(path)?)
+}
+
+/// Like [`read_json`], but it refuses an array, whose items serde would take for the fields of `T`.
+pub fn read_json_object<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let text = read_text(path)?;
-    let mut deserializer = serde_json::Deserializer::from_str(&text);
+    if text.trim_start().starts_with('[') {
+        let cause = "found a JSON array, expected one object; put each item in a file of its own";
+        return Err(FileError::new(path, cause));
+    }
+    parse_json(path, &text)
+}
+
+fn parse_json<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
+    let mut deserializer = serde_json::Deserializer::from_str(text);
     let value = serde_path_to_error::deserialize(&mut deserializer);
     let value = value.map_err(|error| FileError::new(path, error))?;
     deserializer.end().map(|()| value).map_err(|error| FileError::new(path, error))
