@@ -41,8 +41,14 @@ tests:
     input_series:
       - { series: 'handoff_missing_stake_ratio{instance="a"}', values: 0.25x20 }
       - { series: 'handoff_missing_stake_ratio{instance="b"}', values: 0.25x20 }
-      - { series: 'handoff_missing_validator_stake{instance="a",account="aa",address="host:7400",reason="silent"}', values: 1000x20 }
-      - { series: 'handoff_missing_validator_stake{instance="b",account="aa",address="host:7400",reason="unreachable"}', values: 1000x20 }
+      - {
+          series: 'handoff_missing_validator_stake{instance="a",account="aa",address="host:7400",reason="silent"}',
+          values: 1000x20,
+        }
+      - {
+          series: 'handoff_missing_validator_stake{instance="b",account="aa",address="host:7400",reason="unreachable"}',
+          values: 1000x20,
+        }
       - { series: 'handoff_validators{instance="a"}', values: 4x20 }
       - { series: 'handoff_validators{instance="b"}', values: 4x20 }
       - { series: 'handoff_is_validator{instance="a"}', values: 1x20 }
