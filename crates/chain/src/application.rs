@@ -3,9 +3,9 @@
 use std::any::Any;
 
 use handoff_types::{
-    AccountId, Amount, DecodeError, Epoch, EpochState, EpochSummary, Genesis, GenesisError,
-    LogEntry, Outcome, Parameters, ProtocolVersion, Transaction, TransactionBody, Validator,
-    ValidatorSet,
+    AccountId, Amount, DecodeError, Epoch, EpochState, EpochSummary, Feature, Genesis,
+    GenesisError, LogEntry, Outcome, Parameters, ProtocolVersion, Transaction, TransactionBody,
+    Validator, ValidatorSet,
 };
 
 use crate::snapshot::EndedEpochs;
@@ -206,6 +206,10 @@ pub struct ExecutionContext<'a> {
 }
 
 impl<'a> ExecutionContext<'a> {
+    pub fn has_feature(&self, feature: Feature) -> bool {
+        self.protocol_version.has_feature(feature)
+    }
+
     /// Returns `None` if `epoch` has not started.
     pub fn get_epoch_summary(&self, epoch: Epoch) -> Option<&'a EpochSummary> {
         if epoch == self.epoch_state.get_epoch() {

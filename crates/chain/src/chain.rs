@@ -7,8 +7,8 @@ use std::sync::Arc;
 use handoff_epoch::{BlockExecutor, EpochMachine, EpochTransition};
 use handoff_types::merkle::{Frontier, hash_leaf};
 use handoff_types::{
-    AccountId, Amount, Block, ChainHead, Epoch, EpochState, Genesis, Hash, LogEntry, Parameters,
-    Position, ProtocolVersion, Transaction, TransactionId, ValidatorSet, encode_into,
+    AccountId, Amount, Block, ChainHead, Epoch, EpochState, Feature, Genesis, Hash, LogEntry,
+    Parameters, Position, ProtocolVersion, Transaction, TransactionId, ValidatorSet, encode_into,
 };
 use parking_lot::RwLock;
 
@@ -148,7 +148,7 @@ impl Executor<'_> {
         let (first_index, first_position) = (self.ids.len(), Position(self.frontier.get_size()));
         for (id, transaction) in accepted {
             if self.ids[first_index..].contains(&id)
-                || (context.protocol_version >= ProtocolVersion::V3
+                || (context.has_feature(Feature::SkippedRefusals)
                     && self.application.check_transaction(context, &transaction.body).is_err())
             {
                 continue;

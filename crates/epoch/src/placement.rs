@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 
 use handoff_types::{
-    EpochState, Landmarks, LeaderPreference, Phase, Placement, ProtocolVersion,
+    EpochState, Feature, Landmarks, LeaderPreference, Phase, Placement, ProtocolVersion,
     UNKNOWN_ROUND_TRIP_MS, ValidatorIndex, ValidatorSet,
 };
 
@@ -164,7 +164,7 @@ pub fn compute_preference(
     protocol_version: ProtocolVersion,
 ) -> Option<LeaderPreference> {
     let validators = state.get_validators();
-    let landmarks = match protocol_version >= ProtocolVersion::V3 {
+    let landmarks = match protocol_version.has_feature(Feature::SampledLandmarks) {
         true => Landmarks::for_next_placement(state),
         false => Landmarks::for_whole_set(validators),
     };
@@ -175,7 +175,7 @@ pub fn compute_preference(
     let compute_score = |index| matrix.compute_score(index).min(matrix.get_max_score(index));
     let scores_ms: Vec<_> = iter_indices(validators).map(compute_score).collect();
     let mut leaders = select_best_scores(validators, &scores_ms);
-    if protocol_version >= ProtocolVersion::V3 {
+    if protocol_version.has_feature(Feature::EqualLeaders) {
         matrix.add_equal_leaders(&mut leaders, &scores_ms);
     }
     Some(LeaderPreference { sequence: placement.sequence + 1, scores_ms, leaders })

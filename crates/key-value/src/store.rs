@@ -12,7 +12,7 @@ use handoff_chain::{
     Hashed, MerkleVector, Refusal,
 };
 use handoff_types::{
-    AccountId, Action, Amount, DecodeError, Genesis, GenesisError, Hash, Outcome, ProtocolVersion,
+    AccountId, Action, Amount, DecodeError, Feature, Genesis, GenesisError, Hash, Outcome,
     Rejection, TransactionBody, Validator, ValidatorSet, hash_balances,
 };
 use parking_lot::RwLock;
@@ -127,7 +127,7 @@ impl Application for KeyValueStore {
             Action::Transfer { recipient, reference, .. }
                 if self.membership.writers.contains(&body.sender) =>
             {
-                if context.protocol_version >= ProtocolVersion::V4 && !is_valid_key(&recipient.0) {
+                if context.has_feature(Feature::ValidatedStoreKeys) && !is_valid_key(&recipient.0) {
                     return Outcome::Rejected(Rejection::NoEffect);
                 }
                 self.put_value(recipient.0, reference.clone());

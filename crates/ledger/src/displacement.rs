@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
-use handoff_types::{AccountId, Epoch, EpochState, ProtocolVersion, Rejection, Validator};
+use handoff_types::{AccountId, Epoch, EpochState, Feature, Rejection, Validator};
 
 use crate::Ledger;
 use crate::owners::EpochSet;
@@ -33,7 +33,7 @@ pub struct PendingChanges {
 
 impl PendingChanges {
     pub fn record_change(&mut self, context: &ExecutionContext, account: AccountId) {
-        if context.protocol_version >= ProtocolVersion::V4 {
+        if context.has_feature(Feature::PendingChangeRecord) {
             self.effective_epoch = Some(context.epoch_state.get_effective_epoch());
             self.changed_accounts.insert(account);
         }
@@ -109,7 +109,8 @@ impl Staking {
 }
 
 impl Ledger {
-    /// It acts in the block of a freeze. That block may be empty, so it ignores the rules version.
+    /// It acts in the block of a freeze. That block may be empty, and then names no version, so
+    /// it acts under the version that first recorded a departure.
     pub(crate) fn remove_departing_members(&mut self, context: &ExecutionContext) {
         let effective_epoch = context.epoch_state.get_effective_epoch();
         let recorded_epoch = self.staking.value.pending_changes.effective_epoch;
@@ -117,7 +118,7 @@ impl Ledger {
             let changes =
                 std::mem::take(&mut Hashed::make_mut(&mut self.staking.value).pending_changes);
             let mut context = *context;
-            context.protocol_version = ProtocolVersion::V4;
+            context.protocol_version = Feature::DeferredDisplacement.get_first_version();
             for account in changes.departing_accounts {
                 self.remove_member(&context, account);
             }

@@ -10,7 +10,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
 use handoff_types::{
-    AccountId, Epoch, Outcome, Phase, Proposal, ProtocolVersion, Rejection, Threshold, Validator,
+    AccountId, Epoch, Feature, Outcome, Phase, Proposal, Rejection, Threshold, Validator,
 };
 
 use crate::Ledger;
@@ -63,7 +63,7 @@ fn get_late_set<'a>(
 /// Returns the accounts that a `drop` of `accounts` names.
 pub fn expand_accounts(context: &ExecutionContext, accounts: &[AccountId]) -> Vec<AccountId> {
     let is_all =
-        context.protocol_version >= ProtocolVersion::V4 && accounts == [Proposal::ALL_MEMBERS];
+        context.has_feature(Feature::FrozenSetReplacement) && accounts == [Proposal::ALL_MEMBERS];
     match context.epoch_state.get_next_validators() {
         Some(set) if is_all => set.get_members().iter().map(|member| member.account).collect(),
         _ => accounts.to_vec(),
@@ -101,9 +101,9 @@ impl Ledger {
         let min_counts = [parameters.min_validators, pending_parameters.min_validators];
         let accounts = self.select_dropped(context, epoch, &[member.account], min_counts)?;
         require(!accounts.is_empty(), Rejection::NotValidator)?;
-        if context.protocol_version >= ProtocolVersion::V3 {
+        if context.has_feature(Feature::WithdrawalLimits) {
             match staking.value.pending_set.get(owner) {
-                Some(pending) if context.protocol_version >= ProtocolVersion::V4 => {
+                Some(pending) if context.has_feature(Feature::WithdrawalAsLeave) => {
                     staking.check_leave(context, pending)?
                 }
                 pending => staking.check_pending_change(context, pending, None)?,
@@ -161,7 +161,7 @@ impl Ledger {
         let is_remaining = |member: &&Validator| !self.dropped_accounts.contains(&member.account);
         let remaining = frozen_set.validators.get_members().iter().filter(is_remaining);
         let remaining_accounts: Vec<_> = remaining.map(|member| member.account).collect();
-        if context.protocol_version < ProtocolVersion::V4
+        if !context.has_feature(Feature::FrozenSetReplacement)
             || remaining_accounts.is_empty()
             || !remaining_accounts.iter().all(|account| accounts.contains(account))
         {
@@ -196,7 +196,7 @@ impl Ledger {
     /// replacement stays in the pending set.
     pub(crate) fn drop_members(&mut self, context: &ExecutionContext, accounts: Vec<AccountId>) {
         let frozen_set = EpochSet::get_frozen(context.epoch_state).expect("the handoff is late");
-        if context.protocol_version >= ProtocolVersion::V3 && self.dropped_accounts.is_empty() {
+        if context.has_feature(Feature::WithdrawalBackoff) && self.dropped_accounts.is_empty() {
             let previous = self.get_restart(context).map(|restart| restart.backoff_ms);
             let restart = SessionRestart {
                 epoch: frozen_set.epoch,
@@ -214,7 +214,7 @@ impl Ledger {
         }
         owners.retain(|owner| !kept_owners.contains(owner));
         owners.iter().for_each(|owner| self.remove_member(context, *owner));
-        if context.protocol_version >= ProtocolVersion::V4 {
+        if context.has_feature(Feature::ReleaseAtDrop) {
             // A release that precedes a change of owner belongs to the account in the frozen set.
             let accounts = accounts.iter().copied().chain(owners).chain(kept_owners).collect();
             self.staking.advance_releases(&accounts, frozen_set.epoch);

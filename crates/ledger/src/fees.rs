@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed, Refusal};
 use handoff_types::{
-    AccountId, Amount, Epoch, FreeAction, LogEntry, Outcome, Position, ProtocolVersion, PublicKey,
+    AccountId, Amount, Epoch, Feature, FreeAction, LogEntry, Outcome, Position, PublicKey,
     Rejection, TransactionBody,
 };
 
@@ -125,7 +125,7 @@ impl Ledger {
         let is_owner = match (action, EpochSet::get_frozen(state)) {
             (FreeAction::AcceptOwnership { account }, _) => {
                 require(owners.offers.get(&account) == Some(sender), Rejection::NoOwnershipOffer)?;
-                let is_own_allowance = context.protocol_version >= ProtocolVersion::V4;
+                let is_own_allowance = context.has_feature(Feature::NewOwnerAllowance);
                 return Ok(if is_own_allowance { *sender } else { account });
             }
             (FreeAction::Vote, _) => {
@@ -154,7 +154,7 @@ impl Ledger {
         let fee = context.parameters.transaction_fee;
         if let Ok(Some(owner)) = self.authorize_free_action(context, body) {
             let retry_at_ms = self.get_free_entry_time_ms(&owner);
-            let can_pay = context.protocol_version >= ProtocolVersion::V4
+            let can_pay = context.has_feature(Feature::PaidFreeActions)
                 && self.accounts.get_balance(&body.sender) >= fee;
             let is_covered = fee.0 == 0 || context.timestamp_ms >= retry_at_ms || can_pay;
             return if is_covered { Ok(()) } else { Err(Refusal::FreeEntryLimit { retry_at_ms }) };
@@ -173,7 +173,7 @@ impl Ledger {
         context: &ExecutionContext,
         body: &TransactionBody,
     ) -> Result<(), Rejection> {
-        if context.protocol_version < ProtocolVersion::V3 {
+        if !context.has_feature(Feature::FeeAllowance) {
             return self.collect_fee(&body.sender, legacy::get_fee(context, body));
         }
         let fee = context.parameters.transaction_fee;

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
 use handoff_types::{
-    AccountId, Epoch, EpochState, Outcome, Parameters, Phase, Proposal, ProtocolVersion, Rejection,
-    Stake, Threshold,
+    AccountId, Epoch, EpochState, Feature, Outcome, Parameters, Phase, Proposal, Rejection, Stake,
+    Threshold,
 };
 
 use crate::Ledger;
@@ -90,7 +90,9 @@ impl Governance {
         epoch: Epoch,
     ) -> &'a Parameters {
         match self.scheduled_parameters.range(..=epoch).next_back() {
-            Some((_, parameters)) if context.protocol_version >= ProtocolVersion::V4 => parameters,
+            Some((_, parameters)) if context.has_feature(Feature::EffectiveEpochParameters) => {
+                parameters
+            }
             _ => context.parameters,
         }
     }
@@ -155,11 +157,13 @@ impl Ledger {
     /// validator: the first that it has in the current, the frozen or the pending set. Earlier
     /// rules select all of them, and also the validator of a dropped member's last owner.
     fn select_removed(&self, context: &ExecutionContext, accounts: &[AccountId]) -> Vec<AccountId> {
-        let is_revision_4 = context.protocol_version >= ProtocolVersion::V4;
-        let max_count = if is_revision_4 { 1 } else { usize::MAX };
+        let names_one_validator = context.has_feature(Feature::OneRemovalPerAccount);
+        let max_count = if names_one_validator { 1 } else { usize::MAX };
         let selected = accounts.iter().flat_map(|account| {
             (EpochSet::iter_sets(context.epoch_state).skip(1))
-                .filter(|set| !is_revision_4 || set.validators.find_account(account).is_some())
+                .filter(|set| {
+                    !names_one_validator || set.validators.find_account(account).is_some()
+                })
                 .map(|set| self.staking.get_owners().get_owner(set, *account))
                 .chain([*account])
                 .filter(|owner| self.staking.value.pending_set.contains_key(owner))
@@ -198,7 +202,8 @@ impl Ledger {
             }
             Proposal::Admit { account, stake } => {
                 // An admitted account can enter the pending set by a change of owner.
-                let is_revocation = stake.0 == 0 && context.protocol_version >= ProtocolVersion::V4;
+                let is_revocation =
+                    stake.0 == 0 && context.has_feature(Feature::MemberAdmissionRevocation);
                 require(is_revocation || !pending_set.contains_key(account), Rejection::NoEffect)?;
                 let approved_stake = governance.admissions.get(account).copied();
                 require(approved_stake.unwrap_or_default() != *stake, Rejection::NoEffect)?;
@@ -209,7 +214,7 @@ impl Ledger {
                 let parameters = changes.apply_to(pending);
                 require(parameters != *pending, Rejection::NoEffect)?;
                 let member_count = self.staking.iter_remaining_members().count();
-                let is_valid = match context.protocol_version >= ProtocolVersion::V3 {
+                let is_valid = match context.has_feature(Feature::CheckedValidatorLimits) {
                     true => changes.check_changes(pending, member_count).is_ok(),
                     false => parameters.validate().is_ok(),
                 };

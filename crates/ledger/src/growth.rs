@@ -5,7 +5,7 @@
 //! the number of accounts is bounded, and a sender cannot raise the minimum above twice its own funds.
 
 use handoff_chain::{ExecutionContext, Hashed, Refusal};
-use handoff_types::{Action, Amount, ProtocolVersion};
+use handoff_types::{Action, Amount, Feature};
 
 use crate::Ledger;
 
@@ -45,7 +45,7 @@ impl Ledger {
         // No balance reaches `u128::MAX`, because a part of the supply is stake.
         let min_amount = Amount(1_u128.checked_shl(step_count).unwrap_or(u128::MAX));
         if *amount >= min_amount
-            || context.protocol_version < ProtocolVersion::V4
+            || !context.has_feature(Feature::AccountGrowthLimit)
             || context.parameters.transaction_fee.0 > 0
             || self.accounts.has_account(recipient)
         {

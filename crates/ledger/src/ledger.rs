@@ -8,9 +8,9 @@ use handoff_chain::{
     Refusal, Spending,
 };
 use handoff_types::{
-    AccountId, Action, Amount, DecodeError, Epoch, EpochState, Genesis, GenesisError, Hash,
-    LogEntry, Outcome, Parameters, ProtocolVersion, Transaction, TransactionBody, Validator,
-    ValidatorSet, hash_balances,
+    AccountId, Action, Amount, DecodeError, Epoch, EpochState, Feature, Genesis, GenesisError,
+    Hash, LogEntry, Outcome, Parameters, Transaction, TransactionBody, Validator, ValidatorSet,
+    hash_balances,
 };
 
 use crate::accounts::{Accounts, Balances};
@@ -111,13 +111,15 @@ impl Application for Ledger {
     }
 
     fn begin_block(&mut self, context: &ExecutionContext) {
-        if context.protocol_version >= ProtocolVersion::V3 {
+        if context.has_feature(Feature::FeeAllowance) {
             self.migrate_state(context);
             self.record_fee(context);
         }
-        if context.protocol_version >= ProtocolVersion::V4 {
+        if context.has_feature(Feature::MembershipScopedRecords) {
             self.migrate_to_revision_4(context.epoch_state);
             self.staking.clear_former_inactivity(context.epoch_state);
+        }
+        if context.has_feature(Feature::AccountGrowthLimit) {
             self.update_initial_account_count(context);
         }
         self.remove_departing_members(context);

@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
 use handoff_types::{
-    Action, Amount, Epoch, EpochState, LogEntry, Outcome, Position, ProtocolVersion, Rejection,
+    Action, Amount, Epoch, EpochState, Feature, LogEntry, Outcome, Position, Rejection,
     TransactionBody, Validator, ValidatorSet,
 };
 
@@ -116,7 +116,7 @@ pub fn find_displaceable_member<'a>(
     };
     let smallest = pending_set.values().filter(is_settled).min_by_key(|member| member.stake)?;
     let is_small = u128::from(smallest.stake.0) * pending_set.len() as u128 <= total_stake;
-    (is_small && context.protocol_version != ProtocolVersion::V1).then_some(smallest)
+    (is_small && context.has_feature(Feature::Displacement)).then_some(smallest)
 }
 
 /// Release 0.4.0 did not record changes of owners, so the identity keys reveal them.

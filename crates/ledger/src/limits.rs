@@ -6,8 +6,7 @@
 use handoff_chain::{ExecutionContext, Hashed};
 use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
-    AccountId, EpochState, Parameters, ProtocolVersion, Rejection, Stake, UNKNOWN_ROUND_TRIP_MS,
-    Validator,
+    AccountId, EpochState, Feature, Parameters, Rejection, Stake, UNKNOWN_ROUND_TRIP_MS, Validator,
 };
 
 use crate::legacy;
@@ -23,7 +22,7 @@ pub const INACTIVE_PLACEMENT_COUNT: u8 = 2;
 const MEAN_STAKE_DIVISOR: u128 = 100;
 
 fn has_stake_limits(context: &ExecutionContext, parameters: &Parameters) -> bool {
-    parameters.has_stake_limits && context.protocol_version != ProtocolVersion::V1
+    parameters.has_stake_limits && context.has_feature(Feature::StakeLimits)
 }
 
 impl Staking {
@@ -84,8 +83,8 @@ impl Staking {
         (owner, member): OwnedMember,
     ) -> u128 {
         let state = context.epoch_state;
-        let find_member = |set: EpochSet<'a>, member: &Validator| match context.protocol_version
-            >= ProtocolVersion::V3
+        let find_member = |set: EpochSet<'a>, member: &Validator| match context
+            .has_feature(Feature::OwnershipOffers)
         {
             true => self.get_owners().find_member(set, &owner),
             false => legacy::find_member(set.validators, member),
@@ -171,7 +170,7 @@ impl Staking {
         removed_owners: &[AccountId],
     ) -> Result<(), Rejection> {
         let parameters = self.value.governance.get_stake_parameters(context);
-        if context.protocol_version < ProtocolVersion::V4 || !parameters.has_stake_limits {
+        if !context.has_feature(Feature::ProvenStakeAfterRemoval) || !parameters.has_stake_limits {
             return Ok(());
         }
         let has_proven_stake = |member: &&Validator| {
@@ -211,10 +210,10 @@ impl Staking {
         context: &ExecutionContext,
         stake: Stake,
     ) -> Option<&Validator> {
-        let smallest = if context.protocol_version >= ProtocolVersion::V3 {
+        let smallest = if context.has_feature(Feature::RecordedDisplacements) {
             let (state, pending_set) = (context.epoch_state, &self.value.pending_set);
             let has_capacity = pending_set.len() < MAX_VALIDATORS
-                || context.protocol_version < ProtocolVersion::V4;
+                || !context.has_feature(Feature::DeferredDisplacement);
             let members = (self.get_owners().iter_members(EpochSet::get_latest(state)))
                 .filter_map(|(owner, _)| pending_set.get(&owner))
                 .filter(|member| !self.is_departing(&member.account))

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed};
 use handoff_types::{
-    AccountId, Epoch, EpochState, Outcome, ProtocolVersion, Rejection, Validator, ValidatorSet,
+    AccountId, Epoch, EpochState, Feature, Outcome, Rejection, Validator, ValidatorSet,
 };
 
 use crate::Ledger;
@@ -130,7 +130,7 @@ impl Ledger {
             return Ok(Outcome::Transferred);
         }
         self.check_owner_change(context, &owner, &new_owner)?;
-        if context.protocol_version < ProtocolVersion::V3 {
+        if !context.has_feature(Feature::OwnershipOffers) {
             return Ok(self.move_pending_member(context, &owner, new_owner));
         }
         Hashed::make_mut(&mut self.staking.value).extension.owners.offers.insert(owner, new_owner);
@@ -147,7 +147,7 @@ impl Ledger {
     ) -> Result<Outcome, Rejection> {
         self.check_owner_change(context, old_owner, &new_owner)?;
         let value = Hashed::make_mut(&mut self.staking.value);
-        if context.protocol_version >= ProtocolVersion::V4 {
+        if context.has_feature(Feature::MembershipScopedRecords) {
             value.extension.owners.prune_dropped_members(context.epoch_state);
         }
         value.extension.owners.record_change(context.epoch_state, old_owner, new_owner);
@@ -189,7 +189,7 @@ impl Ledger {
         let mut lock_ends_ms = self.staking.value.owner_lock_ends_ms.clone();
         lock_ends_ms.retain(|owner, _| {
             self.staking.value.pending_set.contains_key(owner)
-                || (context.protocol_version >= ProtocolVersion::V4
+                || (context.has_feature(Feature::MembershipScopedRecords)
                     && self.staking.is_in_epoch_set(context.epoch_state, owner))
         });
         Hashed::make_mut(&mut self.staking.value).owner_lock_ends_ms = lock_ends_ms;

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ExecutionContext, Hashed, MerkleVector};
 use handoff_types::{
-    AccountId, Action, Amount, Epoch, EpochState, Outcome, ProtocolVersion, ProvenKeys, Rejection,
-    Stake, Validator,
+    AccountId, Action, Amount, Epoch, EpochState, Feature, Outcome, ProvenKeys, Rejection, Stake,
+    Validator,
 };
 
 use crate::Ledger;
@@ -152,7 +152,7 @@ impl Staking {
             .filter(|(_, other)| other.account == release.account)
             .take(MAX_RELEASES_PER_ACCOUNT_AND_EPOCH)
             .collect();
-        if context.protocol_version >= ProtocolVersion::V4
+        if context.has_feature(Feature::MergedReleases)
             && own_releases.len() == MAX_RELEASES_PER_ACCOUNT_AND_EPOCH
             && let (index, last) = own_releases[0]
             && let Some(sum) = last.stake.0.checked_add(release.stake.0)
@@ -273,7 +273,7 @@ impl Ledger {
         let (account, stake, state) = (member.account, member.stake, context.epoch_state);
         let (is_approved, displaced) = self.check_join_eligibility(context, &account, stake)?;
         self.check_balance(&account, stake.0)?;
-        let is_deferred = context.protocol_version >= ProtocolVersion::V4
+        let is_deferred = context.has_feature(Feature::DeferredDisplacement)
             && displaced.is_some_and(|member| self.staking.has_pending_change(state, member));
         if !is_approved {
             self.staking.check_pending_change(context, displaced, Some(&member))?;
@@ -290,7 +290,7 @@ impl Ledger {
         let StakingValue { governance, extension, owner_lock_ends_ms, pending_changes, .. } =
             Hashed::make_mut(&mut self.staking.value);
         governance.admissions.remove(&account);
-        if context.protocol_version >= ProtocolVersion::V4 {
+        if context.has_feature(Feature::PendingChangeRecord) {
             pending_changes.joined_accounts.insert(account);
         }
         if !is_returning {
@@ -304,7 +304,7 @@ impl Ledger {
         let Some((displaced_account, displaced_stake)) = displaced else {
             return Ok(Outcome::StakeChanged { effective_epoch });
         };
-        if context.protocol_version >= ProtocolVersion::V3 {
+        if context.has_feature(Feature::RecordedDisplacements) {
             extension.displacements.insert(account, (effective_epoch, displaced_stake));
         }
         if is_deferred {

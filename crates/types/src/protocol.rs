@@ -34,19 +34,87 @@ pub enum ProtocolVersion {
     V5 = 5,
 }
 
-/// A rule that some version introduced. Code asks for a feature and never compares versions, so
-/// that a later version does not change how a block replays.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Feature {
-    /// Votes sign the epoch's statement and the generation instead of the chain id.
-    StatementVoteDomain,
+macro_rules! define_features {
+    ($($version:ident { $($(#[$attribute:meta])* $name:ident,)* })*) => {
+        /// A rule that some version introduced. Code asks for a feature and never compares versions,
+        /// so that a later version does not change how a block replays.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Feature {
+            $($($(#[$attribute])* $name,)*)*
+        }
+
+        impl Feature {
+            pub const fn get_first_version(self) -> ProtocolVersion {
+                match self {
+                    $($(Self::$name)|* => ProtocolVersion::$version,)*
+                }
+            }
+        }
+    };
 }
 
-impl Feature {
-    const fn get_first_version(self) -> ProtocolVersion {
-        match self {
-            Self::StatementVoteDomain => ProtocolVersion::V5,
-        }
+define_features! {
+    V2 {
+        /// Stake changes obey the limits on unproven and very small stakes.
+        StakeLimits,
+        /// A join into a full set displaces its smallest member.
+        Displacement,
+    }
+    V3 {
+        /// A placement in a large set has the reports of a sample of its validators.
+        SampledLandmarks,
+        /// A placement also prefers the validators that its reports do not show as farther.
+        EqualLeaders,
+        /// A transaction that the application refuses gets no log entry.
+        SkippedRefusals,
+        /// Every entry is paid, by its sender or by a validator's allowance, and the state records each fee.
+        FeeAllowance,
+        /// A change of owner needs an acceptance, and the state records the owner of each member.
+        OwnershipOffers,
+        /// A withdrawal obeys the stake limits.
+        WithdrawalLimits,
+        /// Each restart of the DKG postpones the next withdrawal.
+        WithdrawalBackoff,
+        /// A changed `min_validators` or `max_validators` must hold for the pending set.
+        CheckedValidatorLimits,
+        /// A join displaces a member of the latest freeze, and must keep more stake than that member had.
+        RecordedDisplacements,
+    }
+    V4 {
+        /// The state records the members that have joined or changed since the last freeze.
+        PendingChangeRecord,
+        /// A displaced member with an accepted change leaves one epoch later.
+        DeferredDisplacement,
+        /// A vote can drop every member, which replaces the frozen set.
+        FrozenSetReplacement,
+        /// A withdrawal has all checks of a leave.
+        WithdrawalAsLeave,
+        /// A dropped member's stake unbonds from the epoch that the late handoff begins.
+        ReleaseAtDrop,
+        /// An acceptance of ownership uses the new owner's allowance.
+        NewOwnerAllowance,
+        /// An owner whose allowance is used up can pay for a free action.
+        PaidFreeActions,
+        /// A stake change must meet the parameters of its effective epoch.
+        EffectiveEpochParameters,
+        /// Each account of a `remove` proposal names one validator.
+        OneRemovalPerAccount,
+        /// A `remove` proposal must leave some proven stake.
+        ProvenStakeAfterRemoval,
+        /// A vote can revoke the admission of an account that is in the pending set.
+        MemberAdmissionRevocation,
+        /// Without a fee, the first transfer to a new account has a growing minimum.
+        AccountGrowthLimit,
+        /// A member's owner, owner lock and inactivity are kept exactly while a set contains it.
+        MembershipScopedRecords,
+        /// An account has a limited number of unbondings for one effective epoch.
+        MergedReleases,
+        /// The key-value example rejects a key that no query can name.
+        ValidatedStoreKeys,
+    }
+    V5 {
+        /// Votes sign the epoch's statement and the generation instead of the chain id.
+        StatementVoteDomain,
     }
 }
 
