@@ -67,7 +67,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for start in (0..size).step_by(BLOCK_LENGTH as usize) {
         let entries: Vec<_> = (start..size.min(start + BLOCK_LENGTH)).map(build_entry).collect();
         let ids: Vec<_> =
-            entries.iter().map(|it| it.transaction.body.compute_id(&CHAIN_ID)).collect();
+            entries.iter().map(|entry| entry.transaction.body.compute_id(&CHAIN_ID)).collect();
         let leaf_hashes: Vec<_> = entries.iter().map(LogEntry::compute_leaf_hash).collect();
         leaf_hashes.iter().for_each(|leaf_hash| frontier.append_leaf(*leaf_hash));
         let started_at = Instant::now();
@@ -97,13 +97,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         print_percentiles(label, (0..QUERY_COUNT).map(time_query).collect());
     };
     measure_query("get_entry", &|entry| {
-        history.get_entry(entry.position).is_ok_and(|it| it == *entry)
+        history.get_entry(entry.position).is_ok_and(|stored| stored == *entry)
     });
     measure_query("find_transaction", &|entry| {
         let id = entry.transaction.body.compute_id(&CHAIN_ID);
         history
             .find_transaction(&CHAIN_ID, &id, MAX_EXPIRY_MS)
-            .is_ok_and(|it| it.as_ref() == Some(entry))
+            .is_ok_and(|found| found.as_ref() == Some(entry))
     });
     measure_query("prove_inclusion", &|entry| {
         history.prove_inclusion(entry.position, size).is_ok_and(|proof| {

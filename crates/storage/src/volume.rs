@@ -261,7 +261,8 @@ impl File {
     /// Linux reads a page before a partial write to it, so this omits an unreadable page that holds
     /// other bytes too. A crash may leave the file padded with zeros to a whole page.
     pub fn overwrite_damage(&self, offset: u64, bytes: &[u8]) -> Result<Range<u64>, StorageError> {
-        let is_unreadable = |offset| self.read_bytes(offset, 1).is_err_and(|it| it.is_unreadable());
+        let is_unreadable =
+            |offset| self.read_bytes(offset, 1).is_err_and(|error| error.is_unreadable());
         let (mut range, file_length) = (offset..offset + bytes.len() as u64, self.get_length()?);
         if is_unreadable(range.start) {
             range.start = range.start.next_multiple_of(PAGE_BYTES);

@@ -60,7 +60,10 @@ pub struct Backfill {
 fn verify_blob(key: Hash, bytes: &[u8]) -> Option<Vec<u8>> {
     let set = decode::<ValidatorSet>(bytes).ok().filter(|set| set.get_hash() == key);
     set.map(|set| encode(&set)).or_else(|| {
-        decode::<Transcript>(bytes).ok().filter(|it| it.get_hash() == key).map(|it| encode(&it))
+        decode::<Transcript>(bytes)
+            .ok()
+            .filter(|transcript| transcript.get_hash() == key)
+            .map(|transcript| encode(&transcript))
     })
 }
 
@@ -124,7 +127,8 @@ impl Backfill {
         let has_pruned_peers = matches!(&gaps[..], [gap] if gap.positions.start <= first_retained.0
             && self.list_permanent_gaps().contains(&gap.positions));
         let summary = local.snapshot.get_epoch_summary(self.scanned_epoch);
-        let is_complete = summary.is_some_and(|it| history.get_size() >= it.start_position.0)
+        let is_complete = summary
+            .is_some_and(|summary| history.get_size() >= summary.start_position.0)
             && self.missing_blobs.is_empty()
             && !self.has_unsynced_pages
             && (gaps.is_empty() || has_pruned_peers);
@@ -191,7 +195,9 @@ impl Backfill {
         }
         let mut scanned_keys = BTreeSet::new();
         let summaries = local.snapshot.iter_epoch_summaries(self.scanned_epoch);
-        for summary in summaries.take_while(|it| it.epoch < epoch).take(MAX_SCANNED_EPOCHS) {
+        for summary in
+            summaries.take_while(|summary| summary.epoch < epoch).take(MAX_SCANNED_EPOCHS)
+        {
             // Consecutive epochs often have the same set.
             let keys = [summary.validator_set_hash, summary.transcript_hash];
             for key in keys.into_iter().filter(|key| scanned_keys.insert(*key)) {
@@ -215,7 +221,9 @@ impl Backfill {
         let due = self.iter_searches().filter(|(_, search)| search.is_exhausted == is_exhausted);
         let gaps: Vec<_> = due.map(|(gap, _)| gap).collect();
         if gaps.is_empty()
-            || requests.iter_outstanding().any(|it| matches!(it.request, Request::LogPage { .. }))
+            || requests
+                .iter_outstanding()
+                .any(|sent| matches!(sent.request, Request::LogPage { .. }))
         {
             return;
         }

@@ -47,10 +47,12 @@ impl Retention {
     pub fn add_snapshot(&mut self, snapshot: Snapshot) {
         let checkpoints = self.signed.iter().map(|(signed, _)| signed).chain(&self.unmatched);
         let signed_height = checkpoints.map(|signed| signed.checkpoint.height).max();
-        push_unmatched(&mut self.recent, snapshot, |it| {
-            Some(it.get_head().height) <= signed_height
+        push_unmatched(&mut self.recent, snapshot, |oldest| {
+            Some(oldest.get_head().height) <= signed_height
         });
-        std::mem::take(&mut self.unmatched).into_iter().for_each(|it| self.add_checkpoint(it));
+        std::mem::take(&mut self.unmatched)
+            .into_iter()
+            .for_each(|signed| self.add_checkpoint(signed));
     }
 
     pub fn add_checkpoint(&mut self, signed: SignedCheckpoint) {
@@ -61,8 +63,8 @@ impl Retention {
         let state_height = self.recent.back().map(|snapshot| snapshot.get_head().height);
         match self.find_snapshot(height) {
             Some(snapshot) => self.signed = Some((signed, snapshot.clone())),
-            None => push_unmatched(&mut self.unmatched, signed, |it| {
-                Some(it.checkpoint.height) <= state_height
+            None => push_unmatched(&mut self.unmatched, signed, |oldest| {
+                Some(oldest.checkpoint.height) <= state_height
             }),
         }
     }
@@ -78,13 +80,17 @@ impl Retention {
     /// Returns the newest state, unless a signed checkpoint of its epoch is offered.
     pub fn find_unsigned_epoch_state(&self) -> Option<&Snapshot> {
         let signed_epoch = self.signed.as_ref().map(|(signed, _)| signed.checkpoint.epoch);
-        self.recent.back().filter(|it| Some(it.get_view().get_epoch()) > signed_epoch)
+        self.recent.back().filter(|newest| Some(newest.get_view().get_epoch()) > signed_epoch)
     }
 
     fn find_snapshot(&self, height: Height) -> Option<&Snapshot> {
         let signed = self.signed.iter().map(|(_, snapshot)| snapshot);
         let pinned = self.pins.get(&height).map(|pin| &pin.snapshot);
-        self.recent.iter().chain(signed).chain(pinned).find(|it| it.get_head().height == height)
+        self.recent
+            .iter()
+            .chain(signed)
+            .chain(pinned)
+            .find(|snapshot| snapshot.get_head().height == height)
     }
 
     /// Returns the snapshot at `height`, and keeps it while it is in use if a slot is free.

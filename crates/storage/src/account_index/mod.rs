@@ -140,7 +140,9 @@ impl AccountIndex {
                     (entries, from + count)
                 }
             };
-            for entry in entries.into_iter().filter(|it| it.iter_accounts().any(|it| it == account))
+            for entry in entries
+                .into_iter()
+                .filter(|entry| entry.iter_accounts().any(|other| other == account))
             {
                 page.next_position = entry.position.next();
                 page.entries.push(entry);

@@ -118,7 +118,8 @@ impl Run {
         }
         let mut positions = Vec::new();
         for block_index in low..self.header.get_block_count() {
-            for record in self.read_block(block_index)?.into_iter().filter(|it| *it >= (key, from))
+            for record in
+                self.read_block(block_index)?.into_iter().filter(|record| *record >= (key, from))
             {
                 if record.0 != key || positions.len() == limit {
                     return Ok(positions);

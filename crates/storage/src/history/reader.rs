@@ -66,7 +66,8 @@ impl State {
     /// Returns the first run of unpruned positions from `position` that one segment holds.
     pub fn find_stored_positions(&self, position: u64) -> Option<Range<u64>> {
         let position = position.max(self.floor);
-        let start = self.find_segment(position).map_or(position, |it| it.summary.positions.start);
+        let start =
+            self.find_segment(position).map_or(position, |segment| segment.summary.positions.start);
         let mut ranges =
             self.segments.range(start..).map(|(_, segment)| &segment.summary.positions);
         let stored = ranges.find(|positions| !positions.is_empty())?;
@@ -231,7 +232,8 @@ impl<'a> Reader<'a> {
         self.check_floor(positions[0])?;
         let segment = self.state.find_segment(positions[0]);
         let entries = segment.and_then(|segment| {
-            let count = positions.partition_point(|it| *it < segment.summary.positions.end);
+            let count =
+                positions.partition_point(|position| *position < segment.summary.positions.end);
             segment.read_scattered(self.volume, &positions[..count])
         });
         entries.map_or_else(|| self.read_entries(positions.iter().copied(), usize::MAX), Ok)
@@ -318,7 +320,7 @@ impl<'a> Reader<'a> {
         self.read_roots(list_siblings(position, size))
     }
 
-    /// It requires no entry below `old_size`, because a segment begins with its frontier.
+    /// The proof requires no entry below `old_size`, because a segment begins with its frontier.
     pub fn prove_consistency(
         &mut self,
         old_size: u64,

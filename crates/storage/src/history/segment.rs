@@ -127,7 +127,7 @@ pub struct Segment {
 /// Why a scan stopped.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ScanEnd {
-    /// It reached the end of the file or of the requested positions.
+    /// The scan reached the end of the file or of the requested positions.
     Complete,
     InvalidEntry,
     ReadError,
@@ -164,8 +164,8 @@ impl Segment {
     /// `end`. It skips the entries that `prefix` covers, if that belongs to this file, and those that
     /// the index `sealed` covers.
     ///
-    /// It writes the valid entries again, because a failed sync may have left them only in the page
-    /// cache, where the next sync would skip them.
+    /// The scan writes the valid entries again, because a failed sync may have left them only in the
+    /// page cache, where the next sync would skip them.
     pub fn scan(
         volume: &Volume,
         start: u64,

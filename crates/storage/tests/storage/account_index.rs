@@ -85,7 +85,8 @@ fn a_crash_at_any_write_loses_no_entry_and_the_index_is_completed() {
         let (_, index) = open_index(&disk);
         disk.fail_after(operation_count);
         let result = std::iter::repeat_with(|| index.update_index());
-        let has_finished = result.into_iter().find(|it| !matches!(it, Ok(true))).unwrap().is_ok();
+        let has_finished =
+            result.into_iter().find(|step| !matches!(step, Ok(true))).unwrap().is_ok();
         disk.clear_failure();
         disk.crash(operation_count);
         let (_, index) = open_index(&disk);
@@ -108,7 +109,8 @@ fn a_corrupt_run_is_bypassed_and_rebuilt() {
     let edits: [fn(&mut Vec<u8>); 3] =
         [|bytes| bytes[10] ^= 1, |bytes| bytes[100] ^= 1, |bytes| bytes.truncate(100)];
     for path in list_paths(&original, ".accounts") {
-        for (edit, is_found_by_query) in edits.into_iter().flat_map(|it| [(it, true), (it, false)])
+        for (edit, is_found_by_query) in
+            edits.into_iter().flat_map(|edit| [(edit, true), (edit, false)])
         {
             let disk = original.deep_copy();
             let (storage, index) = open_index(&disk);

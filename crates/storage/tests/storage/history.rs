@@ -240,7 +240,8 @@ fn assert_backfill_repairs_corruption(has_backups: bool) {
             original.remove_file(&path).unwrap();
         }
     }
-    let paths = [".entries", ".index", ".backup"].map(|it| list_paths(&original, it)).concat();
+    let paths =
+        [".entries", ".index", ".backup"].map(|suffix| list_paths(&original, suffix)).concat();
     let mut gap_count = 0;
     for seed in 0..200 {
         let (disk, mut randomness) = (original.deep_copy(), Randomness::from_seed(seed));

@@ -334,7 +334,8 @@ fn synced_votes_survive_a_failed_operation_a_restart_and_a_later_power_loss() {
             }
         }
         disk.crash(seed);
-        let (storage, recovered) = try_open(&disk).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+        let (storage, recovered) =
+            try_open(&disk).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
         assert_eq!(get_voted_round(&recovered), 24, "seed {seed}");
         assert_eq!(read_heights(&storage.journal, 1, usize::MAX).len(), 22, "seed {seed}");
     }

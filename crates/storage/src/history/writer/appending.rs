@@ -1,0 +1,137 @@
+//! Storing executed and backfilled entries.
+
+use std::ops::Range;
+
+use handoff_types::merkle::Frontier;
+
+use super::{Writer, ignore_damage};
+use crate::history::reader::Reader;
+use crate::history::segment::{Record, Segment, get_id_key};
+use crate::{ReadError, StorageError};
+
+impl Writer<'_> {
+    pub fn skip_to(&mut self, frontier: &Frontier) -> Result<(), StorageError> {
+        let size = frontier.get_size();
+        let state = self.state.read();
+        let end = state.find_preceding(size).map_or(0, |segment| segment.summary.positions.end);
+        let is_known = size <= end || size < state.floor.min(state.get_size());
+        drop(state);
+        if is_known {
+            return Ok(());
+        }
+        self.create_segment(frontier.clone())?;
+        // The gap may never be filled, and a start truncates an open segment at its first damage.
+        self.seal_segments(|_, next_start| next_start == size)
+    }
+
+    /// Stores the consecutive `records` that the history lacks. `frontier` is the log before the
+    /// first, and is required to begin in the middle of a gap.
+    pub fn write_records(
+        &mut self,
+        records: &[Record],
+        frontier: Option<&Frontier>,
+    ) -> Result<(), StorageError> {
+        let Some(first) = records.first().map(|record| record.entry.position.0) else {
+            return Ok(());
+        };
+        let mut index = 0;
+        while index < records.len() {
+            let position = first + index as u64;
+            let state = self.state.read();
+            let preceding = state.find_preceding(position);
+            let (start, end, is_open) = preceding.map_or((0, 0, false), |segment| {
+                let Range { start, end } = segment.summary.positions;
+                (start, end, segment.open.is_some())
+            });
+            let next_start = state.find_next_start(position);
+            // Corruption can leave the size below the floor. The last segment then stores pruned
+            // positions again, because only its entries give the frontier at the floor.
+            let is_last = next_start == u64::MAX;
+            let first_missing = if is_last { end } else { end.max(state.floor.min(next_start)) };
+            drop(state);
+            let count_until =
+                |end: u64| (end - position).min((records.len() - index) as u64) as usize;
+            if position < first_missing {
+                index += count_until(first_missing);
+            } else if is_open && position == end {
+                index +=
+                    self.extend_segment(start, &records[index..][..count_until(next_start)])?;
+            } else if let Some(frontier) = frontier {
+                let mut frontier = frontier.clone();
+                records[..index].iter().for_each(|record| frontier.append_leaf(*record.leaf_hash));
+                self.create_segment(frontier)?;
+            } else if let Some(frontier) = self.find_frontier(position)? {
+                self.create_segment(frontier)?;
+            } else if !is_last {
+                index += count_until(next_start);
+            } else {
+                return Err(StorageError::Discontiguous { expected: end, actual: position });
+            }
+        }
+        Ok(())
+    }
+
+    fn find_frontier(&self, size: u64) -> Result<Option<Frontier>, StorageError> {
+        match Reader::new(self.volume, &self.state.read()).read_frontier(size) {
+            Err(ReadError::Storage(error)) => ignore_damage(Err(error)),
+            result => Ok(result.ok()),
+        }
+    }
+
+    fn create_segment(&mut self, frontier: Frontier) -> Result<(), StorageError> {
+        let start = frontier.get_size();
+        if self.state.write().unread_starts.remove(&start) {
+            self.remove_index(start)?;
+        }
+        let segment = Segment::create(self.volume, frontier)?;
+        self.publish_segment(start, Some(segment));
+        self.seal_complete_segments()?;
+        self.limit_open_segments(start)
+    }
+
+    /// Appends to an open segment until it is full. Returns the number of records appended.
+    fn extend_segment(&mut self, start: u64, records: &[Record]) -> Result<usize, StorageError> {
+        let state = self.state.read();
+        let Segment { summary, open } = &state.segments[&start];
+        let open = open.as_ref().expect("the segment is open");
+        if state.unread_starts.contains(&start) {
+            // An append would be a partial write of the unreadable page, which fails.
+            let frontier = open.frontier.clone();
+            drop(state);
+            self.seal_segment(start)?;
+            return self.create_segment(frontier).map(|()| 0);
+        }
+        let (file, offset) = (open.file.clone(), u64::from(summary.file_length));
+        let free_bytes = open.full_length.saturating_sub(offset) as usize;
+        let next_start = state.find_next_start(start);
+        drop(state);
+
+        self.buffer.clear();
+        let mut lengths = Vec::with_capacity(records.len());
+        for record in records {
+            let previous_length = self.buffer.len();
+            record.append_to(&mut self.buffer);
+            lengths.push(self.buffer.len() - previous_length);
+            if self.buffer.len() >= free_bytes {
+                break;
+            }
+        }
+        file.write_paced(offset, &self.buffer)?;
+
+        let mut state = self.state.write();
+        let segment = state.segments.get_mut(&start).expect("the segment exists");
+        for (record, length) in records.iter().zip(&lengths) {
+            segment.index_entry(record.entry, get_id_key(record.id), *record.leaf_hash, *length);
+        }
+        let end = segment.summary.positions.end;
+        let frontier = segment.open.as_ref().expect("the segment is open").frontier.clone();
+        drop(state);
+        if end == next_start {
+            self.seal_segment(start)?;
+        } else if self.buffer.len() >= free_bytes {
+            self.seal_segment(start)?;
+            self.create_segment(frontier)?;
+        }
+        Ok(lengths.len())
+    }
+}

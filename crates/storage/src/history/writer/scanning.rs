@@ -1,0 +1,115 @@
+//! Reopening a segment by reading its entries, up to the first invalid one.
+
+use std::ops::Range;
+
+use super::{Writer, ignore_damage, read_either_copy};
+use crate::StorageError;
+use crate::frame::Format;
+use crate::history::index::IndexFile;
+use crate::history::prefix::{PREFIX_PATHS, PrefixIndex};
+use crate::history::segment::{DIRECTORY, ENTRIES_EXTENSION, ScanEnd, Segment};
+
+impl Writer<'_> {
+    /// The last segment must be open: only its entries give the frontier for the next append.
+    pub(super) fn reopen_last_segment(&mut self) -> Result<(), StorageError> {
+        while let Some(start) = self.find_sealed_last_segment() {
+            let has_unread_successor = self.state.read().unread_starts.last() > Some(&start);
+            self.scan_segment(start, has_unread_successor)?;
+        }
+        Ok(())
+    }
+
+    fn find_sealed_last_segment(&self) -> Option<u64> {
+        let state = self.state.read();
+        let (start, last) = state.segments.last_key_value()?;
+        last.open.is_none().then_some(*start)
+    }
+
+    /// Reopens a segment with the entries that are intact.
+    pub(super) fn scan_segment(
+        &mut self,
+        start: u64,
+        is_after_read_error: bool,
+    ) -> Result<(), StorageError> {
+        let end = self.state.read().find_next_start(start);
+        self.scan_positions(start..end, is_after_read_error)
+    }
+
+    /// Reopens the segment at `start` with its intact entries below `end`.
+    ///
+    /// If a read error is the reason for the scan, the index may still be intact, so only a complete
+    /// scan replaces it. Otherwise the segment becomes a gap until [`Writer::reload_segment`].
+    pub(super) fn scan_positions(
+        &mut self,
+        Range { start, end }: Range<u64>,
+        is_after_read_error: bool,
+    ) -> Result<(), StorageError> {
+        if !self.try_scan(start..end, if is_after_read_error { end } else { start })? {
+            self.unload_segment(start);
+        }
+        Ok(())
+    }
+
+    /// Scans the segment at `start` up to `end`, and truncates what follows unless that is unreadable.
+    /// Returns false and changes nothing if no entry is readable or damage precedes position `min_end`.
+    pub(super) fn try_scan(
+        &mut self,
+        Range { start, end }: Range<u64>,
+        mut min_end: u64,
+    ) -> Result<bool, StorageError> {
+        let prefix = read_either_copy(PREFIX_PATHS, |path| {
+            Ok(self.volume.open_file(path)?.read_header(Format::Prefix)?.0)
+        });
+        let sealed = self
+            .restore_index(start)
+            .and_then(|_| IndexFile::open(self.volume, start)?.read_content());
+        if prefix
+            .as_ref()
+            .err()
+            .into_iter()
+            .chain(sealed.as_ref().err())
+            .any(StorageError::is_unreadable)
+        {
+            min_end = end;
+        }
+        let (prefix, sealed) = (ignore_damage(prefix)?, ignore_damage(sealed)?);
+        let is_last_reopened = sealed.is_some() && self.is_last_readable_file(start)?;
+        let result = match Segment::scan(self.volume, start, end, prefix, sealed) {
+            Err(error) if error.is_unreadable() || (error.is_damage() && min_end > start) => {
+                return Ok(false);
+            }
+            result => ignore_damage(result)?,
+        };
+        let Some((segment, scan_end)) = result else {
+            return self.remove_segment(start).map(|()| true);
+        };
+        if scan_end != ScanEnd::Complete && segment.summary.positions.end < min_end {
+            return Ok(false);
+        }
+        let file = &segment.open.as_ref().expect("a scanned segment is open").file;
+        if is_last_reopened {
+            // The next scan must skip the same entries without the index.
+            file.sync()?;
+            self.write_prefix(PrefixIndex::from_segment(&segment));
+        }
+        self.remove_index(start)?;
+        let (path, offset) = (file.get_path(), u64::from(segment.summary.file_length));
+        if scan_end == ScanEnd::ReadError {
+            tracing::warn!(path, offset, "cannot read the rest of a history segment");
+        } else if offset < file.get_length()? {
+            tracing::warn!(path, offset, "truncating the history");
+            file.truncate(offset)?;
+            file.sync()?;
+        }
+        self.set_unread(start, scan_end == ScanEnd::ReadError);
+        self.publish_segment(start, Some(segment));
+        self.limit_open_segments(start).map(|()| true)
+    }
+
+    /// Lists the files, because a start may not have loaded the later segments yet.
+    fn is_last_readable_file(&self, start: u64) -> Result<bool, StorageError> {
+        let starts = self.volume.list_numbers(DIRECTORY, ENTRIES_EXTENSION)?;
+        let unread_starts = &self.state.read().unread_starts;
+        Ok(starts.iter().all(|other| *other <= start || unread_starts.contains(other)))
+    }
+}
