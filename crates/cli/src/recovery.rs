@@ -126,6 +126,7 @@ impl Command {
                 output.print_result(&json!({
                     "plan_hash": plan_hash,
                     "first_trusted_epoch": summary.first_trusted_epoch,
+                    "generation": summary.generation.as_ref().map(|generation| generation.number),
                     "next_step": next_step,
                 }))
             }

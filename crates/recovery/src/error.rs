@@ -3,7 +3,7 @@
 use handoff_engine::EngineError;
 use handoff_node::files::FileError;
 use handoff_storage::StorageError;
-use handoff_types::{Epoch, Hash, Height, Term};
+use handoff_types::{Epoch, Hash, Height, LineageError, Term};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
@@ -17,7 +17,9 @@ pub enum RecoveryError {
     Engine(#[from] EngineError),
     #[error("the data directory is not intact, because {reason}; repeat without --intact")]
     NotIntact { reason: &'static str },
-    #[error("{file} has format_version {actual}, but this release reads {expected}")]
+    #[error(
+        "{file} has format_version {actual}, but this release reads {expected}; write all reports with this release"
+    )]
     Version { file: String, expected: u32, actual: u32 },
     #[error("{file} has genesis hash {actual}, expected {expected}")]
     Genesis { file: String, expected: Hash, actual: Hash },
@@ -27,6 +29,14 @@ pub enum RecoveryError {
         "{file} and {other_file} have different blocks at height {height}; keep only the reports of one history"
     )]
     Fork { file: String, other_file: String, height: Height },
+    #[error(
+        "{file} holds a history that the recovery of generation {generation} in {other_file} has \
+         discarded; on its node, move the data directory aside, delete node.key.counter and write \
+         the report again, or omit that report"
+    )]
+    DiscardedHistory { file: String, other_file: String, generation: u64 },
+    #[error("the plan cannot begin a generation: {0}")]
+    Lineage(#[from] LineageError),
     #[error("{file} is invalid: {cause}")]
     InvalidReport { file: String, cause: String },
     #[error(

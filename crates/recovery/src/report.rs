@@ -7,14 +7,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::hash_parts;
 use handoff_engine::TuningProfile;
 use handoff_types::{
-    Block, Certificate, ChainHead, Epoch, EpochKey, Genesis, Hash, Height, Parameters, PublicKey,
-    Round, SafetyRecord, SignedHandoff, Term, ValidatorSet, encode, hex_encoded,
+    Block, Certificate, ChainHead, ChainId, Epoch, EpochKey, Generation, Genesis, Hash, Height,
+    Lineage, Parameters, ProtocolVersion, PublicKey, Round, SafetyRecord, SignedHandoff, Term,
+    ValidatorSet, VoteDomains, encode, hex_encoded,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::log_samples::LogSample;
 
-pub(crate) const REPORT_FORMAT_VERSION: u32 = 2;
+pub(crate) const REPORT_FORMAT_VERSION: u32 = 3;
 
 /// The first bytes of a block's hash. Only a difference proves anything.
 pub(crate) type Fingerprint = [u8; 8];
@@ -75,7 +76,13 @@ pub(crate) struct DiskState {
     pub handoffs: Vec<SignedHandoff>,
     /// Its `covered_keys` include those that only `--restored` has removed.
     pub record: SafetyRecord,
-    /// It is above `epoch` while the handoffs of an earlier plan are incomplete.
+    /// That of `epoch`, and that of the next epoch once the switch has committed.
+    pub protocol_versions: Vec<ProtocolVersion>,
+    /// The node's lineage, which is ahead of its state's until `Recover` has committed.
+    pub lineage: Lineage,
+    /// The number of the newest generation in the state.
+    pub committed_generation: u64,
+    /// It is above `epoch` while the handoffs after a plan of release 0.5.0 are incomplete.
     pub first_trusted_epoch: Epoch,
     pub vote_counter: (Epoch, Round),
     pub last_commit: Option<Certificate>,
@@ -99,6 +106,12 @@ impl DiskState {
 
     pub fn iter_certificates(&self) -> impl Iterator<Item = &Certificate> {
         self.record.epochs.iter().flat_map(|record| &record.lock).chain(&self.last_commit)
+    }
+
+    /// Whether `certificate`, which this node holds, has another domain in the history of `lineage`.
+    pub fn is_discarded(&self, certificate: &Certificate, lineage: &Lineage) -> bool {
+        let (epoch, round) = (certificate.get_target().epoch, certificate.get_round());
+        find_generation(&self.lineage, epoch, round) != find_generation(lineage, epoch, round)
     }
 
     /// Returns the highest term of `epoch` that the record, the counter or a certificate names.
@@ -141,6 +154,57 @@ impl Report {
 
     pub(crate) fn iter_certificates(&self) -> impl Iterator<Item = &Certificate> {
         self.state.iter_certificates().chain(&self.replaced_locks)
+    }
+
+    /// Returns what verifies the certificates of `epoch` under `lineage`, if the report has the
+    /// statement of that live epoch.
+    pub(crate) fn find_signers(
+        &self,
+        chain_id: ChainId,
+        epoch: Epoch,
+        lineage: &Lineage,
+    ) -> Option<(VoteDomains, &ValidatorSet)> {
+        let state = &self.state;
+        let offset = usize::try_from(epoch.0.checked_sub(state.epoch.0)?).ok()?;
+        let validators =
+            [&state.validators].into_iter().chain(&state.next_validators).nth(offset)?;
+        let statement_hash = match epoch.0.checked_sub(1) {
+            Some(index) => state.handoffs.get(index as usize)?.statement.compute_hash(),
+            None => self.genesis_hash,
+        };
+        let version = *state.protocol_versions.get(offset)?;
+        Some((VoteDomains::new(chain_id, epoch, statement_hash, version, lineage), validators))
+    }
+
+    /// Returns the lineage without its last generations in which the node has no block or
+    /// certificate. As far as this node knows, those were only planned.
+    pub(crate) fn find_started_lineage(&self) -> Lineage {
+        let state = &self.state;
+        let targets = self.iter_certificates().map(Certificate::get_target);
+        let rounds = targets.map(|target| (target.epoch, target.round));
+        let number = (rounds.chain([(state.epoch, state.head.round)]))
+            .filter_map(|(epoch, round)| find_generation(&state.lineage, epoch, round))
+            .fold(state.committed_generation, |number, generation| number.max(generation.number));
+        let mut generations = state.lineage.get_generations().to_vec();
+        generations.retain(|generation| generation.number <= number);
+        generations.try_into().expect("a prefix of a lineage is a lineage")
+    }
+
+    /// Removes the certificates that the node's own lineage has discarded. A crash between the
+    /// writes of a lineage and of the safety record leaves them.
+    pub(crate) fn remove_discarded_certificates(&mut self, chain_id: ChainId) {
+        if self.state.lineage.get_number() == 0 {
+            return;
+        }
+        let is_discarded = |certificate: &&Certificate| {
+            self.find_signers(chain_id, certificate.get_target().epoch, &self.state.lineage)
+                .is_some_and(|(_, validators)| certificate.verify(&chain_id, validators).is_err())
+        };
+        let discarded: Vec<_> = self.iter_certificates().filter(is_discarded).cloned().collect();
+        for record in &mut self.state.record.epochs {
+            record.lock.take_if(|lock| discarded.contains(lock));
+        }
+        self.replaced_locks.retain(|lock| !discarded.contains(lock));
     }
 
     /// Whether the two reports alone prove that this head is neither that of `later` nor its ancestor.
@@ -233,6 +297,13 @@ impl Report {
     }
 }
 
+/// Returns the generation under which `round` of `epoch` is signed, unless that is generation 0.
+fn find_generation(lineage: &Lineage, epoch: Epoch, round: Round) -> Option<&Generation> {
+    let mut generations = lineage.get_generations().iter().rev();
+    generations
+        .find(|generation| generation.find_first_round(epoch).is_some_and(|first| round >= first))
+}
+
 /// Returns how many terms fit into an epoch if none ends early.
 pub(crate) fn compute_epoch_term_count(parameters: &Parameters) -> u64 {
     let tuning = TuningProfile::new(parameters, 1, false);
@@ -275,6 +346,9 @@ mod tests {
             next_validators: None,
             handoffs: Vec::new(),
             record: SafetyRecord { covered_keys: None, ..SafetyRecord::default() },
+            protocol_versions: Vec::new(),
+            lineage: Lineage::default(),
+            committed_generation: 0,
             first_trusted_epoch: Epoch(0),
             vote_counter: Default::default(),
             last_commit: None,

@@ -1,8 +1,9 @@
 //! The files of a node that is not running.
 //!
-//! A plan is applied in this order: its hash, the replaced locks, the first trusted epoch, the journal,
-//! the history, the vote counter, then the removal of the nonce. After a crash in between, applying the
-//! same plan again completes it.
+//! A plan is applied in this order: its hash, the replaced locks, the lineage, the journal, the
+//! history, the vote counter, then the removal of the nonce. After a crash in between, applying the
+//! same plan again completes it. Voting is suspended before the lineage changes, so a node that
+//! starts instead never signs in the new generation with its old record.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use handoff_chain::Chain;
+use handoff_engine::suspend_voting;
 use handoff_ledger::Ledger;
 use handoff_node::files::{
     Config, FileError, VoteCounterFile, WriteMode, create_directories, is_generated_key,
@@ -20,8 +22,8 @@ use handoff_storage::{
     JournalRecord, OsDisk, ReadError, Recovered, RecoveryMetadata, Storage, StorageError,
 };
 use handoff_types::{
-    Certificate, ChainHead, Hash, Height, Phase, Position, PublicKey, Randomness, SafetyRecord,
-    SignedCheckpoint, decode, hex_encoded,
+    Certificate, ChainHead, Hash, Height, Lineage, Phase, Position, PublicKey, Randomness,
+    SafetyRecord, SignedCheckpoint, decode, hex_encoded,
 };
 use serde::{Deserialize, Serialize};
 
@@ -91,16 +93,14 @@ impl StoppedNode {
         Ok(locks)
     }
 
-    /// Stores the certificates of `report` up to the locks of `record`. The operators have accepted
+    /// Stores the certificates of `report` up to the locks of `plan`. The operators have accepted
     /// the loss of any higher one, so no later plan may restore it.
-    fn write_replaced_locks(
-        &self,
-        report: &Report,
-        record: &SafetyRecord,
-    ) -> Result<(), FileError> {
+    fn write_replaced_locks(&self, report: &Report, plan: &Plan) -> Result<(), FileError> {
+        let record = plan.build_safety_record(report);
         let locks = report.iter_certificates().filter(|lock| {
             (record.get_voting_record(lock.get_target().epoch))
                 .is_none_or(|planned| lock.get_round() <= planned.get_lock_round())
+                && !report.state.is_discarded(lock, &plan.lineage)
         });
         let path = self.config.data_directory.join(REPLACED_LOCKS_FILE);
         write_json(&path, &ReplacedLocks(locks.cloned().collect()), WriteMode::Replace)
@@ -238,7 +238,9 @@ impl StoppedNode {
 
     /// Whether `report` describes the present files, apart from what an interrupted `plan` wrote.
     fn is_report_current(&self, report: &Report, plan: &Plan) -> Result<bool, RecoveryError> {
-        let Report { state: present, conflict, .. } = self.build_anonymous_report()?;
+        let lineage = self.read_lineage()?;
+        let lineage = if lineage == plan.lineage { report.state.lineage.clone() } else { lineage };
+        let Report { state: present, conflict, .. } = self.build_report_with_lineage(lineage)?;
         let held = self.list_log_ranges()?;
         let is_held = |range: &Range<u64>| list_uncovered_ranges(range.clone(), &held).is_empty();
         Ok(report.has_state_before_plan(present, &plan.blocks)
@@ -248,6 +250,15 @@ impl StoppedNode {
 
     /// Returns a report that counts for no validator. It needs neither a key file nor a signer.
     pub(crate) fn build_anonymous_report(&self) -> Result<Report, RecoveryError> {
+        self.build_report_with_lineage(self.read_lineage()?)
+    }
+
+    fn read_lineage(&self) -> Result<Lineage, StorageError> {
+        let (stored, committed) = (self.storage.read_lineage()?, &self.chain.get_view().lineage);
+        Ok(if stored.get_number() > committed.get_number() { stored } else { committed.clone() })
+    }
+
+    fn build_report_with_lineage(&self, lineage: Lineage) -> Result<Report, RecoveryError> {
         let (state, head) = (self.chain.get_view(), self.chain.get_head());
         let summaries = self.chain.iter_epoch_summaries(Default::default());
         let summaries = summaries.chain(state.get_next_epoch().map(|(next, _)| &next.summary));
@@ -260,7 +271,9 @@ impl StoppedNode {
         let last_vote_at = counter_metadata.and_then(|metadata| metadata.modified()).ok();
         let [written_at_ms, last_vote_at_ms] = [Some(SystemTime::now()), last_vote_at]
             .map(|time| Some(time?.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64));
-        Ok(Report {
+        let next_state = state.get_next_epoch().map(|(next, _)| &**next);
+        let live_states = [&**state].into_iter().chain(next_state);
+        let mut report = Report {
             format_version: REPORT_FORMAT_VERSION,
             genesis_hash: self.chain.get_genesis_hash(),
             nonce: Hash::default(),
@@ -285,12 +298,17 @@ impl StoppedNode {
                 next_validators: state.get_next_validators().cloned(),
                 handoffs: summaries.filter_map(|summary| summary.handoff.clone()).collect(),
                 record,
+                protocol_versions: live_states.map(|live| live.protocol_version).collect(),
+                lineage,
+                committed_generation: state.lineage.get_number(),
                 first_trusted_epoch: metadata.first_trusted_epoch,
                 vote_counter: self.read_counter_file()?.get_counter(),
                 last_commit: last_commit.map(|(_, proof)| proof.get_commit().0),
                 blocks,
             },
-        })
+        };
+        report.remove_discarded_certificates(state.session.chain_id);
+        Ok(report)
     }
 
     /// Replaces the safety record. Fails unless `plan` has a report of this node's present state.
@@ -298,11 +316,7 @@ impl StoppedNode {
         let identity_keys = self.list_identities()?;
         let report = plan.reports.iter().find(|report| report.identity_keys == identity_keys);
         let report = report.ok_or(RecoveryError::NoMatchingReport)?;
-        let record = SafetyRecord {
-            first_epoch: plan.summary.epoch,
-            epochs: plan.records.clone(),
-            covered_keys: Some(report.identity_keys.clone()),
-        };
+        let record = plan.build_safety_record(report);
         // Two plans can have the same record, and differ in what they discard and retire.
         let plan_hash_path = self.config.data_directory.join(PLAN_HASH_FILE);
         let has_record = self.recovered.safety.as_ref() == Some(&record)
@@ -320,7 +334,11 @@ impl StoppedNode {
             }
             self.check_reported_heads(plan)?;
             write_json(&plan_hash_path, &plan.summary.plan_hash, WriteMode::Replace)?;
-            self.write_replaced_locks(report, &record)?;
+            self.write_replaced_locks(report, plan)?;
+            if self.read_lineage()? != plan.lineage {
+                suspend_voting(&self.storage, &mut report.state.record.clone())?;
+                self.storage.write_lineage(&plan.lineage)?;
+            }
             if let Some(first_trusted_epoch) = plan.summary.first_trusted_epoch {
                 let metadata = self.storage.read_recovery_metadata()?;
                 self.storage.write_recovery_metadata(&RecoveryMetadata {
@@ -337,9 +355,9 @@ impl StoppedNode {
             self.storage.journal.sync()?;
             restore_owner(&self.config)?;
         }
-        if !plan.summary.is_lossless && plan.summary.first_trusted_epoch.is_some() {
+        if let Some(log_size) = plan.find_kept_log_size(report) {
             // The history may be ahead of every reported state.
-            self.storage.discard_log_for_plan(plan.summary.log_size, self.chain.get_log_size())?;
+            self.storage.discard_log_for_plan(log_size, self.chain.get_log_size())?;
             restore_owner(&self.config)?;
         }
         // A counter from a lost epoch would make every later start count as restored.

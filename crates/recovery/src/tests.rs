@@ -62,6 +62,9 @@ impl Fixture {
                     covered_keys: Some(list_keys(seed)),
                     ..SafetyRecord::default()
                 },
+                protocol_versions: vec![chain.ledger.get_view().protocol_version],
+                lineage: Default::default(),
+                committed_generation: 0,
                 first_trusted_epoch: Epoch(0),
                 vote_counter: Default::default(),
                 last_commit: None,

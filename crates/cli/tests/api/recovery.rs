@@ -391,7 +391,7 @@ async fn wrong_missing_and_outdated_reports_are_refused() -> Result<()> {
     for (old_text, new_text, expected_code, expected_text) in [
         (genesis_hash.to_string(), &zero_hash[..], 3, "has genesis hash 0000"),
         (transcript_hash.to_string(), &zero_hash, 7, "the handoff to epoch 1"),
-        (r#""format_version":2"#.into(), r#""format_version":3"#, 3, "format_version 3"),
+        (r#""format_version":3"#.into(), r#""format_version":4"#, 3, "format_version 4"),
     ] {
         for index in 0..4 {
             let text = read_json::<Value>(&root.join(format!("{index}.json")))?.to_string();

@@ -1,0 +1,68 @@
+//! The checks that all reports describe one history of one chain.
+
+use std::collections::BTreeMap;
+
+use handoff_types::{Block, Hash, Round, VotingRecord};
+
+use super::NamedReport;
+use crate::RecoveryError;
+use crate::report::REPORT_FORMAT_VERSION;
+
+/// Checks that the reports are of different nodes of one chain.
+pub(super) fn check_identities(
+    expected: Hash,
+    reports: &[NamedReport],
+) -> Result<(), RecoveryError> {
+    let mut files_by_key = BTreeMap::new();
+    for (name, report) in reports {
+        let file = name.clone();
+        if report.format_version != REPORT_FORMAT_VERSION {
+            let (expected, actual) = (REPORT_FORMAT_VERSION, report.format_version);
+            return Err(RecoveryError::Version { file, expected, actual });
+        }
+        if report.genesis_hash != expected {
+            return Err(RecoveryError::Genesis { file, expected, actual: report.genesis_hash });
+        }
+        if let Some(other) =
+            report.identity_keys.iter().find_map(|it| files_by_key.insert(it, name))
+        {
+            return Err(RecoveryError::DuplicateKey { file, other_file: other.clone() });
+        }
+    }
+    Ok(())
+}
+
+/// Checks that no report contradicts the head of a lower one.
+pub(super) fn check_heads(reports: &[NamedReport]) -> Result<(), RecoveryError> {
+    for (file, report) in reports {
+        let height = report.get_height();
+        let mut later_reports = reports.iter().filter(|(_, other)| other.get_height() >= height);
+        if let Some((other_file, _)) = later_reports.find(|(_, later)| report.is_fork_of(later)) {
+            let (file, other_file) = (file.clone(), other_file.clone());
+            return Err(RecoveryError::Fork { file, other_file, height });
+        }
+    }
+    Ok(())
+}
+
+/// Checks that the lock of `record`, which `blocks` connect to some reported head or to the epoch's
+/// start, extends the head of `newest`.
+pub(super) fn check_lock(
+    record: &VotingRecord,
+    blocks: &[Block],
+    (file, newest): &NamedReport,
+    reports: &[NamedReport],
+) -> Result<(), RecoveryError> {
+    let Some(lock) = &record.lock else { return Ok(()) };
+    let (target, head) = (lock.get_target(), newest.state.head);
+    let first_block = blocks.first().filter(|block| block.header.epoch == target.epoch);
+    let base_hash = first_block.map_or(target.block_hash, |block| block.header.get_parent_hash());
+    if head.round == Round(0) || base_hash == head.block_hash {
+        return Ok(());
+    }
+    let (other_file, _) = (reports.iter())
+        .find(|(_, report)| report.iter_certificates().any(|certificate| certificate == lock))
+        .expect("the lock is from a report");
+    let (file, other_file) = (file.clone(), other_file.clone());
+    Err(RecoveryError::Fork { file, other_file, height: head.height })
+}
