@@ -25,12 +25,17 @@ export const RELAYER_ABI = parseAbi([
   "function progress() view returns (uint64 currentEpoch, uint64 latestEpoch, uint64 trustedAtMs)",
   "function verifyHandoffs(SignedHandoff[] handoffs)",
   "function verifyCheckpoint(SignedCheckpoint signed) returns (uint64 logSize, bytes32 logRoot)",
+  "function advanceCheckpoint(SignedCheckpoint signed, bytes32[] consistencyProof) returns (uint64 logSize, bytes32 logRoot)",
+  "function verifyReceiptAt(bytes leaf, bytes32[] proof, uint64 logSize) view",
+  "function verifyTransferAt(bytes leaf, bytes32[] proof, uint64 logSize) view returns (Transfer)",
   "function verifyReceipt(bytes leaf, bytes32[] proof, SignedCheckpoint signed)",
   "function verifyTransfer(bytes leaf, bytes32[] proof, SignedCheckpoint signed) returns (Transfer)",
   "function reportConflictingHandoffs(SignedHandoff first, SignedHandoff second, bytes[] statements)",
   "function reportConflictingCheckpoints(SignedCheckpoint first, SignedCheckpoint second, bytes[] statements)",
   "function reportConflictingLogs(SignedCheckpoint first, SignedCheckpoint second, bytes32[] proof, bytes[] statements)",
   "function checkpoint() view returns (uint64 epoch, uint64 height, uint64 logSize, bytes32 logRoot, bytes32 messageHash)",
+  "function logRoots(uint64 logSize) view returns (bytes32)",
+  // Only the contract of release 0.5.0 has these two.
   "function getCheckpointCount() view returns (uint256)",
   "function acceptedCheckpoints(uint256 number) view returns (uint64 epoch, uint64 height, uint64 logSize, bytes32 logRoot, bytes32 messageHash)",
   "function CHAIN_ID() view returns (bytes32)",
@@ -38,6 +43,7 @@ export const RELAYER_ABI = parseAbi([
   "event HandoffVerified(uint64 epoch, bytes32 statementHash)",
   "error ConflictingCheckpoint()",
   "error ConflictingHandoff(uint64 epoch)",
+  "error ConflictingLog()",
   "error EpochGap(uint64 expected, uint64 actual)",
   "error FutureTimestamp(uint64 timestampMs)",
   "error Halted()",
@@ -50,6 +56,7 @@ export const RELAYER_ABI = parseAbi([
   "error RetiredKey(uint64 epoch, uint64 currentEpoch)",
   "error TrustExpired(uint256 expiredAtMs)",
   "error UnknownKey(uint64 epoch, uint64 latestEpoch)",
+  "error UnknownLogSize(uint64 logSize)",
   "error WrongChain(bytes32 expected, bytes32 actual)",
   "error WrongPredecessor(uint64 epoch)",
   "error WrongSigner(uint64 epoch)",
@@ -62,6 +69,8 @@ export interface ContractCall {
 
 /** The epoch whose key signed: `TrustedState.current`, or `describeEpoch` of a handoff. */
 export type Signer = Pick<TrustedEpoch, "group_key" | "statement_hash">;
+
+const addPrefixes = (values: readonly string[]) => values.map((hex) => `0x${hex}`);
 
 export function encodeCall(call: ContractCall): Hex {
   return encodeFunctionData<readonly unknown[]>({ abi: RELAYER_ABI, ...call });
@@ -118,9 +127,19 @@ export function buildCheckpointCall(signer: Signer, checkpoint: SignedMessage): 
   return { functionName: "verifyCheckpoint", args: [buildSignedCheckpoint(signer, checkpoint)] };
 }
 
+/** `consistencyProof` is that between the log sizes of `checkpoint` and of the contract's checkpoint. */
+export function buildAdvanceCall(
+  signer: Signer,
+  checkpoint: SignedMessage,
+  consistencyProof: readonly string[],
+): ContractCall {
+  const args = [buildSignedCheckpoint(signer, checkpoint), addPrefixes(consistencyProof)];
+  return { functionName: "advanceCheckpoint", args };
+}
+
 /**
  * Halts the contract. If the signing key is retired, `statements` has the message of the accepted
- * handoff that introduced it. An older contract also needs those of all later handoffs, in order.
+ * handoff that introduced it.
  */
 export function buildHandoffConflictCall(
   first: EncodedMessage,
@@ -129,7 +148,7 @@ export function buildHandoffConflictCall(
 ): ContractCall {
   return {
     functionName: "reportConflictingHandoffs",
-    args: [first, second, statements.map((message) => `0x${message}`)],
+    args: [first, second, addPrefixes(statements)],
   };
 }
 
@@ -149,13 +168,14 @@ export function buildCheckpointConflictCall(
   );
   return {
     functionName: "reportConflictingCheckpoints",
-    args: [...signed, statements.map((message) => `0x${message}`)],
+    args: [...signed, addPrefixes(statements)],
   };
 }
 
 /**
  * Like `buildCheckpointConflictCall`, with the consistency `proof` between the two log sizes. Without
- * `first`, the contract uses its accepted checkpoint with `checkpointNumber`, or its highest for 0.
+ * `first`, the contract uses its highest checkpoint. In the contract of release 0.5.0, a positive
+ * `checkpointNumber` selects one of `acceptedCheckpoints` instead.
  */
 export function buildLogConflictCall(
   first: CheckpointWithSigner | undefined,
@@ -169,7 +189,7 @@ export function buildLogConflictCall(
       ? buildSignedCheckpoint(item.signer, item.checkpoint)
       : { message: "0x", points: "0x", statementHash: toHex(checkpointNumber, { size: 32 }) },
   );
-  const lists = [proof, statements].map((list) => list.map((hex) => `0x${hex}`));
+  const lists = [proof, statements].map(addPrefixes);
   return { functionName: "reportConflictingLogs", args: [...signed, ...lists] };
 }
 
@@ -178,15 +198,30 @@ export function buildReceiptCall(
   signer: Signer,
   { leaf, proof, checkpoint }: Receipt,
 ): ContractCall {
-  const args = [
-    `0x${leaf}`,
-    proof.map((sibling) => `0x${sibling}`),
-    buildSignedCheckpoint(signer, checkpoint),
-  ];
+  const args = [`0x${leaf}`, addPrefixes(proof), buildSignedCheckpoint(signer, checkpoint)];
   return { functionName: "verifyReceipt", args };
 }
 
 /** Like `buildReceiptCall`, but the call reverts unless the entry is a successful transfer. */
 export function buildTransferCall(signer: Signer, receipt: Receipt): ContractCall {
   return { ...buildReceiptCall(signer, receipt), functionName: "verifyTransfer" };
+}
+
+interface PrefixReceipt {
+  leaf: string;
+  prefix: { log_size: number; proof: string[] };
+}
+
+/** `receipt` is the result of `getPrefixReceipt` for a log size whose root the contract has stored. */
+export function buildReceiptAtCall({
+  leaf,
+  prefix,
+}: Pick<PrefixReceipt, "leaf" | "prefix">): ContractCall {
+  const args = [`0x${leaf}`, addPrefixes(prefix.proof), prefix.log_size];
+  return { functionName: "verifyReceiptAt", args };
+}
+
+/** Like `buildReceiptAtCall`, but the call reverts unless the entry is a successful transfer. */
+export function buildTransferAtCall(receipt: Pick<PrefixReceipt, "leaf" | "prefix">): ContractCall {
+  return { ...buildReceiptAtCall(receipt), functionName: "verifyTransferAt" };
 }

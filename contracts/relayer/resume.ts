@@ -1,8 +1,14 @@
-/** Resumes relaying from the contract's `progress()`, with no state of the relayer's own. */
+/** Resumes relaying from the contract's `progress()` and `checkpoint()`, with no state of the relayer's own. */
 
-import { type NodeClient, type TrustedEpoch, describeEpoch } from "@handoff/client";
+import {
+  type NodeClient,
+  type SignedMessage,
+  type TrustedEpoch,
+  decodeCheckpoint,
+  describeEpoch,
+} from "@handoff/client";
 
-import { type ContractCall, buildHandoffsCall } from "./calldata.js";
+import { type ContractCall, type Signer, buildAdvanceCall, buildHandoffsCall } from "./calldata.js";
 
 export const MAX_HANDOFFS_PER_CALL = 50;
 
@@ -19,6 +25,23 @@ export async function fetchNextHandoffsCall(
   const handoffs = await node.getHandoffs(latestEpoch + 1, MAX_HANDOFFS_PER_CALL);
   if (handoffs.length === 0) return undefined;
   return buildHandoffsCall(await fetchSigner(node, anchor, latestEpoch), handoffs);
+}
+
+/**
+ * Returns the call that stores the root of `checkpoint`. `storedLogSize` is the `logSize` of the
+ * contract's `checkpoint()`, and `node` must keep the log from the smaller of the two sizes.
+ */
+export async function fetchAdvanceCall(
+  node: Pick<NodeClient, "getConsistencyProof">,
+  signer: Signer,
+  checkpoint: SignedMessage,
+  storedLogSize: number,
+): Promise<ContractCall> {
+  const sizes = [storedLogSize, decodeCheckpoint(checkpoint.message).log_size];
+  const [oldSize, newSize] = [Math.min(...sizes), Math.max(...sizes)];
+  const needsProof = oldSize > 0 && oldSize < newSize;
+  const proof = needsProof ? await node.getConsistencyProof(oldSize, newSize) : [];
+  return buildAdvanceCall(signer, checkpoint, proof);
 }
 
 /** Returns the key of `epoch` according to `node`. The contract checks it. */

@@ -29,6 +29,9 @@ struct SignedCheckpoint {
 }
 
 /// @notice The verifier of docs/specification.md. It has no owner, and anyone may relay.
+/// @dev Every root in `logRoots` is that of a prefix of the log of `checkpoint`, and entries verify
+/// only against those roots. So all verified entries belong to one log. A handoff adds only a key:
+/// the log size and root of its statement are never stored.
 contract HandoffLightClient {
     using Encoding for bytes;
 
@@ -41,8 +44,6 @@ contract HandoffLightClient {
         uint64 trustedAtMs;
         /// A conflict was reported. The flag shares the storage slot, so it costs no further read.
         bool isHalted;
-        /// The highest number in `acceptedCheckpoints`. It fills the storage slot.
-        uint56 checkpointCount;
     }
 
     struct Checkpoint {
@@ -63,17 +64,21 @@ contract HandoffLightClient {
     Progress private storedProgress;
     /// The highest verified checkpoint. `messageHash` is zero until there is one.
     Checkpoint public checkpoint;
-    /// Every verified checkpoint by its number, from 1, so that no claim after a restore can prevent a report.
-    mapping(uint256 number => Checkpoint accepted) public acceptedCheckpoints;
+    /// The root of every verified checkpoint by its log size. Other sizes have the root zero.
+    mapping(uint64 logSize => bytes32 logRoot) public logRoots;
     /// `commitToEpoch` of every accepted epoch, so that no number of handoffs enlarges a report.
     mapping(uint64 epoch => bytes32 commitment) private commitments;
 
     event HandoffVerified(uint64 epoch, bytes32 statementHash);
+    /// Entries now verify against the log of `logSize` entries.
+    event LogRootStored(uint64 logSize, bytes32 logRoot);
     /// The SHA-256 hashes of the two conflicting messages. The stored checkpoint's message is empty.
     event ConflictReported(bytes32 firstHash, bytes32 secondHash);
 
     error ConflictingCheckpoint();
     error ConflictingHandoff(uint64 epoch);
+    /// Neither of the checkpoint's log and the stored log extends the other.
+    error ConflictingLog();
     error EpochGap(uint64 expected, uint64 actual);
     error FutureTimestamp(uint64 timestampMs);
     /// A conflict was reported, and the contract accepts nothing any more.
@@ -83,6 +88,8 @@ contract HandoffLightClient {
     error RetiredKey(uint64 epoch, uint64 currentEpoch);
     error TrustExpired(uint256 expiredAtMs);
     error UnknownKey(uint64 epoch, uint64 latestEpoch);
+    /// No verified checkpoint has this log size.
+    error UnknownLogSize(uint64 logSize);
     error WrongChain(bytes32 expected, bytes32 actual);
     /// `previous_hash`, or the supplied key, is not that of the latest trusted epoch.
     error WrongPredecessor(uint64 epoch);
@@ -96,7 +103,7 @@ contract HandoffLightClient {
         ANCHOR_EPOCH = anchor.epoch;
         ANCHOR_TRUSTED_AT_MS = anchor.trustedAtMs;
         commitments[anchor.epoch] = commitToEpoch(anchor.statementHash, anchor.groupKey);
-        storedProgress = Progress(anchor.epoch, anchor.epoch, anchor.trustedAtMs, false, 0);
+        storedProgress = Progress(anchor.epoch, anchor.epoch, anchor.trustedAtMs, false);
     }
 
     function progress() external view returns (uint64 currentEpoch, uint64 latestEpoch, uint64 trustedAtMs) {
@@ -105,10 +112,6 @@ contract HandoffLightClient {
 
     function isHalted() external view returns (bool) {
         return storedProgress.isHalted;
-    }
-
-    function getCheckpointCount() external view returns (uint256) {
-        return storedProgress.checkpointCount;
     }
 
     /// @notice Follows consecutive `handoffs`, oldest first, and skips those already verified.
@@ -123,14 +126,35 @@ contract HandoffLightClient {
         storedProgress = state;
     }
 
-    /// @notice Reverts unless `leaf` is in the log. Its outcome may still be a rejection.
+    /// @notice Reverts unless `leaf` is in the stored log of `logSize` entries. Its outcome may still be a rejection.
+    /// @dev Once the key of `checkpoint` is retired, a later key must confirm the log with `advanceCheckpoint`.
+    /// Otherwise the handoffs of a recovered chain would keep its lost entries valid.
+    function verifyReceiptAt(bytes calldata leaf, bytes32[] calldata proof, uint64 logSize) public view {
+        uint64 currentEpoch = loadProgress().currentEpoch;
+        bytes32 logRoot = logRoots[logSize];
+        if (logRoot == 0) revert UnknownLogSize(logSize);
+        if (checkpoint.epoch < currentEpoch) revert RetiredKey(checkpoint.epoch, currentEpoch);
+        Log.verifyInclusion(leaf, proof, logSize, logRoot);
+    }
+
+    /// @notice Like `verifyReceiptAt`, and also reverts unless `leaf` is a transfer that moved its amount.
+    /// @dev A receipt verifies any number of times. The caller must record each transaction body it uses.
+    function verifyTransferAt(bytes calldata leaf, bytes32[] calldata proof, uint64 logSize)
+        external
+        view
+        returns (Transfer memory)
+    {
+        verifyReceiptAt(leaf, proof, logSize);
+        return Log.parseTransfer(leaf);
+    }
+
+    /// @notice Like `verifyReceiptAt`, with the log of `signed`: see `verifyCheckpoint`.
     function verifyReceipt(bytes calldata leaf, bytes32[] calldata proof, SignedCheckpoint calldata signed) public {
         (uint64 logSize, bytes32 logRoot) = verifyCheckpoint(signed);
         Log.verifyInclusion(leaf, proof, logSize, logRoot);
     }
 
-    /// @notice Reverts unless `leaf` is in the log and is a transfer that moved its amount.
-    /// @dev A receipt verifies any number of times. The caller must record each transaction body it uses.
+    /// @notice Like `verifyTransferAt`, with the log of `signed`: see `verifyCheckpoint`.
     function verifyTransfer(bytes calldata leaf, bytes32[] calldata proof, SignedCheckpoint calldata signed)
         external
         returns (Transfer memory)
@@ -139,8 +163,23 @@ contract HandoffLightClient {
         return Log.parseTransfer(leaf);
     }
 
-    /// @notice Verifies a checkpoint. The first one under the next key retires the current key.
+    /// @notice `advanceCheckpoint` with an empty proof, so the log of `signed` must be stored or the first.
     function verifyCheckpoint(SignedCheckpoint calldata signed) public returns (uint64 logSize, bytes32 logRoot) {
+        bytes32[] calldata emptyProof;
+        assembly ("memory-safe") {
+            emptyProof.offset := 0
+            emptyProof.length := 0
+        }
+        return advanceCheckpoint(signed, emptyProof);
+    }
+
+    /// @notice Verifies a checkpoint and stores its root. The first one under the next key retires the current key.
+    /// @param consistencyProof The proof between the log sizes of `signed` and `checkpoint`. It is ignored if
+    /// either log is empty, or if the root of `signed` is already stored.
+    function advanceCheckpoint(SignedCheckpoint calldata signed, bytes32[] calldata consistencyProof)
+        public
+        returns (uint64 logSize, bytes32 logRoot)
+    {
         bytes calldata message = signed.message;
         checkCheckpointFormat(message);
         Progress memory state = loadProgress();
@@ -157,7 +196,7 @@ contract HandoffLightClient {
         ThresholdSignature.verifySignature(CHAIN_ID, epoch, message, signed.points);
         uint64 timestampMs = message.readUint64(173);
         checkTimestamp(timestampMs);
-        recordCheckpoint(state, Checkpoint(epoch, message.readUint64(61), logSize, logRoot, messageHash));
+        recordCheckpoint(Checkpoint(epoch, message.readUint64(61), logSize, logRoot, messageHash), consistencyProof);
         state.currentEpoch = epoch;
         if (timestampMs > state.trustedAtMs) state.trustedAtMs = timestampMs;
         storedProgress = state;
@@ -190,8 +229,7 @@ contract HandoffLightClient {
     }
 
     /// @notice Like `reportConflictingCheckpoints`, and also halts if neither log extends the other.
-    /// @param first An empty `message` selects the stored `checkpoint`, whose signature may be lost, or
-    /// the one in `acceptedCheckpoints` whose number is a nonzero `statementHash`.
+    /// @param first An empty `message` selects the stored `checkpoint`, whose signature may be lost.
     /// @param proof The consistency proof between the two log sizes, unless the checkpoints conflict without it.
     function reportConflictingLogs(
         SignedCheckpoint calldata first,
@@ -200,17 +238,11 @@ contract HandoffLightClient {
         bytes[] calldata statements
     ) external {
         Checkpoint memory reported = verifyReportedCheckpoint(second, statements);
-        Checkpoint memory known = first.message.length == 0
-            ? selectStoredCheckpoint(uint256(first.statementHash))
-            : verifyReportedCheckpoint(first, statements);
+        Checkpoint memory known = first.message.length == 0 ? checkpoint : verifyReportedCheckpoint(first, statements);
         if (known.messageHash == 0 || !(areInConflict(known, reported) || haveDivergentLogs(known, reported, proof))) {
             revert NoConflict();
         }
         haltContract(first.message, second.message);
-    }
-
-    function selectStoredCheckpoint(uint256 number) private view returns (Checkpoint memory) {
-        return number == 0 ? checkpoint : acceptedCheckpoints[number];
     }
 
     function haltContract(bytes calldata firstMessage, bytes calldata secondMessage) private {
@@ -245,14 +277,19 @@ contract HandoffLightClient {
         emit HandoffVerified(epoch, statementHash);
     }
 
-    function recordCheckpoint(Progress memory state, Checkpoint memory verified) private {
-        acceptedCheckpoints[++state.checkpointCount] = verified;
+    /// @dev Without a conflict, the higher of two checkpoints has a log at least as long.
+    function recordCheckpoint(Checkpoint memory verified, bytes32[] calldata consistencyProof) private {
         Checkpoint memory known = checkpoint;
-        if (known.messageHash != 0) {
-            if (areInConflict(known, verified)) revert ConflictingCheckpoint();
-            if (verified.height < known.height) return;
+        if (known.messageHash != 0 && areInConflict(known, verified)) revert ConflictingCheckpoint();
+        bytes32 storedRoot = logRoots[verified.logSize];
+        if (storedRoot == 0) {
+            if (haveDivergentLogs(known, verified, consistencyProof)) revert ConflictingLog();
+            logRoots[verified.logSize] = verified.logRoot;
+            emit LogRootStored(verified.logSize, verified.logRoot);
+        } else if (storedRoot != verified.logRoot) {
+            revert ConflictingLog();
         }
-        checkpoint = verified;
+        if (verified.height >= known.height) checkpoint = verified;
     }
 
     function verifyReportedHandoff(SignedHandoff calldata handoff, bytes[] calldata statements)

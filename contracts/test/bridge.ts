@@ -25,7 +25,7 @@ import {
 } from "viem";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
 
-import { RELAYER_ABI } from "../relayer/calldata.js";
+import { type ContractCall, RELAYER_ABI, encodeCall } from "../relayer/calldata.js";
 import { waitUntil } from "./devnet.js";
 
 const RELAYER_PATH = fileURLToPath(
@@ -141,6 +141,27 @@ export async function startEvm(context: TestContext, ...anvilOptions: string[]) 
     return { latestEpoch: Number(latestEpoch), trustedAtMs: Number(trustedAtMs) };
   }
 
+  async function readLogSize(address: Address): Promise<number> {
+    const [, , logSize] = await rpc.readContract({
+      abi: RELAYER_ABI,
+      address,
+      functionName: "checkpoint",
+    });
+    return Number(logSize);
+  }
+
+  /** Sends `call` from one of Anvil's accounts, and waits until it is mined. */
+  async function sendCall(address: Address, call: ContractCall): Promise<void> {
+    const [account = null] = await rpc.getAddresses();
+    const hash = await rpc.sendTransaction({
+      account,
+      chain: null,
+      to: address,
+      data: encodeCall(call),
+    });
+    await rpc.waitForTransactionReceipt({ hash, pollingInterval: 100 });
+  }
+
   function startRelayer(address: Address, keyPath: string, ...options: string[]): RelayerProcess {
     const events: RelayerEvent[] = [];
     const args = [
@@ -162,5 +183,15 @@ export async function startEvm(context: TestContext, ...anvilOptions: string[]) 
     };
   }
 
-  return { url, rpc, writeFile, createKeyFile, deployContract, readProgress, startRelayer };
+  return {
+    url,
+    rpc,
+    writeFile,
+    createKeyFile,
+    deployContract,
+    readProgress,
+    readLogSize,
+    sendCall,
+    startRelayer,
+  };
 }

@@ -7,7 +7,7 @@ import { test } from "node:test";
 
 import { describeEpoch } from "@handoff/client";
 
-import { buildTransferCall, buildTrustAnchor } from "../relayer/calldata.js";
+import { buildAdvanceCall, buildTransferAtCall, buildTrustAnchor } from "../relayer/calldata.js";
 import { compileContract } from "../tools/compiler.js";
 import { DeployedContract } from "../tools/evm.js";
 import { NOW_MS, assertRevert, getReceipt, readValue } from "./fixtures.js";
@@ -27,6 +27,7 @@ contract Bridge {
 
     constructor(bytes32 account) { DEPOSIT_ACCOUNT = account; }
     function replaceLightClient(TrustAnchor calldata anchor) external { LIGHT_CLIENT = new HandoffLightClient(anchor); }
+    function advanceCheckpoint(SignedCheckpoint calldata signed, bytes32[] calldata proof) external { LIGHT_CLIENT.advanceCheckpoint(signed, proof); }
     function parseAddress(bytes memory text) private pure returns (address) { return address(bytes20(text)); }
     function mint(address, uint128) private { ++payoutCount; }
     ${/```solidity\n(function claim.*?)```/s.exec(MANUAL)?.[1] ?? ""}
@@ -54,8 +55,9 @@ async function startHistory(bridge: DeployedContract, nonces: [number, number], 
   const [left, right] = [buildLeaf(0, nonces[0], fillByte), buildLeaf(1, nonces[1], fillByte)];
   const [leftHash, rightHash] = [hashHex(`00${left}`), hashHex(`00${right}`)];
   const checkpoint = signCheckpoint(epoch, 1, 2, hashHex(`01${leftHash}${rightHash}`));
+  await bridge.sendCall(buildAdvanceCall(describeEpoch(epoch.message), checkpoint, []), NOW_MS);
   const buildClaim = (leaf: string, sibling: string) => ({
-    ...buildTransferCall(describeEpoch(epoch.message), { leaf, proof: [sibling], checkpoint }),
+    ...buildTransferAtCall({ leaf, prefix: { log_size: 2, proof: [sibling] } }),
     functionName: "claim",
   });
   return [buildClaim(left, rightHash), buildClaim(right, leftHash)] as const;

@@ -1,11 +1,11 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { type SignedMessage, type TrustedState, describeEpoch } from "@handoff/client";
+import { type SignedMessage, describeEpoch } from "@handoff/client";
 
 import {
   type ContractCall,
+  buildAdvanceCall,
   buildCheckpointCall,
   buildCheckpointConflictCall,
   buildHandoffConflictCall,
@@ -13,14 +13,11 @@ import {
   buildLogConflictCall,
   buildReceiptCall,
   buildSignedMessage,
+  buildTransferAtCall,
   buildTransferCall,
-  buildTrustAnchor,
 } from "../relayer/calldata.js";
-import type { Artifact } from "../tools/compiler.js";
-import { DeployedContract, RevertError } from "../tools/evm.js";
 import {
   NOW_MS,
-  artifact,
   assertRevert,
   deployAtEpoch1,
   deployLightClient,
@@ -92,7 +89,9 @@ test("a halted contract refuses every proof, even under its stored checkpoint", 
   );
   for (const call of [
     buildTransferCall(signer, receipt),
+    buildTransferAtCall({ leaf: receipt.leaf, prefix: { log_size: 9, proof: receipt.proof } }),
     buildReceiptCall(signer, receipt),
+    buildAdvanceCall(signer, receipt.checkpoint, []),
     buildCheckpointCall(signer, receipt.checkpoint),
     buildHandoffsCall(signer, [getHandoff("epoch_1")]),
   ]) {
@@ -213,7 +212,8 @@ for (const isStored of [false, true]) {
       );
     for (let oldSize = 1; oldSize < log.length; oldSize++) {
       const { checkpoint } = signLog(log.slice(0, oldSize));
-      if (isStored) await contract.sendCall(buildCheckpointCall(signer, checkpoint), NOW_MS);
+      const proof = oldSize > 1 ? proveConsistency(oldSize - 1, log.slice(0, oldSize)) : [];
+      if (isStored) await contract.sendCall(buildAdvanceCall(signer, checkpoint, proof), NOW_MS);
       await assertRevert(contract, buildReport(oldSize, log), "NoConflict");
     }
     const proof = proveConsistency(6, fork);
@@ -231,46 +231,3 @@ for (const isStored of [false, true]) {
     assert.equal(await readValue(contract, "isHalted"), true);
   });
 }
-
-/** Returns false if the call reverts. */
-function isAccepted(contract: DeployedContract, call: ContractCall): Promise<boolean> {
-  return contract.sendCall(call, NOW_MS).then(
-    () => true,
-    (error: unknown) => {
-      if (error instanceof RevertError) return false;
-      throw error;
-    },
-  );
-}
-
-/** Relays the lost log `abc`, and then the checkpoint of the restored log `aXYZ`. */
-async function relayBothHistories(deploy: (anchor: TrustedState) => Promise<DeployedContract>) {
-  const first = createFirstEpoch(NOW_MS);
-  const [contract, signer] = [await deploy(createAnchor(first)), describeEpoch(first.message)];
-  const signLog = (log: string) => signCheckpoint(first, log.length, log.length, computeRoot(log));
-  await contract.sendCall(buildCheckpointCall(signer, signLog("abc")), NOW_MS);
-  const restored = { signer, checkpoint: signLog("aXYZ") };
-  const acceptsBoth = await isAccepted(contract, buildCheckpointCall(signer, restored.checkpoint));
-  // The lost checkpoint's signature is gone, so the report selects the first accepted checkpoint.
-  const report = buildLogConflictCall(undefined, restored, proveConsistency(3, "aXYZ"), [], 1);
-  return { acceptsBoth, canHalt: await isAccepted(contract, report) };
-}
-
-test("expected failure: a restored log is refused before any report", async () => {
-  const { acceptsBoth, canHalt } = await relayBothHistories(deployLightClient);
-  assert.ok(canHalt);
-  assert.throws(() => {
-    assert.ok(!acceptsBoth, "the contract accepts both histories");
-  }, /the contract accepts both histories/);
-});
-
-test("expected failure: a contract from before 0.5.0 remembers a lost checkpoint", async () => {
-  const path = new URL("../../test/artifact-6d5550b.json", import.meta.url);
-  const { bytecode } = JSON.parse(readFileSync(path, "utf8")) as Artifact;
-  const { canHalt } = await relayBothHistories((anchor) =>
-    DeployedContract.deploy({ ...artifact, bytecode }, [buildTrustAnchor(anchor)]),
-  );
-  assert.throws(() => {
-    assert.ok(canHalt, "the contract has forgotten the lost checkpoint");
-  }, /the contract has forgotten the lost checkpoint/);
-});

@@ -42,7 +42,16 @@ function signMessage({ epoch, secret }: ForkEpoch, fields: string[]): SignedMess
 }
 
 /** Each call enters the next epoch with another key. */
-export function signHandoff(signer: ForkEpoch, timestampMs = signer.timestampMs): ForkEpoch {
+export function signHandoff(
+  signer: ForkEpoch,
+  timestampMs = signer.timestampMs,
+  {
+    validatorSetHash = ZERO_HASH,
+    transcriptHash = ZERO_HASH,
+    logSize = 0,
+    logRoot = ZERO_HASH,
+  } = {},
+): ForkEpoch {
   const [epoch, secret] = [signer.epoch + 1, sampleScalar()];
   const previousHash =
     signer.epoch === 0 ? ZERO_HASH : describeEpoch(signer.message).statement_hash;
@@ -50,15 +59,20 @@ export function signHandoff(signer: ForkEpoch, timestampMs = signer.timestampMs)
     encodeText("handoff/statement/v1"),
     chain_id,
     encodeUint64(epoch),
-    ZERO_HASH,
+    validatorSetHash,
     G2.Point.BASE.multiply(secret).toHex(),
-    ZERO_HASH,
-    encodeUint64(0),
-    ZERO_HASH,
+    transcriptHash,
+    encodeUint64(logSize),
+    logRoot,
     encodeUint64(timestampMs),
     previousHash,
   ];
   return { ...signMessage(signer, fields), epoch, secret, timestampMs };
+}
+
+/** Returns `count` consecutive handoffs after `signer`, with new keys on each call. */
+export function signHandoffs(signer: ForkEpoch, count: number): ForkEpoch[] {
+  return Array.from({ length: count }, () => (signer = signHandoff(signer)));
 }
 
 export function signCheckpoint(

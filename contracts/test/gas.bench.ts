@@ -2,18 +2,21 @@
 
 import {
   type ContractCall,
-  buildCheckpointCall,
+  buildAdvanceCall,
   buildHandoffsCall,
+  buildTransferAtCall,
   buildTransferCall,
 } from "../relayer/calldata.js";
 import {
   NOW_MS,
+  VECTOR_LOG,
   deployLightClient,
   getCheckpoint,
   getHandoff,
   getReceipt,
   getSigner,
 } from "./fixtures.js";
+import { proveConsistency } from "./merkle.js";
 
 function buildHandoffs(firstEpoch: number, count = 1): ContractCall {
   const handoffs = Array.from({ length: count }, (_, index) =>
@@ -23,8 +26,14 @@ function buildHandoffs(firstEpoch: number, count = 1): ContractCall {
 }
 
 /** Each case measures its last call. */
-const transfer = buildTransferCall(getSigner(2), getReceipt("transfer_epoch_2"));
-const firstCheckpoint = buildCheckpointCall(getSigner(0), getCheckpoint("epoch_0"));
+const receipt = getReceipt("transfer_epoch_2");
+const prefix = { log_size: VECTOR_LOG.length, proof: receipt.proof };
+const firstCheckpoint = buildAdvanceCall(getSigner(0), getCheckpoint("earlier"), []);
+const laterCheckpoint = [
+  firstCheckpoint,
+  buildHandoffs(1, 2),
+  buildAdvanceCall(getSigner(2), receipt.checkpoint, proveConsistency(5, VECTOR_LOG)),
+];
 const cases = {
   "first handoff": [buildHandoffs(1)],
   "later handoff": [buildHandoffs(1, 2), buildHandoffs(3)],
@@ -32,12 +41,9 @@ const cases = {
   "3 handoffs": [buildHandoffs(1, 3)],
   "verified handoff": [buildHandoffs(1), buildHandoffs(1)],
   "first checkpoint": [firstCheckpoint],
-  "transfer, new checkpoint": [
-    buildCheckpointCall(getSigner(0), getCheckpoint("earlier")),
-    buildHandoffs(1, 2),
-    transfer,
-  ],
-  "transfer, stored checkpoint": [buildHandoffs(1, 2), transfer, transfer],
+  "later checkpoint": laterCheckpoint,
+  verifyTransferAt: [...laterCheckpoint, buildTransferAtCall({ leaf: receipt.leaf, prefix })],
+  verifyTransfer: [...laterCheckpoint, buildTransferCall(getSigner(2), receipt)],
 };
 
 console.log("deployment".padEnd(30), (await deployLightClient()).deploymentGas);

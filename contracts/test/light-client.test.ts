@@ -1,13 +1,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { decodeCheckpoint, describeEpoch } from "@handoff/client";
 import { encodeFunctionData } from "viem";
 
 import {
   type ContractCall,
+  buildAdvanceCall,
   buildCheckpointCall,
   buildHandoffsCall,
+  buildReceiptAtCall,
   buildReceiptCall,
+  buildTransferAtCall,
   buildTransferCall,
   encodeCall,
 } from "../relayer/calldata.js";
@@ -15,6 +19,8 @@ import {
   MAX_HANDOFF_GAS,
   NOW_MS,
   type Step,
+  SUPPORTED_ARTIFACTS,
+  VECTOR_LOG,
   artifact,
   assertRevert,
   deployLightClient,
@@ -23,7 +29,16 @@ import {
   getReceipt,
   getSigner,
   lightClientVectors,
+  readValue,
 } from "./fixtures.js";
+import { createAnchor, createFirstEpoch, signHandoff } from "./forks.js";
+import { proveConsistency } from "./merkle.js";
+
+/** The vectors' valid checkpoints have only two log sizes, so one proof serves every step. */
+const CONSISTENCY_PROOF = proveConsistency(
+  decodeCheckpoint(getCheckpoint("earlier").message).log_size,
+  VECTOR_LOG,
+);
 
 function buildStepCall(step: Step): ContractCall {
   if ("handoffs" in step) {
@@ -32,7 +47,7 @@ function buildStepCall(step: Step): ContractCall {
   }
   if ("checkpoint" in step) {
     const checkpoint = getCheckpoint(step.checkpoint);
-    return buildCheckpointCall(getSigner(checkpoint.epoch), checkpoint);
+    return buildAdvanceCall(getSigner(checkpoint.epoch), checkpoint, CONSISTENCY_PROOF);
   }
   const receipt = getReceipt(step.receipt);
   return buildReceiptCall(getSigner(receipt.checkpoint.epoch), receipt);
@@ -68,6 +83,22 @@ test("every handoff transaction stays within the gas limit", async () => {
     assert.ok(gasUsed <= MAX_HANDOFF_GAS, `the handoff to epoch ${epoch} used ${gasUsed} gas`);
   }
 });
+
+for (const [name, contractArtifact] of Object.entries(SUPPORTED_ARTIFACTS)) {
+  // After a recovery, `transcript_hash` also covers the generation. Nonzero bytes cost the most gas.
+  test(`the ${name} contract follows a handoff with any hashes within the gas limit`, async () => {
+    const first = createFirstEpoch(NOW_MS);
+    const contract = await deployLightClient(createAnchor(first), contractArtifact);
+    const hash = "ff".repeat(32);
+    const fields = { validatorSetHash: hash, transcriptHash: hash, logRoot: hash };
+    const second = signHandoff(first, NOW_MS + 1, { ...fields, logSize: Number.MAX_SAFE_INTEGER });
+    const call = buildHandoffsCall(describeEpoch(first.message), [second]);
+    const { gasUsed } = await contract.sendCall(call, NOW_MS);
+    assert.equal((second.message.length + second.signature.length) / 2, 444);
+    assert.ok(gasUsed <= MAX_HANDOFF_GAS, `the handoff used ${gasUsed} gas`);
+    assert.deepEqual(await readValue(contract, "progress"), [1n, 2n, BigInt(NOW_MS + 1)]);
+  });
+}
 
 test("a relayer cannot substitute the key that made a signature", async () => {
   const contract = await deployLightClient();
@@ -128,7 +159,11 @@ test("verifyTransfer refuses a rejected transfer and an unproven one", async () 
 
 test("the relayer's calldata matches the compiled interface", () => {
   const [signer, receipt] = [getSigner(0), getReceipt("transfer_epoch_0")];
+  const prefixReceipt = { leaf: receipt.leaf, prefix: { log_size: 9, proof: receipt.proof } };
   const calls = [
+    buildAdvanceCall(signer, receipt.checkpoint, CONSISTENCY_PROOF),
+    buildReceiptAtCall(prefixReceipt),
+    buildTransferAtCall(prefixReceipt),
     buildHandoffsCall(signer, [getHandoff("epoch_1")]),
     buildCheckpointCall(signer, receipt.checkpoint),
     buildReceiptCall(signer, receipt),

@@ -1,19 +1,33 @@
-/** Builds the roots and consistency proofs of logs in which each character of a string is one entry. */
+/** Builds the roots and proofs of small logs. */
 
 import { createHash } from "node:crypto";
 
-const hashHex = (hex: string) => createHash("sha256").update(hex, "hex").digest("hex");
-const getLeftSize = (log: string) => 2 ** Math.ceil(Math.log2(log.length) - 1);
+/** The leaves in hex, or a string in which each character is one entry. */
+type Log = string | readonly string[];
 
-export function computeRoot(log: string): string {
-  if (log.length === 1) return hashHex(`00${Buffer.from(log).toString("hex")}`);
-  const leftSize = getLeftSize(log);
-  return hashHex(`01${computeRoot(log.slice(0, leftSize))}${computeRoot(log.slice(leftSize))}`);
+const hashHex = (hex: string) => createHash("sha256").update(hex, "hex").digest("hex");
+
+function splitLog(log: Log): [Log, Log] {
+  const leftSize = 2 ** Math.ceil(Math.log2(log.length) - 1);
+  return [log.slice(0, leftSize), log.slice(leftSize)];
 }
 
-export function proveConsistency(oldSize: number, log: string): string[] {
+export function computeRoot(log: Log): string {
+  if (log.length > 1) return hashHex(`01${splitLog(log).map(computeRoot).join("")}`);
+  return hashHex(`00${typeof log === "string" ? Buffer.from(log).toString("hex") : log.join("")}`);
+}
+
+export function proveInclusion(position: number, log: Log): string[] {
+  if (log.length === 1) return [];
+  const [left, right] = splitLog(log);
+  return position < left.length
+    ? [...proveInclusion(position, left), computeRoot(right)]
+    : [...proveInclusion(position - left.length, right), computeRoot(left)];
+}
+
+export function proveConsistency(oldSize: number, log: Log): string[] {
   if (oldSize === log.length) return [computeRoot(log)];
-  const [left, right] = [log.slice(0, getLeftSize(log)), log.slice(getLeftSize(log))];
+  const [left, right] = splitLog(log);
   return oldSize <= left.length
     ? [...proveConsistency(oldSize, left), computeRoot(right)]
     : [...proveConsistency(oldSize - left.length, right), computeRoot(left)];

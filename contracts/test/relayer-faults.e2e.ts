@@ -17,16 +17,17 @@ import {
 } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 
-import { RELAYER_ABI, buildHandoffsCall, encodeCall } from "../relayer/calldata.js";
+import { RELAYER_ABI, buildHandoffsCall } from "../relayer/calldata.js";
 import { type RelayerProcess, runRelayerCommand, startEvm, startServer } from "./bridge.js";
 import { waitUntil } from "./devnet.js";
-import { artifact } from "./fixtures.js";
+import { SUPPORTED_ARTIFACTS, artifact } from "./fixtures.js";
 import {
   type ForkEpoch,
   createAnchor,
   createFirstEpoch,
   signCheckpoint,
   signHandoff,
+  signHandoffs,
 } from "./forks.js";
 import {
   type RpcOverride,
@@ -43,18 +44,10 @@ const REPORT_SELECTOR = toFunctionSelector(
   "reportConflictingHandoffs((bytes,bytes),(bytes,bytes),bytes[])",
 );
 
-/** Returns `count` consecutive handoffs after `signer`, with new keys on each call. */
-function signHandoffs(signer: ForkEpoch, count: number): ForkEpoch[] {
-  return Array.from({ length: count }, () => (signer = signHandoff(signer)));
-}
-
 type Bridge = Awaited<ReturnType<typeof startForkBridge>>;
 
 async function relayHandoffs({ evm, address }: Bridge, signer: ForkEpoch, handoffs: ForkEpoch[]) {
-  const data = encodeCall(buildHandoffsCall(describeEpoch(signer.message), handoffs));
-  const [account = null] = await evm.rpc.getAddresses();
-  const hash = await evm.rpc.sendTransaction({ account, chain: null, to: address, data });
-  await evm.rpc.waitForTransactionReceipt({ hash, pollingInterval: 100 });
+  await evm.sendCall(address, buildHandoffsCall(describeEpoch(signer.message), handoffs));
 }
 
 /** Starts a contract that has accepted epochs 2 to 4, and a node with other handoffs after epoch 1. */
@@ -244,26 +237,22 @@ test(
   },
 );
 
-/** The contract of commit 6d5550b stores only the current and the latest epoch. */
-const TWO_EPOCH_ARTIFACT = JSON.parse(
-  readFileSync(new URL("../../test/artifact-6d5550b.json", import.meta.url), "utf8"),
-) as object;
-
-for (const [name, contractArtifact, expectedCount] of [
-  ["only the statement of its retired key", artifact, 1],
-  ["every later statement for an older contract", TWO_EPOCH_ARTIFACT, 6],
-] as const) {
-  test(`a report lists ${name}`, OPTIONS, async (context) => {
-    const bridge = await startForkBridge(context, contractArtifact);
-    const { evm, first, startRelayer } = bridge;
-    const second = signHandoff(first);
-    await relayHandoffs(bridge, first, [second, ...signHandoffs(second, 5)]);
-    const nodeUrl = await startForkNode(context, [first, second, signHandoff(second)]);
-    assert.equal(await startRelayer([nodeUrl]).exitCode, 7);
-    const [report] = (await evm.rpc.getBlock({ includeTransactions: true })).transactions;
-    const { args } = decodeFunctionData({ abi: RELAYER_ABI, data: report?.input ?? "0x" });
-    assert.equal((args[2] as readonly Hex[]).length, expectedCount);
-  });
+for (const [name, contractArtifact] of Object.entries(SUPPORTED_ARTIFACTS)) {
+  test(
+    `a report to the ${name} contract lists only the statement of its retired key`,
+    OPTIONS,
+    async (context) => {
+      const bridge = await startForkBridge(context, contractArtifact);
+      const { evm, first, startRelayer } = bridge;
+      const second = signHandoff(first);
+      await relayHandoffs(bridge, first, [second, ...signHandoffs(second, 5)]);
+      const nodeUrl = await startForkNode(context, [first, second, signHandoff(second)]);
+      assert.equal(await startRelayer([nodeUrl]).exitCode, 7);
+      const [report] = (await evm.rpc.getBlock({ includeTransactions: true })).transactions;
+      const { args } = decodeFunctionData({ abi: RELAYER_ABI, data: report?.input ?? "0x" });
+      assert.equal((args[2] as readonly Hex[]).length, 1);
+    },
+  );
 }
 
 test("conflicting checkpoints are reported after one key has retired", OPTIONS, async (context) => {

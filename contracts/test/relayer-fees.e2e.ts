@@ -1,14 +1,14 @@
-/** The relayer's fees with a small balance, after `eth_sendRawTransaction` has failed. */
+/** The relayer's fees and batch sizes with a small balance, and after `eth_sendRawTransaction` has failed. */
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 
-import { type Hex, parseEther, parseGwei, parseTransaction, toHex } from "viem";
+import { type Hex, parseEther, parseGwei, parseTransaction, size, toHex } from "viem";
 import { privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
 
 import { waitUntil } from "./devnet.js";
-import { signHandoff } from "./forks.js";
+import { signHandoff, signHandoffs } from "./forks.js";
 import { listEvents, startForkBridge, startForkNode, startProxy } from "./providers.js";
 
 const OPTIONS = { timeout: 60_000 };
@@ -129,4 +129,50 @@ for (const [offer, failureCount, maxCostPercent] of [
       await bridge.assertMaxCost(maxCostPercent);
     },
   );
+}
+
+/** Each case refuses a batch of 50 handoffs, which needs about 8.6 million gas and 60 KB. */
+for (const { name, baseFeeGwei, balanceEther = "100", refuseTransaction } of [
+  { name: "a small balance", baseFeeGwei: "20", balanceEther: "0.1" },
+  {
+    name: "a provider's fee cap",
+    baseFeeGwei: "120",
+    refuseTransaction: (data: Hex) => {
+      const { gas = 0n, maxFeePerGas = 0n } = parseTransaction(data);
+      return (
+        gas * maxFeePerGas > parseEther("1") && "tx fee exceeds the configured cap (1.00 ether)"
+      );
+    },
+  },
+  {
+    name: "a size limit with an unknown error",
+    baseFeeGwei: "20",
+    refuseTransaction: (data: Hex) => size(data) > 16_384 && "refused",
+  },
+]) {
+  test(`a backlog is relayed in smaller batches under ${name}`, OPTIONS, async (context) => {
+    const { evm, first, keyPath, startRelayer, getLatestEpoch } = await startForkBridge(context);
+    const address = privateKeyToAddress(readFileSync(keyPath, "utf8") as Hex);
+    await evm.rpc.setBalance({ address, value: parseEther(balanceEther) });
+    await evm.rpc.setNextBlockBaseFeePerGas({ baseFeePerGas: parseGwei(baseFeeGwei) });
+    await evm.rpc.mine({ blocks: 1 });
+    const tips = new Set<bigint | undefined>();
+    const { url } = await startProxy(context, evm.url, (method, [data]) => {
+      if (method === "eth_maxPriorityFeePerGas") return { result: toHex(parseGwei("1")) };
+      if (method !== "eth_sendRawTransaction") return undefined;
+      tips.add(parseTransaction(data as Hex).maxPriorityFeePerGas);
+      const message = refuseTransaction?.(data as Hex);
+      return message ? { error: { code: -32000, message } } : undefined;
+    });
+    const nodeUrl = await startForkNode(context, [first, ...signHandoffs(first, 50)]);
+    const relayer = startRelayer([nodeUrl], "--rpc", url);
+    // 0.1 ether pays for about 25 handoffs at this base fee.
+    const minEpoch = refuseTransaction ? 51 : 20;
+    await waitUntil(
+      `the contract is at epoch ${minEpoch}`,
+      async () => (await getLatestEpoch()) >= minEpoch,
+    );
+    assert.ok(relayer.events.some(({ error }) => error?.includes("a batch of 50 handoffs failed")));
+    assert.deepEqual(tips, new Set([parseGwei("1")]));
+  });
 }

@@ -6,10 +6,10 @@ import { type TestContext, test } from "node:test";
 import { type SignedMessage, describeEpoch } from "@handoff/client";
 import { type Address, getAbiItem, toFunctionSelector } from "viem";
 
-import { RELAYER_ABI, buildCheckpointCall, encodeCall } from "../relayer/calldata.js";
+import { RELAYER_ABI, buildCheckpointCall } from "../relayer/calldata.js";
 import { type startEvm, startServer } from "./bridge.js";
 import { waitUntil } from "./devnet.js";
-import { artifact } from "./fixtures.js";
+import { SUPPORTED_ARTIFACTS, readReleasedArtifact } from "./fixtures.js";
 import { createAnchor, createFirstEpoch, signCheckpoint, signHandoff } from "./forks.js";
 import { computeRoot } from "./merkle.js";
 import {
@@ -21,6 +21,8 @@ import {
 } from "./providers.js";
 
 const OPTIONS = { timeout: 120_000 };
+/** Only this contract can accept a restored log after a lost one. */
+const ARTIFACT_0_5_0 = readReleasedArtifact("0.5.0");
 
 async function storeCheckpoint(
   evm: Awaited<ReturnType<typeof startEvm>>,
@@ -28,10 +30,7 @@ async function storeCheckpoint(
   signer: SignedMessage,
   checkpoint: SignedMessage,
 ) {
-  const data = encodeCall(buildCheckpointCall(describeEpoch(signer.message), checkpoint));
-  const [account = null] = await evm.rpc.getAddresses();
-  const hash = await evm.rpc.sendTransaction({ account, chain: null, to: address, data });
-  await evm.rpc.waitForTransactionReceipt({ hash, pollingInterval: 100 });
+  await evm.sendCall(address, buildCheckpointCall(describeEpoch(signer.message), checkpoint));
 }
 
 /** Starts a contract and a node in epoch 1 with the log `ab`. */
@@ -68,26 +67,30 @@ async function startLogBridge(context: TestContext, contractArtifact?: object) {
   };
 }
 
-for (const [restoredLog, handoffCount] of [
-  ["ab", 1],
-  ["abXY", 0],
-  ["abXY", 2],
-] as const) {
-  test(
-    `a running relayer reports the log ${restoredLog} after abc and ${handoffCount} handoffs`,
-    OPTIONS,
-    async (context) => {
-      const { startRelayer, replaceLog, waitForStep, isHalted } = await startLogBridge(context);
-      const relayer = startRelayer();
-      await waitForStep();
-      replaceLog("abc", 1);
-      await waitForStep();
-      assert.deepEqual(listEvents(relayer, "conflict"), []);
-      replaceLog(restoredLog, handoffCount);
-      assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
-    },
-  );
-}
+for (const [name, contractArtifact] of Object.entries(SUPPORTED_ARTIFACTS))
+  for (const [restoredLog, handoffCount] of [
+    ["ab", 1],
+    ["abXY", 0],
+    ["abXY", 2],
+  ] as const) {
+    test(
+      `a running relayer reports the log ${restoredLog} after abc and ${handoffCount} handoffs to the ${name} contract`,
+      OPTIONS,
+      async (context) => {
+        const { startRelayer, replaceLog, waitForStep, isHalted } = await startLogBridge(
+          context,
+          contractArtifact,
+        );
+        const relayer = startRelayer();
+        await waitForStep();
+        replaceLog("abc", 1);
+        await waitForStep();
+        assert.deepEqual(listEvents(relayer, "conflict"), []);
+        replaceLog(restoredLog, handoffCount);
+        assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
+      },
+    );
+  }
 
 test("a lost log is reported from a node that lacks an old entry", OPTIONS, async (context) => {
   const bridge = await startLogBridge(context);
@@ -110,21 +113,9 @@ test("a lost log is reported from a node that lacks an old entry", OPTIONS, asyn
   assert.deepEqual([await relayer.exitCode, await bridge.isHalted()], [7, true]);
 });
 
-/** Another selector makes the contract equivalent to one without `reportConflictingLogs`. */
-const ARTIFACT_WITHOUT_LOG_REPORTS = {
-  ...artifact,
-  bytecode: artifact.bytecode.replace(
-    toFunctionSelector(getAbiItem({ abi: RELAYER_ABI, name: "reportConflictingLogs" })).slice(2),
-    "ffffffff",
-  ),
-};
-
-for (const [result, contractArtifact, expectedHalt] of [
-  ["halts the contract", artifact, true],
-  ["exits if the contract cannot halt", ARTIFACT_WITHOUT_LOG_REPORTS, false],
-] as const) {
+for (const [name, contractArtifact] of Object.entries(SUPPORTED_ARTIFACTS)) {
   test(
-    `a new relayer ${result} after the loss of the stored checkpoint's log`,
+    `a new relayer halts the ${name} contract after the loss of the stored checkpoint's log`,
     OPTIONS,
     async (context) => {
       const { evm, address, first, checkpoint, startRelayer, replaceLog, isHalted } =
@@ -132,21 +123,17 @@ for (const [result, contractArtifact, expectedHalt] of [
       await storeCheckpoint(evm, address, first, checkpoint);
       replaceLog("aXY", 1);
       const relayer = startRelayer();
-      assert.deepEqual([await relayer.exitCode, await isHalted()], [7, expectedHalt]);
+      assert.deepEqual([await relayer.exitCode, await isHalted()], [7, true]);
       assert.equal(listEvents(relayer, "conflict")[0]?.call, "reportConflictingLogs");
     },
   );
 }
 
 /** Relays a restored chain's handoff, and stores one of its checkpoints before the next step. */
-async function replaceLostCheckpoint(
-  context: TestContext,
-  isInLostEpoch: boolean,
-  contractArtifact?: object,
-) {
+async function replaceLostCheckpoint(context: TestContext, isInLostEpoch: boolean) {
   const { evm, address, first, startRelayer, getLatestEpoch, isHalted } = await startForkBridge(
     context,
-    contractArtifact,
+    ARTIFACT_0_5_0,
   );
   const second = signHandoff(first);
   const restored = signCheckpoint(isInLostEpoch ? first : second, 2, 3, computeRoot("aXY"));
@@ -177,17 +164,12 @@ test("a lost log is reported after a claim in the same epoch", OPTIONS, async (c
   assert.equal(await relayer.exitCode, 7);
 });
 
-test("a lost log is logged after an older contract has replaced it", OPTIONS, async (context) => {
-  const { relayer } = await replaceLostCheckpoint(context, true, ARTIFACT_WITHOUT_LOG_REPORTS);
-  await waitUntil(
-    "three steps log the conflict",
-    () => listEvents(relayer, "conflict").length >= 3,
-  );
-});
-
 for (const lostIndex of [0, 1]) {
   test(`a new relayer reports a lost log in claim ${lostIndex} of 20`, OPTIONS, async (context) => {
-    const { evm, address, first, startRelayer, isHalted } = await startForkBridge(context);
+    const { evm, address, first, startRelayer, isHalted } = await startForkBridge(
+      context,
+      ARTIFACT_0_5_0,
+    );
     const signLog = (height: number, log: string) =>
       signCheckpoint(first, height, log.length, computeRoot(log));
     for (let index = 0; index < 20; index++) {
@@ -199,11 +181,15 @@ for (const lostIndex of [0, 1]) {
   });
 }
 
-async function checkRenewal(context: TestContext, rpcOverride?: RpcOverride) {
+async function checkRenewal(
+  context: TestContext,
+  contractArtifact: object,
+  rpcOverride?: RpcOverride,
+) {
   const { evm, first, startRelayer } = await startForkBridge(context);
   const anchor = createFirstEpoch(Date.now() - 0.75 * createAnchor(first).trusting_period_ms);
   const statePath = evm.writeFile(JSON.stringify(createAnchor(anchor)));
-  const address = await evm.deployContract(artifact, "--state", statePath);
+  const address = await evm.deployContract(contractArtifact, "--state", statePath);
   await storeCheckpoint(evm, address, anchor, signCheckpoint(anchor, 1, 2, computeRoot("ab")));
   const signLog = (log: string, timestampMs: number) =>
     signCheckpoint({ ...anchor, timestampMs }, log.length, log.length, computeRoot(log));
@@ -219,17 +205,50 @@ async function checkRenewal(context: TestContext, rpcOverride?: RpcOverride) {
   assert.equal(await readTrustedAtMs(), expectedMs);
 }
 
-test("a checkpoint without its consistency proof renews no trust", OPTIONS, (context) =>
-  checkRenewal(context),
-);
+for (const [name, contractArtifact] of Object.entries(SUPPORTED_ARTIFACTS)) {
+  test(
+    `a checkpoint without its consistency proof renews no trust of the ${name} contract`,
+    OPTIONS,
+    (context) => checkRenewal(context, contractArtifact),
+  );
 
-test("a provider that omits revert data renews the trust", OPTIONS, (context) => {
-  const selector = toFunctionSelector(
-    getAbiItem({ abi: RELAYER_ABI, name: "reportConflictingCheckpoints" }),
+  test(
+    `a provider that omits revert data renews the trust of the ${name} contract`,
+    OPTIONS,
+    (context) => {
+      const selector = toFunctionSelector(
+        getAbiItem({ abi: RELAYER_ABI, name: "reportConflictingCheckpoints" }),
+      );
+      return checkRenewal(context, contractArtifact, (method, [call]) =>
+        method === "eth_call" && (call as { data: string }).data.startsWith(selector)
+          ? { error: { code: -32000, message: "execution reverted" } }
+          : undefined,
+      );
+    },
   );
-  return checkRenewal(context, (method, [call]) =>
-    method === "eth_call" && (call as { data: string }).data.startsWith(selector)
-      ? { error: { code: -32000, message: "execution reverted" } }
-      : undefined,
-  );
-});
+}
+
+test(
+  "the relayer stores one checkpoint in each epoch whose log has grown",
+  OPTIONS,
+  async (context) => {
+    const { evm, address, startRelayer, replaceLog, waitForStep } = await startLogBridge(context);
+    const relayer = startRelayer();
+    for (const [log, handoffCount, expectedSize] of [
+      ["ab", 0, 2],
+      ["abc", 0, 2],
+      ["abcd", 1, 4],
+      ["abcd", 1, 4],
+      ["abcde", 0, 5],
+    ] as const) {
+      replaceLog(log, handoffCount);
+      await waitUntil(
+        `the contract's log has ${expectedSize} entries`,
+        async () => (await evm.readLogSize(address)) === expectedSize,
+      );
+      await waitForStep();
+    }
+    const advances = listEvents(relayer, "sent").filter(({ call }) => call === "advanceCheckpoint");
+    assert.equal(advances.length, 3);
+  },
+);

@@ -1,4 +1,4 @@
-/** The relayer's scan of `acceptedCheckpoints`, against a mock of the contract. */
+/** The relayer's scan of `acceptedCheckpoints`, against a mock of the contract of release 0.5.0. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -7,11 +7,17 @@ import { decodeCheckpoint, describeEpoch } from "@handoff/client";
 import { getItem } from "@handoff/client/test-vectors";
 
 import type { ContractCall } from "../relayer/calldata.js";
+import { readReleasedArtifact } from "./fixtures.js";
 import { createAnchor, createFirstEpoch, signCheckpoint, signHandoff } from "./forks.js";
 import { computeRoot, proveConsistency } from "./merkle.js";
 
 interface Monitor {
-  findReports(view: object, checkpoints: object[], latestEpoch: number): Promise<unknown[]>;
+  findReports(
+    view: object,
+    kind: string,
+    checkpoints: object[],
+    latestEpoch: number,
+  ): Promise<unknown[]>;
 }
 
 // The relayer depends on this package, so a static import would be a build cycle.
@@ -28,7 +34,6 @@ for (const fault of ["an RPC failure", "no node checkpoint"]) {
     const numbers: number[] = [];
     const view = {
       rpc: { name: "mock" },
-      canHalt: () => Promise.resolve(true),
       readCheckpointCount: () => Promise.resolve(12),
       readCheckpoint: (number?: number) => {
         if (number !== undefined) numbers.push(number);
@@ -38,7 +43,7 @@ for (const fault of ["an RPC failure", "no node checkpoint"]) {
     };
     const monitor = new CheckpointMonitor();
     for (let step = 0; step < 2; step++) {
-      await monitor.findReports(view, [], 0);
+      await monitor.findReports(view, "0.5.0", [], 0);
       assert.deepEqual(numbers.splice(0), [12, 11, 10, 9, 8, 7, 6, 5]);
     }
   });
@@ -51,7 +56,6 @@ for (const fault of ["a read", "a proof", "the node"]) {
     const isFailing = (name: string) => name === fault && step % 2 === 0;
     const view = {
       rpc: { name: "mock" },
-      canHalt: () => Promise.resolve(true),
       findRevert: () => Promise.resolve("NoConflict"),
       readCheckpointCount: () => Promise.resolve(12),
       readCheckpoint: (height = 12) => {
@@ -77,7 +81,7 @@ for (const fault of ["a read", "a proof", "the node"]) {
     // A pass has two steps, and each changes its phase with a probability of at least 1/3.
     for (; step < 400; step++) {
       const checkpoints = isFailing("the node") ? [lagging] : [restored];
-      if ((await monitor.findReports(view, checkpoints, 1)).length > 0) return;
+      if ((await monitor.findReports(view, "0.5.0", checkpoints, 1)).length > 0) return;
     }
     assert.fail("checkpoint 7 was never reported");
   });
@@ -108,7 +112,7 @@ for (const epochLag of [3, 1]) {
     };
     const view = {
       rpc: { name: "mock" },
-      readCode: () => Promise.resolve("0x00"),
+      readCode: () => Promise.resolve(readReleasedArtifact("0.5.0").bytecode),
       readState: () =>
         Promise.resolve({
           chainId: genesis.chain_id,
@@ -116,7 +120,6 @@ for (const epochLag of [3, 1]) {
           trustedAtMs: first.timestampMs,
           trustingPeriodMs: genesis.trusting_period_ms,
         }),
-      canHalt: () => Promise.resolve(true),
       findRevert: (call: ContractCall) => Promise.resolve(simulateCall(call)),
       readCheckpointCount: () => Promise.resolve(1),
       readCheckpoint: () =>

@@ -10,6 +10,8 @@ import { promisify } from "node:util";
 import {
   Client,
   LightClient,
+  NodeClient,
+  type Receipt,
   computeGenesisHash,
   createTrustedState,
   describeEpoch,
@@ -19,13 +21,22 @@ import { type Address, decodeFunctionData } from "viem";
 
 import {
   RELAYER_ABI,
+  type Signer,
   buildHandoffsCall,
+  buildReceiptAtCall,
   buildReceiptCall,
+  buildTrustAnchor,
   encodeCall,
 } from "../relayer/calldata.js";
+import { fetchAdvanceCall } from "../relayer/resume.js";
 import { type RelayerProcess, runRelayerCommand, startEvm } from "./bridge.js";
 import { BINARY, startDevnet, waitUntil } from "./devnet.js";
-import { MAX_HANDOFF_GAS, artifact } from "./fixtures.js";
+import {
+  MAX_HANDOFF_GAS,
+  SUPPORTED_ARTIFACTS,
+  artifact,
+  readReleasedArtifact,
+} from "./fixtures.js";
 import { createAnchor, createFirstEpoch, signCheckpoint, signHandoff } from "./forks.js";
 import {
   VECTOR_GENESIS,
@@ -42,10 +53,6 @@ const MAX_SKIPPED_HANDOFF_GAS = 35_000n;
 const HANDOFFS_TIMEOUT_MS = 60_000 + 6000 * HANDOFF_COUNT;
 /** Each wait has a shorter timeout, whose error names its condition. */
 const OPTIONS = { timeout: 2 * HANDOFFS_TIMEOUT_MS };
-/** The constructor and the bytecode that `npm run artifact` printed in release 0.3.0. */
-const RELEASED_ARTIFACT = JSON.parse(
-  readFileSync(new URL("../../test/artifact-0.3.0.json", import.meta.url), "utf8"),
-) as object;
 
 test(
   "contracts stay current through failed providers, a restart and a competitor",
@@ -122,10 +129,24 @@ test(
         client,
       );
       await light.updateState();
+      const verifyClaim = async (receipt: Receipt, signer: Signer) => {
+        if (name === "0.5.0")
+          return evm.rpc.call({ to: address, data: encodeCall(buildReceiptCall(signer, receipt)) });
+        const node = new NodeClient(String(urls[1]));
+        const storedLogSize = await evm.readLogSize(address);
+        await evm.sendCall(
+          address,
+          await fetchAdvanceCall(node, signer, receipt.checkpoint, storedLogSize),
+        );
+        const path = `/v1/receipts/0?log_size=${await evm.readLogSize(address)}`;
+        return evm.rpc.call({
+          to: address,
+          data: encodeCall(buildReceiptAtCall(await node.requestJson(path))),
+        });
+      };
       await waitUntil(`a receipt verifies in the ${name} contract`, async () => {
         const { receipt, state } = await light.fetchReceipt(0);
-        const data = encodeCall(buildReceiptCall(state.current, receipt));
-        return evm.rpc.call({ to: address, data }).then(
+        return verifyClaim(receipt, state.current).then(
           () => true,
           () => false,
         );
@@ -135,6 +156,7 @@ test(
       const logs = await evm.rpc.getContractEvents({
         abi: RELAYER_ABI,
         address,
+        eventName: "HandoffVerified",
         fromBlock: 0n,
         strict: true,
       });
@@ -168,9 +190,8 @@ test(
     }
 
     await Promise.all(
-      Object.entries({ current: artifact, "0.3.0": RELEASED_ARTIFACT }).map(
-        async ([name, contractArtifact]) =>
-          followChain(name, await evm.deployContract(contractArtifact, "--genesis", genesisPath)),
+      Object.entries(SUPPORTED_ARTIFACTS).map(async ([name, contractArtifact]) =>
+        followChain(name, await evm.deployContract(contractArtifact, "--genesis", genesisPath)),
       ),
     );
   },
@@ -275,10 +296,7 @@ test("nodes with invalid, old or no data cost no transaction", OPTIONS, async (c
   );
 });
 
-for (const [name, contractArtifact] of Object.entries({
-  current: artifact,
-  "0.3.0": RELEASED_ARTIFACT,
-})) {
+for (const [name, contractArtifact] of Object.entries(SUPPORTED_ARTIFACTS)) {
   test(
     `neither of two conflicting handoffs is relayed to the ${name} contract`,
     OPTIONS,
@@ -291,9 +309,31 @@ for (const [name, contractArtifact] of Object.entries({
       const startNode = () => startForkNode(context, [first, second, signHandoff(second)]);
       assert.equal(await startRelayer([await startNode(), await startNode()]).exitCode, 7);
       assert.equal(await getLatestEpoch(), 2);
-      if (name === "current") assert.equal(await isHalted(), true);
+      assert.equal(await isHalted(), true);
     },
   );
+}
+
+for (const release of ["0.3.0", "6d5550b"] as const) {
+  test(`the relayer refuses the contract of ${release}`, OPTIONS, async (context) => {
+    const { evm, first, startRelayer } = await startForkBridge(context);
+    const [oldArtifact, anchor] = [readReleasedArtifact(release), createAnchor(first)];
+    await assert.rejects(
+      evm.deployContract(oldArtifact, "--state", evm.writeFile(JSON.stringify(anchor))),
+      { code: 2, stderr: /--artifact is not a light client of release 0\.5\.0 or later/ },
+    );
+    const [account = null] = await evm.rpc.getAddresses();
+    const args = [buildTrustAnchor(anchor)];
+    const hash = await evm.rpc.deployContract({ ...oldArtifact, account, chain: null, args });
+    const { contractAddress } = await evm.rpc.waitForTransactionReceipt({
+      hash,
+      pollingInterval: 100,
+    });
+    const nodeUrl = await startForkNode(context, [first, signHandoff(first)]);
+    const relayer = startRelayer([nodeUrl], "--contract", String(contractAddress));
+    assert.deepEqual([await relayer.exitCode, listEvents(relayer, "sent")], [2, []]);
+    assert.match(String(relayer.events[0]?.error), /not a light client of release 0\.5\.0/);
+  });
 }
 
 test("conflicting checkpoints of two nodes halt the contract", OPTIONS, async (context) => {

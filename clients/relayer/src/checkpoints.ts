@@ -19,17 +19,15 @@ import {
 } from "@handoff/contracts";
 import { keccak256 } from "viem";
 
+import type { ContractKind } from "./bytecode.js";
 import type { CheckpointSummary, ContractView } from "./contract.js";
-import {
-  EXIT_VERIFICATION_FAILED,
-  FatalError,
-  collectResults,
-  logEvent,
-  logFailure,
-} from "./log.js";
+import { collectResults } from "./log.js";
 import { addStatements } from "./statements.js";
 
-/** Each step compares this many of the last accepted checkpoints, and as many earlier ones. */
+/**
+ * The contract of release 0.5.0 may have accepted checkpoints of several logs. Each step compares
+ * this many of its last ones, and as many earlier ones.
+ */
 const CHECKPOINT_PAGE_SIZE = 4;
 
 export interface NodeCheckpoint extends CheckpointWithSigner {
@@ -60,8 +58,6 @@ const getUrl = ({ signed }: Candidate) => signed.node.url;
 export class CheckpointMonitor {
   /** The highest checkpoint of earlier steps that was consistent with its predecessor. */
   #highest: Candidate | undefined;
-  /** A stored checkpoint that no node has extended yet. An older contract forgets it after a claim. */
-  #unconfirmed: CheckpointSummary | undefined;
   /** They are kept because a node may stop serving its checkpoint before a report is mined. */
   #conflicts: Conflict[] = [];
   /** The scan of earlier checkpoints continues here. It repeats, because a node's log may be replaced. */
@@ -73,37 +69,30 @@ export class CheckpointMonitor {
     return this.#unprovenCheckpoints.has(checkpoint);
   }
 
-  /** Throws a `FatalError` for a conflict that the contract cannot accept, and logs other failures. */
+  /** Logs every failure and throws none, so that relaying continues. */
   async findReports(
     view: ContractView,
+    kind: ContractKind,
     checkpoints: NodeCheckpoint[],
     latestEpoch: number,
   ): Promise<ContractCall[]> {
     await collectResults(
       [view],
       ({ rpc }) => rpc.name,
-      () => this.#compareCheckpoints(view, checkpoints, latestEpoch),
+      () => this.#compareCheckpoints(view, kind, checkpoints, latestEpoch),
     );
-    const reports = await collectResults(
+    return collectResults(
       this.#conflicts,
       ({ candidate }) => getUrl(candidate),
-      (conflict) => buildReport(view, conflict, latestEpoch),
+      (conflict) => buildReport(conflict, latestEpoch),
     );
-    const needsLogReport = reports.every((call) => call.functionName === "reportConflictingLogs");
-    if (reports[0] && needsLogReport && !(await view.canHalt("reportConflictingLogs"))) {
-      logEvent("conflict", { call: reports[0].functionName, arguments: reports[0].args });
-      throw new FatalError(
-        EXIT_VERIFICATION_FAILED,
-        "two checkpoints conflict, and this contract lacks reportConflictingLogs; stop the bridge",
-      );
-    }
-    return reports;
   }
 
   async #readAcceptedCheckpoints(
     view: ContractView,
+    kind: ContractKind,
   ): Promise<{ accepted: VerifiedCheckpoint[]; nextNumber: number }> {
-    const count = await view.readCheckpointCount();
+    const count = kind === "0.5.0" ? await view.readCheckpointCount() : 0;
     const maxNumber = count - CHECKPOINT_PAGE_SIZE;
     const start =
       this.#nextCheckpointNumber > 0 ? Math.min(this.#nextCheckpointNumber, maxNumber) : maxNumber;
@@ -123,17 +112,14 @@ export class CheckpointMonitor {
 
   async #compareCheckpoints(
     view: ContractView,
+    kind: ContractKind,
     checkpoints: NodeCheckpoint[],
     latestEpoch: number,
   ): Promise<void> {
     this.#unprovenCheckpoints = new Set(checkpoints);
-    if (!(await view.canHalt())) {
-      this.#unprovenCheckpoints.clear();
-      return;
-    }
     const [stored, { accepted, nextNumber }, candidates] = await Promise.all([
       view.readCheckpoint(),
-      this.#readAcceptedCheckpoints(view),
+      this.#readAcceptedCheckpoints(view, kind),
       collectResults(
         checkpoints,
         ({ node }) => node.url,
@@ -144,18 +130,11 @@ export class CheckpointMonitor {
     // The last page repeats at random, so that no periodic failure hits the same page in every pass.
     if (candidates.length > 0 && (nextNumber > 0 || Math.random() < 0.5))
       this.#nextCheckpointNumber = nextNumber;
-    this.#unconfirmed ??= stored;
     const isStored = ({ messageHash }: CheckpointSummary) => messageHash === stored?.messageHash;
-    const replaced =
-      accepted.length === 0 && this.#unconfirmed && !isStored(this.#unconfirmed)
-        ? this.#unconfirmed
-        : undefined;
     const isStoredListed = accepted.some(({ summary }) => isStored(summary));
-    const unsigned = [isStoredListed ? undefined : stored, replaced].map(
-      (summary) => summary && { summary, signed: undefined },
-    );
+    const unsigned = stored && !isStoredListed ? { summary: stored, signed: undefined } : undefined;
     const highest = this.#highest;
-    const references = [highest, ...unsigned, ...accepted].filter(
+    const references = [highest, unsigned, ...accepted].filter(
       (reference) => reference !== undefined,
     );
     const conflicts: Conflict[] = [];
@@ -189,17 +168,9 @@ export class CheckpointMonitor {
       ),
     ]);
     if (conflicts.length > 0) {
-      // A report of a replaced checkpoint needs its signature, which the contract never stored.
-      const reportable = conflicts.filter(({ reference }) => reference.summary !== replaced);
-      if (reportable.length > 0) this.#conflicts = reportable;
-      else conflicts.forEach(logUnreportableConflict);
+      this.#conflicts = conflicts;
       return;
     }
-    const consistent = comparisons
-      .filter(({ compared }) => compared.length === references.length)
-      .map(({ candidate }) => candidate);
-    if (consistent.some(({ summary }) => summary.height >= (this.#unconfirmed?.height ?? 0)))
-      this.#unconfirmed = stored;
     for (const { candidate, compared } of comparisons) {
       // A node may lack the entries for a proof from one of the contract's older checkpoints.
       if (highest !== undefined && !compared.includes(highest)) continue;
@@ -207,19 +178,6 @@ export class CheckpointMonitor {
         this.#highest = candidate;
     }
   }
-}
-
-function logUnreportableConflict({ reference, candidate, proof }: Conflict): void {
-  const { message, signature } = candidate.signed.checkpoint;
-  logEvent("conflict", {
-    replaced_checkpoint: reference.summary,
-    checkpoint: { message, signature },
-    proof,
-  });
-  logFailure(
-    getUrl(candidate),
-    "its checkpoint conflicts with one that the contract has replaced, so no report is possible; stop the bridge",
-  );
 }
 
 /** A report of a checkpoint against itself reverts with `NoConflict` only after both signature checks. */
@@ -231,7 +189,7 @@ async function verifySignature(
   const summary = summarizeCheckpoint(signed);
   // Another relayer may have retired the key of a deferred checkpoint since the previous step.
   const signerEpochs = signed.isDeferred ? [summary.epoch] : [];
-  const call = await addStatements(view, signed.node, signerEpochs, latestEpoch, (statements) =>
+  const call = await addStatements(signed.node, signerEpochs, latestEpoch, (statements) =>
     buildCheckpointConflictCall(signed, signed, statements),
   );
   const errorName = await view.findRevert(call);
@@ -282,24 +240,20 @@ async function fetchDivergenceProof(
   }
 }
 
-/** Prefers `reportConflictingCheckpoints`, which contracts without `reportConflictingLogs` accept too. */
 function buildReport(
-  view: ContractView,
   { reference, candidate, proof }: Conflict,
   latestEpoch: number,
 ): Promise<ContractCall> {
   const signerEpochs = [reference, candidate].flatMap(({ summary, signed }) =>
     signed ? [summary.epoch] : [],
   );
-  return addStatements(view, candidate.signed.node, signerEpochs, latestEpoch, (statements) =>
-    reference.signed && proof.length === 0
-      ? buildCheckpointConflictCall(reference.signed, candidate.signed, statements)
-      : buildLogConflictCall(
-          reference.signed,
-          candidate.signed,
-          proof,
-          statements,
-          reference.checkpointNumber,
-        ),
+  return addStatements(candidate.signed.node, signerEpochs, latestEpoch, (statements) =>
+    buildLogConflictCall(
+      reference.signed,
+      candidate.signed,
+      proof,
+      statements,
+      reference.checkpointNumber,
+    ),
   );
 }

@@ -20,10 +20,9 @@ import type { NodeCheckpoint } from "./checkpoints.js";
 import type { AcceptedHandoff, ContractView } from "./contract.js";
 import { HandoffEvents } from "./events.js";
 import { collectResults, logFailure } from "./log.js";
-import { addStatements, needsAllStatements } from "./statements.js";
+import { addStatements } from "./statements.js";
 
 export function listCheckpointReports(
-  view: ContractView,
   checkpoints: NodeCheckpoint[],
   latestEpoch: number,
 ): Promise<ContractCall[]> {
@@ -43,7 +42,6 @@ export function listCheckpointReports(
     ([, { node }]) => node.url,
     (pair) =>
       addStatements(
-        view,
         pair[1].node,
         pair.map((signed) => decode(signed).epoch),
         latestEpoch,
@@ -99,35 +97,37 @@ export class HistoryMonitor {
       // The known events have a gap if more than one window of blocks has passed between two steps.
       if (lastShared?.epoch !== nextKnownEpoch - 1)
         events.requestOlderBlocks(lastShared?.blockNumber ?? 0n);
-      const report = await this.#buildReport(view, node, accepted.slice(sharedCount));
+      const report = await this.#buildReport(view, node, accepted[sharedCount]);
       this.#searchedNodes.add(node);
       return report;
     });
   }
 
-  /** Pairs the first of `unshared` with the node's handoff to the same epoch. */
+  /** Pairs `unshared` with the node's handoff to the same epoch. */
   async #buildReport(
     view: ContractView,
     node: NodeClient,
-    unshared: AcceptedHandoff[],
+    unshared: AcceptedHandoff | undefined,
   ): Promise<ContractCall | undefined> {
-    if (unshared[0] === undefined) return undefined;
-    const { epoch } = unshared[0];
+    if (unshared === undefined) return undefined;
+    const { epoch } = unshared;
     const [handoff] = await node.getHandoffs(epoch, 1);
     if (handoff === undefined) return undefined;
     const { group_key } = await fetchSigner(node, this.genesis, epoch - 1);
     const shared = epoch > 1 ? await node.getHandoffs(epoch - 1, 1) : [];
-    const [accepted] = await fetchAcceptedMessages(view, unshared.slice(0, 1));
-    if (accepted === undefined) return undefined;
-    const buildCall = (laterStatements: string[]) =>
-      buildHandoffConflictCall(accepted, buildSignedMessage(group_key, handoff), [
-        ...shared.map(({ message }) => message),
-        ...laterStatements,
-      ]);
-    const call = buildCall([]);
-    if (!(await needsAllStatements(view, call))) return call;
-    const fork = await fetchAcceptedMessages(view, unshared);
-    return buildCall(fork.map(({ message }) => message.slice(2)));
+    // The event has only a hash, so the message and the signature come from the transaction.
+    // The contract verified only the first occurrence of a message, and skipped the others.
+    const accepted = (await view.fetchRelayedHandoffs(unshared.transactionHash)).find(
+      ({ message }) => sha256(message).slice(2) === unshared.statementHash,
+    );
+    return (
+      accepted &&
+      buildHandoffConflictCall(
+        accepted,
+        buildSignedMessage(group_key, handoff),
+        shared.map(({ message }) => message),
+      )
+    );
   }
 }
 
@@ -159,17 +159,4 @@ async function countSharedHandoffs(node: NodeClient, accepted: AcceptedHandoff[]
   return handoff && describeEpoch(handoff.message).statement_hash === middle.statementHash
     ? index + 1 + (await countSharedHandoffs(node, accepted.slice(index + 1)))
     : countSharedHandoffs(node, accepted.slice(0, index));
-}
-
-/** The event has only a hash, so the message and the signature come from the transaction. */
-async function fetchAcceptedMessages(view: ContractView, accepted: AcceptedHandoff[]) {
-  const relayed = [];
-  for (const hash of new Set(accepted.map(({ transactionHash }) => transactionHash))) {
-    relayed.push(...(await view.fetchRelayedHandoffs(hash)));
-  }
-  // The contract verified only the first occurrence of a message, and skipped the others.
-  const messages = new Map(
-    relayed.toReversed().map((item) => [sha256(item.message).slice(2), item]),
-  );
-  return accepted.flatMap(({ statementHash }) => messages.get(statementHash) ?? []);
 }

@@ -1,4 +1,4 @@
-/** Reads the contract through one RPC provider. `readState` also works with release 0.3.0. */
+/** Reads the contract through one RPC provider. */
 
 import { type ContractCall, type EncodedMessage, RELAYER_ABI } from "@handoff/contracts";
 import {
@@ -9,7 +9,6 @@ import {
   type Hex,
   type PublicClient,
   decodeFunctionData,
-  toFunctionSelector,
   zeroHash,
 } from "viem";
 
@@ -64,9 +63,8 @@ export class ContractView {
     };
   }
 
-  /** A contract has `acceptedCheckpoints` if and only if it has `reportConflictingLogs`. */
+  /** Only a contract of kind `0.5.0` has this function. */
   async readCheckpointCount(): Promise<number> {
-    if (!(await this.canHalt("reportConflictingLogs"))) return 0;
     const contract = { abi: RELAYER_ABI, address: this.address, blockNumber: this.blockNumber };
     return Number(await this.rpc.readContract({ ...contract, functionName: "getCheckpointCount" }));
   }
@@ -93,20 +91,6 @@ export class ContractView {
 
   readCode(): Promise<Hex | undefined> {
     return this.rpc.getCode({ address: this.address, blockNumber: this.blockNumber });
-  }
-
-  /** Returns whether the contract has the report function `name`. That of release 0.3.0 has none. */
-  async canHalt(
-    name: "reportConflictingHandoffs" | "reportConflictingLogs" = "reportConflictingHandoffs",
-  ): Promise<boolean> {
-    const code = await this.readCode();
-    if (code === undefined) throw new Error(`the provider has no code for ${this.address}`);
-    return RELAYER_ABI.some(
-      (item) =>
-        item.type === "function" &&
-        item.name === name &&
-        code.includes(toFunctionSelector(item).slice(2)),
-    );
   }
 
   /**

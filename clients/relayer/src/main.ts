@@ -23,6 +23,7 @@ import {
 } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 
+import { identifyContract } from "./bytecode.js";
 import { deployContract } from "./deployment.js";
 import { EXIT_VERIFICATION_FAILED, EXIT_USAGE, FatalError, describeError } from "./log.js";
 import { TimeLimitedNode } from "./nodes.js";
@@ -120,6 +121,7 @@ function prepareDeployment(options: Options): () => Promise<void> {
     abi: Abi;
     bytecode: Hex;
   };
+  identifyContract(bytecode, "the bytecode in --artifact");
   const [account, rpc] = [readAccount(options), createRpc(url)];
   return async () => {
     if (options.state !== undefined) checkEvidence(options.state);

@@ -21,9 +21,11 @@ import {
   buildHandoffsCall,
   buildSignedMessage,
   encodePoints,
+  fetchAdvanceCall,
   fetchSigner,
 } from "@handoff/contracts";
 
+import { type ContractKind, identifyContract } from "./bytecode.js";
 import { CheckpointMonitor, type NodeCheckpoint } from "./checkpoints.js";
 import { HistoryMonitor, listCheckpointReports } from "./conflicts.js";
 import type { ContractView } from "./contract.js";
@@ -32,7 +34,9 @@ import {
   EXIT_USAGE,
   FatalError,
   collectResults,
+  describeError,
   logEvent,
+  logFailure,
 } from "./log.js";
 import { TimeLimitedNode } from "./nodes.js";
 import type { Sender } from "./sender.js";
@@ -56,6 +60,15 @@ async function requireSuccess(view: ContractView, call: ContractCall): Promise<C
   throw new Error(`the contract refuses ${call.functionName} with ${errorName}`);
 }
 
+/** Returns the first of `calls` whose simulation succeeds. */
+async function selectValid(
+  view: ContractView,
+  calls: ContractCall[],
+): Promise<ContractCall | undefined> {
+  const getName = (call: ContractCall) => call.functionName;
+  return (await collectResults(calls, getName, (call) => requireSuccess(view, call)))[0];
+}
+
 /** Halves `extension` until its simulation succeeds. Too little gas looks like an invalid signature. */
 async function selectAcceptedPrefix(view: ContractView, extension: Extension): Promise<Extension> {
   const { signer, handoffs } = extension;
@@ -74,6 +87,8 @@ async function selectAcceptedPrefix(view: ContractView, extension: Extension): P
 export class Relayer {
   readonly #monitor: HistoryMonitor;
   readonly #checkpointMonitor = new CheckpointMonitor();
+  /** Bytecode is immutable, so it is read only once. */
+  #kind: ContractKind | undefined;
   /** For each node, the checkpoint of the lowest epoch that the contract did not know in an earlier step. */
   readonly #deferredCheckpoints = new Map<NodeClient, SignedMessage>();
   #loggedProgress = "";
@@ -88,7 +103,7 @@ export class Relayer {
 
   async runStep(view: ContractView): Promise<void> {
     const { nodes, sender } = this.options;
-    const { latestEpoch, trustedAtMs, renewalTimeMs } = await this.#checkContract(view);
+    const { kind, latestEpoch, trustedAtMs, renewalTimeMs } = await this.#checkContract(view);
     // A step that fails in `#checkContract` asks no node, and must not discard their responses.
     for (const node of nodes)
       if (node instanceof TimeLimitedNode) node.startStep(this.#monitor.hasUnfinishedSearch(node));
@@ -98,49 +113,97 @@ export class Relayer {
       collectResults(nodes, getUrl, (node) => this.#fetchCheckpoint(node, latestEpoch)),
       this.#monitor.findReports(view, latestEpoch),
     ]);
-    const logReports = await this.#checkpointMonitor.findReports(view, checkpoints, latestEpoch);
-    const getName = (call: ContractCall) => call.functionName;
-    const selectValid = async (calls: ContractCall[]) =>
-      (await collectResults(calls, getName, (call) => requireSuccess(view, call)))[0];
-
+    const logReports = await this.#checkpointMonitor.findReports(
+      view,
+      kind,
+      checkpoints,
+      latestEpoch,
+    );
     const report =
-      (await selectValid([
+      (await selectValid(view, [
         ...historyReports,
-        ...(await listCheckpointReports(view, checkpoints, latestEpoch)),
+        ...(await listCheckpointReports(checkpoints, latestEpoch)),
         ...logReports,
       ])) ?? (await findExtensionReport(view, extensions));
     if (report !== undefined) {
       logEvent("conflict", { call: report.functionName, arguments: report.args });
       return sender.sendCall(view, report, "report");
     }
+    const extension = selectUndisputedExtension(extensions);
+    if (extension !== undefined) return this.#sendHandoffs(view, extension);
     // Checkpoints keep the contract alive while a handoff is overdue.
-    const getTimeMs = ({ checkpoint }: NodeCheckpoint) =>
-      decodeCheckpoint(checkpoint.message).timestamp_ms;
     const isRenewal = (timeMs: number) =>
       timeMs > trustedAtMs && Math.max(timeMs, Date.now()) > renewalTimeMs;
-    const renewals = checkpoints
-      .filter((checkpoint) => !checkpoint.isDeferred && isRenewal(getTimeMs(checkpoint)))
-      .filter((checkpoint) => !this.#checkpointMonitor.isUnproven(checkpoint))
-      .sort((first, second) => getTimeMs(second) - getTimeMs(first))
-      .map(({ signer, checkpoint }) => buildCheckpointCall(signer, checkpoint));
     const call =
-      buildUndisputedCall(extensions) ??
-      (await selectValid(renewals)) ??
-      (await buildBlockTrigger(view));
+      (await selectValid(
+        view,
+        await this.#listCheckpointCalls(view, kind, checkpoints, isRenewal),
+      )) ?? (await buildBlockTrigger(view));
     if (call !== undefined) await sender.sendCall(view, call, "update");
   }
 
-  async #checkContract(
-    view: ContractView,
-  ): Promise<{ latestEpoch: number; trustedAtMs: number; renewalTimeMs: number }> {
-    // Once the contract has answered, missing code is a failure of the provider.
-    if (this.#loggedProgress === "" && (await view.readCode()) === undefined) {
-      const message = `--contract ${view.address} has no code at block ${view.blockNumber}`;
-      const { timestamp } = await view.rpc.getBlock({ blockNumber: view.blockNumber });
-      // A provider may be behind the deployment, unless its block is newer than this process.
-      const isCurrent = 1000 * Number(timestamp) > performance.timeOrigin + MAX_CLOCK_DRIFT_MS;
-      throw isCurrent ? new FatalError(EXIT_USAGE, message) : new Error(message);
+  /**
+   * Halves the batch after every failure. Providers limit a transaction's cost, gas and bytes, and
+   * no error code tells those refusals from others. Only a single handoff gets a raised offer.
+   */
+  async #sendHandoffs(view: ContractView, { signer, handoffs }: Extension): Promise<void> {
+    const { sender } = this.options;
+    const buildCall = (count: number) => buildHandoffsCall(signer, handoffs.slice(0, count));
+    for (let count = handoffs.length; count > 1; count >>= 1) {
+      try {
+        await sender.sendCall(view, buildCall(count), "update", { raisesFeesAfterError: false });
+        return;
+      } catch (error) {
+        logFailure(view.rpc.name, `a batch of ${count} handoffs failed: ${describeError(error)}`);
+      }
     }
+    await sender.sendCall(view, buildCall(1), "update");
+  }
+
+  /** Returns the calls that store one of `checkpoints`, the newest first. */
+  async #listCheckpointCalls(
+    view: ContractView,
+    kind: ContractKind,
+    checkpoints: NodeCheckpoint[],
+    isRenewal: (timestampMs: number) => boolean,
+  ): Promise<ContractCall[]> {
+    const candidates = checkpoints
+      .filter((signed) => !signed.isDeferred)
+      .map((signed) => ({ signed, ...decodeCheckpoint(signed.checkpoint.message) }))
+      .sort((first, second) => second.timestamp_ms - first.timestamp_ms);
+    if (kind === "0.5.0") {
+      return candidates
+        .filter(({ timestamp_ms }) => isRenewal(timestamp_ms))
+        .filter(({ signed }) => !this.#checkpointMonitor.isUnproven(signed))
+        .map(({ signed }) => buildCheckpointCall(signed.signer, signed.checkpoint));
+    }
+    if (candidates.length === 0) return [];
+    const { epoch: storedEpoch = -1, log_size: storedLogSize = 0 } =
+      (await view.readCheckpoint()) ?? {};
+    // The next consistency proof starts at the stored log size, so that must advance before nodes prune it.
+    const dueCandidates = candidates.filter(
+      ({ epoch, log_size, timestamp_ms }) =>
+        isRenewal(timestamp_ms) || (epoch > storedEpoch && log_size > storedLogSize),
+    );
+    return collectResults(
+      dueCandidates.map(({ signed }) => signed),
+      ({ node }) => node.url,
+      ({ node, signer, checkpoint }) => fetchAdvanceCall(node, signer, checkpoint, storedLogSize),
+    );
+  }
+
+  async #readContractKind(view: ContractView): Promise<ContractKind> {
+    const code = await view.readCode();
+    if (code !== undefined) return identifyContract(code, `--contract ${view.address}`);
+    const message = `--contract ${view.address} has no code at block ${view.blockNumber}`;
+    const { timestamp } = await view.rpc.getBlock({ blockNumber: view.blockNumber });
+    // A provider may be behind the deployment, unless its block is newer than this process.
+    const isCurrent = 1000 * Number(timestamp) > performance.timeOrigin + MAX_CLOCK_DRIFT_MS;
+    throw isCurrent ? new FatalError(EXIT_USAGE, message) : new Error(message);
+  }
+
+  async #checkContract(view: ContractView) {
+    const kind = (this.#kind ??= await this.#readContractKind(view));
     const [{ chainId, latestEpoch, trustedAtMs, trustingPeriodMs }, errorName] = await Promise.all([
       view.readState(),
       view.findRevert({ functionName: "verifyHandoffs", args: [[]] }),
@@ -169,7 +232,7 @@ export class Relayer {
         trust_expires_at_ms: expiryMs,
       });
     this.#loggedProgress = progress;
-    return { latestEpoch, trustedAtMs, renewalTimeMs: trustedAtMs + trustingPeriodMs / 2 };
+    return { kind, latestEpoch, trustedAtMs, renewalTimeMs: trustedAtMs + trustingPeriodMs / 2 };
   }
 
   async #fetchExtension(
@@ -264,16 +327,11 @@ async function findExtensionReport(
     buildSignedMessage(group_key, first.handoff),
     buildSignedMessage(group_key, second.handoff),
   );
-  if (await view.canHalt()) return requireSuccess(view, report);
-  logEvent("conflict", { call: report.functionName, arguments: report.args });
-  throw new FatalError(
-    EXIT_VERIFICATION_FAILED,
-    "one key signed two handoffs, and this contract cannot halt; stop the bridge",
-  );
+  return requireSuccess(view, report);
 }
 
-/** Relays the longest extension up to the first handoff that another extension contradicts. */
-function buildUndisputedCall(extensions: Extension[]): ContractCall | undefined {
+/** Returns the longest extension up to the first handoff that another extension contradicts. */
+function selectUndisputedExtension(extensions: Extension[]): Extension | undefined {
   const [longest] = extensions.toSorted(
     (first, second) => second.handoffs.length - first.handoffs.length,
   );
@@ -281,8 +339,7 @@ function buildUndisputedCall(extensions: Extension[]): ContractCall | undefined 
   const disputedIndex = longest.handoffs.findIndex((handoff, index) =>
     extensions.some(({ handoffs }) => areMessagesDifferent(handoff, handoffs[index])),
   );
-  return buildHandoffsCall(
-    longest.signer,
-    longest.handoffs.slice(0, disputedIndex < 0 ? undefined : disputedIndex),
-  );
+  return disputedIndex < 0
+    ? longest
+    : { signer: longest.signer, handoffs: longest.handoffs.slice(0, disputedIndex) };
 }

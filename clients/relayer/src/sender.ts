@@ -52,11 +52,15 @@ export class Sender {
     private readonly replacementTimeoutMs: number,
   ) {}
 
-  /** Does nothing while a recent transaction is pending, unless a report would replace an update. */
+  /**
+   * Does nothing while a recent transaction is pending, unless a report would replace an update.
+   * Without `raisesFeesAfterError`, every error of the provider throws and affects no later offer.
+   */
   async sendCall(
     { rpc, address, blockNumber }: ContractView,
     call: ContractCall,
     kind: CallKind,
+    { raisesFeesAfterError = true } = {},
   ): Promise<void> {
     const request = { account: this.account.address, to: address, data: encodeCall(call) };
     const [nonce, pendingNonce, marketFees, gasEstimate, chainId, block, balanceWei] =
@@ -118,7 +122,7 @@ export class Sender {
     let fees = selectFees(previous);
     const isAccepted = await sendTransaction(previous ? "replaced" : "sent", nonce, fees).catch(
       (error: unknown) => {
-        if (/insufficient ?funds/i.test(describeError(error))) throw error;
+        if (!raisesFeesAfterError || /insufficient ?funds/i.test(describeError(error))) throw error;
         // Each step repeats the normal offer first, so an outage does not raise it. The error may
         // also be a refused replacement, so a second offer follows, which rises after each timeout.
         const failed = this.#failedAttempt;

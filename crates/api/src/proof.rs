@@ -106,6 +106,17 @@ pub struct ReceiptInfo {
     /// The siblings on the path from the leaf to the checkpoint's `log_root`, lowest first.
     pub proof: Vec<Hash>,
     pub checkpoint: CheckpointInfo,
+    /// It is present if the request has a `log_size`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prefix: Option<PrefixProof>,
+}
+
+/// The inclusion proof of an entry in a prefix of the log, for a verifier that has that prefix's root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PrefixProof {
+    pub log_size: u64,
+    /// The siblings on the path from the leaf to the root of the first `log_size` entries, lowest first.
+    pub proof: Vec<Hash>,
 }
 
 impl From<&Receipt> for ReceiptInfo {
@@ -115,6 +126,7 @@ impl From<&Receipt> for ReceiptInfo {
             leaf: encode(entry),
             proof: proof.clone(),
             checkpoint: checkpoint.into(),
+            prefix: None,
         }
     }
 }
@@ -122,7 +134,8 @@ impl From<&Receipt> for ReceiptInfo {
 impl ReceiptInfo {
     pub fn decode(&self) -> Result<Receipt, DecodeError> {
         let (entry, checkpoint) = (decode(&self.leaf)?, self.checkpoint.decode()?);
-        require_consistency(self, Receipt { entry, proof: self.proof.clone(), checkpoint })
+        let receipt = Receipt { entry, proof: self.proof.clone(), checkpoint };
+        require_consistency(&Self { prefix: None, ..self.clone() }, receipt)
     }
 }
 

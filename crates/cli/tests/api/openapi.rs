@@ -37,7 +37,7 @@ async fn every_operation_matches_its_description() -> Result<()> {
             true => KEYS.derive_load_key(0).get_public_key().to_string(),
             false => commit.id.to_string(),
         };
-        let path = template.replace("{id}", &id).replace("{epoch}", "1").replace("{position}", "1");
+        let path = template.replace("{id}", &id).replace("{epoch}", "1").replace("{position}", "0");
         let (method, operation) =
             item.as_object().and_then(|it| it.iter().next()).context("no operation")?;
         let body = match path.as_str() {

@@ -7,8 +7,8 @@ use axum::extract::State;
 use axum::response::Response;
 use futures_util::FutureExt;
 use handoff_api::{
-    AccountInfo, CheckpointInfo, ConsistencyProof, Entry, ErrorCode, LogPage, ReceiptInfo,
-    Unbonding,
+    AccountInfo, CheckpointInfo, ConsistencyProof, Entry, ErrorCode, LogPage, PrefixProof,
+    ReceiptInfo, Unbonding,
 };
 use handoff_chain::Snapshot;
 use handoff_ledger::LedgerQueries;
@@ -114,20 +114,32 @@ pub async fn get_entry(
 #[utoipa::path(
     get,
     path = "/v1/receipts/{position}",
-    params(("position" = u64, Path)),
+    params(
+        ("position" = u64, Path),
+        ("log_size" = Option<u64>, Query, description = "Also prove the entry in the log of this size."),
+    ),
     responses((status = 200, body = ReceiptInfo, description = "The receipt."))
 )]
 pub async fn get_receipt(
     State(api): ApiState,
     PathParameter(position): PathParameter<Position>,
+    query: Query,
 ) -> Result<Json<ReceiptInfo>> {
+    if let Some(prefix_size) = query.log_size.filter(|size| *size <= position.0) {
+        let cause = format!("the log of {prefix_size} entries lacks position {position}");
+        return Err(describe_invalid_input("log_size", cause));
+    }
     let entry = api.read_entry(position).await?;
     let checkpoint = api.wait_for_checkpoint(position.next().0).await?;
     let log_size = checkpoint.checkpoint.log_size;
-    api.wait_for_history(log_size).await?;
+    api.wait_for_history(log_size.max(query.log_size.unwrap_or(0))).await?;
     api.run_blocking(move |api| {
-        let proof = api.node.storage.history.prove_inclusion(position, log_size)?;
-        Ok(Json(ReceiptInfo::from(&Receipt { entry, proof, checkpoint })))
+        let prove_inclusion = |size| api.node.storage.history.prove_inclusion(position, size);
+        let prove_prefix =
+            |log_size| prove_inclusion(log_size).map(|proof| PrefixProof { log_size, proof });
+        let prefix = query.log_size.map(prove_prefix).transpose()?;
+        let receipt = Receipt { entry, proof: prove_inclusion(log_size)?, checkpoint };
+        Ok(Json(ReceiptInfo { prefix, ..ReceiptInfo::from(&receipt) }))
     })
     .await
 }
