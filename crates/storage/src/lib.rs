@@ -33,7 +33,10 @@ pub use disk::{
     Disk, DiskFile, MemoryDisk, OsDisk, check_file_identity, find_inherited_owner, inherit_owner,
 };
 pub use error::{ReadError, StorageError};
-pub use history::{Gap, History, LogPage, PageError, Scrubber};
+pub use history::{
+    Gap, History, LogPage, PageError, SUBTREE_LENGTH, SUBTREE_PAGE_LENGTH, Scrubber, SubtreeGap,
+    SubtreePage,
+};
 pub use inspection::{check_stored_genesis, has_genesis_file, has_journal_file, has_snapshot_file};
 pub use journal::{Journal, JournalRecord, Recovered, SPLIT_PAGE_BYTES};
 pub use recovery::RecoveryMetadata;

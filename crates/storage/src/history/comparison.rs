@@ -45,10 +45,7 @@ impl History {
         if size > self.get_size() {
             return Ok(None);
         }
-        match self.run_query(|reader| reader.read_frontier(size)) {
-            Err(ReadError::Storage(error)) => Err(error),
-            result => Ok(result.ok().map(|frontier| frontier.compute_root())),
-        }
+        self.run_optional_query(|reader| Ok(reader.read_frontier(size)?.compute_root()))
     }
 
     /// Fails with a conflict if the history holds another subtree for a peak of the trusted

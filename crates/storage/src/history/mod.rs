@@ -2,7 +2,8 @@
 //!
 //! The history is a set of segments, each of which begins with the Merkle frontier at its first
 //! position. So an entry is provable against any size up to the next gap, whatever is missing
-//! before it. Everything here can be fetched again: corruption becomes a gap, never a wrong answer.
+//! before it, and the roots of the subtrees extend most proofs across a gap. Everything here can be
+//! fetched again: corruption becomes a gap, never a wrong answer.
 //!
 //! Nothing that it holds is assumed to be right: every append, frontier and page is compared with it.
 //!
@@ -14,8 +15,10 @@ mod index;
 mod page;
 mod prefix;
 mod reader;
+mod root_file;
 mod scrubber;
 mod segment;
+mod subtrees;
 mod writer;
 
 use std::num::NonZeroU64;
@@ -27,7 +30,9 @@ use handoff_types::{ChainId, Hash, LogEntry, Position, TransactionId};
 use parking_lot::{Mutex, RwLock};
 
 pub use page::{LogPage, PageError};
+pub use root_file::SUBTREE_LENGTH;
 pub use scrubber::Scrubber;
+pub use subtrees::{SUBTREE_PAGE_LENGTH, SubtreeGap, SubtreePage};
 
 use crate::volume::{File, Volume};
 use crate::{ReadError, StorageError};
@@ -111,6 +116,17 @@ impl History {
                 }
                 _ => return result,
             }
+        }
+    }
+
+    /// Like [`History::run_query`], but returns `None` if the history lacks a part of the answer.
+    fn run_optional_query<T>(
+        &self,
+        query: impl Fn(&mut Reader) -> Result<T, ReadError>,
+    ) -> Result<Option<T>, StorageError> {
+        match self.run_query(query) {
+            Err(ReadError::Storage(error)) => Err(error),
+            result => Ok(result.ok()),
         }
     }
 
@@ -240,6 +256,11 @@ impl History {
     /// Stops serving and backfilling the entries below `position`, and removes their segments.
     pub fn prune_below(&self, position: Position) -> Result<(), StorageError> {
         self.lock_writer()?.prune_below(position.0)
+    }
+
+    /// Whether the disk has less than the 1 GiB of free space that the journal and the entries require.
+    pub fn is_disk_full(&self) -> bool {
+        !self.0.volume.has_space(0, u64::MAX)
     }
 
     /// Turns the pruned positions into a gap, which backfill fetches.

@@ -27,26 +27,36 @@ pub enum PageError {
 impl LogPage {
     /// Returns the leaf hashes if the frontier and all entries belong to the log `(size, root)`.
     pub(super) fn verify(&self, size: u64, root: Hash) -> Option<Vec<Hash>> {
-        let entry_count = self.entries.len() as u64;
-        self.frontier.get_size().checked_add(entry_count).filter(|end| *end <= size)?;
         let leaf_hashes: Vec<_> = self.entries.iter().map(LogEntry::compute_leaf_hash).collect();
-        let (last_leaf, earlier_leaves) = leaf_hashes.split_last()?;
-        let mut frontier = self.frontier.clone();
-        earlier_leaves.iter().for_each(|leaf| frontier.append_leaf(*leaf));
-
-        // The left-hand siblings are the peaks, so the root binds every leaf and every peak.
-        let index = frontier.get_size();
-        let mut left_siblings = frontier.get_peaks().iter().rev();
-        let mut right_siblings = self.right_siblings.iter();
-        let mut node = *last_leaf;
-        for sibling in list_siblings(index, size) {
-            node = match sibling.start < index {
-                true => hash_node(left_siblings.next()?, &node),
-                false => hash_node(&node, right_siblings.next()?),
-            };
-        }
-        (node == root && right_siblings.next().is_none()).then_some(leaf_hashes)
+        verify_leaves(&self.frontier, &leaf_hashes, &self.right_siblings, (size, root))
+            .then_some(leaf_hashes)
     }
+}
+
+/// Whether `frontier` and the nonempty `leaves` after it belong to the tree of `size` leaves with `root`.
+pub(super) fn verify_leaves(
+    frontier: &Frontier,
+    leaves: &[Hash],
+    right_siblings: &[Hash],
+    (size, root): (u64, Hash),
+) -> bool {
+    let end = frontier.get_size().checked_add(leaves.len() as u64).filter(|end| *end <= size);
+    let Some(((last_leaf, earlier_leaves), end)) = leaves.split_last().zip(end) else {
+        return false;
+    };
+    let mut frontier = frontier.clone();
+    earlier_leaves.iter().for_each(|leaf| frontier.append_leaf(*leaf));
+
+    // The left-hand siblings are the peaks, so the root binds every leaf and every peak.
+    let mut left_siblings = frontier.get_peaks().iter().rev();
+    let mut right_siblings = right_siblings.iter();
+    let actual_root = list_siblings(end - 1, size).try_fold(*last_leaf, |node, sibling| {
+        Some(match sibling.start < end {
+            true => hash_node(left_siblings.next()?, &node),
+            false => hash_node(&node, right_siblings.next()?),
+        })
+    });
+    actual_root == Some(root) && right_siblings.next().is_none()
 }
 
 /// Yields the leaves under each node of an inclusion proof, lowest node first.

@@ -7,6 +7,7 @@ use handoff_types::merkle::{Frontier, hash_leaf, hash_node};
 use handoff_types::{ChainId, Hash, LogEntry, Position, TransactionId, decode};
 
 use super::page::{LogPage, list_siblings};
+use super::root_file::{self, NodeId, SUBTREE_LEVEL};
 use super::segment::{GROUP_LEVEL, Group, GroupError, Segment, get_entries_path, get_id_key};
 use crate::volume::Volume;
 use crate::{ReadError, StorageError};
@@ -240,7 +241,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Returns the root of the `2^level` leaves before position `end`.
-    fn read_node(&mut self, level: u32, end: u64) -> Result<Hash, ReadError> {
+    pub fn read_node(&mut self, level: u32, end: u64) -> Result<Hash, ReadError> {
         // A node is stored by the segment that completed it, or as a peak by a later segment.
         let next = self.state.segments.range(end..).next().map(|(_, segment)| segment);
         for segment in self.state.find_segment(end - 1).into_iter().chain(next) {
@@ -251,7 +252,9 @@ impl<'a> Reader<'a> {
         }
         match level {
             0 => self.read_leaf_hash(end - 1),
-            GROUP_LEVEL.. => Err(self.explain_absence(end - 1)),
+            GROUP_LEVEL..SUBTREE_LEVEL => Err(self.explain_absence(end - 1)),
+            SUBTREE_LEVEL.. => root_file::read_node(self.volume, NodeId { end, level })?
+                .ok_or_else(|| self.explain_absence(end - 1)),
             _ => {
                 let left = self.read_node(level - 1, end - (1 << (level - 1)))?;
                 Ok(hash_node(&left, &self.read_node(level - 1, end)?))
@@ -302,7 +305,7 @@ impl<'a> Reader<'a> {
         self.record_damage(segment, segment.read_first_frontier(self.volume)).map(Some)
     }
 
-    fn read_roots(
+    pub fn read_roots(
         &mut self,
         subtrees: impl Iterator<Item = Range<u64>>,
     ) -> Result<Vec<Hash>, ReadError> {

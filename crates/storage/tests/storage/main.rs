@@ -11,3 +11,4 @@ mod history;
 mod index_backups;
 mod journal;
 mod read_errors;
+mod subtrees;

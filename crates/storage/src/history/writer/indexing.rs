@@ -7,6 +7,7 @@ use crate::history::index::{
     IndexFile, encode_index, get_backup_path, get_index_path, read_verified_index,
 };
 use crate::history::prefix::{PREFIX_PATHS, PrefixIndex};
+use crate::history::root_file::{Nodes, write_nodes};
 use crate::history::segment::{Segment, Summary};
 
 /// The last segment, one that backfill extends, and one that replayed blocks extend.
@@ -124,6 +125,19 @@ impl Writer<'_> {
     pub(super) fn remove_index(&self, start: u64) -> Result<(), StorageError> {
         self.volume.remove_file(&get_backup_path(start))?;
         self.volume.remove_file_durably(&get_index_path(start))
+    }
+
+    /// Adds `nodes` to the roots of the subtrees. Peers have them too, so a failure is not fatal.
+    pub fn store_nodes(&mut self, nodes: &Nodes) -> Result<(), StorageError> {
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        // No comparison would find a root of entries that a crash removed and a recovery discarded.
+        self.sync()?;
+        if let Err(error) = write_nodes(&self.volume.isolate_failures(), nodes) {
+            tracing::warn!(%error, "cannot store the roots of the log's subtrees");
+        }
+        Ok(())
     }
 
     /// The entries that `prefix` covers must be synced.

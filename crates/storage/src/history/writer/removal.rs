@@ -1,14 +1,20 @@
 //! Removing entries: the oldest by pruning, and the newest for a recovery.
 
+use std::collections::btree_map::Entry;
+
 use super::{FLOOR_PATH, Writer, ignore_damage};
 use crate::StorageError;
 use crate::frame::Format;
 use crate::history::prefix::{PREFIX_PATHS, PrefixIndex};
+use crate::history::root_file::{
+    Nodes, SUBTREE_LENGTH, iter_completed_nodes, iter_peak_nodes, truncate_nodes,
+};
 use crate::history::segment::{DIRECTORY, get_entries_path};
 
 impl Writer<'_> {
     /// Durably removes the entries from position `size` on.
     pub fn truncate_log(&mut self, size: u64) -> Result<(), StorageError> {
+        truncate_nodes(self.volume, size)?;
         if self.state.read().floor > size {
             self.write_floor(size)?;
         }
@@ -85,6 +91,26 @@ impl Writer<'_> {
         let unread = unread.filter(|start| state.find_next_start(*start) <= state.floor);
         let starts: Vec<_> = pruned.map(|positions| positions.start).chain(unread).collect();
         drop(state);
+        self.store_nodes(&self.read_subtree_nodes(&starts)?)?;
         starts.into_iter().try_for_each(|start| self.remove_segment(start))
+    }
+
+    /// Returns the intact nodes of whole subtrees in the indexes of the segments at `starts`.
+    fn read_subtree_nodes(&self, starts: &[u64]) -> Result<Nodes, StorageError> {
+        let mut nodes = Nodes::new();
+        for start in starts {
+            let state = self.state.read();
+            let Some(segment) = state.segments.get(start) else { continue };
+            let indices = start / SUBTREE_LENGTH..segment.summary.positions.end / SUBTREE_LENGTH;
+            for id in iter_peak_nodes(indices.start).chain(iter_completed_nodes(indices)) {
+                if let Entry::Vacant(entry) = nodes.entry(id)
+                    && let Some(Some(node)) =
+                        ignore_damage(segment.find_node(self.volume, id.level, id.end))?
+                {
+                    entry.insert(node);
+                }
+            }
+        }
+        Ok(nodes)
     }
 }
