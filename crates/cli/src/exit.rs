@@ -29,6 +29,11 @@ pub struct Failure {
     message: String,
 }
 
+/// The results of the command's inputs have described each failure, so nothing more is printed.
+#[derive(Debug, thiserror::Error)]
+#[error("an input has failed")]
+pub struct ReportedFailure(pub Exit);
+
 impl Exit {
     pub fn create_error(self, message: impl ToString) -> anyhow::Error {
         Failure { exit: self, message: message.to_string() }.into()
@@ -50,6 +55,8 @@ fn classify_file_error(error: &FileError) -> Exit {
 pub fn classify_error(error: &anyhow::Error) -> Exit {
     if let Some(failure) = error.downcast_ref::<Failure>() {
         failure.exit
+    } else if let Some(ReportedFailure(exit)) = error.downcast_ref() {
+        *exit
     } else if let Some(error) = error.downcast_ref() {
         classify_request_error(error)
     } else if let Some(LightClientError::Request(error)) = error.downcast_ref() {

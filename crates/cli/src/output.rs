@@ -2,12 +2,13 @@
 //! standard error. Text output escapes control characters, since values may come from strangers.
 
 use std::io::{ErrorKind, Write};
+use std::path::Path;
 
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-use crate::exit::Exit;
+use crate::exit::{Exit, ReportedFailure, classify_error};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Output")]
@@ -18,6 +19,16 @@ pub struct Output {
     /// Print only this field of the JSON result, as in `position` or `dkg.phase`
     #[arg(long, global = true, value_name = "NAME", conflicts_with = "json")]
     field: Option<String>,
+}
+
+/// What became of one input of a command.
+pub struct InputResult<'a> {
+    pub file: Option<&'a Path>,
+    /// A JSON object.
+    pub value: Value,
+    pub error: Option<anyhow::Error>,
+    /// Whether `--field` prints the file's name before the value, as `grep` does.
+    pub is_one_of_several: bool,
 }
 
 fn escape_controls(text: &str) -> String {
@@ -70,6 +81,23 @@ fn format_lines(value: &Value) -> Vec<String> {
     }
 }
 
+fn select_field(result: &Value, name: &str) -> Result<Vec<String>> {
+    let value = result.pointer(&format!("/{}", name.replace('.', "/")));
+    // The command may have had an effect, so its result must not be lost.
+    let create_error = || Exit::Failed.create_error(format!("no field {name:?} in {result}"));
+    value.map(format_lines).ok_or_else(create_error)
+}
+
+fn describe_error(error: &anyhow::Error) -> String {
+    let mut message = error.to_string();
+    for cause in error.chain().skip(1).map(ToString::to_string) {
+        if !message.contains(&cause) {
+            message = format!("{message}: {cause}");
+        }
+    }
+    message
+}
+
 fn print_line(line: &str) -> Result<()> {
     match writeln!(std::io::stdout(), "{line}") {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
@@ -93,20 +121,41 @@ impl Output {
             return print_line(&result.to_string());
         }
         let Some(name) = &self.field else { return print_line(&format_lines(summary).join("\n")) };
-        match result.pointer(&format!("/{}", name.replace('.', "/"))) {
-            Some(value) => print_line(&format_lines(value).join("\n")),
-            // The command may have had an effect, so its result must not be lost.
-            None => Err(Exit::Failed.create_error(format!("no field {name:?} in {result}"))),
+        print_line(&select_field(result, name)?.join("\n"))
+    }
+
+    /// Prints exactly one result, also for an input that has failed, so that none is mistaken for
+    /// another's. Its error also goes to standard error.
+    pub fn print_input_result(&self, input: InputResult) -> Result<()> {
+        let mut result =
+            input.file.map_or(json!({}), |path| json!({ "file": path.to_string_lossy() }));
+        for (name, value) in input.value.as_object().into_iter().flatten() {
+            result[name] = value.clone();
         }
+        let name = input.file.map(|path| escape_controls(&path.to_string_lossy()));
+        if let Some(error) = &input.error {
+            let message = describe_error(error);
+            let prefix = name.as_ref().map(|name| format!("{name}: ")).unwrap_or_default();
+            print_progress(format_args!("error: {prefix}{message}"));
+            result["error"] = json!({ "code": classify_error(error), "message": message });
+        }
+        let (Some(field), Some(name)) = (&self.field, name.filter(|_| input.is_one_of_several))
+        else {
+            return self.print_result(&result);
+        };
+        let lines = select_field(&result, field);
+        let text = match &lines {
+            Ok(lines) => lines.join(", "),
+            Err(_) => format!("error: {}", result["error"]["code"].as_str().unwrap_or("no_field")),
+        };
+        print_line(&format!("{name}\t{text}")).and(lines.map(drop))
     }
 
     pub fn print_error(&self, exit: Exit, error: &anyhow::Error) {
-        let mut message = error.to_string();
-        for cause in error.chain().skip(1).map(ToString::to_string) {
-            if !message.contains(&cause) {
-                message = format!("{message}: {cause}");
-            }
+        if error.is::<ReportedFailure>() {
+            return;
         }
+        let message = describe_error(error);
         if self.json {
             print_line(&json!({ "error": { "code": exit, "message": message } }).to_string()).ok();
         }

@@ -1,34 +1,26 @@
-//! Signing and submitting transactions.
-//!
-//! A transaction's id is printed before it leaves, so an unknown outcome can be looked up.
+//! The commands that sign a transaction, or submit signed files.
 
-use std::collections::VecDeque;
+mod submission;
+
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use handoff_client::api::{Commit, ErrorCode, parse_account};
-use handoff_client::{Client, DEFAULT_EXPIRY, SubmitError, get_unix_time_ms};
+use handoff_client::api::parse_account;
+use handoff_client::{DEFAULT_EXPIRY, get_unix_time_ms};
 use handoff_node::files::{self, FileError, OwnerKeyFile, WriteMode};
 use handoff_types::{
     AccountId, Action, Amount, ChainId, Nonce, Randomness, Transaction, TransactionBody,
-    TransactionId,
 };
 use serde_json::json;
-use tokio::sync::Semaphore;
 
+use self::submission::submit_transactions;
 use crate::exit::Exit;
 use crate::genesis::read_json_files;
 use crate::nodes::Nodes;
-use crate::output::{Output, print_progress};
+use crate::output::Output;
 use crate::passphrases::PassphrasePath;
 use crate::preview::{check_vote, preview_transaction};
 use crate::reachability::ReachabilityCheck;
-
-/// How long after its expiry a transaction's outcome is still awaited.
-const EXPIRY_GRACE_PERIOD: Duration = Duration::from_secs(15);
-const MAX_CONCURRENT_SUBMISSIONS: usize = 256;
 
 #[derive(clap::Args)]
 pub struct Sender {
@@ -120,71 +112,8 @@ impl Sender {
         }
         self.reachability.check_transaction(&transaction.body, &[], chain_id, &self.nodes).await?;
         let client = self.nodes.create_failover_client(status.as_ref())?;
-        submit_transactions(vec![transaction], &chain_id, &client, output).await
+        submit_transactions(vec![(None, transaction)], &chain_id, &client, output).await
     }
-}
-
-fn report_outcome(
-    id: TransactionId,
-    result: Result<Commit, SubmitError>,
-    output: &Output,
-) -> Result<()> {
-    // The transaction passed the same checks here, so this refusal comes from another chain's node.
-    let result = result.map_err(|error| match error {
-        SubmitError::Refused(mut error) if error.code == ErrorCode::InvalidTransaction => {
-            error.message += "; check that every --node belongs to the chain it was signed for";
-            SubmitError::Unresolved(error.into())
-        }
-        error => error,
-    });
-    let commit = result.with_context(|| format!("transaction {id}"))?;
-    // After any other failure code, a script may sign a second payment.
-    let print_result = output.print_result(&commit).map_err(|error| {
-        Exit::OutcomeUnknown.create_error(format!(
-            "transaction {id} has committed at position {}, but its result was not printed: {error}",
-            commit.position
-        ))
-    });
-    commit.reason.map_or(print_result, |reason| {
-        Err(Exit::Rejected.create_error(format!("transaction {id} was rejected: {reason}")))
-    })
-}
-
-/// Prints each outcome in the order of `transactions`. An unknown outcome takes precedence as the
-/// returned error, since signing that transaction again could pay twice.
-async fn submit_transactions(
-    transactions: Vec<Transaction>,
-    chain_id: &ChainId,
-    client: &Client,
-    output: &Output,
-) -> Result<()> {
-    let mut errors = Vec::new();
-    let semaphore = Arc::new(Semaphore::new(MAX_CONCURRENT_SUBMISSIONS));
-    let mut submissions = VecDeque::new();
-    for transaction in transactions {
-        let permit = semaphore.clone().acquire_owned().await?;
-        let id = transaction.body.compute_id(chain_id);
-        print_progress(format_args!("submitting transaction {id}"));
-        let remaining =
-            Duration::from_millis(id.get_expiry_ms().saturating_sub(get_unix_time_ms()));
-        let client = client.with_timeout(remaining.min(DEFAULT_EXPIRY) + EXPIRY_GRACE_PERIOD);
-        let submission = tokio::spawn(async move {
-            let _permit = permit;
-            client.submit_transaction(&transaction).await
-        });
-        submissions.push_back((id, submission));
-        let finished_count = submissions.iter().take_while(|(_, task)| task.is_finished()).count();
-        for (id, submission) in submissions.drain(..finished_count) {
-            errors.extend(report_outcome(id, submission.await?, output).err());
-        }
-    }
-    for (id, submission) in submissions {
-        errors.extend(report_outcome(id, submission.await?, output).err());
-    }
-    errors.sort_by_key(|error| crate::exit::classify_error(error) == Exit::OutcomeUnknown);
-    let last_error = errors.pop();
-    errors.iter().for_each(|error| output.print_error(crate::exit::classify_error(error), error));
-    last_error.map_or(Ok(()), Err)
 }
 
 pub async fn submit_files(
@@ -199,14 +128,19 @@ pub async fn submit_files(
     for (path, transaction) in paths.iter().zip(&transactions) {
         transaction.clone().verify(&status.chain_id).map_err(|error| {
             let chain_name = &status.chain_name;
-            FileError::new(path, format!("invalid on the node's chain {chain_name:?}: {error}"))
+            let cause = format!(
+                "invalid on the node's chain {chain_name:?}, so nothing was submitted: {error}"
+            );
+            FileError::new(path, cause)
         })?;
         reachability
             .check_transaction(&transaction.body, &transactions, status.chain_id, nodes)
-            .await?;
+            .await
+            .with_context(|| path.display().to_string())?;
     }
     let client = nodes.create_failover_client(Some(&status))?;
-    submit_transactions(transactions, &status.chain_id, &client, output).await
+    let inputs = paths.iter().map(|path| Some(path.as_path())).zip(transactions).collect();
+    submit_transactions(inputs, &status.chain_id, &client, output).await
 }
 
 #[derive(clap::Args)]

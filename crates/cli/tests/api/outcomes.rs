@@ -4,6 +4,7 @@ use anyhow::Result;
 use handoff_client::get_unix_time_ms;
 use handoff_node::files::{Config, WriteMode, write_json};
 use handoff_types::{ChainId, Position};
+use serde_json::json;
 
 use crate::cluster::{
     CHAIN_NAME, Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, sign_transfer, wait_until,
@@ -60,6 +61,43 @@ async fn only_a_transaction_that_can_never_commit_exits_as_rejected() -> Result<
         let arguments = format!("submit transfer.json --node {url}");
         assert_failure(directory, &arguments, expected_code, expected_text).await?;
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_submitted_file_has_one_named_result_in_every_output_mode() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (directory, url) = (cluster.directory.path(), cluster.get_node(0).get_url());
+    let files = ["paid.json", "late.json", "overdraft.json"];
+    let transfers = [(1, 200_000), (1, 3_600_000), (u128::MAX, 200_000)];
+    for (file, (amount, expiry_ms)) in files.into_iter().zip(transfers) {
+        let transfer = sign_transfer(0, amount, expiry_ms);
+        write_json(&directory.join(file), &transfer, WriteMode::CreateNew)?;
+    }
+    run_command(directory, &format!("submit paid.json --node {url}"), 0).await?;
+    let submit_files = async |options: &str| -> Result<Vec<String>> {
+        let arguments = format!("submit {} --node {url}{options}", files.join(" "));
+        let output = build_command(directory, &arguments).output().await?;
+        assert_eq!(output.status.code(), Some(6), "{output:?}");
+        assert!(String::from_utf8(output.stderr)?.contains("error: late.json: "));
+        Ok(String::from_utf8(output.stdout)?.lines().map(str::to_owned).collect())
+    };
+
+    let expected = ["paid.json\t0", "late.json\terror: outcome_unknown", "overdraft.json\t1"];
+    assert_eq!(submit_files(" --field position").await?, expected);
+    let text = submit_files("").await?;
+    assert_eq!(Vec::from_iter(text.iter().filter_map(|line| line.strip_prefix("file: "))), files);
+    let mut results = Vec::new();
+    for line in submit_files(" --json").await? {
+        let result: serde_json::Value = serde_json::from_str(&line)?;
+        results.push(json!([result["file"], result["position"], result["error"]["code"]]));
+    }
+    let expected = [
+        json!(["paid.json", 0, null]),
+        json!(["late.json", null, "outcome_unknown"]),
+        json!(["overdraft.json", 1, "rejected"]),
+    ];
+    assert_eq!(results, expected);
     Ok(())
 }
 

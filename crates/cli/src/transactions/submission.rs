@@ -1,0 +1,93 @@
+//! Submits signed transactions, and prints one result for each, in their order.
+//!
+//! A transaction's id is printed before it leaves, so an unknown outcome can be looked up.
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use handoff_client::api::Commit;
+use handoff_client::{Client, DEFAULT_EXPIRY, SubmitError, get_unix_time_ms};
+use handoff_types::{ChainId, Transaction, TransactionId};
+use serde_json::json;
+use tokio::sync::Semaphore;
+
+use crate::exit::{Exit, ReportedFailure, classify_error};
+use crate::output::{InputResult, Output, print_progress};
+
+/// How long after its expiry a transaction's outcome is still awaited.
+const EXPIRY_GRACE_PERIOD: Duration = Duration::from_secs(15);
+const MAX_CONCURRENT_SUBMISSIONS: usize = 256;
+
+/// Returns the exit code, unless the transaction has succeeded and its result was printed.
+fn report_outcome(
+    (file, id): (Option<&Path>, TransactionId),
+    result: Result<Commit, SubmitError>,
+    is_one_of_several: bool,
+    output: &Output,
+) -> Option<Exit> {
+    let position = result.as_ref().ok().map(|commit| commit.position);
+    let (value, error) = match result {
+        Ok(commit) => {
+            let describe_rejection = |reason| {
+                Exit::Rejected.create_error(format!("transaction {id} was rejected: {reason}"))
+            };
+            (json!(commit), commit.reason.map(describe_rejection))
+        }
+        Err(error) => {
+            let error = anyhow::Error::new(error).context(format!("transaction {id}"));
+            (json!({ "id": id }), Some(error))
+        }
+    };
+    let exit = error.as_ref().map(classify_error);
+    let result = InputResult { file, value, error, is_one_of_several };
+    match (output.print_input_result(result), position) {
+        // After any other failure code, a script may sign a second payment.
+        (Err(error), Some(position)) if exit.is_none() => {
+            print_progress(format_args!(
+                "error: transaction {id} has committed at position {position}, but its result was \
+                 not printed: {error}"
+            ));
+            Some(Exit::OutcomeUnknown)
+        }
+        _ => exit,
+    }
+}
+
+/// Each of `inputs` has the file that it came from, if any. An unknown outcome takes precedence as the
+/// exit code, since signing that transaction again could pay twice.
+pub async fn submit_transactions(
+    inputs: Vec<(Option<&Path>, Transaction)>,
+    chain_id: &ChainId,
+    client: &Client,
+    output: &Output,
+) -> Result<()> {
+    let (mut exits, has_several_inputs) = (Vec::new(), inputs.len() > 1);
+    let semaphore = Arc::new(Semaphore::new(MAX_CONCURRENT_SUBMISSIONS));
+    let mut submissions = VecDeque::new();
+    for (file, transaction) in inputs {
+        let permit = semaphore.clone().acquire_owned().await?;
+        let id = transaction.body.compute_id(chain_id);
+        let source = file.map(|path| format!(" from {}", path.display())).unwrap_or_default();
+        print_progress(format_args!("submitting transaction {id}{source}"));
+        let remaining =
+            Duration::from_millis(id.get_expiry_ms().saturating_sub(get_unix_time_ms()));
+        let client = client.with_timeout(remaining.min(DEFAULT_EXPIRY) + EXPIRY_GRACE_PERIOD);
+        let submission = tokio::spawn(async move {
+            let _permit = permit;
+            client.submit_transaction(&transaction).await
+        });
+        submissions.push_back(((file, id), submission));
+        let finished_count = submissions.iter().take_while(|(_, task)| task.is_finished()).count();
+        for (input, submission) in submissions.drain(..finished_count) {
+            exits.extend(report_outcome(input, submission.await?, has_several_inputs, output));
+        }
+    }
+    for (input, submission) in submissions {
+        exits.extend(report_outcome(input, submission.await?, has_several_inputs, output));
+    }
+    let exit = exits.into_iter().max_by_key(|exit| *exit == Exit::OutcomeUnknown);
+    exit.map_or(Ok(()), |exit| Err(ReportedFailure(exit).into()))
+}
