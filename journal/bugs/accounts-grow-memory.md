@@ -26,5 +26,5 @@ supply limits the accounts.
 **The same mistake.** A validator could add one permanent queue item for each unit of stake that it unbonded. An account now has at most 16
 for each effective epoch.
 
-**Test.** `an_account_cannot_grow_the_state_without_limit_with_the_default_parameters` in `crates/ledger/tests/ledger/transfers.rs`. The earlier
-test, which requires a cost within 1,000 accounts, remains an expected failure, because growth up to the bound is free. `decreases_of_one_account_for_one_epoch_take_at_most_16_queue_items` in `revision_4.rs` covers the queue.
+**Test.** `an_account_cannot_grow_the_state_without_limit_with_the_default_parameters` in `crates/ledger/tests/ledger/transfers.rs`. Growth up to the bound
+is free, so a new genesis must [state its fee](../decisions/explicit-fee.md). `decreases_of_one_account_for_one_epoch_take_at_most_16_queue_items` in `revision_4.rs` covers the queue.

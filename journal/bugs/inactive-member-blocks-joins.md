@@ -30,7 +30,8 @@ expected failure that required both the change and the join to succeed for the s
 A further model tester evaded the rejection by raising the member's stake above the second smallest, since only the stake after the change counted. Another did so by a leave and a join, and under a new owner.
 Now its stake at the latest freeze counts too, and the rejection follows a change of owner. The two tests that begin with `inactive_smallest_member_cannot` show it. An inactive member that is not the smallest at the freeze still needs a vote to remove it.
 
-`owner_change_of_an_inactive_member_does_not_delay_its_displacement` shows that a change of owner still delays a join, and is an expected failure.
+A change of owner still delays a join. That is intended, for the reason below, and
+`owner_change_of_an_inactive_member_delays_its_displacement_by_one_epoch_once_in_7_days` asserts its bound in place of an expected failure.
 With a further `set_address`, a model tester's join waited for three freezes, because a change of owner was not recorded as a change. Now it is, as
 `owner_change_of_an_inactive_smallest_member_counts_as_its_change_for_that_epoch` shows.
 

@@ -9,8 +9,8 @@ use handoff_node::files::{self, Config, FileError, WriteMode};
 use handoff_signer::Keyring;
 use handoff_storage::{has_genesis_file, has_journal_file};
 use handoff_types::{
-    GENESIS_FORMAT_VERSION, Genesis, GenesisSpec, Parameters, PublicKey, Randomness, Registration,
-    Stake,
+    Amount, GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisSpec, Parameters, PublicKey,
+    Randomness, Registration, Stake,
 };
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -45,7 +45,8 @@ pub enum Command {
         /// The opening balances, as rows of `account,balance`
         #[arg(long, value_name = "FILE")]
         balances: PathBuf,
-        /// A TOML file of protocol parameters that replace the defaults
+        /// A TOML file of protocol parameters that replace the defaults. The ledger requires its
+        /// transaction_fee
         #[arg(long, value_name = "FILE")]
         parameters: Option<PathBuf>,
         /// The name of the state machine, if the nodes do not run the ledger
@@ -95,14 +96,32 @@ pub fn read_json_files<T: DeserializeOwned>(paths: &[PathBuf]) -> Result<Vec<T>,
     paths.iter().map(|path| files::read_json_object(path)).collect()
 }
 
-/// A file that sets nothing is valid, but may be the result of a failed command.
-fn read_parameters(path: &Path) -> Result<Parameters, FileError> {
-    let parameters = files::read_toml(path)?;
-    if parameters == Parameters::default() {
-        let path = path.display();
-        print_progress(format_args!("warning: {path} changes no parameter, so the defaults apply"));
+/// No fee suits every supply, and 0 lets any account fill blocks and the nodes' memory. So the
+/// ledger's fee has no default.
+fn read_parameters(path: Option<&Path>, is_ledger: bool) -> Result<Parameters> {
+    #[derive(Default, serde::Deserialize)]
+    struct ExplicitFee {
+        transaction_fee: Option<Amount>,
+    }
+    let parameters = path.map_or(Ok(Parameters::default()), files::read_toml)?;
+    let ExplicitFee { transaction_fee } = path.map_or(Ok(Default::default()), files::read_toml)?;
+    if is_ledger && transaction_fee.is_none() {
+        return Err(Exit::InvalidInput.create_error(format!(
+            "{} must set transaction_fee, as in `transaction_fee = \"1\"`. With \"0\", any account \
+             can fill blocks and create millions of accounts at no cost",
+            path.map_or("a --parameters file".into(), Path::to_string_lossy)
+        )));
     }
     Ok(parameters)
+}
+
+/// Names the file of the registration whose key proofs are invalid.
+fn locate_spec_error(error: GenesisError, spec: &GenesisSpec, paths: &[PathBuf]) -> anyhow::Error {
+    let is_cause = |validator: &Registration| matches!(error, GenesisError::KeyProof { account, .. } if account == validator.account);
+    match spec.validators.iter().position(is_cause) {
+        Some(index) => FileError::new(&paths[index], error).into(),
+        None => Exit::InvalidInput.create_error(error),
+    }
 }
 
 fn describe_genesis(genesis: &Genesis, balances: Option<&Balances>) -> Value {
@@ -199,20 +218,19 @@ impl Command {
             } => {
                 let validators = read_json_files(&registrations)?;
                 let balances = Balances::read_proposal(&balances, &validators)?;
+                let parameters = read_parameters(parameters.as_deref(), application.is_none())?;
                 let spec = GenesisSpec {
                     format_version: GENESIS_FORMAT_VERSION,
                     application,
                     chain_name,
                     created_at_ms: get_unix_time_ms(),
-                    parameters: parameters
-                        .as_deref()
-                        .map_or(Ok(Default::default()), read_parameters)?,
+                    parameters,
                     balances_hash: balances.hash,
                     validators,
                 }
                 .append_name_suffix();
                 print_progress(format_args!("verifying {} registrations", spec.validators.len()));
-                spec.verify().map_err(|error| Exit::InvalidInput.create_error(error))?;
+                spec.verify().map_err(|error| locate_spec_error(error, &spec, &registrations))?;
                 check_new_spec(&spec)?;
                 files::write_json(&path, &spec, WriteMode::CreateNew)?;
                 describe_spec(&spec, Some(&balances))

@@ -9,8 +9,8 @@ use tempfile::TempDir;
 
 use crate::command::{assert_failure, run_command};
 
-const SPEC_COMMAND: &str =
-    "genesis spec --chain-name test --balances opening.csv --output spec.json registration.json";
+const SPEC_COMMAND: &str = "genesis spec --chain-name test --balances opening.csv --parameters fee.toml \
+     --output spec.json registration.json";
 
 /// Creates a node and its registration. Returns their directory and the owner's account.
 async fn register_validator() -> Result<(TempDir, String)> {
@@ -24,6 +24,7 @@ async fn register_validator() -> Result<(TempDir, String)> {
         "--chain-name test --stake 10 --address node.example:1 --output registration.json";
     run_command(path, &format!("genesis register --account {account} {options}"), 0).await?;
     fs::write(path.join("opening.csv"), format!("# team, vested\n{account},7\n"))?;
+    fs::write(path.join("fee.toml"), r#"transaction_fee = "0""#)?;
     Ok((directory, account))
 }
 
@@ -55,11 +56,29 @@ async fn a_balances_row_is_never_dropped() -> Result<()> {
 }
 
 #[tokio::test]
-async fn an_empty_parameters_file_causes_a_warning() -> Result<()> {
+async fn a_new_ledger_requires_an_explicit_fee() -> Result<()> {
     let (directory, _) = register_validator().await?;
-    fs::write(directory.path().join("parameters.toml"), "")?;
-    let command = format!("{SPEC_COMMAND} --parameters parameters.toml");
-    assert_failure(directory.path(), &command, 0, "warning: parameters.toml changes no").await
+    let path = directory.path();
+    let command = SPEC_COMMAND.replace(" --parameters fee.toml", "");
+    assert_failure(path, &command, 3, "a --parameters file must set transaction_fee").await?;
+    for content in ["", "epoch_duration_ms = 5000"] {
+        fs::write(path.join("fee.toml"), content)?;
+        assert_failure(path, SPEC_COMMAND, 3, "fee.toml must set transaction_fee").await?;
+    }
+    assert!(!path.join("spec.json").exists());
+    fs::write(path.join("fee.toml"), r#"transaction_fee = "7""#)?;
+    assert_eq!(run_command(path, SPEC_COMMAND, 0).await?["parameters"]["transaction_fee"], "7");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_invalid_registration_is_reported_with_its_file() -> Result<()> {
+    let ((directory, _), (other_directory, _)) =
+        tokio::try_join!(register_validator(), register_validator())?;
+    let path = directory.path();
+    fs::copy(other_directory.path().join("registration.json"), path.join("other.json"))?;
+    write_edited_copy(path, "other.json", "/keys/identity_proof", json!("00".repeat(64)))?;
+    assert_failure(path, &format!("{SPEC_COMMAND} edited.json"), 3, "edited.json: the key").await
 }
 
 #[tokio::test]

@@ -61,7 +61,10 @@ async fn a_new_chain_starts_from_an_export_with_the_same_supply() -> Result<()> 
     let (absent, validators) = sets.pending_set.split_last().context("the set is empty")?;
     balances.entry(absent.account).or_default().0 += u128::from(absent.stake.0);
     write_balances(&path.join("balances.csv"), &balances.clone().into_iter().collect::<Vec<_>>())?;
-    std::fs::write(path.join("parameters.toml"), format!("epoch_duration_ms = {SHORT_EPOCH_MS}"))?;
+    std::fs::write(
+        path.join("parameters.toml"),
+        format!("epoch_duration_ms = {SHORT_EPOCH_MS}\ntransaction_fee = \"0\""),
+    )?;
 
     let mut urls = Vec::new();
     for (index, Validator { account, stake, address, .. }) in validators.iter().enumerate() {
@@ -141,11 +144,14 @@ async fn relaunch_with_old_keys() -> Result<Option<Recovery>> {
     std::fs::remove_dir_all(&local.data_directory)?;
     let (account, address) = (local.node.account, &local.node.peer_address);
     let balances = "--balances ../../balances.csv";
+    std::fs::write(local.directory.join("fee.toml"), r#"transaction_fee = "0""#)?;
     for arguments in [
         &format!(
             "genesis register --chain-name new --account {account} --stake 1000 --address {address} --output 0.json"
         ),
-        &format!("genesis spec --chain-name new {balances} --output spec.json 0.json"),
+        &format!(
+            "genesis spec --chain-name new {balances} --parameters fee.toml --output spec.json 0.json"
+        ),
         &format!("genesis deal --spec spec.json {balances} --output 0.dealing"),
         "genesis finalize --spec spec.json --output new.json 0.dealing",
     ] {

@@ -170,17 +170,27 @@ fn inactive_smallest_member_cannot_increase_its_stake_by_a_join_or_under_a_new_o
 }
 
 #[test]
-#[should_panic(expected = "the change of owner blocks the join for a second epoch")]
-fn owner_change_of_an_inactive_member_does_not_delay_its_displacement() {
+fn owner_change_of_an_inactive_member_delays_its_displacement_by_one_epoch_once_in_7_days() {
+    let mut chain = start_chain_with_inactive_member();
+    let rejection = Outcome::Rejected(Rejection::TooMuchUnprovenStake);
+    chain.finish_epoch();
+    assert_eq!(change_owner(&mut chain, 0, 8), expect_change(2));
+    let changed_at_ms = chain.time_ms;
+    assert_eq!(chain.commit_action(5, build_join(5, 5, 110)), rejection);
+    chain.finish_epoch();
+    // The new owner has no further means of delay until its lock ends.
+    assert_eq!(chain.commit_action(8, set_stake(91)), rejection);
+    let offer = Action::SetOwner { owner: derive_account(9) };
+    let locked = Outcome::Rejected(Rejection::OwnerChangedRecently);
+    assert_eq!(chain.commit_action(8, offer.clone()), locked);
+    assert_eq!(chain.commit_action(5, build_join(5, 5, 110)), expect_displacement(3, 8));
+
     let mut chain = start_chain_with_inactive_member();
     chain.finish_epoch();
-    // The ledger may accept or reject this change.
     change_owner(&mut chain, 0, 8);
-    let outcome = chain.commit_action(5, build_join(5, 5, 110));
-    assert!(
-        matches!(outcome, Outcome::Displaced { effective_epoch: Epoch(2), .. }),
-        "the change of owner blocks the join for a second epoch: {outcome:?}"
-    );
+    chain.time_ms = changed_at_ms + 7 * 24 * 3_600_000 - 2;
+    assert_eq!(chain.commit_action(8, offer.clone()), locked);
+    assert_eq!(chain.commit_action(8, offer), Outcome::Transferred);
 }
 
 #[test]

@@ -148,11 +148,11 @@ fn genesis_rejects_invalid_balances() {
     assert_eq!(load_balances(&[(7, u128::MAX - 400)]).unwrap(), Amount(u128::MAX));
 }
 
-/// One unit passes through 1,000 new accounts, and returns to its owner.
+/// An account tries to pass one unit through 1,000 new accounts and back.
 #[test]
-#[should_panic(expected = "empty accounts remain at no cost")]
-fn an_account_cannot_grow_the_state_at_no_cost_with_the_default_parameters() {
-    let mut chain = TestChain::with_current_rules(10, Parameters::default());
+fn with_a_fee_each_new_account_costs_at_least_that_fee() {
+    let parameters = Parameters { transaction_fee: Amount(1), ..Parameters::default() };
+    let mut chain = TestChain::with_current_rules(10, parameters);
     let initial_count = chain.ledger.get_account_count();
     for recipient in 100..1100 {
         for (sender, recipient) in [(5, recipient), (recipient, 5)] {
@@ -161,8 +161,9 @@ fn an_account_cannot_grow_the_state_at_no_cost_with_the_default_parameters() {
         }
     }
     let added_count = chain.ledger.get_account_count() - initial_count;
-    let has_paid = chain.ledger.get_balance(&derive_account(5)) < GENESIS_BALANCE;
-    assert!(has_paid || added_count < 1000, "{added_count} empty accounts remain at no cost");
+    let cost = GENESIS_BALANCE.0 - chain.ledger.get_balance(&derive_account(5)).0;
+    assert_eq!(added_count, 1001, "the recipients and the fee account are new");
+    assert!(cost >= 1000, "1000 accounts cost {cost}");
 }
 
 /// Passes `amount` through `count` new accounts and back to account 5. It keeps no history.
