@@ -34,6 +34,7 @@ pub enum Format {
     Roots,
     Scrubber,
     Snapshot,
+    Unproven,
     Validator,
 }
 
@@ -56,6 +57,7 @@ impl Format {
             Self::Roots => b"HOFFroot",
             Self::Scrubber => b"HOFFscrb",
             Self::Snapshot => b"HOFFsnap",
+            Self::Unproven => b"HOFFunpr",
             Self::Validator => b"HOFFvali",
         }
     }

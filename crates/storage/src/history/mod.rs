@@ -19,6 +19,7 @@ mod root_file;
 mod scrubber;
 mod segment;
 mod subtrees;
+mod unproven;
 mod writer;
 
 use std::num::NonZeroU64;
@@ -79,6 +80,7 @@ impl History {
         let (state, write_buffer) = Default::default();
         let history = Self(Arc::new(Shared { volume, state, write_buffer }));
         history.lock_writer()?.load_segments()?;
+        history.load_unproven_positions()?;
         Ok(history)
     }
 
@@ -148,10 +150,11 @@ impl History {
         self.0.state.write().verified_size = Some(0);
     }
 
-    fn record_verified_size(&self, size: u64) {
+    fn record_verified_size(&self, size: u64) -> Result<(), StorageError> {
         if let Some(verified_size) = &mut self.0.state.write().verified_size {
             *verified_size = size.max(*verified_size);
         }
+        self.release_unproven_if_extended()
     }
 
     /// The lowest position that is not pruned.
@@ -206,10 +209,7 @@ impl History {
     ) -> Result<(), StorageError> {
         self.compare_entries(entries, leaf_hashes)?;
         self.lock_writer()?.write_records(&zip_records(entries, ids, leaf_hashes), None)?;
-        if let Some(last) = entries.last() {
-            self.record_verified_size(last.position.next().0);
-        }
-        Ok(())
+        entries.last().map_or(Ok(()), |last| self.record_verified_size(last.position.next().0))
     }
 
     /// Lets the log continue at the trusted `frontier`, leaving a gap before it if necessary.
@@ -219,8 +219,7 @@ impl History {
     pub fn skip_to(&self, frontier: &Frontier) -> Result<(), StorageError> {
         self.compare_frontier(frontier)?;
         self.lock_writer()?.skip_to(frontier)?;
-        self.record_verified_size(frontier.get_size());
-        Ok(())
+        self.record_verified_size(frontier.get_size())
     }
 
     pub(crate) fn truncate_log(&self, size: u64) -> Result<(), StorageError> {
@@ -404,6 +403,8 @@ impl History {
         let records = zip_records(&page.entries, &ids, &leaf_hashes);
         let mut writer = self.lock_writer()?;
         writer.restore_groups(&records)?;
-        Ok(writer.write_records(&records, Some(&page.frontier))?)
+        writer.write_records(&records, Some(&page.frontier))?;
+        drop(writer);
+        Ok(self.release_unproven_if_extended()?)
     }
 }

@@ -30,6 +30,8 @@ pub struct State {
     pub unread_starts: BTreeSet<u64>,
     /// If this is set, the entries from this position on are withheld.
     pub verified_size: Option<u64>,
+    /// The stored entries that reads treat as a gap. See [`super::History::mark_unproven`].
+    pub unproven_positions: Option<Range<u64>>,
 }
 
 impl State {
@@ -177,8 +179,15 @@ impl<'a> Reader<'a> {
         }
     }
 
-    fn check_floor(&self, position: u64) -> Result<(), ReadError> {
-        if position < self.state.floor { Err(self.explain_absence(position)) } else { Ok(()) }
+    /// Fails if the entry at `position` is pruned or unproven.
+    fn check_readable(&self, position: u64) -> Result<(), ReadError> {
+        let is_unproven =
+            self.state.unproven_positions.iter().any(|range| range.contains(&position));
+        if position < self.state.floor || is_unproven {
+            Err(self.explain_absence(position))
+        } else {
+            Ok(())
+        }
     }
 
     /// Fails if the entry at `position` is withheld.
@@ -194,7 +203,7 @@ impl<'a> Reader<'a> {
     }
 
     pub fn read_entry(&mut self, position: u64) -> Result<LogEntry, ReadError> {
-        self.check_floor(position)?;
+        self.check_readable(position)?;
         decode(self.read_encoded_entry(position)?).map_err(|_| {
             let segment = self.state.find_preceding(position);
             let start = segment.map_or(0, |segment| segment.summary.positions.start);
@@ -230,8 +239,11 @@ impl<'a> Reader<'a> {
 
     /// Like [`Reader::read_entries`] for increasing `positions`, but may stop at a segment's end.
     pub fn read_scattered(&mut self, positions: &[u64]) -> Result<Vec<LogEntry>, ReadError> {
-        self.check_floor(positions[0])?;
-        let segment = self.state.find_segment(positions[0]);
+        self.check_readable(positions[0])?;
+        let segment = self
+            .state
+            .find_segment(positions[0])
+            .filter(|_| self.state.unproven_positions.is_none());
         let entries = segment.and_then(|segment| {
             let count =
                 positions.partition_point(|position| *position < segment.summary.positions.end);
@@ -319,7 +331,7 @@ impl<'a> Reader<'a> {
         if size > self.state.get_size() {
             return Err(self.explain_absence(size - 1));
         }
-        self.check_floor(position)?;
+        self.check_readable(position)?;
         self.read_roots(list_siblings(position, size))
     }
 
@@ -332,7 +344,7 @@ impl<'a> Reader<'a> {
         if new_size > self.state.get_size() {
             return Err(self.explain_absence(new_size - 1));
         }
-        self.check_floor(old_size)?;
+        self.check_readable(old_size)?;
         let level = old_size.trailing_zeros();
         let siblings = list_siblings(old_size - 1, new_size).skip(level as usize);
         self.read_roots(std::iter::once(old_size - (1 << level)..old_size).chain(siblings))
@@ -386,7 +398,8 @@ impl<'a> Reader<'a> {
         }
         // Timestamps do not decrease, so the entries around a gap bound those in it.
         let pruned = (self.state.floor > 0).then_some(0..self.state.floor);
-        for gap in self.state.list_missing().into_iter().chain(pruned) {
+        let unproven = self.state.unproven_positions.clone();
+        for gap in self.state.list_missing().into_iter().chain(pruned).chain(unproven) {
             let mut read_timestamp_ms = |position| match self.read_entry(position) {
                 Err(ReadError::Storage(error)) => Err(error),
                 result => Ok(result.ok().map(|entry| entry.timestamp_ms)),

@@ -1,7 +1,7 @@
 //! A history that meets another log than the one that it holds.
 
 use handoff_storage::{
-    AccountIndex, MemoryDisk, PageError, ReadError, Scrubber, Storage, StorageError,
+    AccountIndex, History, MemoryDisk, PageError, ReadError, Scrubber, Storage, StorageError,
 };
 use handoff_types::*;
 
@@ -96,6 +96,59 @@ fn withheld_entries_are_served_only_after_they_are_compared() {
     log.assert_served(&history, 0..300, 300);
 }
 
+/// Returns a restarted history of 300 entries, of which those from position 100 are unproven.
+fn build_unproven_history(log: &Log, disk: &MemoryDisk) -> History {
+    let history = open_storage(disk).history;
+    log.append_to(&history, 0..300).unwrap();
+    history.sync().unwrap();
+    history.mark_unproven(100..300).unwrap();
+    drop(history);
+    disk.crash(0);
+    let history = open_storage(disk).history;
+    history.withhold_entries();
+    log.append_to(&history, 0..300).unwrap();
+    history
+}
+
+#[track_caller]
+fn assert_unproven_entries_withheld(history: &History, log: &Log) {
+    assert_eq!(history.read_entries(Position(0), LOG_SIZE).unwrap(), log.entries[..100]);
+    assert!(matches!(history.get_entry(Position(299)), Err(ReadError::Gap { .. })));
+    let result = history.find_transaction(&CHAIN_ID, &log.ids[200], MAX_EXPIRY_MS);
+    assert!(matches!(result, Err(ReadError::Gap { .. })), "{result:?}");
+}
+
+#[test]
+fn unproven_entries_are_served_once_blocks_or_backfill_link_them_to_a_later_entry() {
+    for is_snapshot_installed in [false, true] {
+        let (log, disk) = (Log::new(LOG_SIZE as u64), create_disk());
+        let history = build_unproven_history(&log, &disk);
+        assert_unproven_entries_withheld(&history, &log);
+        if is_snapshot_installed {
+            history.skip_to(&log.frontiers[500]).unwrap();
+            log.append_to(&history, 500..LOG_SIZE).unwrap();
+            assert_unproven_entries_withheld(&history, &log);
+            fill_gaps(&history, &log.build_history(&create_disk())).unwrap();
+        } else {
+            log.append_to(&history, 300..LOG_SIZE).unwrap();
+        }
+        log.assert_served(&history, 0..LOG_SIZE, LOG_SIZE);
+        disk.crash(0);
+        assert_eq!(open_storage(&disk).history.get_unproven_positions(), None);
+    }
+}
+
+#[test]
+fn unproven_entries_of_another_log_are_never_served() {
+    let (log, fork) = (Log::new(LOG_SIZE as u64), build_fork(299));
+    let history = build_unproven_history(&fork, &create_disk());
+    history.skip_to(&log.frontiers[LOG_SIZE]).unwrap();
+    assert_unproven_entries_withheld(&history, &fork);
+    let result = fill_gaps(&history, &log.build_history(&create_disk()));
+    assert!(matches!(result, Err(PageError::Storage(StorageError::Conflict(_)))), "{result:?}");
+    assert_unproven_entries_withheld(&history, &fork);
+}
+
 fn build_account_index(storage: &Storage) -> AccountIndex {
     let index = AccountIndex::open(storage, 32).unwrap();
     while index.update_index().unwrap() {}
@@ -147,4 +200,16 @@ fn a_recovery_after_a_conflict_removes_the_entries_that_the_node_has_not_execute
     storage.check_conflict().unwrap();
     fork.append_to(&storage.history, 100..120).unwrap();
     fork.assert_served(&storage.history, 0..120, 120);
+}
+
+#[test]
+fn an_account_page_ends_before_unproven_entries() {
+    let (log, disk) = (Log::new(300), create_disk());
+    let storage = open_storage(&disk);
+    log.append_to(&storage.history, 0..300).unwrap();
+    let index = build_account_index(&storage);
+    storage.history.mark_unproven(100..300).unwrap();
+    let page = index.read_page(&log.entries[0].transaction.body.sender, 0..300, 300).unwrap();
+    assert_eq!(page.next_position, Position(100));
+    assert!(matches!(index.read_page(&OTHER_SENDER, 0..300, 10), Err(ReadError::Gap { .. })));
 }
