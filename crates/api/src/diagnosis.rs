@@ -15,6 +15,8 @@ pub enum AbsenceReason {
     Silent,
     /// It has restarted, and waits for its nonce or for the other validators.
     Recovering,
+    /// It has restarted without a witness, and waits for its nonce or for `handoff confirm-intact`.
+    AwaitingConfirmation,
     /// Its disk was lost or restored, so it votes only after the others commit its nonce.
     AwaitingNonce,
     CatchingUp,
@@ -33,6 +35,7 @@ impl AbsenceReason {
             Self::Unreachable => "unreachable",
             Self::Silent => "silent",
             Self::Recovering => "recovering",
+            Self::AwaitingConfirmation => "awaiting_confirmation",
             Self::AwaitingNonce => "awaiting_nonce",
             Self::CatchingUp => "catching_up",
             Self::Stalled => "stalled",

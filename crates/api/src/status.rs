@@ -13,6 +13,8 @@ use crate::{DiskUsage, EpochPhase, LateHandoff, MissingValidator};
 pub enum Recovery {
     /// It waits for its nonce to commit, or resumes from its disk if the whole chain has stopped.
     AwaitingNonceOrQuorum,
+    /// Its disk has no witness, so it waits for its nonce to commit or for `handoff confirm-intact`.
+    AwaitingNonceOrConfirmation,
     /// Its disk was lost or restored, so it waits for its nonce to commit.
     AwaitingNonce,
     Recovered,

@@ -132,7 +132,7 @@ impl Archive {
         if let Some(signed) = executed.max_by_key(|signed| signed.checkpoint.height) {
             self.published_height = signed.checkpoint.height;
             let records = vec![JournalRecord::Checkpoint(signed.clone(), self.statement_hash)];
-            host.post(JournalInput::Append { records, sync_id: None });
+            host.post(JournalInput::Append { records, sync_id: None, witness: None });
             host.notify(Notification::Checkpoint(signed.clone()));
         }
     }

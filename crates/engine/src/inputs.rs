@@ -18,10 +18,10 @@ use handoff_types::{
 use crate::payload::{PayloadEvent, ReplicaUpdate};
 use crate::{
     ExecutionResult, Message, OverflowPolicy, QueuedInput, VerificationJob, VerificationResult,
-    VerifiedBatches,
+    VerifiedBatches, WitnessUpdate,
 };
 
-/// The inputs of the replica. A runner creates the first five variants.
+/// The inputs of the replica. A runner creates the first six variants.
 pub enum ReplicaInput {
     Message {
         peer: Peer,
@@ -35,6 +35,8 @@ pub enum ReplicaInput {
     Keyring(Keyring),
     /// These keys in the key file were generated for this data directory.
     GeneratedKeys(Vec<PublicKey>),
+    /// The operator has stated that the safety record is current.
+    RecordConfirmed,
     /// A remote signer answered a request for a vote, or the request failed.
     SignerAnswered,
     /// Every record up to the [`JournalInput::Append`] with this `sync_id` is durable.
@@ -82,8 +84,9 @@ pub enum ExecutorInput {
 
 /// The inputs of the journal writer.
 pub enum JournalInput {
-    /// A `sync_id` is answered by [`ReplicaInput::Synced`], possibly with a later id.
-    Append { records: Vec<JournalRecord>, sync_id: Option<u64> },
+    /// A `sync_id` is answered by [`ReplicaInput::Synced`], possibly with a later id. `witness` is
+    /// written between that sync and its answer.
+    Append { records: Vec<JournalRecord>, sync_id: Option<u64>, witness: Option<WitnessUpdate> },
     /// The state goes on to the snapshot writer once the journal is durable.
     Persist(Box<SignedSnapshot>),
 }

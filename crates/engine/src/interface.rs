@@ -11,6 +11,7 @@ use std::time::Duration;
 use handoff_chain::{ChainReader, ExecutedBlock, Snapshot};
 use handoff_dkg::{DkgProfile, DkgStatus};
 use handoff_mempool::{Admission, Resolution};
+use handoff_resume::Freshness;
 use handoff_signer::Keyring;
 use handoff_storage::StorageError;
 use handoff_sync::{Archives, SyncStatus};
@@ -22,7 +23,7 @@ use handoff_types::{
 
 use crate::{
     ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, PayloadInput,
-    ReplicaInput, SnapshotsInput, SyncInput, VerifierInput,
+    ReplicaInput, SnapshotsInput, SyncInput, VerifierInput, WitnessStore,
 };
 
 /// Why the replica does not sign consensus messages yet.
@@ -30,6 +31,8 @@ use crate::{
 pub enum RecoveryState {
     /// It has a safety record: it waits for its nonce, or resumes if the whole chain has stopped.
     AwaitingNonceOrQuorum,
+    /// Its safety record has no witness, so it resumes only after its operator has confirmed it.
+    AwaitingNonceOrConfirmation,
     /// Its disk was lost or restored: only its committed nonce ends the recovery.
     AwaitingNonce,
     Recovered,
@@ -53,6 +56,7 @@ pub struct ReplicaStatus {
     pub leader: Option<ValidatorIndex>,
     pub own_index: Option<ValidatorIndex>,
     pub recovery: RecoveryState,
+    pub freshness: Freshness,
     /// Recovered, not known to be behind, and committing.
     pub is_current: bool,
     /// Whether the system clock has jumped back, but those of more than 1/3 of the stake have not.
@@ -173,6 +177,8 @@ impl dyn Host + '_ {
 pub enum EngineError {
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error("cannot update the witness: {0}")]
+    Witness(std::io::Error),
     #[error("{0}")]
     State(String),
 }
@@ -244,6 +250,13 @@ pub struct Options {
     /// The highest [`Notification::VoteCounter`] that the runner has kept outside the data
     /// directory. If the safety record is behind it, the start counts as restored.
     pub vote_counter: (Epoch, Round),
+    pub witness_store: Option<Arc<dyn WitnessStore>>,
+    /// The progress of the safety record of a remote signer on another machine.
+    pub signer_progress: Option<(Epoch, Round)>,
+    /// A record counts as confirmed if its last executed block is less than this old at the start.
+    pub max_unwitnessed_downtime_ms: u64,
+    /// The node never votes, so it discards what the data directory records about a validator.
+    pub is_observer: bool,
     /// Transactions of this node's clients that await their commit.
     pub max_pending_transactions: usize,
     /// Keep at least this many log entries and delete older ones. `None` keeps everything.
@@ -269,6 +282,10 @@ impl Default for Options {
         Self {
             is_restored: false,
             vote_counter: Default::default(),
+            witness_store: None,
+            signer_progress: None,
+            max_unwitnessed_downtime_ms: 0,
+            is_observer: false,
             max_pending_transactions: 20_000,
             retained_log_entries: None,
             archives: Archives::SeedsOrValidators(Vec::new()),

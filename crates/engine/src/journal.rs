@@ -1,15 +1,22 @@
 //! The actor that writes the journal. One sync covers every request in its queue.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_storage::{Journal, JournalRecord};
 use handoff_types::{Epoch, Hash, Round};
 
-use crate::{Actor, EngineError, Host, JournalInput, Notification, ReplicaInput, SnapshotsInput};
+use crate::{
+    Actor, EngineError, Host, JournalInput, Notification, ReplicaInput, SnapshotsInput,
+    WitnessStore, WitnessUpdate,
+};
 
 pub(crate) struct JournalWriter {
     journal: Journal,
+    witness_store: Option<Arc<dyn WitnessStore>>,
     requested_sync_id: Option<u64>,
+    /// The update that follows the requested sync.
+    unwritten_witness: Option<WitnessUpdate>,
     /// The progress of the newest safety record that may not be durable yet.
     unsynced_progress: Option<(Epoch, Round)>,
     /// The blocks of the last prepare votes in the newest safety record, and in the durable one.
@@ -18,10 +25,12 @@ pub(crate) struct JournalWriter {
 }
 
 impl JournalWriter {
-    pub fn new(journal: Journal) -> Self {
+    pub fn new(journal: Journal, witness_store: Option<Arc<dyn WitnessStore>>) -> Self {
         Self {
             journal,
+            witness_store,
             requested_sync_id: None,
+            unwritten_witness: None,
             unsynced_progress: None,
             voted_hashes: Default::default(),
             synced_voted_hashes: Default::default(),
@@ -38,7 +47,8 @@ impl Actor for JournalWriter {
         host: &mut dyn Host,
     ) -> Result<(), EngineError> {
         match input {
-            JournalInput::Append { records, sync_id } => {
+            JournalInput::Append { records, sync_id, witness } => {
+                self.unwritten_witness = witness.or(self.unwritten_witness.take());
                 self.requested_sync_id = self.requested_sync_id.max(sync_id);
                 for record in &records {
                     self.journal.append(record)?;
@@ -62,6 +72,11 @@ impl Actor for JournalWriter {
         match self.requested_sync_id.take() {
             Some(sync_id) => {
                 self.journal.sync()?;
+                if let Some(update) = self.unwritten_witness.take()
+                    && let Some(store) = &self.witness_store
+                {
+                    store.write_witnesses(&update).map_err(EngineError::Witness)?;
+                }
                 host.post(ReplicaInput::Synced { sync_id });
                 if let Some(progress) = self.unsynced_progress.take() {
                     host.notify(Notification::VoteCounter(progress));

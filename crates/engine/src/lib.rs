@@ -4,6 +4,7 @@
 
 mod archive;
 mod executor;
+mod freshness;
 mod inputs;
 mod interface;
 mod journal;
@@ -21,9 +22,10 @@ mod synchronizer;
 mod verifier;
 
 pub use executor::{BlockOutcome, ExecutionResult};
+pub use freshness::{WitnessStore, WitnessUpdate};
 pub use handoff_consensus::TuningProfile;
 pub use handoff_mempool::{Admission, Resolution, Segment};
-pub use handoff_resume::{Freshness, RecordState};
+pub use handoff_resume::{Freshness, RecordState, RecordVersion, Witness};
 pub use inputs::{
     ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, PayloadInput,
     ReplicaInput, SignedSnapshot, SnapshotsInput, SyncInput, VerifierInput,

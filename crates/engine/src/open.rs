@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use handoff_chain::{Application, Chain, ExecutedBlock, SnapshotError};
 use handoff_dkg::Participant;
-use handoff_signer::Keyring;
+use handoff_resume::WitnessVerdict;
 use handoff_storage::{JournalRecord, Storage, StorageError};
 use handoff_sync::Archives;
 use handoff_types::{
-    AccountId, Amount, Epoch, Genesis, Position, Randomness, SafetyRecord, SignedCheckpoint,
-    Validator, ValidatorSet, decode, planted_bug,
+    AccountId, Amount, Genesis, Position, Randomness, SafetyRecord, SignedCheckpoint, decode,
+    planted_bug,
 };
 
 use crate::archive::Archive;
 use crate::executor::Executor;
+use crate::freshness::{check_record, refuse_missing_key};
 use crate::journal::JournalWriter;
 use crate::keys::KeyManager;
 use crate::payload::PayloadActor;
@@ -36,17 +37,13 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     storage.history.withhold_entries();
     let metadata = storage.read_recovery_metadata()?;
 
-    setup.options.is_restored |= detect_rollback(recovered.safety.as_ref(), &setup.options);
-    let requires_nonce = (setup.options.is_restored || recovered.safety.is_none())
-        && !planted_bug!("no-recovery-nonce");
+    let is_record_lost = setup.options.is_restored || recovered.safety.is_none();
     let mut record = recovered.safety.unwrap_or_default();
-    if requires_nonce {
-        tracing::warn!(
-            "the data directory is new or restored, so this node does not vote until the other \
-             validators commit its nonce; if 1/3 or more of the stake waits like this, the chain \
-             stops, and only `handoff recover` restarts it"
-        );
+    if setup.options.is_observer {
         suspend_voting(&storage, &mut record)?;
+        storage.write_validator_record(None)?;
+    } else if is_record_lost {
+        require_nonce(&storage, &mut record)?;
     }
 
     if setup.options.retained_log_entries.is_none() {
@@ -76,7 +73,12 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         Ok(())
     })?;
     tracing::info!(height = %ledger.get_head().height, "replayed the journal");
-    refuse_retired_keys(&storage, &ledger, &record, &setup.keyring)?;
+    refuse_missing_key(&record, &setup.keyring, ledger.get_view())?;
+    let verdict = (!is_record_lost && !setup.options.is_observer)
+        .then(|| check_record(&record, &setup.keyring, &setup.options));
+    if verdict == Some(WitnessVerdict::RolledBack) {
+        require_nonce(&storage, &mut record)?;
+    }
     archive.skip_to_state(ledger.take_snapshot())?;
     // A balance proof needs the state of a checkpoint, and a stopped chain has no further one.
     let signed_state = checkpoints.signed.as_ref().map(|(snapshot, _)| snapshot);
@@ -107,18 +109,22 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     let block_heights = recovered.blocks.iter().map(|block| block.header.height);
     let committed_height = recovered.last_commit.as_ref().map(|(height, _)| *height);
     let journaled_height = block_heights.chain(committed_height).max().unwrap_or_default();
+    let journal = JournalWriter::new(storage.journal.clone(), options.witness_store.clone());
     let mut replica =
         Replica::new(spec, ledger.clone(), record, recovered.blocks, keyring, options, randomness);
     replica.set_first_trusted_epoch(metadata.first_trusted_epoch);
     replica.set_resume_floor(recovered.resume_floor);
     replica.set_journaled_height(journaled_height);
+    if verdict == Some(WitnessVerdict::Current) {
+        replica.record_witness();
+    }
     let head_commit =
         recovered.last_commit.filter(|(height, _)| *height == ledger.get_head().height);
     replica.journaled_commit = head_commit.map(|(_, proof)| proof.get_commit().0);
     replica.pending_count = payload.pending_count.clone();
     let actors = Actors {
         replica: Box::new(ConflictGuard { replica, storage: storage.clone() }),
-        journal: Box::new(JournalWriter::new(storage.journal.clone())),
+        journal: Box::new(journal),
         archive: Box::new(archive),
         snapshots: Box::new(snapshots),
         keys: Box::new(keys),
@@ -156,62 +162,16 @@ pub fn read_chain<A: Application>(
     Ok(chain)
 }
 
-/// Returns whether `record` is older than one that was durable before.
-fn detect_rollback(record: Option<&SafetyRecord>, options: &Options) -> bool {
-    let Some(progress) = record.map(SafetyRecord::get_progress) else { return false };
-    let is_rolled_back = progress < options.vote_counter;
-    if is_rolled_back {
-        let ((record_epoch, record_round), (counter_epoch, counter_round)) =
-            (progress, options.vote_counter);
-        tracing::warn!(
-            %record_epoch, %record_round, %counter_epoch, %counter_round,
-            "the data directory is older than the vote counter, so this start counts as restored: \
-             the node signs nothing until its nonce commits"
-        );
-    }
-    is_rolled_back
-}
-
-/// Fails if `record` covers a validator's current key, and `keyring` has an earlier key of that
-/// validator instead. A run would end that coverage, so the right key file could not resume a
-/// stopped chain afterwards. A record of release 0.3.0 names no keys, and so may cover any.
-fn refuse_retired_keys(
-    storage: &Storage,
-    chain: &Chain,
-    record: &SafetyRecord,
-    keyring: &Keyring,
-) -> Result<(), EngineError> {
-    let view = chain.get_view();
-    let mut live_sets = [view.get_validators()].into_iter().chain(view.get_next_validators());
-    if live_sets.any(|set| keyring.find_membership(set).is_some()) {
+fn require_nonce(storage: &Storage, record: &mut SafetyRecord) -> Result<(), StorageError> {
+    if planted_bug!("no-recovery-nonce") {
         return Ok(());
     }
-    let is_covered = |key| record.covered_keys.as_ref().is_none_or(|keys| keys.contains(key));
-    let members = view.get_validators().get_members().iter();
-    let covered_members: Vec<_> =
-        members.filter(|member| is_covered(&member.keys.identity_key)).collect();
-    if covered_members.is_empty() {
-        return Ok(());
-    }
-    let mut set_hashes: Vec<_> =
-        chain.iter_epoch_summaries(Epoch(0)).map(|summary| summary.validator_set_hash).collect();
-    set_hashes.dedup();
-    for set_hash in set_hashes.into_iter().rev() {
-        let bytes = storage.blobs.get(set_hash)?;
-        if let Some(set) = bytes.and_then(|bytes| decode::<ValidatorSet>(&bytes).ok())
-            && let Some(own) = keyring.find_membership(&set)
-            && let Some(Validator { account, keys, .. }) =
-                covered_members.iter().find(|member| member.account == set[own.index].account)
-        {
-            return Err(EngineError::State(format!(
-                "the key file has a retired key of validator {account}, but lacks its current \
-                 identity key {}; restore the key file that has it, or pass --restored if that key \
-                 is lost or runs elsewhere",
-                keys.identity_key
-            )));
-        }
-    }
-    Ok(())
+    tracing::warn!(
+        "the data directory is new or restored, so this node does not vote until the other \
+         validators commit its nonce; if 1/3 or more of the stake waits like this, the chain \
+         stops, and only `handoff recover` restarts it"
+    );
+    suspend_voting(storage, record)
 }
 
 /// Prunes the log before the replay writes to it, if that needs no confirmation. This frees a full disk.

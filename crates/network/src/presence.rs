@@ -16,6 +16,8 @@ pub enum Activity {
     Stalled,
     /// It is a validator that has recovered, but signs no prepare votes.
     NotVoting,
+    /// It has restarted without a witness, and its operator has not run `handoff confirm-intact`.
+    AwaitingConfirmation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

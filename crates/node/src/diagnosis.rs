@@ -71,6 +71,7 @@ fn get_own_activity(node: &Node, replica: &ReplicaStatus, lacks_votes: bool) -> 
         _ if replica.is_current => Activity::Committing,
         _ if is_catching_up(replica) => Activity::CatchingUp,
         RecoveryState::AwaitingNonceOrQuorum => Activity::Recovering,
+        RecoveryState::AwaitingNonceOrConfirmation => Activity::AwaitingConfirmation,
         RecoveryState::AwaitingNonce => Activity::AwaitingNonce,
         RecoveryState::Recovered => Activity::Waiting,
     }
@@ -83,6 +84,7 @@ fn find_absence_reason(presence: Presence) -> Option<AbsenceReason> {
         Presence::Connected(activity) => match activity? {
             Activity::Committing | Activity::Waiting => None,
             Activity::Recovering => Some(AbsenceReason::Recovering),
+            Activity::AwaitingConfirmation => Some(AbsenceReason::AwaitingConfirmation),
             Activity::AwaitingNonce => Some(AbsenceReason::AwaitingNonce),
             Activity::CatchingUp => Some(AbsenceReason::CatchingUp),
             Activity::Stalled => Some(AbsenceReason::Stalled),

@@ -367,6 +367,10 @@ fn load_engine<A: Application>(
         options: Options {
             is_restored,
             vote_counter,
+            witness_store: None,
+            signer_progress: None,
+            max_unwitnessed_downtime_ms: u64::MAX,
+            is_observer: false,
             trusted_hash,
             has_shared_cores: config.shared_cores,
             // The other actors need about half of the cores at the highest load.

@@ -132,7 +132,7 @@ impl StageTracer {
                 let transaction = batches.first()?.transactions.first()?;
                 self.arrival.get_or_insert((transaction.get_id(), now.monotonic));
             }
-            Input::Journal(JournalInput::Append { records, sync_id }) => {
+            Input::Journal(JournalInput::Append { records, sync_id, .. }) => {
                 for record in records {
                     match record {
                         JournalRecord::Block(block) => self.record_header(&block.header, now),

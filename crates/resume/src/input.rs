@@ -75,8 +75,8 @@ pub enum Input<'a> {
     Start { is_launch: bool },
     /// The operator has stated that the record is current.
     Confirm,
-    /// A nonce has recovered every key, so the record is current for the rest of the run.
-    NonceCommitted,
+    /// A witness matches the record, or a nonce has recovered every key.
+    RecordWitnessed,
     /// Blocks up to this round have committed.
     Commit(Epoch, Round),
     /// The live epochs have changed, or a snapshot has replaced the state. Earlier answers are void.

@@ -19,6 +19,7 @@
 mod input;
 mod machine;
 mod output;
+mod witness;
 
 pub use input::{Answer, Freshness, Input, LocalView, RecordState, StakeTotals};
 pub use machine::{
@@ -26,3 +27,4 @@ pub use machine::{
     ResumeMachine,
 };
 pub use output::{Output, WaitReason};
+pub use witness::{RecordVersion, Witness, WitnessVerdict, compare_witnesses};

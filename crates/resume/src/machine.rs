@@ -92,7 +92,7 @@ impl ResumeMachine {
                 self.reconnect_deadline = if is_launch { now } else { now + RECONNECT_DELAY };
             }
             Input::Confirm => self.freshness = self.freshness.max(Freshness::Confirmed),
-            Input::NonceCommitted => self.freshness = Freshness::Witnessed,
+            Input::RecordWitnessed => self.freshness = Freshness::Witnessed,
             Input::Commit(epoch, round) => match self.interval.chain_state {
                 ChainState::Stalled(certified_epoch, certified_round)
                     if (epoch, round) <= (certified_epoch, certified_round) => {}

@@ -113,7 +113,7 @@ fn the_answer_is_unconfirmed_until_an_input_shows_the_record_to_be_current() {
     for (input, freshness, expected) in [
         (Input::StateReplaced, Unknown, [Missing, Unconfirmed, Unconfirmed]),
         (Input::Confirm, Confirmed, [Missing, Present, BeforeBoundary]),
-        (Input::NonceCommitted, Witnessed, [Missing, Present, BeforeBoundary]),
+        (Input::RecordWitnessed, Witnessed, [Missing, Present, BeforeBoundary]),
     ] {
         let machine = run_steps(Unknown, &[Apply(0, input)]);
         assert_eq!(machine.get_freshness(), freshness);

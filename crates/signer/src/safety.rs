@@ -144,6 +144,11 @@ impl SafetyRules {
         self.keys.values().any(|last_epoch| *last_epoch == Some(ALL_EPOCHS))
     }
 
+    /// Yields the keys that may sign in some epoch.
+    pub fn iter_signing_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.keys.iter().filter_map(|(identity, last_epoch)| last_epoch.map(|_| *identity))
+    }
+
     pub fn is_recovered(&self, identity: &PublicKey, epoch: Epoch) -> bool {
         self.keys.get(identity).is_some_and(|last_epoch| *last_epoch >= Some(epoch))
     }

@@ -152,6 +152,10 @@ fn sample_config(seed: u64, validator_count: Option<usize>, randomness: &mut Ran
         has_shared_cores: randomness.sample_chance(10),
         has_dkg_relays: seed % 8 >= 6,
         has_clock_filter: false,
+        confirmation_policy: match seed % 3 {
+            0 => crate::ConfirmationPolicy::EveryStart,
+            _ => crate::ConfirmationPolicy::IntactDisks,
+        },
         request_interval: Duration::from_millis(randomness.sample_choice([50, 150])),
         snapshot_interval: randomness.sample_choice([1, 300, 500_000]),
         retained_log_entries: randomness.sample_chance(15).then_some(20),

@@ -17,7 +17,8 @@ use crate::process::{Crash, Node, PRUNING_NODE, Process, create_initialized_disk
 use crate::sampler::Sampler;
 use crate::simulation::Event;
 use crate::violation::describe;
-use crate::{Conditions, Flood, FloodSource, NodeIndex, Simulation, Violation};
+use crate::witnesses::MemoryWitnessStore;
+use crate::{Conditions, ConfirmationPolicy, Flood, FloodSource, NodeIndex, Simulation, Violation};
 
 /// How long peers keep the connections of a machine that lost power.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,6 +29,7 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(10);
 pub enum Fault {
     /// Stops the process. Unsynced writes survive.
     Kill,
+    /// Stops the machine. Unsynced writes and the witnesses are lost.
     PowerLoss,
     /// Stops the node inside the actor call that makes a later disk operation.
     CrashAtOperation {
@@ -37,12 +39,12 @@ pub enum Fault {
     /// Stops the node and deletes its data.
     WipeDisk,
     /// Stops the node and restores [`Simulation::take_backup`]'s copy, or else the initial disk.
-    /// The vote counter beside its key file is lost.
-    /// Unless `is_declared`, the node is not told, and is Byzantine from then on.
+    /// The vote counter beside its key file and the witnesses are lost. Unless `is_declared`, the node
+    /// is not told, and [`ConfirmationPolicy::EveryStart`] makes it Byzantine from then on.
     RollbackDisk {
         is_declared: bool,
     },
-    /// Restores the same copy without telling the node, but keeps its vote counter.
+    /// Restores the same copy without telling the node, but keeps its vote counter and witnesses.
     RollbackDataDirectory,
     /// Changes one byte in a history or snapshot file, then stops the node.
     CorruptDisk,
@@ -134,6 +136,7 @@ impl Simulation {
             dialed: Vec::new(),
             latency: self.randomness.sample_duration(self.config.max_latency / 2),
         });
+        let witness_store = Arc::new(MemoryWitnessStore::new(keys.public.identity_key));
         self.nodes.push(Node {
             owner,
             keyring: Keyring(Vec::new()),
@@ -150,8 +153,10 @@ impl Simulation {
                     .filter(|_| node == PRUNING_NODE),
                 has_shared_cores: self.config.has_shared_cores,
                 dkg_profile: select_dkg_profile(&self.config),
+                witness_store: Some(witness_store.clone()),
                 ..Options::default()
             },
+            witness_store,
             process: None,
             generation: 0,
             clock_skew_ms: 0,
@@ -253,6 +258,7 @@ impl Simulation {
         (endpoint.started_at, endpoint.stopped_at) = (self.now, Duration::MAX);
         ActorId::ALL.into_iter().for_each(|actor_id| self.wake_actor(node, actor_id, self.now));
         self.report_generated_keys(node);
+        self.apply_confirmation_policy(node);
         Ok(())
     }
 
@@ -278,6 +284,7 @@ impl Simulation {
         state.disk.clear_failure();
         if crash.is_power_loss {
             state.disk.crash(self.randomness.sample_u64());
+            state.witness_store.remove_witnesses();
         }
         if let Some(signing) = &mut state.signing {
             signing.forget_proposals();
@@ -359,6 +366,7 @@ impl Simulation {
         duration: Duration,
     ) -> Result<(), Violation> {
         let kill = Crash { is_power_loss: false, downtime: duration };
+        let confirms_falsely = self.config.confirmation_policy == ConfirmationPolicy::EveryStart;
         let state = &mut self.nodes[node];
         match fault {
             Fault::Kill => self.stop_node(node, kill)?,
@@ -376,7 +384,8 @@ impl Simulation {
                 self.replace_disk(node, self.nodes[node].backup.deep_copy());
                 let options = &mut self.nodes[node].options;
                 (options.is_restored, options.vote_counter) = (is_declared, Default::default());
-                self.nodes[node].signing.take_if(|_| !is_declared);
+                self.nodes[node].witness_store.remove_witnesses();
+                self.nodes[node].signing.take_if(|_| !is_declared && confirms_falsely);
             }
             Fault::RollbackDataDirectory => {
                 self.stop_node(node, kill)?;
@@ -390,7 +399,7 @@ impl Simulation {
                 state.is_nonce_required = progress < state.highest_vote_counter;
                 // If an earlier fault took the counter too, nothing reveals this rollback.
                 let is_hidden = state.is_nonce_required && progress >= state.options.vote_counter;
-                state.signing.take_if(|_| is_hidden);
+                state.signing.take_if(|_| is_hidden && confirms_falsely);
             }
             Fault::CorruptDisk => {
                 self.stop_node(node, kill)?;
@@ -427,6 +436,7 @@ impl Simulation {
         let state = &mut self.nodes[node];
         (state.disk, state.lost_disk_at) = (disk, Some(self.checker.model.get_height()));
         state.is_nonce_required = true;
+        state.witness_store.record_disk_replacement();
         state.signing.iter_mut().for_each(|signing| signing.replace_disk(&self.checker));
     }
 

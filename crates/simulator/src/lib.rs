@@ -41,6 +41,7 @@ mod staking;
 mod study;
 mod study_report;
 mod violation;
+mod witnesses;
 
 pub use bounds::{MAX_PEER_WORK_PER_SECOND, MAX_REPLICA_STEP_WORK, WorkLimit};
 pub use byzantine::Misbehavior;
@@ -65,3 +66,4 @@ pub use violation::{Property, Violation};
 
 /// The index of a node in a simulation. The genesis validators come first.
 pub type NodeIndex = usize;
+pub use witnesses::ConfirmationPolicy;

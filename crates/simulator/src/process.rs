@@ -18,6 +18,7 @@ use crate::network::Network;
 use crate::relay::Relay;
 use crate::resources::ResourceMeter;
 use crate::signing::SigningHistory;
+use crate::witnesses::MemoryWitnessStore;
 
 /// The node to which `retained_log_entries` applies.
 pub(crate) const PRUNING_NODE: crate::NodeIndex = 2;
@@ -33,6 +34,8 @@ pub struct Node {
     pub disk: MemoryDisk,
     pub backup: MemoryDisk,
     pub options: Options,
+    /// `options` has the same store.
+    pub witness_store: Arc<MemoryWitnessStore>,
     pub process: Option<Process>,
     /// The router of the last process.
     pub(crate) relay: Option<Relay>,

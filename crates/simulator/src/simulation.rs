@@ -26,7 +26,7 @@ use crate::relay::RelayEvent;
 use crate::resources::copy_message_bytes;
 use crate::sampler::Sampler;
 use crate::violation::require;
-use crate::{Content, Model, NodeIndex, Packet, Regions, Verdict, Violation};
+use crate::{ConfirmationPolicy, Content, Model, NodeIndex, Packet, Regions, Verdict, Violation};
 
 const MIN_STEP_DELAY: Duration = Duration::from_micros(50);
 
@@ -59,6 +59,7 @@ pub struct Config {
     pub has_dkg_relays: bool,
     /// Replaces [`MAX_BACKLOG_BYTES`].
     pub max_backlog_bytes: usize,
+    pub confirmation_policy: ConfirmationPolicy,
 }
 
 impl Config {
@@ -85,6 +86,7 @@ impl Config {
             has_shared_cores: false,
             has_dkg_relays: false,
             max_backlog_bytes: MAX_BACKLOG_BYTES,
+            confirmation_policy: ConfirmationPolicy::IntactDisks,
         }
     }
 

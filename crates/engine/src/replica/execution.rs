@@ -260,13 +260,7 @@ impl Replica {
             let follows_switch = previous_state.get_next_epoch().is_some();
             let (barriers, consensus) =
                 (&block.payload.barriers, &mut self.epochs.current.consensus);
-            self.resumption.record_barriers(
-                barriers,
-                follows_switch,
-                consensus,
-                &mut self.safety,
-                host.get_time().monotonic,
-            );
+            self.resumption.record_barriers(barriers, follows_switch, consensus, &mut self.safety);
             if !Arc::ptr_eq(&previous_state, epoch_state) {
                 // The other actors need the state before a checkpoint or an entry that follows it.
                 host.post(KeysInput::EpochState(epoch_state.clone()));

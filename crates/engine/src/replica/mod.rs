@@ -38,7 +38,7 @@ use handoff_types::{
 use crate::penalties::Penalties;
 use crate::{
     Actor, EngineError, Host, JournalInput, KeysInput, Message, Notification, Options,
-    ReplicaInput, SyncInput,
+    ReplicaInput, SyncInput, WitnessUpdate,
 };
 pub(crate) use conflict_guard::ConflictGuard;
 use epochs::{Environment, LiveEpochs};
@@ -86,6 +86,7 @@ pub(crate) struct Replica {
     pub journaled_commit: Option<Certificate>,
     /// Records that the next post to the journal carries.
     unposted_records: Vec<JournalRecord>,
+    unposted_witness: Option<WitnessUpdate>,
     /// Verified proof of a fork. It stops the node at the end of the current step.
     conflict: Option<Conflict>,
     next_tick_at: Option<Duration>,
@@ -114,10 +115,7 @@ impl Replica {
             fetcher: Fetcher::new(epochs.current.consensus.get_tuning().stage_margin / 4),
             epochs,
             verification: Default::default(),
-            resumption: resumption::Resumption::new(
-                handoff_resume::Freshness::Confirmed,
-                &mut randomness,
-            ),
+            resumption: resumption::Resumption::new(&mut randomness),
             spec,
             keyring,
             randomness,
@@ -145,6 +143,7 @@ impl Replica {
             leaderships: Default::default(),
             predicted_leader: None,
             unposted_records: Vec::new(),
+            unposted_witness: None,
             conflict: None,
             next_tick_at: None,
             next_measurement_at: Duration::ZERO,
@@ -156,6 +155,11 @@ impl Replica {
     /// Makes this node propose, and vote for, an immediate freeze of every epoch before `epoch`.
     pub fn set_first_trusted_epoch(&mut self, epoch: handoff_types::Epoch) {
         self.commands.first_trusted_epoch = epoch;
+    }
+
+    /// States that a witness matches the record with which this replica was created.
+    pub fn record_witness(&mut self) {
+        self.resumption.record_witness();
     }
 
     fn get_state(&self) -> &Arc<EpochState> {
@@ -177,6 +181,7 @@ impl Replica {
             }
             self.apply_effects(host);
             if let Some((record, sync_id)) = self.safety.take_sync_request() {
+                self.unposted_witness = self.resumption.build_witness_update(&self.safety);
                 self.unposted_records.push(JournalRecord::Safety(record));
                 self.post_records(Some(sync_id), host);
             }
@@ -230,7 +235,11 @@ impl Replica {
         }
         if !self.unposted_records.is_empty() {
             let records = std::mem::take(&mut self.unposted_records);
-            host.post(JournalInput::Append { records, sync_id });
+            host.post(JournalInput::Append {
+                records,
+                sync_id,
+                witness: self.unposted_witness.take(),
+            });
         }
     }
 
@@ -267,6 +276,17 @@ impl Replica {
     }
 }
 
+fn refuse_membership(epochs: &LiveEpochs) -> Result<(), EngineError> {
+    let live = epochs.iter().find(|live| live.consensus.get_own_index().is_some());
+    live.map_or(Ok(()), |live| {
+        Err(EngineError::State(format!(
+            "role is \"observer\", but the set of epoch {} names a key of this node; set role = \
+             \"validator\", or give the observer a key of its own",
+            live.state.get_epoch()
+        )))
+    })
+}
+
 impl Actor for Replica {
     type Input = ReplicaInput;
 
@@ -299,6 +319,7 @@ impl Actor for Replica {
             ReplicaInput::GeneratedKeys(identities) => {
                 self.safety.cover_generated_keys(&identities)
             }
+            ReplicaInput::RecordConfirmed => self.resumption.record_confirmation(),
             // The poll that follows notices a disconnected leader, and releases signed votes.
             ReplicaInput::Disconnected { .. } | ReplicaInput::SignerAnswered => {}
         }
@@ -308,8 +329,12 @@ impl Actor for Replica {
     fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
         let now = host.get_time().monotonic;
         if self.next_tick_at.is_none() {
-            let head_height = self.chain.get_head().height;
-            self.resumption.record_start(head_height, self.spec.created_at_ms, host.get_time());
+            self.resumption.record_start(
+                self.chain.get_head(),
+                &self.spec,
+                &self.options,
+                host.get_time(),
+            );
             self.execution.lacks_commit_record = self.journaled_commit.is_none();
             host.post(KeysInput::EpochState(self.get_state().clone()));
             self.publish_peers(host);
@@ -318,6 +343,9 @@ impl Actor for Replica {
         if self.next_tick_at.is_none_or(|at| now >= at) {
             self.next_tick_at = Some(now + TICK_INTERVAL);
             self.run_tick(now, host);
+        }
+        if self.options.is_observer {
+            refuse_membership(&self.epochs)?;
         }
         self.start_execution(host);
         self.resumption.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.keyring, host);

@@ -12,12 +12,12 @@ use handoff_resume::{
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_storage::Conflict;
 use handoff_types::{
-    Barrier, Block, EpochState, Height, Peer, PublicKey, Randomness, ResumeFloor, Round, Time,
-    ValidatorIndex, encode,
+    Barrier, Block, ChainHead, EpochState, GenesisSpec, Height, Peer, PublicKey, Randomness,
+    ResumeFloor, Round, Time, ValidatorIndex, encode,
 };
 
 use super::epochs::{LiveEpoch, LiveEpochs};
-use crate::{Host, RecoveryState};
+use crate::{Host, Options, RecoveryState, WitnessUpdate};
 
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -48,22 +48,11 @@ pub(super) fn has_recovered(live: &LiveEpoch, safety: &SafetyRules) -> bool {
     })
 }
 
-pub(super) fn get_recovery_state(live: &LiveEpoch, safety: &SafetyRules) -> RecoveryState {
-    if has_recovered(live, safety) {
-        RecoveryState::Recovered
-    } else if live
-        .consensus
-        .get_voter()
-        .is_some_and(|voter| safety.is_covered(&voter.get_identity()))
-    {
-        RecoveryState::AwaitingNonceOrQuorum
-    } else {
-        RecoveryState::AwaitingNonce
-    }
-}
-
+/// Whether the record covers the key that signs in the epoch, and that key has yet to recover.
 fn can_resume(live: &LiveEpoch, safety: &SafetyRules) -> bool {
-    get_recovery_state(live, safety) == RecoveryState::AwaitingNonceOrQuorum
+    let voter = live.consensus.get_voter();
+    !has_recovered(live, safety)
+        && voter.is_some_and(|voter| safety.is_covered(&voter.get_identity()))
 }
 
 fn get_stall_timeout(live: &LiveEpoch) -> Duration {
@@ -103,9 +92,9 @@ fn build_answer(
 }
 
 impl Resumption {
-    pub fn new(freshness: Freshness, randomness: &mut Randomness) -> Self {
+    pub fn new(randomness: &mut Randomness) -> Self {
         Self {
-            machine: ResumeMachine::new(freshness),
+            machine: ResumeMachine::new(Freshness::Unknown),
             challenge: Barrier(randomness.sample_bytes()),
             floor: ResumeFloor::default(),
             nonce: None,
@@ -115,10 +104,50 @@ impl Resumption {
     }
 
     /// Every run waits for [`STALL_TIMEOUT`] before the chain's first signature.
-    pub fn record_start(&mut self, head_height: Height, created_at_ms: u64, now: Time) {
-        let genesis_age = Duration::from_millis(now.wall_ms.abs_diff(created_at_ms));
-        let is_launch = head_height == Height(0) && genesis_age < STALL_TIMEOUT;
+    pub fn record_start(
+        &mut self,
+        head: ChainHead,
+        spec: &GenesisSpec,
+        options: &Options,
+        now: Time,
+    ) {
+        let age_ms = now.wall_ms.abs_diff(head.timestamp_ms.max(spec.created_at_ms));
+        let is_launch = head.height == Height(0) && Duration::from_millis(age_ms) < STALL_TIMEOUT;
         self.machine.apply_input(Input::Start { is_launch }, now.monotonic);
+        if age_ms < options.max_unwitnessed_downtime_ms {
+            self.record_confirmation();
+        }
+    }
+
+    pub fn record_witness(&mut self) {
+        self.machine.apply_input(Input::RecordWitnessed, Duration::ZERO);
+    }
+
+    pub fn record_confirmation(&mut self) {
+        self.machine.apply_input(Input::Confirm, Duration::ZERO);
+    }
+
+    pub fn get_freshness(&self) -> Freshness {
+        self.machine.get_freshness()
+    }
+
+    pub fn get_recovery_state(&self, live: &LiveEpoch, safety: &SafetyRules) -> RecoveryState {
+        match (can_resume(live, safety), self.get_freshness()) {
+            (true, Freshness::Unknown) => RecoveryState::AwaitingNonceOrConfirmation,
+            (true, _) => RecoveryState::AwaitingNonceOrQuorum,
+            (false, _) if has_recovered(live, safety) => RecoveryState::Recovered,
+            (false, _) => RecoveryState::AwaitingNonce,
+        }
+    }
+
+    /// Returns `None` while no key may sign, so that a start cannot witness its own unproven record.
+    pub fn build_witness_update(&self, safety: &SafetyRules) -> Option<WitnessUpdate> {
+        let identities: Vec<_> = safety.iter_signing_keys().collect();
+        (!identities.is_empty()).then(|| WitnessUpdate {
+            identities,
+            version: safety.get_record().into(),
+            is_current: self.get_freshness() == Freshness::Witnessed,
+        })
     }
 
     /// Begins another recovery, which only a nonce that is sampled from now on can end.
@@ -170,7 +199,6 @@ impl Resumption {
         follows_switch: bool,
         consensus: &mut Consensus,
         safety: &mut SafetyRules,
-        now: Duration,
     ) {
         if self.nonce.take_if(|nonce| barriers.contains(&nonce.barrier)).is_some()
             && !safety.has_recovered_all_keys()
@@ -179,7 +207,7 @@ impl Resumption {
             consensus.abandon_for_recovery(safety, true);
             safety.recover_with_nonce(consensus.core.get_epoch(), follows_switch);
             if safety.has_recovered_all_keys() {
-                self.machine.apply_input(Input::NonceCommitted, now);
+                self.record_witness();
             }
         }
     }
@@ -190,7 +218,8 @@ impl Resumption {
 
     pub fn get_record_state(&self, live: &LiveEpoch, safety: &SafetyRules) -> RecordState {
         let head = live.consensus.core.get_head();
-        let stored_state = if get_recovery_state(live, safety) == RecoveryState::AwaitingNonce {
+        let stored_state = if self.get_recovery_state(live, safety) == RecoveryState::AwaitingNonce
+        {
             RecordState::Missing
         } else if head.round == Round(0)
             && self.journaled_height < head.height

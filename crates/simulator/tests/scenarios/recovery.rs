@@ -48,6 +48,7 @@ fn a_key_that_is_loaded_just_before_a_restart_signs_only_after_a_recovery() -> O
 /// Both can reach only node 3, which has missed the blocks that node 2 committed.
 fn restart_from_old_disk(fault: Fault) -> Result<Simulation, Violation> {
     let mut simulation = start_default_network(5, vec![1; 4])?;
+    simulation.set_confirmation_policy(crate::ConfirmationPolicy::EveryStart);
     simulation.run_for(20 * SECOND)?;
     let (byzantine_node, restored_node, committing_node, lagging_node) = (0, 1, 2, 3);
     simulation.take_backup(byzantine_node);
@@ -73,7 +74,7 @@ fn a_rollback_and_one_byzantine_validator_do_not_fork_the_log() -> Outcome {
     Ok(())
 }
 
-/// Nothing reveals this rollback, so the node counts as Byzantine once it resumes.
+/// Its operator confirms falsely and nothing reveals this rollback, so the node counts as Byzantine once it resumes.
 #[test]
 fn a_node_without_its_vote_counter_does_not_resume_on_two_thirds_of_stake_for_30_seconds() -> Outcome
 {
@@ -158,8 +159,9 @@ fn measure_restart_in_handoff(absent_nodes: &[usize]) -> Result<Duration, Violat
     let downtime = Duration::from_millis(10);
     let restarted_nodes: Vec<_> = (2..10).filter(|node| !absent_nodes.contains(node)).collect();
     simulation.inject_fault(&[0, 1], Fault::RollbackDataDirectory, downtime)?;
-    simulation.inject_fault(&restarted_nodes, Fault::Kill, downtime)?;
-    simulation.inject_fault(&[joiner], Fault::Kill, SECOND)?;
+    // Only a validator without a witness waits for absent ones.
+    simulation.inject_fault(&restarted_nodes, Fault::PowerLoss, downtime)?;
+    simulation.inject_fault(&[joiner], Fault::PowerLoss, SECOND)?;
     simulation.inject_fault(absent_nodes, Fault::Kill, INDEFINITELY)?;
     let killed_at = simulation.get_time();
     simulation.run_until(100 * SECOND, |simulation| get_phase(simulation).0 == 1)?;

@@ -181,7 +181,6 @@ fn a_rolling_restart_of_thirty_percent_at_a_time_causes_no_timeout() -> Outcome 
 }
 
 #[test]
-#[should_panic(expected = "a restarted quorum has not resumed after 15 s")]
 fn an_intact_quorum_resumes_within_seconds_of_its_restart() {
     let mut simulation = start_default_network(1, vec![1; 4]).unwrap();
     simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY).unwrap();
@@ -193,7 +192,6 @@ fn an_intact_quorum_resumes_within_seconds_of_its_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the restarted validator has not resumed after 15 s")]
 fn an_intact_validator_that_the_quorum_needs_resumes_within_seconds_of_its_restart() {
     let mut simulation = start_default_network(1, vec![1; 7]).unwrap();
     simulation.inject_fault(&[5, 6], Fault::Kill, INDEFINITELY).unwrap();

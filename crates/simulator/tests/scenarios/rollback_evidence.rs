@@ -1,22 +1,27 @@
 //! Every validator restarts from a machine snapshot, and only an observer knows the later history.
+//! The operators falsely confirm every record, so only that evidence prevents a fork.
 
 use handoff_engine::{Message as ReplicaMessage, RecoveryState};
 use handoff_sync::{Message, Response};
 use handoff_types::{Channel, Epoch, Height, encode};
 
 use crate::{
-    Config, Content, DISCONNECT, Duration, Fault, INDEFINITELY, NodeIndex, Outcome,
-    QUORUM_RESUME_DELAY, SECOND, Simulation, TIMEOUT, Violation, are_all_nodes_current, drop_if,
-    filter_with_state, start_configured_network, start_default_network, wait_for_blocks,
-    wait_for_handoffs,
+    Config, ConfirmationPolicy, Content, DISCONNECT, Duration, Fault, INDEFINITELY, NodeIndex,
+    Outcome, QUORUM_RESUME_DELAY, SECOND, Simulation, TIMEOUT, Violation, are_all_nodes_current,
+    drop_if, filter_with_state, start_configured_network, wait_for_blocks, wait_for_handoffs,
 };
 
 const VALIDATORS: [NodeIndex; 4] = [0, 1, 2, 3];
 const OBSERVER: NodeIndex = 4;
 const DOWNTIME: Duration = Duration::from_millis(10);
 
+fn build_config() -> Config {
+    let confirmation_policy = ConfirmationPolicy::EveryStart;
+    Config { confirmation_policy, ..Config::with_default_parameters(1, vec![1; 4]) }
+}
+
 fn start_observed_network() -> Result<Simulation, Violation> {
-    let mut config = Config::with_default_parameters(1, vec![1; 4]);
+    let mut config = build_config();
     config.chain.epoch_duration_ms = 3000;
     let mut simulation = start_configured_network(config)?;
     simulation.add_observer()?;
@@ -184,7 +189,7 @@ fn a_running_validator_journals_the_later_history_that_it_verifies() -> Outcome 
 /// Node 0 receives the checkpoints of its epoch, but none of their blocks.
 #[test]
 fn a_running_validator_journals_a_checkpoint_that_is_ahead_in_its_own_epoch() -> Outcome {
-    let mut simulation = start_default_network(1, vec![1; 4])?;
+    let mut simulation = start_configured_network(build_config())?;
     simulation.run_for(2 * SECOND)?;
     simulation.set_filter(|packet| {
         drop_if(packet.recipient == 0 && !matches!(packet.content, Content::Keys(_)))
@@ -247,7 +252,7 @@ fn a_node_stops_if_its_nonce_commits_below_its_journaled_floor() {
 
 #[test]
 fn the_last_commit_of_a_restarted_observer_reveals_a_rollback() -> Outcome {
-    let mut simulation = start_default_network(1, vec![1; 4])?;
+    let mut simulation = start_configured_network(build_config())?;
     simulation.add_observer()?;
     simulation.run_until(TIMEOUT, are_all_nodes_current)?;
     VALIDATORS.into_iter().for_each(|node| simulation.take_backup(node));
@@ -380,7 +385,7 @@ fn validators_from_images_before_the_launch_wait_for_a_running_observer() {
 /// Until node 3 connects, the others cannot tell this from the restart of an intact quorum.
 #[test]
 fn no_validator_resumes_before_a_validator_that_is_absent_for_25_s_reveals_a_rollback() -> Outcome {
-    let mut simulation = start_default_network(1, vec![1; 4])?;
+    let mut simulation = start_configured_network(build_config())?;
     let restored_nodes = &VALIDATORS[..3];
     restored_nodes.iter().for_each(|node| simulation.take_backup(*node));
     simulation.run_for(3 * SECOND)?;
@@ -393,13 +398,12 @@ fn no_validator_resumes_before_a_validator_that_is_absent_for_25_s_reveals_a_rol
     Ok(())
 }
 
-/// `docs/safety.md` proves that no node can tell this from a power loss.
 #[test]
-#[should_panic(expected = "is not the block committed at height")]
-fn no_validator_resumes_after_a_rollback_that_no_running_node_witnessed() {
-    let mut simulation = roll_back_validators().unwrap();
-    simulation.inject_fault(&[OBSERVER], Fault::Kill, INDEFINITELY).unwrap();
-    assert_no_validator_resumes(&mut simulation).unwrap();
+fn no_validator_resumes_after_a_rollback_that_no_running_node_witnessed() -> Outcome {
+    let mut simulation = roll_back_validators()?;
+    simulation.set_confirmation_policy(ConfirmationPolicy::IntactDisks);
+    simulation.inject_fault(&[OBSERVER], Fault::Kill, INDEFINITELY)?;
+    assert_no_validator_resumes(&mut simulation)
 }
 
 /// A report has only what the journal has, and a recovery plan needs a certificate of the head.

@@ -80,9 +80,9 @@ fn a_trusted_hash_does_not_accept_the_unsigned_state_of_a_quarter_of_the_stake()
     simulation.run_for(20 * SECOND)?;
     assert_eq!(simulation.get_status(3).unwrap().view.get_epoch(), Epoch(0));
     simulation.start_node(1)?;
-    simulation.run_for(20 * SECOND)?;
-    assert_eq!(simulation.get_status(3).unwrap().view.get_epoch(), Epoch(1));
-    Ok(())
+    simulation.run_until(20 * SECOND, |simulation| {
+        simulation.get_status(3).unwrap().view.get_epoch() == Epoch(1)
+    })
 }
 
 /// Intact disks with exactly 1/3 of the stake suffice for a lossless recovery plan.

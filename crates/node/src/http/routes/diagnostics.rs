@@ -56,6 +56,7 @@ impl Api {
             checkpoint_epoch,
             recovery: match replica.recovery {
                 RecoveryState::AwaitingNonceOrQuorum => Recovery::AwaitingNonceOrQuorum,
+                RecoveryState::AwaitingNonceOrConfirmation => Recovery::AwaitingNonceOrConfirmation,
                 RecoveryState::AwaitingNonce => Recovery::AwaitingNonce,
                 RecoveryState::Recovered => Recovery::Recovered,
             },

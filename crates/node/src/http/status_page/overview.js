@@ -22,6 +22,7 @@ export const REASON_NAMES = {
   unreachable: "Unreachable",
   silent: "Connected but silent",
   recovering: "Recovering after a restart",
+  awaiting_confirmation: "Waiting for handoff confirm-intact",
   awaiting_nonce: "Waiting for its nonce",
   catching_up: "Catching up",
   stalled: "Disk or replica stalled",

@@ -1,0 +1,93 @@
+//! The checks of the safety record at a start: whether it is current, and whether it fits the role.
+
+use std::fmt::Debug;
+use std::io;
+
+use handoff_resume::{RecordVersion, Witness, WitnessVerdict, compare_witnesses};
+use handoff_signer::Keyring;
+use handoff_types::{EpochState, PublicKey, Round, SafetyRecord};
+
+use crate::{EngineError, Options};
+
+/// Keeps a [`Witness`] for each key, where no restore of a disk reaches it.
+pub trait WitnessStore: Debug + Send + Sync {
+    fn read_witness(&self, identity: &PublicKey) -> Option<Witness>;
+
+    /// Replaces the witness of each key in `update`, or removes it. An error stops the node before
+    /// it releases a signature.
+    fn write_witnesses(&self, update: &WitnessUpdate) -> io::Result<()>;
+}
+
+/// What the witnesses must show once a safety record is durable.
+#[derive(Clone, Debug)]
+pub struct WitnessUpdate {
+    /// The keys that may sign.
+    pub identities: Vec<PublicKey>,
+    pub version: RecordVersion,
+    /// Whether the record is current in every epoch. See [`Witness::Foreign`].
+    pub is_current: bool,
+}
+
+/// Compares `record` with the vote counter, the witnesses and the remote signer.
+pub(crate) fn check_record(
+    record: &SafetyRecord,
+    keyring: &Keyring,
+    options: &Options,
+) -> WitnessVerdict {
+    let progress @ (record_epoch, record_round) = record.get_progress();
+    if progress < options.vote_counter {
+        let (counter_epoch, counter_round) = options.vote_counter;
+        tracing::warn!(
+            %record_epoch, %record_round, %counter_epoch, %counter_round,
+            "the data directory is older than the vote counter, so this start counts as restored: \
+             the node signs nothing until its nonce commits"
+        );
+        return WitnessVerdict::RolledBack;
+    }
+    let witnesses: Vec<_> = (keyring.iter_identities())
+        .filter(|key| record.covered_keys.as_ref().is_none_or(|keys| keys.contains(key)))
+        .filter_map(|key| options.witness_store.as_ref()?.read_witness(&key))
+        .collect();
+    match compare_witnesses(record.into(), &witnesses) {
+        WitnessVerdict::RolledBack => {
+            tracing::warn!(
+                %record_epoch, %record_round, ?witnesses,
+                "the data directory is older than its witness, or the machine's memory was restored, \
+                 so this start counts as restored: the node signs nothing until its nonce commits"
+            );
+            WitnessVerdict::RolledBack
+        }
+        // The signer syncs a vote concurrently with this node, so it may be ahead of an intact
+        // record. It applies the voting rules to its own record, which makes any older one safe.
+        _ if options.signer_progress >= Some(progress) => WitnessVerdict::Current,
+        verdict => verdict,
+    }
+}
+
+/// Fails if `record` covers a key of the current or the frozen set that `keyring` lacks. A run would
+/// end that coverage, so the right key file could not resume a stopped chain afterwards.
+pub(crate) fn refuse_missing_key(
+    record: &SafetyRecord,
+    keyring: &Keyring,
+    state: &EpochState,
+) -> Result<(), EngineError> {
+    let sets = [state.get_validators()].into_iter().chain(state.get_next_validators());
+    let mut members = sets.flat_map(|set| set.get_members());
+    let missing_key = match &record.covered_keys {
+        Some(covered_keys) => members
+            .map(|member| (member.account, member.keys.identity_key))
+            .find(|(_, key)| covered_keys.contains(key) && !keyring.has_identity(key))
+            .map(|(account, key)| format!("the identity key {key} of validator {account}")),
+        // A record of release 0.3.0 names no keys, but its votes show that one was in the set.
+        None => (record.get_progress() > (state.get_epoch(), Round(0))
+            && !members.any(|member| keyring.has_identity(&member.keys.identity_key)))
+        .then(|| "the key that has voted in the current epoch".to_owned()),
+    };
+    missing_key.map_or(Ok(()), |key| {
+        Err(EngineError::State(format!(
+            "the data directory is a validator's, but the key file lacks {key}. Restore the key file \
+             that has it. If that key is lost or runs elsewhere, pass --restored. If this node only \
+             follows the chain, set role = \"observer\""
+        )))
+    })
+}
