@@ -29,3 +29,21 @@ Eviction at the origin, with a reservation against the committed balance at the 
 
 A second model tester found that the first version reserved an overdraft's whole amount, and so refused the sender's funded transfers. An overdraft now reserves only its fee, which is the
 third case of the API's test. That tester also evaded the reservation with transfers that expire up to 2 s too late, followed by one that empties the account. [That is fixed](late-expiry-evades-fee-reservation.md).
+
+## Charging unpaid transfers to the origin's quota
+
+This was the planned fix for 0.6.0. It and four variants were examined by reasoning, and none was built, because each gives a sender more power than the bug does. Today a sender
+with the capital for *k* fees takes *k* slots for one fee, within its origin's fair share of a block, and adds nothing to the log or the state. A *sweep* below is a transfer
+that empties the account through another node.
+
+| Variant | Counterexample |
+| --- | --- |
+| After a commit, a lane pays for its skipped transfers with its quota | An honest origin cannot foresee a sweep. For one fee, *k* = 1,000 limits all of its clients to the quota, 53 transfers/s with 150 validators, for 19 s |
+| The proposer reserves against the committed balance, as the origin does | It passes the test, whose sender has one fee. The same sender with *k* fees, which it gets back, still takes *k* slots |
+| The proposer also counts the debits in uncommitted blocks and drops the rest. The origin evicts by the same rule | Their committed heads differ. A sender that moves *x* out and in with each block keeps the proposer's sum above its balance and the origin's below it, and the origins complain about honest leaders |
+| The origin instead evicts once the committed debits since the admission exceed the balance at the admission | That closes the previous case. But a sweep that expires just before its block counts at the proposer and never commits, so the complaints return. If the origin counts skipped transfers too, a leader censors a sender by replaying its old ones |
+| The proposer defers instead of dropping, and the origin evicts | The evicted transfers stay in the proposer's lane, ahead of the origin's live ones, which then miss the inclusion bound. The proposer would have to tell a resend from a first copy |
+
+The cause is that a block is ordered before its ancestors execute, while a transfer may spend the whole balance. So the fix belongs in execution: a reserve, which a transfer
+may not spend while its sender has others in the last few blocks, and against which proposers count only fees. That changes which transfers succeed, so it needs a protocol version and
+its own design.

@@ -1,6 +1,6 @@
 # Rules ask for a named feature
 
-**Problem.** Execution compared versions at 32 sites, as in `>= Revision4`. A reader could not tell which sites formed one rule, or what a release had changed.
+**Problem.** Execution compared versions at 34 sites, as in `>= Revision4`. A reader could not tell which sites formed one rule, or what a release had changed.
 
 **Choice.** `define_features!` in `crates/types/src/protocol.rs` lists the features under the version that introduced them, and a site asks
 `context.has_feature`. One feature for each site would have hidden that, for example, two sites implement the deferred displacement together. One for each version would
