@@ -2,18 +2,19 @@
 //! roots, and the migration of their state. None of this may change.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_chain::{ExecutionContext, Hashed};
+use handoff_chain::{ExecutionContext, Hashed, Snapshot};
 use handoff_types::{
-    Action, Amount, Epoch, EpochState, Feature, LogEntry, Outcome, Position, Rejection,
+    AccountId, Action, Amount, Epoch, EpochState, Feature, LogEntry, Outcome, Position, Rejection,
     TransactionBody, Validator, ValidatorSet,
 };
 
 use crate::fees::Fees;
 use crate::owners::{EpochSet, move_value};
+use crate::queries::get_ledger;
 use crate::staking::{Staking, StakingValue};
 use crate::{FEE_ACCOUNT, Ledger};
 
@@ -117,6 +118,20 @@ pub fn find_displaceable_member<'a>(
     let smallest = pending_set.values().filter(is_settled).min_by_key(|member| member.stake)?;
     let is_small = u128::from(smallest.stake.0) * pending_set.len() as u128 <= total_stake;
     (is_small && context.has_feature(Feature::Displacement)).then_some(smallest)
+}
+
+/// Lists the accounts that may have taken over a member of the current set, in a state of release
+/// 0.4.0. If there is none, the migration gives every member's vote to its true owner.
+///
+/// A new owner is no member. It has a lock unless it has left since, and then it has a release. A
+/// joiner that has left before its first epoch has one too, so it is listed as well.
+pub fn list_pending_owners(state: &Snapshot) -> BTreeSet<AccountId> {
+    let (staking, view) = (&get_ledger(state).staking, state.get_view());
+    let releases = staking.releases.iter_from(staking.released_count);
+    let pending_releases = releases.filter(|release| release.effective_epoch > view.get_epoch());
+    let lock_holders = staking.value.owner_lock_ends_ms.keys().copied();
+    let accounts = lock_holders.chain(pending_releases.map(|release| release.account));
+    accounts.filter(|account| view.get_validators().find_account(account).is_none()).collect()
 }
 
 /// Release 0.4.0 did not record changes of owners, so the identity keys reveal them.

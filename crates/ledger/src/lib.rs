@@ -20,5 +20,6 @@ pub mod testing;
 pub use fees::FEE_ACCOUNT;
 pub use history::{RewindError, prove_balance, rewind_balance};
 pub use ledger::{Ledger, LedgerError};
+pub use legacy::list_pending_owners;
 pub use queries::{Account, GovernanceSummary, LedgerQueries, OpenProposal};
 pub use staking::Unbonding;

@@ -27,6 +27,7 @@ mod signer_process;
 mod spiller;
 mod stages;
 mod submissions;
+mod upgrade;
 mod votes;
 
 pub use clock::GetClockOffset;
@@ -38,3 +39,4 @@ pub use process::{LogGuard, abort_on_panic, init_logging, write_final_output};
 pub use runtime::{Hooks, NodeError, StartOptions, WrapActors, run_application_node, run_node};
 pub use signer_process::{initialize_signer, run_signer};
 pub use submissions::{Submission, SubmissionState};
+pub use upgrade::{UnmetPrecondition, UpgradeReport, check_conversion, check_upgrade};

@@ -89,6 +89,23 @@ fn check_safety_record(
     }
 }
 
+/// Checks the files and the addresses in `config`, apart from the keys. Returns the vote counter.
+pub(crate) fn check_local_files(
+    config: &Config,
+    genesis: &Genesis,
+) -> Result<VoteCounterFile, NodeError> {
+    let counter_file =
+        VoteCounterFile::read(&config.get_vote_counter_file(), genesis.compute_hash())?;
+    check_data_directory(&config.data_directory, genesis)?;
+    if !has_snapshot_file(&config.data_directory) {
+        let verification = genesis.verify(&mut Randomness::from_os());
+        verification.map_err(|error| FileError::new(&config.genesis_file, error))?;
+        Chain::from_genesis::<Ledger>(genesis, &read_balances(&config.balances_file)?)
+            .map_err(|error| FileError::new(&config.balances_file, error))?;
+    }
+    check_listen_addresses(config).map(|()| counter_file)
+}
+
 /// Fails if [`crate::run_node`] would refuse the files or the addresses in `config`. It does not
 /// read the journal or the snapshot. Returns the genesis and the identities of the keys.
 ///
@@ -100,16 +117,7 @@ pub fn check_start(
 ) -> Result<(Genesis, Vec<PublicKey>), NodeError> {
     let genesis = read_application_genesis::<Ledger>(&config.genesis_file)?;
     let identities = list_identities(config, genesis.compute_hash())?;
-    let counter_file =
-        VoteCounterFile::read(&config.get_vote_counter_file(), genesis.compute_hash())?;
-    check_data_directory(&config.data_directory, &genesis)?;
-    if !has_snapshot_file(&config.data_directory) {
-        let verification = genesis.verify(&mut Randomness::from_os());
-        verification.map_err(|error| FileError::new(&config.genesis_file, error))?;
-        Chain::from_genesis::<Ledger>(&genesis, &read_balances(&config.balances_file)?)
-            .map_err(|error| FileError::new(&config.balances_file, error))?;
-    }
-    check_listen_addresses(config)?;
+    let counter_file = check_local_files(config, &genesis)?;
     let has_voted = counter_file.get_counter() != Default::default();
     if !is_restored && !has_voted {
         check_safety_record(&config.data_directory, &genesis, &identities)?;

@@ -31,13 +31,18 @@ pub use blobs::Blobs;
 pub use conflict::Conflict;
 pub use disk::{
     Disk, DiskFile, MemoryDisk, OsDisk, check_file_identity, find_inherited_owner, inherit_owner,
+    read_available_bytes,
 };
 pub use error::{ReadError, StorageError};
+pub use frame::VERSION as FORMAT_VERSION;
 pub use history::{
     Gap, History, LogPage, PageError, SUBTREE_LENGTH, SUBTREE_PAGE_LENGTH, Scrubber, SubtreeGap,
     SubtreePage,
 };
-pub use inspection::{check_stored_genesis, has_genesis_file, has_journal_file, has_snapshot_file};
+pub use inspection::{
+    check_stored_genesis, count_conversion_bytes, has_genesis_file, has_journal_file,
+    has_snapshot_file, read_format_version,
+};
 pub use journal::{Journal, JournalRecord, Recovered, SPLIT_PAGE_BYTES};
 pub use recovery::RecoveryMetadata;
 pub use snapshots::{SnapshotReader, Snapshots};

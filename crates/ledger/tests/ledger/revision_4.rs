@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use handoff_chain::ChunkId;
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
-use handoff_ledger::{FEE_ACCOUNT, LedgerQueries};
+use handoff_ledger::{FEE_ACCOUNT, LedgerQueries, list_pending_owners};
 use handoff_types::Outcome::{Rejected, VoteRecorded};
 use handoff_types::{
     Action, Amount, Epoch, Outcome, ParameterChanges, Parameters, Proposal, ProtocolVersion,
@@ -329,15 +329,32 @@ fn stake_that_a_dropped_member_unbonded_after_the_freeze_unbonds_from_the_epoch_
 }
 
 /// On release 0.4.0, owner 6 replaces owner 0 and its node keys, and then `actions` commit.
-/// Returns whether `voter` can vote after the upgrade.
-fn can_vote_after_migration(actions: &[(u64, Action)], voter: u64) -> bool {
+fn replace_owner_before_migration(actions: &[(u64, Action)]) -> TestChain {
     let mut chain = start_legacy_chain(build_parameters());
     let rotation = Action::RotateKeys { keys: TestChain::prove_keys(6, 6) };
     for (sender, action) in [(0, build_offer(6)), (6, rotation)].iter().chain(actions) {
         assert_eq!(chain.commit_action(*sender, action.clone()), expect_change(1));
     }
+    chain
+}
+
+fn can_vote_after_upgrade(mut chain: TestChain, voter: u64) -> bool {
     chain.protocol_version = ProtocolVersion::V4;
-    commit_vote(&mut chain, voter, &Proposal::FreezeNow { epoch: Epoch(0) }) == VoteRecorded
+    let epoch = chain.ledger.get_view().get_epoch();
+    commit_vote(&mut chain, voter, &Proposal::FreezeNow { epoch }) == VoteRecorded
+}
+
+fn can_vote_after_migration(actions: &[(u64, Action)], voter: u64) -> bool {
+    can_vote_after_upgrade(replace_owner_before_migration(actions), voter)
+}
+
+/// Like [`can_vote_after_migration`], but upgrades only once no change of owner is listed as pending.
+fn can_vote_after_checked_upgrade(actions: &[(u64, Action)], voter: u64) -> bool {
+    let mut chain = replace_owner_before_migration(actions);
+    assert!(list_pending_owners(&chain.ledger).contains(&derive_account(6)));
+    chain.finish_epoch();
+    assert_eq!(list_pending_owners(&chain.ledger), [].into());
+    can_vote_after_upgrade(chain, voter)
 }
 
 #[test]
@@ -363,10 +380,9 @@ fn migration_gives_no_vote_to_a_joiner_after_the_new_owner_has_rejoined() {
 }
 
 #[test]
-#[should_panic(expected = "the new owner has no vote")]
-fn migration_identifies_a_new_owner_among_two_candidates() {
+fn a_checked_upgrade_identifies_a_new_owner_among_two_candidates() {
     let actions = [(5, build_join(5, 5, 10)), (5, build_offer(8))];
-    assert!(can_vote_after_migration(&actions, 6), "the new owner has no vote");
+    assert!(can_vote_after_checked_upgrade(&actions, 6), "the new owner has no vote");
 }
 
 #[test]
@@ -377,10 +393,26 @@ fn migration_ends_the_vote_of_a_replaced_owner_that_has_joined_again() {
 }
 
 #[test]
-#[should_panic(expected = "the replaced owner key votes")]
-fn migration_ends_the_vote_of_a_replaced_owner_that_has_unbonded_as_much_as_its_stake() {
+fn a_checked_upgrade_ends_the_vote_of_a_replaced_owner_that_has_unbonded_as_much_as_its_stake() {
     let actions = vec![[(0, build_join(0, 9, 25)), (0, Action::Leave {})]; 4].concat();
-    assert!(!can_vote_after_migration(&actions, 0), "the replaced owner key votes");
+    assert!(!can_vote_after_checked_upgrade(&actions, 0), "the replaced owner key votes");
+}
+
+#[test]
+fn a_change_of_owner_is_listed_as_pending_although_the_new_owner_has_left() {
+    let mut actions = vec![[(0, build_join(0, 9, 25)), (0, Action::Leave {})]; 4].concat();
+    actions.extend([(5, build_join(5, 5, 10)), (6, Action::Leave {})]);
+    assert!(!can_vote_after_checked_upgrade(&actions, 0), "the replaced owner key votes");
+}
+
+#[test]
+fn joins_and_the_leaves_of_members_are_not_listed_as_changes_of_owner() {
+    let mut chain = start_legacy_chain(build_parameters());
+    for (sender, action) in [(5, build_join(5, 5, 100)), (0, Action::Leave {}), (1, set_stake(90))]
+    {
+        assert_eq!(chain.commit_action(sender, action), expect_change(1));
+    }
+    assert_eq!(list_pending_owners(&chain.ledger), [].into());
 }
 
 #[test]

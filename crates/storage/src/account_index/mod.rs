@@ -6,7 +6,7 @@
 //! costs time and never an entry. Committed entries never change, so no write order matters.
 
 mod maintenance;
-mod run;
+pub(crate) mod run;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -3,6 +3,7 @@
 //! A path is `directory/name`. After a crash, each unsynced 512-byte sector holds its old or its
 //! new content, and each unsynced creation, rename or removal has happened entirely or not at all.
 
+mod frozen;
 mod memory;
 mod os;
 
@@ -10,8 +11,11 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use frozen::FrozenDisk;
 pub use memory::MemoryDisk;
-pub use os::{OsDisk, check_file_identity, find_inherited_owner, inherit_owner};
+pub use os::{
+    OsDisk, check_file_identity, find_inherited_owner, inherit_owner, read_available_bytes,
+};
 
 pub(crate) const DIRECTORIES: [&str; 4] = ["blobs", "history", "journal", "snapshots"];
 

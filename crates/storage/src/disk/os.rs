@@ -67,6 +67,12 @@ pub fn check_file_identity(file: &File, path: &Path) -> io::Result<()> {
     (named_id == Some(get_id(file.metadata()?))).then_some(()).ok_or_else(report_detached_file)
 }
 
+/// Returns the free space of the file system with `file`, or `None` if it is unknown or unlimited.
+pub fn read_available_bytes(file: &File) -> Option<u64> {
+    let statistics = rustix::fs::fstatvfs(file).ok()?;
+    (statistics.f_blocks > 0).then(|| statistics.f_bavail.saturating_mul(statistics.f_frsize))
+}
+
 /// Returns the metadata of `directory` if this process is root and another user owns it.
 pub fn find_inherited_owner(directory: &Path) -> io::Result<Option<Metadata>> {
     let metadata = directory.metadata()?;
@@ -139,8 +145,7 @@ impl Disk for OsDisk {
     }
 
     fn get_available_bytes(&self) -> Option<u64> {
-        let statistics = rustix::fs::fstatvfs(&self.lock).ok()?;
-        (statistics.f_blocks > 0).then(|| statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        read_available_bytes(&self.lock)
     }
 
     fn get_segment_bytes(&self) -> u64 {

@@ -14,9 +14,9 @@ use crate::StorageError;
 use crate::frame::Format;
 use crate::volume::{File, Volume};
 
-const PATH: &str = "journal/bounds";
+pub(crate) const PATH: &str = "journal/bounds";
 /// The first format version whose release maintains this file.
-const FIRST_VERSION: u32 = 5;
+pub(crate) const FIRST_VERSION: u32 = 5;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bounds {

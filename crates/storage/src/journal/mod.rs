@@ -5,7 +5,7 @@
 //! and pruning loses none of those. Memory holds the uncommitted blocks and about 50 bytes for each
 //! unpruned height.
 
-mod bounds;
+pub(crate) mod bounds;
 pub(crate) mod segment;
 mod state;
 

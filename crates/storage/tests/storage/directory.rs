@@ -284,9 +284,24 @@ fn an_older_releases_full_disk_opens_at_the_cost_of_account_index_files() {
 }
 
 #[test]
-#[should_panic(expected = "StorageFull")]
-fn an_older_releases_full_disk_opens_without_an_account_index() {
-    open_without_space(&load_version(2), 0).unwrap();
+fn an_older_releases_full_disk_loses_nothing_and_opens_with_the_space_of_its_precondition() {
+    let get_size = |disk: &MemoryDisk| -> u64 {
+        let lengths = disk
+            .list_paths()
+            .into_iter()
+            .map(|path| disk.open_file(&path).unwrap().get_length().unwrap());
+        lengths.map(|length| length.next_multiple_of(4096)).sum()
+    };
+    let disk = load_version(2);
+    let original_bytes = get_size(&disk);
+    let error = open_without_space(&disk, 0).err().unwrap().to_string();
+    assert!(error.contains("no storage space"), "{error}");
+    assert_eq!(list_segment_versions(&disk), [2], "the earlier release still opens it");
+
+    Log::new(30).assert_served(&open_storage(&disk).history, 2..30, 30);
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/version_2");
+    let required_bytes = handoff_storage::count_conversion_bytes(&directory, true).unwrap();
+    assert!(get_size(&disk) - original_bytes <= required_bytes);
 }
 
 #[test]

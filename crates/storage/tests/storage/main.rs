@@ -9,6 +9,7 @@ mod directory;
 mod fixtures;
 mod history;
 mod index_backups;
+mod inspection;
 mod journal;
 mod read_errors;
 mod subtrees;
