@@ -408,6 +408,12 @@ test("invalid input is refused, and the key is never printed", OPTIONS, async (c
     code: 2,
     stderr: /--key has mode 644/,
   });
+  // The group may read only a file of root.
+  chmodSync(publicPath, 0o440);
+  await assert.rejects(runRelayerCommand(...options, "--key", publicPath), {
+    code: 2,
+    stderr: process.getuid?.() === 0 ? /--key must name a file/ : /--key has mode 440/,
+  });
   await assert.rejects(runRelayerCommand(...options), { code: 2, stderr: /--key is required/ });
   await assert.rejects(runRelayerCommand(...options, "--max-fee-gwei", "0"), {
     code: 2,

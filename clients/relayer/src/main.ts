@@ -84,7 +84,9 @@ function readOptionFile(options: Options, name: "key" | "artifact" | "genesis" |
 function readAccount(options: Options): LocalAccount {
   const stats = statSync(requireOption(options, "key"));
   const mode = stats.mode & 0o777;
-  if (stats.isFile() && (mode & 0o077) !== 0)
+  // Kubernetes and systemd give a secret to a service as a file of root that the group may read.
+  const forbiddenBits = stats.uid === 0 ? 0o037 : 0o077;
+  if (stats.isFile() && (mode & forbiddenBits) !== 0)
     throw new Error(
       `--key has mode ${mode.toString(8)}, so other users have access; run chmod 600`,
     );

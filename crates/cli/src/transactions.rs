@@ -5,7 +5,7 @@ mod submission;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use handoff_client::api::parse_account;
+use handoff_client::api::{format_checksummed_account, parse_account};
 use handoff_client::{DEFAULT_EXPIRY, get_unix_time_ms};
 use handoff_node::files::{self, FileError, OwnerKeyFile, WriteMode};
 use handoff_types::{
@@ -143,10 +143,21 @@ pub async fn submit_files(
     submit_transactions(inputs, &status.chain_id, &client, output).await
 }
 
+/// 64 zeros are a common placeholder, so only the checksummed form selects the fee account.
+fn parse_recipient(text: &str) -> Result<AccountId> {
+    let account = parse_account(text)?;
+    let checksummed = format_checksummed_account(&account);
+    anyhow::ensure!(
+        account != AccountId::default() || text.trim().eq_ignore_ascii_case(&checksummed),
+        "nobody can spend from the all-zero account; to destroy the amount, pass {checksummed}"
+    );
+    Ok(account)
+}
+
 #[derive(clap::Args)]
 pub struct Transfer {
     /// The receiving account, as hex or in the checksummed form, which detects typing errors
-    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account)]
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_recipient)]
     recipient: AccountId,
     /// A positive integer
     #[arg(long)]

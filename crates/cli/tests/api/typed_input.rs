@@ -84,3 +84,16 @@ async fn submit_names_a_json_array_as_the_error() -> Result<()> {
     std::fs::write(directory.path().join("all.json"), serde_json::to_vec(&sign_transfers(0..2))?)?;
     assert_failure(directory.path(), "submit all.json", 3, "all.json: found a JSON array").await
 }
+
+#[tokio::test]
+async fn a_transfer_to_the_all_zero_account_needs_its_checksummed_form() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let (path, account) = (directory.path(), handoff_types::AccountId::default());
+    run_command(path, "keys generate-owner --output key", 0).await?;
+    let command = "transfer --owner-key key --chain-name test --amount 1 --output signed.json";
+    let checksummed = format_checksummed_account(&account);
+    assert_failure(path, &format!("{command} --recipient {account}"), 2, &checksummed).await?;
+    assert!(!path.join("signed.json").exists());
+    run_command(path, &format!("{command} --recipient {checksummed}"), 0).await?;
+    Ok(())
+}
