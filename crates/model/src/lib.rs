@@ -1,14 +1,17 @@
 //! Exhaustive checks of small models of the protocol. `docs/safety.md` has the rules and their
 //! proofs, and `journal/measurements/model-check.md` has the bounds.
 //!
-//! The models share no code with the product. They have four validators of equal stake, and
-//! over-approximate the adversary: every leader is Byzantine, and so is the network. Each model has
-//! weakened variants, which the checker must refute.
+//! `resume` and `freshness` drive the product's `ResumeMachine`, and the other models share no code
+//! with the product. They have four validators of equal stake, and over-approximate
+//! the adversary: every leader is Byzantine, and so is the network. Each model has weakened variants,
+//! which the checker must refute.
 
 pub mod consensus;
 pub mod floor_proofs;
+pub mod freshness;
 pub mod generations;
 pub mod governance;
+mod machine_driver;
 pub mod resume;
 pub mod switch;
 pub mod trusted_hash;

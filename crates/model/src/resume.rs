@@ -2,13 +2,17 @@
 //!
 //! The history has three blocks, and the second ends an epoch. Each journal ends at any height. An
 //! observer has a signed checkpoint and its snapshot, but serves no block and no certificate. The
-//! consensus model covers what a validator signs after it has resumed.
+//! consensus model covers what a validator signs after it has resumed. Every operator has confirmed
+//! the record, truly or not, and the product's `ResumeMachine` makes each decision.
 //!
 //! A challenge and its answers are one step, and any quorum's answers suffice, as after the longest
 //! wait. The only timing assumption is that a running observer proves its checkpoint to each validator
 //! that it can reach within that validator's waits.
 
+use handoff_resume::{Freshness, RecordState};
 use stateright::{Model, Property};
+
+use crate::machine_driver::poll_after_longest_wait;
 
 pub const EVIDENCE_PREVENTS_RESUME: &str =
     "if every journal ends below the checkpoint, no validator with access to evidence resumes";
@@ -47,12 +51,6 @@ pub struct ResumeModel {
     pub is_intact: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Answer {
-    Present,
-    BeforeBoundary,
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Validator {
     /// The height of the journal's last block, which is also that of the lock.
@@ -84,7 +82,7 @@ pub enum Step {
     /// The honest validators in `peer_mask` answer, and the validator resumes if the rules allow it.
     Challenge {
         peer_mask: u8,
-        byzantine_answer: Option<Answer>,
+        byzantine_answer: Option<RecordState>,
     },
 }
 
@@ -107,24 +105,24 @@ impl ResumeModel {
         if self.is_intact { LAST_INDEX } else { VALIDATOR_COUNT }
     }
 
-    fn list_byzantine_answers(&self) -> &'static [Option<Answer>] {
+    fn list_byzantine_answers(&self) -> &'static [Option<RecordState>] {
         match self.is_intact {
-            true => &[None, Some(Answer::Present), Some(Answer::BeforeBoundary)],
+            true => &[None, Some(RecordState::Present), Some(RecordState::BeforeBoundary)],
             false => &[None],
         }
     }
 
     /// Returns `None` if the validator is below its floor.
-    fn get_answer(&self, state: &State, index: usize) -> Option<Answer> {
+    fn get_answer(&self, state: &State, index: usize) -> Option<RecordState> {
         let validator = &state.validators[index];
         if validator.has_resumed || validator.journaled_height >= state.checkpoint_height {
-            Some(Answer::Present)
+            Some(RecordState::Present)
         } else if validator.has_snapshot && state.checkpoint_height == BOUNDARY_HEIGHT {
             let is_ignored = self.rule == Rule::IgnoreBoundaryAnswers;
-            Some(if is_ignored { Answer::Present } else { Answer::BeforeBoundary })
+            Some(if is_ignored { RecordState::Present } else { RecordState::BeforeBoundary })
         } else {
             let is_waived = validator.has_snapshot && self.rule == Rule::SnapshotReachesFloor;
-            (!validator.has_floor || is_waived).then_some(Answer::Present)
+            (!validator.has_floor || is_waived).then_some(RecordState::Present)
         }
     }
 
@@ -133,7 +131,7 @@ impl ResumeModel {
         state: &mut State,
         index: usize,
         peer_mask: u8,
-        byzantine_answer: Option<Answer>,
+        byzantine_answer: Option<RecordState>,
     ) {
         let mut validator = state.validators[index];
         let skips_delay = self.rule == Rule::SkipDelayAtGenesis && validator.journaled_height == 0;
@@ -153,14 +151,15 @@ impl ResumeModel {
             }
         }
         state.validators[index] = validator;
-        let Some(own_answer) = self.get_answer(state, index) else { return };
-        answers.push(own_answer);
-        let lagging_count = answers.iter().filter(|it| **it == Answer::BeforeBoundary).count();
-        let has_block =
-            answers.contains(&Answer::Present) && self.rule != Rule::IgnoreBoundaryBlock;
-        let has_lost_votes = lagging_count >= QUORUM_SIZE
-            || (VALIDATOR_COUNT - lagging_count < QUORUM_SIZE && !has_block);
-        state.validators[index].has_resumed |= answers.len() >= QUORUM_SIZE && !has_lost_votes;
+        let own_answer = self.get_answer(state, index);
+        let lagging_answers = answers.iter().chain(&own_answer);
+        let lagging_count =
+            lagging_answers.filter(|answer| **answer == RecordState::BeforeBoundary).count();
+        let is_refused =
+            self.rule == Rule::IgnoreBoundaryBlock && VALIDATOR_COUNT - lagging_count < QUORUM_SIZE;
+        let own_view = (own_answer.unwrap_or(RecordState::Present), own_answer.is_some());
+        state.validators[index].has_resumed |= !is_refused
+            && poll_after_longest_wait(Freshness::Confirmed, VALIDATOR_COUNT, own_view, &answers);
     }
 
     fn apply_step(&self, state: &mut State, index: usize, step: Step) {
@@ -194,7 +193,7 @@ impl ResumeModel {
     }
 
     /// Returns whether all honest validators resume once they exchange their blocks and answers.
-    fn can_resume(&self, mut state: State, byzantine_answer: Option<Answer>) -> bool {
+    fn can_resume(&self, mut state: State, byzantine_answer: Option<RecordState>) -> bool {
         let honest_count = self.count_honest_validators();
         let challenge = Step::Challenge { peer_mask: (1 << honest_count) - 1, byzantine_answer };
         for step in (0..honest_count).map(|peer| Step::FetchBlocks { peer }).chain([challenge]) {
@@ -262,7 +261,7 @@ impl Model for ResumeModel {
     fn properties(&self) -> Vec<Property<Self>> {
         let coverage =
             Property::<Self>::sometimes("a journal ends below the boundary", |model, state| {
-                model.get_answer(state, 0) == Some(Answer::BeforeBoundary)
+                model.get_answer(state, 0) == Some(RecordState::BeforeBoundary)
             });
         let invariant = match self.is_intact {
             true => Property::<Self>::always(INTACT_QUORUM_RESUMES, |model, state| {
