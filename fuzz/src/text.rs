@@ -63,7 +63,7 @@ pub fn list_json() -> Vec<Vec<u8>> {
         encode_json(5, &Evidence::from_handoffs(&handoffs[0], &conflicting)),
         encode_json(6, &FutureSet::new(view.get_epoch(), view.get_validators())),
         encode_json(7, &BalanceProofInfo::from(build_balance_proof())),
-        encode_json(8, &AccountEntries { entries: Vec::new(), next_position: entries[1].position }),
+        encode_json(8, &AccountEntries { entries: Vec::new(), next_position: entries[1].position, generation: 1 }),
     ];
     seeds.extend(entries.iter().take(8).map(|entry| encode_json(0, &entry.transaction)));
     seeds

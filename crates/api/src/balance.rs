@@ -4,7 +4,7 @@ use handoff_types::{AccountId, Amount, BalanceProof, DecodeError, Hash, Position
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CheckpointInfo, Entry};
+use crate::{CheckpointInfo, Cursor, Entry};
 
 /// The most entries of an account that a request for an earlier balance undoes.
 pub const MAX_REWOUND_ENTRIES: usize = 20_000;
@@ -16,6 +16,16 @@ pub struct AccountEntries {
     pub entries: Vec<Entry>,
     /// The `from` of the next page.
     pub next_position: Position,
+    /// The `handoff-generation` header of the next request. Store it with `next_position`.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub generation: u64,
+}
+
+impl AccountEntries {
+    pub fn get_next_cursor(&self) -> Cursor {
+        Cursor { position: self.next_position, generation: self.generation }
+    }
 }
 
 /// An account's balance after exactly the entries below `log_size`.

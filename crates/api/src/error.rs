@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::Cursor;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
@@ -38,6 +40,8 @@ pub enum ErrorCode {
     UnknownAccount,
     /// The request's `handoff-genesis-hash` header names another chain. The request had no effect.
     WrongChain,
+    /// A recovery has replaced entries below the cursor. The error has `resume_from`.
+    HistoryReplaced,
     /// A code of a later release.
     #[serde(other)]
     Other,
@@ -51,6 +55,7 @@ impl ErrorCode {
             Self::NotFound | Self::UnknownRoute => 404,
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,
+            Self::HistoryReplaced => 409,
             Self::Pruned => 410,
             Self::WrongChain => 412,
             Self::TooLarge => 413,
@@ -77,10 +82,13 @@ pub struct ApiError {
     pub code: ErrorCode,
     pub message: String,
     pub retryable: bool,
+    /// With `history_replaced`: the cursor at the first position that may have another entry now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resume_from: Option<Cursor>,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), retryable: code.is_retryable() }
+        Self { code, message: message.into(), retryable: code.is_retryable(), resume_from: None }
     }
 }

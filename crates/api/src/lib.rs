@@ -5,6 +5,7 @@
 
 mod account;
 mod balance;
+mod cursor;
 mod diagnosis;
 mod epoch;
 mod error;
@@ -19,6 +20,7 @@ mod transaction;
 
 pub use account::{ParseAccountError, format_checksummed_account, parse_account};
 pub use balance::{AccountEntries, BalanceInfo, BalanceProofInfo, MAX_REWOUND_ENTRIES};
+pub use cursor::Cursor;
 pub use diagnosis::{AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingValidator};
 pub use epoch::*;
 pub use error::*;
@@ -49,6 +51,9 @@ pub mod headers {
     pub const CHAIN_ID: &str = "handoff-chain-id";
     /// A `/v1` request may have it too. A node of another chain then answers `wrong_chain`.
     pub const GENESIS_HASH: &str = "handoff-genesis-hash";
+    /// The number of the newest recovery with a loss that the node knows, or 0. In a `/v1` request
+    /// it is that of the [`crate::Cursor`], and a node with a lower one responds with `stale`.
+    pub const GENERATION: &str = "handoff-generation";
     pub const LOCAL_EPOCH: &str = "handoff-local-epoch";
     pub const LOG_SIZE: &str = "handoff-log-size";
     pub const TIMESTAMP_MS: &str = "handoff-timestamp-ms";

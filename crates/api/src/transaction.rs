@@ -7,7 +7,7 @@ use handoff_types::{
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use crate::ApiError;
+use crate::{ApiError, Cursor};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -238,6 +238,16 @@ pub struct LogPage {
     pub entries: Vec<Entry>,
     /// The `from` of the next page.
     pub next_position: Position,
+    /// The `handoff-generation` header of the next request. Store it with `next_position`.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub generation: u64,
+}
+
+impl LogPage {
+    pub fn get_next_cursor(&self) -> Cursor {
+        Cursor { position: self.next_position, generation: self.generation }
+    }
 }
 
 /// An account after exactly the entries below `log_size`. An unused account has balance 0.

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use handoff_client::api::{ErrorCode, parse_account};
+use handoff_client::api::{Cursor, ErrorCode, parse_account};
 use handoff_client::{LightClient, LightClientError, NodeClient};
 use handoff_types::{AccountId, Action, BalanceProof, Position};
 use serde_json::json;
@@ -24,6 +24,9 @@ pub struct ListEntries {
     /// The first log position: 0, or the next_position of the previous page
     #[arg(long, value_name = "POSITION", default_value = "0")]
     from: Position,
+    /// The generation of the previous page, which detects a recovery that has replaced its entries
+    #[arg(long, value_name = "NUMBER", default_value = "0")]
+    generation: u64,
     /// The most entries in the page. A node returns at most 1,000
     #[arg(long, value_name = "COUNT", default_value = "100")]
     limit: NonZeroUsize,
@@ -37,8 +40,9 @@ pub struct ListEntries {
 impl ListEntries {
     pub async fn run_command(self, output: &Output) -> Result<()> {
         let wait = Duration::from_secs(self.wait_seconds.into());
+        let cursor = Cursor { position: self.from, generation: self.generation };
         let fetch_page = async |node: &NodeClient| {
-            node.get_account_entries(&self.account, self.from, self.limit.get(), wait).await
+            node.get_account_entries(&self.account, cursor, self.limit.get(), wait).await
         };
         let page = self.nodes.query(fetch_page).await?;
         let rows = page.entries.iter().map(|entry| {
@@ -60,8 +64,11 @@ impl ListEntries {
                 "reference": reference,
             })
         });
-        let summary =
-            json!({ "entries": rows.collect::<Vec<_>>(), "next_position": page.next_position });
+        let summary = json!({
+            "entries": rows.collect::<Vec<_>>(),
+            "next_position": page.next_position,
+            "generation": page.generation,
+        });
         output.print_with_summary(&json!(page), &summary)
     }
 }

@@ -19,6 +19,7 @@ pub enum Exit {
     OutcomeUnknown = 6,
     VerificationFailed = 7,
     NotFound = 8,
+    HistoryReplaced = 9,
 }
 
 /// An error whose exit code does not follow from its type.
@@ -44,6 +45,7 @@ fn classify_request_error(error: &ClientError) -> Exit {
     match error.get_code() {
         _ if error.is_retryable() => Exit::Unavailable,
         Some(ErrorCode::NotFound | ErrorCode::Pruned) => Exit::NotFound,
+        Some(ErrorCode::HistoryReplaced) => Exit::HistoryReplaced,
         _ => Exit::InvalidInput,
     }
 }

@@ -125,8 +125,8 @@ fn link_clients(clients: &[NodeClient]) -> Vec<NodeClient> {
 pub struct NodeList(pub Vec<NodeClient>);
 
 impl NodeList {
-    /// Asks each node in turn until one answers, or shows that the item does not exist. A silent
-    /// node is asked again last, with the full timeout.
+    /// Asks each node in turn until one answers, or shows that the item does not exist or that the
+    /// cursor's history is replaced. A silent node is asked again last, with the full timeout.
     pub async fn query<T>(
         &self,
         request: impl AsyncFn(&NodeClient) -> Result<T, ClientError>,
@@ -135,7 +135,12 @@ impl NodeList {
         while let Some(node) = nodes.pop_front() {
             match request(&node).await {
                 Err(ClientError::Silent { .. }) => nodes.push_back(node.with_alternatives(&[])),
-                Err(error) if error.get_code() != Some(ErrorCode::NotFound) => {
+                Err(error)
+                    if !matches!(
+                        error.get_code(),
+                        Some(ErrorCode::NotFound | ErrorCode::HistoryReplaced)
+                    ) =>
+                {
                     self.record_error(error, &mut errors);
                 }
                 result => return result,

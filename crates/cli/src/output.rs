@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::path::Path;
 
 use anyhow::Result;
+use handoff_client::ClientError;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
@@ -157,7 +158,11 @@ impl Output {
         }
         let message = describe_error(error);
         if self.json {
-            print_line(&json!({ "error": { "code": exit, "message": message } }).to_string()).ok();
+            let mut fields = json!({ "code": exit, "message": message });
+            if let Some(cursor) = error.downcast_ref().and_then(ClientError::get_resume_cursor) {
+                fields["resume_from"] = json!(cursor);
+            }
+            print_line(&json!({ "error": fields }).to_string()).ok();
         }
         format!("error: {message}").lines().for_each(print_progress);
     }

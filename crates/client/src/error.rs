@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use handoff_api::{ApiError, ErrorCode};
+use handoff_api::{ApiError, Cursor, ErrorCode};
 use handoff_types::Hash;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +40,11 @@ pub enum ClientError {
 impl ClientError {
     pub fn get_code(&self) -> Option<ErrorCode> {
         if let Self::Api(error) = self { Some(error.code) } else { None }
+    }
+
+    /// After `history_replaced`, returns the cursor from which the entries must be read again.
+    pub fn get_resume_cursor(&self) -> Option<Cursor> {
+        if let Self::Api(error) = self { error.resume_from } else { None }
     }
 
     /// Whether the same request may succeed later on the same node.

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use futures_util::future::{FutureExt, OptionFuture};
 use handoff_api::{
     AccountEntries, AccountInfo, ApiError, BalanceInfo, BalanceProofInfo, Batch, BatchItem,
-    BatchResults, COMMIT_TIMEOUT_MS, CheckpointInfo, Commit, Entry, EpochInfo, EpochTranscript,
-    EpochWeights, ErrorCode, HandoffPage, Health, LatencySamples, LogPage, NextValidators,
-    Participation, ReceiptInfo, Status, TransactionStatus, headers,
+    BatchResults, COMMIT_TIMEOUT_MS, CheckpointInfo, Commit, Cursor, Entry, EpochInfo,
+    EpochTranscript, EpochWeights, ErrorCode, HandoffPage, Health, LatencySamples, LogPage,
+    NextValidators, Participation, ReceiptInfo, Status, TransactionStatus, headers,
 };
 use handoff_types::{AccountId, Epoch, Genesis, Hash, Position, Transaction, TransactionId};
 use http_body_util::{BodyExt, Full, Limited};
@@ -65,6 +65,8 @@ pub struct NodeClient {
     pub(crate) alternatives: Arc<[NodeClient]>,
     /// The nodes of a [`crate::Client`] share it.
     pub(crate) chain_check: Option<ChainCheck>,
+    /// The `handoff-generation` header of each request. Without the header it is 0.
+    generation: u64,
 }
 
 pub(crate) fn encode_json(value: &impl Serialize) -> Bytes {
@@ -109,6 +111,7 @@ impl NodeClient {
             submission_count: Arc::default(),
             alternatives: Arc::default(),
             chain_check: None,
+            generation: 0,
         })
     }
 
@@ -150,6 +153,9 @@ impl NodeClient {
         }
         if let Some(hash) = self.chain_check.as_ref().and_then(ChainCheck::get_genesis_hash) {
             request = request.header(headers::GENESIS_HASH, hash.to_string());
+        }
+        if self.generation > 0 {
+            request = request.header(headers::GENERATION, self.generation);
         }
         Ok(self.http.request(request.body(Full::new(body.unwrap_or_default()))?).await?)
     }
@@ -238,6 +244,17 @@ impl NodeClient {
         client.get_json(&format!("{path}&wait_ms={}", wait.as_millis())).await
     }
 
+    async fn poll_page<T: DeserializeOwned>(
+        &self,
+        route: &str,
+        Cursor { position, generation }: Cursor,
+        limit: usize,
+        wait: Duration,
+    ) -> Result<T> {
+        let client = Self { generation, ..self.clone() };
+        client.poll_json(&format!("{route}?from={position}&limit={limit}"), wait).await
+    }
+
     /// Waits for the commit. After a retryable error the transaction may still commit.
     pub async fn submit_transaction(&self, transaction: &Transaction) -> Result<Commit> {
         self.submit_json(encode_json(transaction)).await
@@ -275,13 +292,28 @@ impl NodeClient {
         self.get_json(&format!("/v1/log/{position}")).await
     }
 
-    /// Waits up to `wait` for the entry at `from`.
-    pub async fn get_log(&self, from: Position, limit: usize, wait: Duration) -> Result<LogPage> {
-        self.poll_json(&format!("/v1/log?from={from}&limit={limit}"), wait).await
+    /// Waits up to `wait` for the entry at `from`. Continue from [`LogPage::get_next_cursor`], or after
+    /// an error from [`ClientError::get_resume_cursor`] if it has one.
+    pub async fn get_log(
+        &self,
+        from: impl Into<Cursor>,
+        limit: usize,
+        wait: Duration,
+    ) -> Result<LogPage> {
+        self.poll_page("/v1/log", from.into(), limit, wait).await
     }
 
     pub async fn get_receipt(&self, position: Position) -> Result<ReceiptInfo> {
         self.get_json(&format!("/v1/receipts/{position}")).await
+    }
+
+    /// Like [`NodeClient::get_receipt`], and `prefix` proves the entry in the log of `log_size` entries.
+    pub async fn get_prefix_receipt(
+        &self,
+        position: Position,
+        log_size: u64,
+    ) -> Result<ReceiptInfo> {
+        self.get_json(&format!("/v1/receipts/{position}?log_size={log_size}")).await
     }
 
     /// Returns the unverified proof that the log of `new_size` entries extends that of `old_size`.
@@ -299,16 +331,16 @@ impl NodeClient {
         self.get_json(&format!("/v1/accounts/{account}")).await
     }
 
-    /// Waits up to `wait` for an entry from position `from` that `account` sent or received.
+    /// Waits up to `wait` for an entry at or after `from` that `account` sent or received. The
+    /// stream continues as with [`NodeClient::get_log`].
     pub async fn get_account_entries(
         &self,
         account: &AccountId,
-        from: Position,
+        from: impl Into<Cursor>,
         limit: usize,
         wait: Duration,
     ) -> Result<AccountEntries> {
-        let path = format!("/v1/accounts/{account}/entries?from={from}&limit={limit}");
-        self.poll_json(&path, wait).await
+        self.poll_page(&format!("/v1/accounts/{account}/entries"), from.into(), limit, wait).await
     }
 
     /// Returns the balance after the entries below `log_size`, or else the present one.

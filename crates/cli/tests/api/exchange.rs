@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use handoff_client::api::{AccountEntries, Entry, ErrorCode, OutcomeKind};
+use handoff_client::api::{AccountEntries, Cursor, Entry, ErrorCode, OutcomeKind};
 use handoff_client::sign_action;
 use handoff_devnet::Signal;
 use handoff_types::{AccountId, Action, Amount, Position, Randomness};
@@ -18,18 +18,41 @@ use crate::command::build_command;
 const EXIT_UNAVAILABLE: i32 = 4;
 const EXIT_REJECTED: i32 = 5;
 const EXIT_OUTCOME_UNKNOWN: i32 = 6;
+const EXIT_HISTORY_REPLACED: i32 = 9;
 
 struct Exchange<'a> {
     cluster: &'a Cluster,
     account: AccountId,
-    cursor: u64,
-    /// The sum of all verified entries below `cursor`.
-    book_balance: u128,
-    /// By reference.
-    credits: BTreeMap<String, u128>,
+    cursor: Cursor,
+    /// The verified entries below `cursor` that succeeded.
+    entries: BTreeMap<Position, Entry>,
 }
 
-impl Exchange<'_> {
+impl<'a> Exchange<'a> {
+    async fn create(cluster: &'a Cluster) -> Result<Self> {
+        let (account, cursor, entries) = Default::default();
+        let mut exchange = Self { cluster, account, cursor, entries };
+        let key = exchange.expect_success("keys generate-owner --output hot.key").await?;
+        exchange.account = serde_json::from_value(key["account"].clone())?;
+        Ok(exchange)
+    }
+
+    /// Returns the balance of the books, and the credits by reference.
+    fn sum_books(&self) -> (u128, BTreeMap<&str, u128>) {
+        let (mut balance, mut credits) = (0, BTreeMap::new());
+        for body in self.entries.values().map(|entry| &entry.transaction.body) {
+            let Action::Transfer { recipient, amount, reference } = &body.action else { continue };
+            if *recipient == self.account {
+                balance += amount.0;
+                *credits.entry(reference.as_str()).or_default() += amount.0;
+            }
+            if body.sender == self.account {
+                balance -= amount.0;
+            }
+        }
+        (balance, credits)
+    }
+
     /// Repeats a command while its exit code says so. Returns the final code and the JSON output.
     async fn run_command(&self, arguments: &str) -> Result<(i32, Value)> {
         let urls: Vec<_> = (0..4).map(|index| self.cluster.get_node(index).get_url()).collect();
@@ -56,28 +79,30 @@ impl Exchange<'_> {
         Ok(result)
     }
 
-    /// Verifies and books the entries of one page. Returns whether there were any.
+    /// Verifies and books the entries of one page, or reverses replaced ones. Returns whether to continue.
     async fn book_page(&mut self) -> Result<bool> {
-        let (account, cursor) = (self.account, self.cursor);
-        let command = format!("entries {account} --from {cursor} --limit 2");
-        let page: AccountEntries = serde_json::from_value(self.expect_success(&command).await?)?;
+        let (account, Cursor { position, generation }) = (self.account, self.cursor);
+        let command =
+            format!("entries {account} --from {position} --generation {generation} --limit 2");
+        let (code, result) = self.run_command(&command).await?;
+        if code == EXIT_HISTORY_REPLACED {
+            self.cursor = serde_json::from_value(result["error"]["resume_from"].clone())?;
+            self.entries.split_off(&self.cursor.position);
+            return Ok(true);
+        }
+        assert_eq!(code, 0, "{command}: {result}");
+        let page: AccountEntries = serde_json::from_value(result)?;
         for listed in page.entries.iter().filter(|it| it.commit.outcome == OutcomeKind::Success) {
             let position = listed.commit.position;
+            std::fs::remove_file(self.cluster.directory.path().join(format!("{position}.json")))
+                .ok();
             self.expect_success(&format!("receipt {position} --output {position}.json")).await?;
             let command = format!("verify {position}.json --state light.json");
             let entry: Entry = serde_json::from_value(self.expect_success(&command).await?)?;
             assert_eq!(entry, *listed);
-            let body = entry.transaction.body;
-            let Action::Transfer { recipient, amount, reference } = body.action else { continue };
-            if recipient == account {
-                self.book_balance += amount.0;
-                *self.credits.entry(reference).or_default() += amount.0;
-            }
-            if body.sender == account {
-                self.book_balance -= amount.0;
-            }
+            self.entries.insert(position, entry);
         }
-        self.cursor = page.next_position.0;
+        self.cursor = page.get_next_cursor();
         Ok(!page.entries.is_empty())
     }
 
@@ -85,12 +110,12 @@ impl Exchange<'_> {
         self.expect_success("light-client --state light.json --genesis genesis.json --once")
             .await?;
         while self.book_page().await? {}
-        let (account, last_position) = (self.account, self.cursor - 1);
+        let (account, last_position) = (self.account, self.cursor.position.0 - 1);
         let command =
             format!("verify-balance {account} --state light.json --min-position {last_position}");
         let proven = self.expect_success(&command).await?;
-        assert_eq!(proven["log_size"], self.cursor);
-        assert_eq!(proven["balance"], self.book_balance.to_string());
+        assert_eq!(proven["log_size"], self.cursor.position.0);
+        assert_eq!(proven["balance"], self.sum_books().0.to_string());
         Ok(())
     }
 
@@ -118,10 +143,7 @@ impl Exchange<'_> {
 async fn deposits_are_credited_and_withdrawals_are_paid_exactly_once() -> Result<()> {
     let disable_index = |config: &mut handoff_node::files::Config| config.account_index = false;
     let cluster = Cluster::start_with_config(SHORT_EPOCH_MS, disable_index).await?;
-    let (account, credits) = Default::default();
-    let mut exchange = Exchange { cluster: &cluster, account, cursor: 0, book_balance: 0, credits };
-    let key = exchange.expect_success("keys generate-owner --output hot.key").await?;
-    exchange.account = serde_json::from_value(key["account"].clone())?;
+    let mut exchange = Exchange::create(&cluster).await?;
     let (account, node) = (exchange.account, cluster.get_node(1));
     let absent = retry_request(async || node.get_balance_proof(&account, None).await).await;
     assert_eq!(get_error_code(absent), Some(ErrorCode::NotFound));
@@ -145,7 +167,7 @@ async fn deposits_are_credited_and_withdrawals_are_paid_exactly_once() -> Result
     let proof = retry_request(async || node.get_balance_proof(&account, None).await).await?;
     assert_eq!(proof.balance, Amount(123));
     exchange.reconcile_books().await?;
-    assert_eq!(exchange.credits, BTreeMap::from([("alice".into(), 103), ("bob".into(), 20)]));
+    assert_eq!(exchange.sum_books().1, BTreeMap::from([("alice", 103), ("bob", 20)]));
 
     // The exchange loses the answer, its first node dies, and it submits the stored file again.
     exchange.sign_withdrawal("first", 200).await?;
@@ -164,7 +186,7 @@ async fn deposits_are_credited_and_withdrawals_are_paid_exactly_once() -> Result
     exchange.expect_success("submit replacement").await?;
     assert_eq!(exchange.run_command("submit second").await?.0, EXIT_REJECTED);
     exchange.reconcile_books().await?;
-    assert_eq!(exchange.book_balance, 123 - 2 * 40);
+    assert_eq!(exchange.sum_books().0, 123 - 2 * 40);
 
     let withdrawal_position = commit["position"].as_u64().context("no position")?;
     for (log_size, expected) in
@@ -173,7 +195,7 @@ async fn deposits_are_credited_and_withdrawals_are_paid_exactly_once() -> Result
         let command = format!("balance {account} --log-size {log_size}");
         assert_eq!(exchange.expect_success(&command).await?["balance"], expected);
     }
-    let future = format!("balance {account} --log-size {}", exchange.cursor + 1);
+    let future = format!("balance {account} --log-size {}", exchange.cursor.position.next());
     assert_eq!(exchange.run_command(&future).await?.1["error"]["code"], "not_found");
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use handoff_client::api::EpochPhase;
+use handoff_client::api::{EpochPhase, ErrorCode, PrefixProof};
 use handoff_client::verifier::TrustedState;
 use handoff_client::{
     AuditError, ClientError, LightClient, NodeClient, audit_chain, audit_to_epoch,
@@ -30,6 +30,29 @@ async fn a_receipt_verifies_from_genesis_two_epochs_later() -> Result<()> {
             commit.id
         );
         assert!(light_client.get_state().current.epoch >= epoch);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_with_a_log_size_has_the_proof_of_that_earlier_log() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (node, position) =
+        (cluster.get_node(0), cluster.commit_transfers(0..11).await?[5].position);
+    let earlier = retry_request(async || node.get_receipt(position).await).await?;
+    let log_size = earlier.checkpoint.log_size;
+    let last_position = cluster.commit_transfers(11..40).await?[0].position;
+    retry_request(async || node.get_receipt(last_position).await).await?;
+    let receipt = node.get_prefix_receipt(position, log_size).await?;
+    assert!(receipt.decode()?.checkpoint.checkpoint.log_size > log_size);
+    assert_eq!(receipt.prefix, Some(PrefixProof { log_size, proof: earlier.proof }));
+    for (log_size, expected) in
+        [(position.0, ErrorCode::InvalidRequest), (u64::MAX, ErrorCode::HistoryUnavailable)]
+    {
+        assert_eq!(
+            get_error_code(node.get_prefix_receipt(position, log_size).await),
+            Some(expected)
+        );
     }
     Ok(())
 }

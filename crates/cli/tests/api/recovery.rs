@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use handoff_client::api::{Commit, Recovery};
+use handoff_client::api::{Commit, Cursor, Recovery};
 use handoff_devnet::{GENESIS_FILE, LocalNode, NodePool, Process, Signal};
 use handoff_node::files::{Config, WriteMode, read_balances, read_json, write_json};
 use handoff_storage::{JournalRecord, OsDisk, Storage};
@@ -118,7 +118,7 @@ fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
 }
 
 /// Stops every node, copies its data directory and starts it again.
-async fn back_up_nodes(cluster: &Cluster) -> Result<()> {
+pub async fn back_up_nodes(cluster: &Cluster) -> Result<()> {
     cluster.local.stop_nodes().await?;
     for local in &cluster.nodes {
         copy_directory(&local.data_directory, &local.directory.join("backup"))?;
@@ -126,7 +126,7 @@ async fn back_up_nodes(cluster: &Cluster) -> Result<()> {
     cluster.local.start_nodes(TIMEOUT).await
 }
 
-fn restore_backups(nodes: &[Arc<LocalNode>]) -> Result<()> {
+pub fn restore_backups(nodes: &[Arc<LocalNode>]) -> Result<()> {
     for local in nodes {
         std::fs::remove_dir_all(&local.data_directory)?;
         std::fs::rename(local.directory.join("backup"), &local.data_directory)?;
@@ -135,7 +135,7 @@ fn restore_backups(nodes: &[Arc<LocalNode>]) -> Result<()> {
 }
 
 /// Stops every node, writes the reports and returns the plan.
-async fn plan_recovery(cluster: &Cluster, intact_indices: &[usize]) -> Result<Value> {
+pub async fn plan_recovery(cluster: &Cluster, intact_indices: &[usize]) -> Result<Value> {
     cluster.local.stop_nodes().await?;
     let mut nodes: Vec<_> = cluster.nodes.iter().enumerate().collect();
     nodes.sort_by_key(|(index, _)| intact_indices.contains(index));
@@ -148,7 +148,7 @@ async fn plan_recovery(cluster: &Cluster, intact_indices: &[usize]) -> Result<Va
     run_command(&cluster.nodes[0].directory, &format!("recover plan {REPORTS}"), 0).await
 }
 
-fn format_apply_command(plan: &Value) -> String {
+pub fn format_apply_command(plan: &Value) -> String {
     format!(
         "recover apply {REPORTS} --plan-hash {}",
         plan["plan_hash"].as_str().unwrap_or_default()
@@ -156,7 +156,7 @@ fn format_apply_command(plan: &Value) -> String {
 }
 
 /// Applies the plan on every node, and waits until all are ready.
-async fn resume_chain(cluster: &Cluster, arguments: &str) -> Result<()> {
+pub async fn resume_chain(cluster: &Cluster, arguments: &str) -> Result<()> {
     for local in &cluster.nodes {
         run_command(&local.directory, arguments, 0).await?;
     }
@@ -169,12 +169,13 @@ async fn assert_commits_kept(cluster: &Cluster, commits: &[Commit]) -> Result<()
     let last = cluster.commit_transfers(0..1).await?[0];
     let mut logs = Vec::new();
     for node in cluster.client.get_nodes() {
-        let mut ids = Vec::new();
+        let (mut ids, mut from) = (Vec::new(), Cursor::default());
         while ids.len() as u64 <= last.position.0 {
-            let from = Position(ids.len() as u64);
             let page =
-                retry_request(async || node.get_log(from, 1000, Duration::from_secs(1)).await);
-            ids.extend(page.await?.entries.iter().map(|entry| entry.commit.id));
+                retry_request(async || node.get_log(from, 1000, Duration::from_secs(1)).await)
+                    .await?;
+            ids.extend(page.entries.iter().map(|entry| entry.commit.id));
+            from = page.get_next_cursor();
         }
         ids.truncate(last.position.0 as usize + 1);
         logs.push(ids);

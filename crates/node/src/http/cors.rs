@@ -40,6 +40,7 @@ pub(crate) fn build_cors_layer(origins: &[String]) -> Result<Option<CorsLayer>, 
             header::AUTHORIZATION,
             header::CONTENT_TYPE,
             HeaderName::from_static(headers::GENESIS_HASH),
+            HeaderName::from_static(headers::GENERATION),
         ])
         .expose_headers(Any)
         .max_age(PREFLIGHT_MAX_AGE);

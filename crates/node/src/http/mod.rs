@@ -9,6 +9,7 @@
 mod activity;
 mod connections;
 mod cors;
+mod cursors;
 mod latency;
 mod memory;
 mod read_buffer;

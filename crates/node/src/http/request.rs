@@ -158,6 +158,7 @@ pub(super) async fn handle_request(State(api): ApiState, request: Request, next:
             return Ok::<_, Error>(next.run(request).await);
         }
         api.check_genesis_hash(request.headers())?;
+        api.check_generation(request.headers())?;
         let _permit = api.requests.acquire_permits(1)?;
         if let Some(position) = Query::parse_uri(request.uri())?.min_position {
             api.wait_for_min_position(position).await?;
@@ -167,6 +168,14 @@ pub(super) async fn handle_request(State(api): ApiState, request: Request, next:
     respond.await.into_response()
 }
 
+pub(super) fn parse_header<T: FromStr<Err: Display>>(
+    map: &HeaderMap,
+    name: &str,
+) -> Result<Option<T>> {
+    let parse_value = |value: &HeaderValue| String::from_utf8_lossy(value.as_bytes()).parse();
+    map.get(name).map(parse_value).transpose().map_err(|cause| describe_invalid_input(name, cause))
+}
+
 pub(super) fn encode_hash_header(hash: Hash) -> HeaderValue {
     hash.to_string().try_into().expect("hex is a valid header value")
 }
@@ -174,10 +183,9 @@ pub(super) fn encode_hash_header(hash: Hash) -> HeaderValue {
 impl Api {
     /// Refuses a request that is meant for another chain.
     fn check_genesis_hash(&self, map: &HeaderMap) -> Result<()> {
-        let Some(value) = map.get(headers::GENESIS_HASH) else { return Ok(()) };
-        let expected: Hash = String::from_utf8_lossy(value.as_bytes())
-            .parse()
-            .map_err(|cause| describe_invalid_input(headers::GENESIS_HASH, cause))?;
+        let Some(expected) = parse_header::<Hash>(map, headers::GENESIS_HASH)? else {
+            return Ok(());
+        };
         let actual = self.node.genesis_hash;
         if actual != expected {
             let message = format!("this node has genesis hash {actual}, expected {expected}");
@@ -191,6 +199,7 @@ impl Api {
         let values = [
             (headers::CHAIN_ID, self.chain_id_header.clone()),
             (headers::GENESIS_HASH, encode_hash_header(self.node.genesis_hash)),
+            (headers::GENERATION, status.lineage.get_number().into()),
             (headers::LOCAL_EPOCH, status.view.get_epoch().0.into()),
             (headers::LOG_SIZE, status.log_size.into()),
             (headers::TIMESTAMP_MS, status.head.timestamp_ms.into()),

@@ -46,6 +46,7 @@ pub(crate) async fn serve_without_keys(
             (headers::CHAIN_ID, chain_id.clone()),
             (headers::GENESIS_HASH, genesis_hash.clone()),
             // Every response has these headers, but this node has loaded no state yet.
+            (headers::GENERATION, 0.into()),
             (headers::LOCAL_EPOCH, 0.into()),
             (headers::LOG_SIZE, 0.into()),
             (headers::TIMESTAMP_MS, 0.into()),

@@ -13,6 +13,7 @@ use handoff_storage::AccountPage;
 use handoff_types::{AccountId, BalanceProof, SignedCheckpoint};
 
 use crate::http::activity::wait_for_activity;
+use crate::http::cursors::RequestCursor;
 use crate::http::request::{PathAccount, PathParameter, Query};
 use crate::http::{Api, ApiState, Error, Result, ThreadPermit};
 
@@ -93,14 +94,15 @@ impl Api {
 
 /// Returns the log entries that an account sent or received, including rejected ones.
 ///
-/// Repeat it from `next_position` for a stream without gaps. Only an empty page means that no entry
-/// followed when the request arrived.
+/// Repeat it with `next_position` and `generation` for a stream without gaps. Only an empty page
+/// means that no entry followed when the request arrived.
 #[utoipa::path(
     get,
     path = "/v1/accounts/{id}/entries",
     params(
         ("id" = AccountId, Path),
         ("from" = Option<u64>, Query, description = "The first log position. Default 0."),
+        ("handoff-generation" = Option<u64>, Header, description = "That of the previous page. Default 0."),
         ("limit" = Option<u64>, Query, minimum = 1, description = "Default 100, at most 1,000."),
         ("wait_ms" = Option<u64>, Query, description = "How long to wait for the first entry."),
     ),
@@ -109,10 +111,12 @@ impl Api {
 pub async fn get_account_entries(
     State(api): ApiState,
     PathParameter(PathAccount(account)): PathParameter<PathAccount>,
+    RequestCursor(cursor): RequestCursor,
     query: Query,
 ) -> Result<Response> {
+    api.check_cursor(cursor)?;
     let limit = query.get_page_size();
-    let mut page = api.read_account_page(account, query.from.unwrap_or(0), limit, None).await?;
+    let mut page = api.read_account_page(account, cursor.position.0, limit, None).await?;
     let mut permit = None;
     if page.entries.is_empty() {
         // After an error the poll ends, and the read below meets that error again.
@@ -126,10 +130,11 @@ pub async fn get_account_entries(
         page = api.read_account_page(account, page.next_position.0, limit, None).await?;
     }
     let state = api.read_fee_state(&page.entries).await?;
+    let generation = api.check_cursor(cursor)?;
     api.run_with_permit(permit, move |api| {
         let AccountPage { entries, next_position } = page;
         let entries = entries.into_iter().map(|entry| api.describe_entry(&state, entry)).collect();
-        api.encode_large_response(&AccountEntries { entries, next_position })
+        api.encode_large_response(&AccountEntries { entries, next_position, generation })
     })
     .await
 }

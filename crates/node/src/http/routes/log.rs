@@ -14,6 +14,7 @@ use handoff_chain::Snapshot;
 use handoff_ledger::LedgerQueries;
 use handoff_types::{AccountId, LogEntry, Position, Receipt, SignedCheckpoint};
 
+use crate::http::cursors::RequestCursor;
 use crate::http::reads::wait_until;
 use crate::http::request::{PathAccount, PathParameter, Query, describe_invalid_input};
 use crate::http::{Api, ApiState, Error, Result};
@@ -54,20 +55,26 @@ impl Api {
 
 /// Returns consecutive log entries.
 ///
-/// Repeat it from `next_position` for a stream without gaps. Only an empty page means that the log
-/// ended when the request arrived.
+/// Repeat it with `next_position` and `generation` for a stream without gaps. Only an empty page
+/// means that the log ended when the request arrived.
 #[utoipa::path(
     get,
     path = "/v1/log",
     params(
         ("from" = Option<u64>, Query, description = "The first position. Default 0."),
+        ("handoff-generation" = Option<u64>, Header, description = "That of the previous page. Default 0."),
         ("limit" = Option<u64>, Query, minimum = 1, description = "Default 100, at most 1,000."),
         ("wait_ms" = Option<u64>, Query, description = "How long to wait for the first entry."),
     ),
     responses((status = 200, body = LogPage, description = "A page."))
 )]
-pub async fn get_log(State(api): ApiState, query: Query) -> Result<Response> {
-    let from = Position(query.from.unwrap_or(0));
+pub async fn get_log(
+    State(api): ApiState,
+    RequestCursor(cursor): RequestCursor,
+    query: Query,
+) -> Result<Response> {
+    api.check_cursor(cursor)?;
+    let from = cursor.position;
     let mut log_size = api.node.latest.archived_log_size.subscribe();
     let new_entry = log_size.wait_for(|size| *size > from.0).map(drop);
     let wakeup = api.run_long_poll(&query, api.wait_for_wakeup(new_entry)).await?;
@@ -86,10 +93,11 @@ pub async fn get_log(State(api): ApiState, query: Query) -> Result<Response> {
         }
     }
     let state = api.read_fee_state(&entries).await?;
+    let generation = api.check_cursor(cursor)?;
     api.run_with_permit(permit, move |api| {
         let next_position = entries.last().map_or(from, |entry| entry.position.next());
         let entries = entries.into_iter().map(|entry| api.describe_entry(&state, entry)).collect();
-        api.encode_large_response(&LogPage { entries, next_position })
+        api.encode_large_response(&LogPage { entries, next_position, generation })
     })
     .await
 }
