@@ -30,7 +30,6 @@ const ORIGINAL_DELAY: Duration = Duration::from_millis(4);
 /// Recomputes the hashes and signatures that the sender can, so that edits get past them.
 fn authenticate_message(bytes: Vec<u8>, simulation: &Simulation) -> Vec<u8> {
     let Ok(mut message) = decode::<Message>(&bytes) else { return bytes };
-    let chain_id = simulation.get_genesis().spec.get_chain_id();
     let keys = &simulation.get_keyring(BYZANTINE_NODE).0[0];
     let key = keys.expose_consensus_key();
     match &mut message {
@@ -38,13 +37,14 @@ fn authenticate_message(bytes: Vec<u8>, simulation: &Simulation) -> Vec<u8> {
             proposal.header.payload_hash = payload.compute_hash();
         }
         Message::Consensus(ConsensusMessage::Vote(vote)) => {
-            vote.signature = key.sign(&vote.target.encode_message(vote.kind, &chain_id));
+            if let Some(record) = simulation.get_model().find_epoch(vote.target.epoch) {
+                vote.signature = key.sign(&vote.target.encode_message(vote.kind, &record.domains));
+            }
         }
         Message::Consensus(ConsensusMessage::Timeout(timeout)) => {
             let VoteTarget { epoch, round, .. } = *timeout.certificates.highest.get_target();
             if let Some(record) = simulation.get_model().find_epoch(epoch) {
-                let message =
-                    encode_timeout_message(epoch, &record.start_block_hash, timeout.term, round);
+                let message = encode_timeout_message(&record.domains, timeout.term, round);
                 timeout.signature = key.sign(&message);
             }
         }

@@ -1,11 +1,12 @@
 //! `handoff participation` and `handoff verify-conflicts`.
 
 use std::path::Path;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use handoff_client::api::{ConflictProof, Participation};
 use handoff_node::files::read_json;
-use handoff_types::{ChainId, ConflictingVotes, Epoch, ValidatorSet, decode};
+use handoff_types::{ConflictingVotes, Epoch, GenesisSpec, Hash, ValidatorSet, decode};
 use serde_json::{Value, json};
 
 use crate::exit::Exit;
@@ -42,12 +43,12 @@ pub async fn show_participation(
 
 fn verify_proof(
     proof: &ConflictProof,
-    (chain_id, epoch): (&ChainId, Epoch),
+    (spec, epoch, statement_hash): (&GenesisSpec, Epoch, Hash),
     validators: &ValidatorSet,
 ) -> Result<()> {
     let votes: ConflictingVotes = decode(&proof.votes)?;
     let (signed_epoch, round) = (votes.get_epoch(), votes.get_round());
-    let account = votes.verify(chain_id, validators)?;
+    let account = votes.verify(spec.find_unique_chain_id(), statement_hash, validators)?;
     anyhow::ensure!(
         (account, signed_epoch, round) == (proof.account, epoch, proof.round),
         "its votes are of account {account}, epoch {signed_epoch} and round {round}"
@@ -55,20 +56,32 @@ fn verify_proof(
     Ok(())
 }
 
-/// Trusts `nodes` for the chain id and the epoch's set, and trusts nothing in the file at `path`.
+/// Trusts `nodes` for the genesis and the epoch's statement and set, and trusts nothing in the file at `path`.
 pub async fn verify_conflicts(path: &Path, nodes: &Nodes, output: &Output) -> Result<()> {
     let Participation { epoch, conflicts, .. } = read_json(path)?;
     if conflicts.is_empty() {
         return Err(Exit::VerificationFailed.create_error("the file has no conflicts"));
     }
-    let chain_id = nodes.query(async |node| node.get_status().await).await?.chain_id;
+    let genesis = nodes.query(async |node| node.get_genesis().await).await?;
+    let statement_hash = match epoch {
+        Epoch(0) => genesis.compute_hash(),
+        _ => {
+            let page =
+                nodes.query(async |node| node.get_handoffs(epoch, 1, Duration::ZERO).await).await?;
+            let handoff =
+                page.handoffs.first().ok_or_else(|| anyhow!("epoch {epoch} has not begun"))?;
+            handoff.decode()?.statement.compute_hash()
+        }
+    };
     let members = nodes.query(async |node| node.get_epoch(epoch).await).await?.validators;
     let validators = ValidatorSet::new(members)?;
     for proof in &conflicts {
-        verify_proof(proof, (&chain_id, epoch), &validators).map_err(|error| {
-            let message = format!("the proof against {} is invalid: {error}", proof.account);
-            Exit::VerificationFailed.create_error(message)
-        })?;
+        verify_proof(proof, (&genesis.spec, epoch, statement_hash), &validators).map_err(
+            |error| {
+                let message = format!("the proof against {} is invalid: {error}", proof.account);
+                Exit::VerificationFailed.create_error(message)
+            },
+        )?;
     }
     output.print_result(&json!({ "epoch": epoch, "verified": summarize_conflicts(&conflicts) }))
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_types::{ChainId, Epoch, Hash, ValidatorIndex, ValidatorSet};
+use handoff_types::{Epoch, Hash, ValidatorIndex, ValidatorSet, VoteDomains};
 
 use crate::{ConsensusError, TuningProfile};
 
@@ -12,7 +12,7 @@ use crate::{ConsensusError, TuningProfile};
 pub type RoundTrips<'a> = &'a dyn Fn(ValidatorIndex) -> Option<Duration>;
 
 pub(crate) struct EpochContext {
-    pub chain_id: ChainId,
+    pub domains: VoteDomains,
     pub epoch: Epoch,
     pub start_block_hash: Hash,
     pub validators: Arc<ValidatorSet>,

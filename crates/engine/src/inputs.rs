@@ -87,6 +87,8 @@ pub enum JournalInput {
     /// A `sync_id` is answered by [`ReplicaInput::Synced`], possibly with a later id. `witness` is
     /// written between that sync and its answer.
     Append { records: Vec<JournalRecord>, sync_id: Option<u64>, witness: Option<WitnessUpdate> },
+    /// It is stored after every earlier record is durable, and before any later one.
+    Lineage(handoff_types::Lineage),
     /// The state goes on to the snapshot writer once the journal is durable.
     Persist(Box<SignedSnapshot>),
 }
@@ -137,6 +139,7 @@ pub enum SyncInput {
     Snapshot(Box<Snapshot>),
     Checkpoint(Box<SignedCheckpoint>),
     /// Replaces [`crate::Options::trusted_hash`].
+    Lineage(handoff_types::Lineage),
     TrustedHash(Hash),
     /// A snapshot of `log_size` entries is durable.
     SnapshotWritten {

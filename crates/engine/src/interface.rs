@@ -139,7 +139,7 @@ pub enum Notification {
         headers: Vec<Header>,
     },
     /// A member of this set has sent conflicting votes, whose signatures are unverified.
-    Conflict(Arc<ValidatorSet>, Box<ConflictingVotes>),
+    Conflict(Arc<EpochState>, Box<ConflictingVotes>),
     /// The signers of the verified certificate of a new commit.
     CommitSigners(Arc<ValidatorSet>, Signers),
     DkgStatus(DkgStatus),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_storage::{Journal, JournalRecord};
+use handoff_storage::{JournalRecord, Storage};
 use handoff_types::{Epoch, Hash, Round};
 
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
 };
 
 pub(crate) struct JournalWriter {
-    journal: Journal,
+    storage: Storage,
     witness_store: Option<Arc<dyn WitnessStore>>,
     requested_sync_id: Option<u64>,
     /// The update that follows the requested sync.
@@ -25,9 +25,9 @@ pub(crate) struct JournalWriter {
 }
 
 impl JournalWriter {
-    pub fn new(journal: Journal, witness_store: Option<Arc<dyn WitnessStore>>) -> Self {
+    pub fn new(storage: Storage, witness_store: Option<Arc<dyn WitnessStore>>) -> Self {
         Self {
-            journal,
+            storage,
             witness_store,
             requested_sync_id: None,
             unwritten_witness: None,
@@ -51,7 +51,7 @@ impl Actor for JournalWriter {
                 self.unwritten_witness = witness.or(self.unwritten_witness.take());
                 self.requested_sync_id = self.requested_sync_id.max(sync_id);
                 for record in &records {
-                    self.journal.append(record)?;
+                    self.storage.journal.append(record)?;
                     if let JournalRecord::Safety(record) = record {
                         self.unsynced_progress = Some(record.get_progress());
                         self.voted_hashes =
@@ -59,9 +59,13 @@ impl Actor for JournalWriter {
                     }
                 }
             }
+            JournalInput::Lineage(lineage) => {
+                self.storage.journal.sync()?;
+                self.storage.write_lineage(&lineage)?;
+            }
             // A node that restarts past a switch must still have the proof that its peers may need.
             JournalInput::Persist(signed) => {
-                self.journal.sync()?;
+                self.storage.journal.sync()?;
                 host.post(SnapshotsInput::Persist(signed));
             }
         }
@@ -71,7 +75,7 @@ impl Actor for JournalWriter {
     fn poll(&mut self, host: &mut dyn Host) -> Result<Option<Duration>, EngineError> {
         match self.requested_sync_id.take() {
             Some(sync_id) => {
-                self.journal.sync()?;
+                self.storage.journal.sync()?;
                 if let Some(update) = self.unwritten_witness.take()
                     && let Some(store) = &self.witness_store
                 {
@@ -87,7 +91,7 @@ impl Actor for JournalWriter {
                     host.notify(Notification::VoteRecorded);
                 }
             }
-            None => self.journal.flush()?,
+            None => self.storage.journal.flush()?,
         }
         Ok(None)
     }

@@ -5,6 +5,7 @@
 mod archive;
 mod executor;
 mod freshness;
+mod generation_proof;
 mod inputs;
 mod interface;
 mod journal;
@@ -23,6 +24,7 @@ mod verifier;
 
 pub use executor::{BlockOutcome, ExecutionResult};
 pub use freshness::{WitnessStore, WitnessUpdate};
+pub use generation_proof::GenerationProof;
 pub use handoff_consensus::TuningProfile;
 pub use handoff_mempool::{Admission, Resolution, Segment};
 pub use handoff_resume::{Freshness, RecordState, RecordVersion, Witness};
@@ -35,7 +37,7 @@ pub use interface::{
     MemberIdentity, Notification, Options, RecoveryState, ReplicaStatus, Setup,
 };
 pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, hash_proposal};
-pub use open::{load_snapshot, open_engine, read_chain, suspend_voting};
+pub use open::{load_snapshot, open_engine, read_chain, read_lineage, suspend_voting};
 pub use overflow::{MAX_BACKLOG_BYTES, OverflowPolicy, QueuedInput};
 pub use relay_plan::RelayPlan;
 pub use verifier::{PayloadError, VerificationJob, VerificationResult, VerifiedBatches};

@@ -13,10 +13,10 @@ use handoff_sync::ProgressEvidence;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
     Barrier, Block, Certificate, Channel, CommittedBlocks, Domain, Epoch, Hash, Height, Payload,
-    PublicKey, ReconfigurationCommand, RoundTripReport, encode,
+    PublicKey, ReconfigurationCommand, RoundTripReport, VoteDomains, encode,
 };
 
-use crate::{Host, RelayPlan};
+use crate::{GenerationProof, Host, RelayPlan};
 
 /// A full payload with its header and certificates.
 pub const MAX_REPLICA_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + (256 << 10);
@@ -38,6 +38,9 @@ pub enum Message {
     RelayedStreams(Vec<(PublicKey, Segment)>),
     /// What the leader has left out. The receiver forwards it too, and complains if it stays out.
     Appeal(Segment),
+    /// The number of the sender's generation. A receiver of a newer one answers with its proof.
+    Generation(u64),
+    GenerationProof(Box<GenerationProof>),
     Proposal {
         proposal: Box<Proposal>,
         payload: Delivery,
@@ -60,11 +63,9 @@ pub enum Message {
         certificates: Box<Certificates>,
         /// Those of the next epoch, while both are live.
         next_certificates: Option<Box<Certificates>>,
-        /// The hashes of the statements that began those epochs. A certificate names only the number
-        /// of its epoch, so one of a history that a recovery discarded would verify too.
-        statement_hashes: Vec<Hash>,
-        /// The timestamp of the first of those statements.
-        statement_timestamp_ms: Option<u64>,
+        /// The newest vote domains of those epochs. Certificates of any other would not verify.
+        vote_domains: Vec<Hash>,
+        generation_number: u64,
         /// The probe's challenge, if the sender sees no commits either and has reached its resume floor.
         stalled_challenge: Option<Barrier>,
         record_state: RecordState,
@@ -104,18 +105,23 @@ pub enum Message {
 }
 
 /// Returns what a leader signs for [`Message::SignedProposal`]. The header covers an inline payload.
-pub fn hash_proposal(proposal: &Proposal, payload: &Delivery) -> Hash {
+pub fn hash_proposal(domains: &VoteDomains, proposal: &Proposal, payload: &Delivery) -> Hash {
     let shards = match payload {
         Delivery::Inline(_) => None,
         Delivery::Shards { manifest, plan } => Some((manifest, plan)),
     };
-    Domain::Proposal.hash(&(proposal, shards))
+    Domain::Proposal.hash(&(domains.newest, proposal, shards))
 }
 
 impl Message {
     /// Whether `bytes` begin like one of the first four variants, which the payload actor handles.
     pub(crate) fn is_stream_encoding(bytes: &[u8]) -> bool {
         matches!(bytes.first(), Some(0..4))
+    }
+
+    /// Whether `bytes` begin like [`Message::Generation`] or [`Message::GenerationProof`].
+    pub(crate) fn is_generation_encoding(bytes: &[u8]) -> bool {
+        matches!(bytes.first(), Some(4..6))
     }
 
     /// Returns the epoch of a message that only one epoch's consensus can handle.
@@ -137,8 +143,8 @@ impl Message {
             height: chain.get_head().height,
             certificates: Box::new(Certificates { highest, commit: None, timeout: None }),
             next_certificates: None,
-            statement_hashes: vec![view.compute_statement_hash()],
-            statement_timestamp_ms: view.get_statement_timestamp_ms(),
+            vote_domains: vec![view.build_vote_domains(&view.lineage).newest],
+            generation_number: view.lineage.get_number(),
             stalled_challenge: None,
             record_state: RecordState::Missing,
         }

@@ -8,8 +8,8 @@ use handoff_resume::WitnessVerdict;
 use handoff_storage::{JournalRecord, Storage, StorageError};
 use handoff_sync::Archives;
 use handoff_types::{
-    AccountId, Amount, Genesis, Position, Randomness, SafetyRecord, SignedCheckpoint, decode,
-    planted_bug,
+    AccountId, Amount, Genesis, Lineage, Position, Randomness, SafetyRecord, SignedCheckpoint,
+    decode, planted_bug,
 };
 
 use crate::archive::Archive;
@@ -19,7 +19,7 @@ use crate::journal::JournalWriter;
 use crate::keys::KeyManager;
 use crate::payload::PayloadActor;
 use crate::replayed_checkpoints::ReplayedCheckpoints;
-use crate::replica::{ConflictGuard, Replica};
+use crate::replica::{ConflictGuard, Replica, lacks_generation};
 use crate::snapshots::SnapshotWriter;
 use crate::synchronizer::SyncActor;
 use crate::verifier::Verifier;
@@ -35,7 +35,6 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     storage.bind_genesis(setup.genesis.compute_hash())?;
     storage.check_conflict()?;
     storage.history.withhold_entries();
-    let metadata = storage.read_recovery_metadata()?;
 
     let is_record_lost = setup.options.is_restored || recovered.safety.is_none();
     let mut record = recovered.safety.unwrap_or_default();
@@ -80,6 +79,8 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         require_nonce(&storage, &mut record)?;
     }
     archive.skip_to_state(ledger.take_snapshot())?;
+    let lineage = read_lineage(&storage, &ledger)?;
+    checkpoints.unsigned.take_if(|snapshot| lacks_generation(snapshot, &lineage));
     // A balance proof needs the state of a checkpoint, and a stopped chain has no further one.
     let signed_state = checkpoints.signed.as_ref().map(|(snapshot, _)| snapshot);
     if let Some(snapshot) = checkpoints.unsigned.as_ref().or(signed_state)
@@ -109,10 +110,16 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     let block_heights = recovered.blocks.iter().map(|block| block.header.height);
     let committed_height = recovered.last_commit.as_ref().map(|(height, _)| *height);
     let journaled_height = block_heights.chain(committed_height).max().unwrap_or_default();
-    let journal = JournalWriter::new(storage.journal.clone(), options.witness_store.clone());
-    let mut replica =
-        Replica::new(spec, ledger.clone(), record, recovered.blocks, keyring, options, randomness);
-    replica.set_first_trusted_epoch(metadata.first_trusted_epoch);
+    let journal = JournalWriter::new(storage.clone(), options.witness_store.clone());
+    let mut replica = Replica::new(
+        spec,
+        ledger.clone(),
+        (record, lineage),
+        recovered.blocks,
+        keyring,
+        options,
+        randomness,
+    );
     replica.set_resume_floor(recovered.resume_floor);
     replica.set_journaled_height(journaled_height);
     if verdict == Some(WitnessVerdict::Current) {
@@ -145,6 +152,12 @@ pub fn suspend_voting(storage: &Storage, record: &mut SafetyRecord) -> Result<()
     storage.journal.append(&JournalRecord::Safety(record.clone()))?;
     storage.journal.sync()?;
     Ok(())
+}
+
+/// Returns the newest lineage of the node with `storage` and `chain`.
+pub fn read_lineage(storage: &Storage, chain: &Chain) -> Result<Lineage, StorageError> {
+    let (stored, committed) = (storage.read_lineage()?, chain.get_view().lineage.clone());
+    Ok(std::cmp::max_by_key(stored, committed, Lineage::get_number))
 }
 
 /// Returns the state in which [`open_engine`] would start, and writes nothing. This blocks.

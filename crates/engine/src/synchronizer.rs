@@ -78,6 +78,7 @@ impl Actor for SyncActor {
             SyncInput::SnapshotWritten { log_size } => {
                 synchronizer.record_durable_snapshot(log_size)
             }
+            SyncInput::Lineage(lineage) => synchronizer.adopt_lineage(&lineage),
             SyncInput::TrustedHash(hash) => synchronizer.set_trusted_hash(hash),
             SyncInput::Keyring(keyring) => synchronizer.set_keyring(keyring),
         }

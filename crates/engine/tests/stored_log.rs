@@ -136,8 +136,10 @@ fn a_state_with_a_different_or_shorter_log_is_not_installed() {
 fn certify_last_block(chain: &TestChain, signer_count: u64) -> CommittedBlocks {
     let block = chain.history.last().unwrap().0.clone();
     let target = block.header.compute_vote_target();
-    let message = target.encode_message(VoteKind::Commit, &chain.genesis.spec.get_chain_id());
-    let validators = chain.ledger.get_view().get_validators();
+    let state = chain.ledger.get_view();
+    let message =
+        target.encode_message(VoteKind::Commit, &state.build_vote_domains(&state.lineage));
+    let validators = state.get_validators();
     let (indices, signatures): (Vec<_>, Vec<_>) = (0..signer_count)
         .map(derive_keys)
         .map(|keys| {
@@ -184,8 +186,10 @@ fn is_certificate_adopted(peer_chain: &TestChain) -> bool {
         height: peer_chain.ledger.get_head().height,
         certificates,
         next_certificates: None,
-        statement_hashes: vec![peer_chain.ledger.get_view().compute_statement_hash()],
-        statement_timestamp_ms: peer_chain.ledger.get_view().get_statement_timestamp_ms(),
+        vote_domains: vec![
+            peer_chain.ledger.get_view().build_vote_domains(&Lineage::default()).newest,
+        ],
+        generation_number: 0,
         stalled_challenge: None,
         record_state: RecordState::Missing,
     })
@@ -201,8 +205,9 @@ fn is_certificate_adopted_from(
     let (highest, _) = certify_last_block(peer_chain, 3).proof.get_commit();
     let certificates = Certificates { highest: highest.clone(), commit: None, timeout: None };
     let message = build_message(Box::new(certificates));
-    for message in [message, Message::Probe { challenge: Barrier(Default::default()) }] {
-        let peer = Peer::new([derive_keys(0).get_public_keys().identity_key]);
+    let probe = Message::Probe { challenge: Barrier(Default::default()) };
+    for (message, sender) in [(message, 0), (probe, 1)] {
+        let peer = Peer::new([derive_keys(sender).get_public_keys().identity_key]);
         let input = ReplicaInput::Message { peer, bytes: encode(&message).into() };
         replica.handle_input(input, host).unwrap();
     }
@@ -219,21 +224,8 @@ fn a_certificate_of_an_epoch_that_began_with_another_handoff_is_not_adopted() {
     assert!(!is_certificate_adopted(&build_chain_with_handoff(2, 3)));
 }
 
-/// Such a certificate can show a validator on a discarded epoch that its record is old.
-#[test]
-fn a_certificate_of_an_epoch_that_began_with_a_later_handoff_is_adopted() {
-    let mut recovered = build_chain(&[2]);
-    recovered.time_ms = build_chain_with_handoff(1, 1).time_ms;
-    recovered.finish_epoch();
-    for _ in 0..3 {
-        recovered.commit_block(Vec::new(), None);
-    }
-    assert!(is_certificate_adopted(&recovered), "the node ignores the recovered epoch");
-}
-
 /// An honest validator that was partitioned during the recovery sends such messages.
 #[test]
-#[should_panic(expected = "the node adopts a discarded certificate")]
 fn a_certificate_in_a_consensus_message_of_a_discarded_epoch_is_not_adopted() {
     let is_adopted = is_certificate_adopted_from(&build_chain_with_handoff(2, 3), |certificates| {
         Message::Consensus(ConsensusMessage::Certificates(certificates))
@@ -243,7 +235,6 @@ fn a_certificate_in_a_consensus_message_of_a_discarded_epoch_is_not_adopted() {
 
 /// Only a dishonest peer sends this page.
 #[test]
-#[should_panic(expected = "a page of a discarded epoch stops the node")]
 fn a_replayed_page_of_a_discarded_epoch_does_not_stop_the_node() {
     let (chain, discarded) = (build_chain_with_handoff(1, 1), build_chain_with_handoff(2, 2));
     let (disk, host) = (build_disk(&chain, chain.history.len()), &mut RecordingHost::default());

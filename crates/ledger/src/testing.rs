@@ -239,6 +239,26 @@ impl TestChain {
         }
     }
 
+    /// Builds the generation of a recovery plan that keeps the blocks up to the head.
+    pub fn build_generation(&self, number: u64) -> Generation {
+        let view = self.ledger.get_view();
+        Generation {
+            number,
+            parent_id: view.lineage.compute_id(),
+            plan_hash: Hash::default(),
+            branch_epoch: view.get_epoch(),
+            branch_rounds: [self.ledger.get_head().round, Round(0)],
+            log_size: self.ledger.get_log_size(),
+            first_trusted_epoch: view.get_effective_epoch(),
+        }
+    }
+
+    /// Begins generation `number` after the head.
+    pub fn commit_generation(&mut self, number: u64) {
+        let generation = Arc::new(self.build_generation(number));
+        self.commit_block(Vec::new(), Some(ReconfigurationCommand::Recover(generation)));
+    }
+
     /// Signs with the group key of `epoch`.
     pub fn sign_message(&self, epoch: Epoch, message: &[u8]) -> ThresholdSignature {
         let (validators, verified) = &self.transcripts[epoch.0 as usize];

@@ -23,7 +23,7 @@ use crate::mesh::Mesh;
 use crate::tls::export_channel_binding;
 
 /// Covers the framing and every message of every channel.
-const WIRE_VERSION: u16 = 6;
+const WIRE_VERSION: u16 = 7;
 /// The kernel takes little more than it can send, so priorities apply until shortly before that.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 256 << 10;

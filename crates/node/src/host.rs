@@ -200,7 +200,9 @@ impl Host for NodeHost {
             Notification::ReplicaStatus(status) => {
                 self.mailboxes.tracer.lock().own_index = status.own_index;
                 node.participation.detect_skipped_blocks(status.head.height);
-                node.signer.as_ref().inspect(|signer| signer.follow_state(&status.view));
+                node.signer
+                    .as_ref()
+                    .inspect(|signer| signer.follow_state(&status.view, &status.lineage));
                 if let Some(previous) = &*latest.replica_status.borrow() {
                     node.metrics.record_progress(previous, &status);
                 }
@@ -214,9 +216,7 @@ impl Host for NodeHost {
             Notification::Committed { state, chain_time_ms, headers } => {
                 node.participation.add_headers(&state, chain_time_ms, &headers)
             }
-            Notification::Conflict(validators, votes) => {
-                node.participation.add_conflict(validators, *votes)
-            }
+            Notification::Conflict(state, votes) => node.participation.add_conflict(state, *votes),
             Notification::CommitSigners(validators, signers) => {
                 node.record_certificate(&validators, &signers);
                 let now = node.get_time().monotonic;

@@ -9,7 +9,7 @@ use handoff_engine::ReplicaInput;
 use handoff_network::bind_listener;
 use handoff_remote_signer::{Credentials, NodeLink, RemoteSigner, fetch_status};
 use handoff_signer::Keyring;
-use handoff_types::{Epoch, Genesis, Hash, PublicKey, SignedHandoff};
+use handoff_types::{Epoch, EpochSummary, Genesis, Hash, PublicKey};
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::watch;
 
@@ -159,8 +159,8 @@ impl NodeLink for SignerHost {
         self.replica.push(ReplicaInput::SignerAnswered);
     }
 
-    fn find_handoff(&self, epoch: Epoch) -> Option<SignedHandoff> {
-        self.snapshot.borrow().as_ref()?.get_epoch_summary(epoch)?.handoff.clone()
+    fn find_epoch_summary(&self, epoch: Epoch) -> Option<EpochSummary> {
+        self.snapshot.borrow().as_ref()?.get_epoch_summary(epoch).cloned()
     }
 
     fn record_vote_latency(&self, latency: Duration) {

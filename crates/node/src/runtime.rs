@@ -220,7 +220,7 @@ pub fn run_application_node<A: Application>(
     let writer_node = node.clone();
     let participation_thread = spawn_thread("participation".into(), &failures, move || {
         process::lower_thread_priority();
-        writer_node.participation.run_writer(&writer_node.chain_id);
+        writer_node.participation.run_writer(&writer_node.genesis.spec);
         Ok::<_, Infallible>(())
     })?;
     let directory_monitor = DirectoryMonitor::new(node.clone(), config.data_directory.clone())?;

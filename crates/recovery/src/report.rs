@@ -198,7 +198,9 @@ impl Report {
         }
         let is_discarded = |certificate: &&Certificate| {
             self.find_signers(chain_id, certificate.get_target().epoch, &self.state.lineage)
-                .is_some_and(|(_, validators)| certificate.verify(&chain_id, validators).is_err())
+                .is_some_and(|(domains, validators)| {
+                    certificate.verify(&domains, validators).is_err()
+                })
         };
         let discarded: Vec<_> = self.iter_certificates().filter(is_discarded).cloned().collect();
         for record in &mut self.state.record.epochs {

@@ -18,9 +18,7 @@ use handoff_node::files::{
     propagate_owner, read_application_genesis, read_balances, read_json, write_json,
 };
 use handoff_node::list_identities;
-use handoff_storage::{
-    JournalRecord, OsDisk, ReadError, Recovered, RecoveryMetadata, Storage, StorageError,
-};
+use handoff_storage::{JournalRecord, OsDisk, ReadError, Recovered, Storage, StorageError};
 use handoff_types::{
     Certificate, ChainHead, Hash, Height, Lineage, Phase, Position, PublicKey, Randomness,
     SafetyRecord, SignedCheckpoint, decode, hex_encoded,
@@ -338,13 +336,6 @@ impl StoppedNode {
             if self.read_lineage()? != plan.lineage {
                 suspend_voting(&self.storage, &mut report.state.record.clone())?;
                 self.storage.write_lineage(&plan.lineage)?;
-            }
-            if let Some(first_trusted_epoch) = plan.summary.first_trusted_epoch {
-                let metadata = self.storage.read_recovery_metadata()?;
-                self.storage.write_recovery_metadata(&RecoveryMetadata {
-                    first_trusted_epoch,
-                    ..metadata
-                })?;
             }
             let blocks = plan.blocks.iter().cloned().map(JournalRecord::Block);
             // The plan may discard the history that raised the floor.

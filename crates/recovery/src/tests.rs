@@ -85,7 +85,10 @@ impl Fixture {
     /// Signs the block at `index` with the keys of the first `signer_count` validators.
     fn certify_block(&self, index: usize, signer_count: u64) -> Certificate {
         let (kind, target) = (VoteKind::Prepare, self.blocks[index].header.compute_vote_target());
-        let message = target.encode_message(kind, &self.chain.genesis.spec.get_chain_id());
+        let message = target.encode_message(
+            kind,
+            &self.chain.ledger.get_view().build_vote_domains(&Default::default()),
+        );
         let keys: Vec<_> = (0..signer_count).map(derive_keys).collect();
         let signatures: Vec<_> =
             keys.iter().map(|it| it.expose_consensus_key().sign(&message)).collect();

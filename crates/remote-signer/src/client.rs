@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use handoff_signer::{Keyring, PendingVote, VoteOutcome};
-use handoff_types::{Epoch, EpochState, SignedHandoff};
+use handoff_types::{Epoch, EpochState, EpochSummary, Lineage};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -31,8 +31,8 @@ pub trait NodeLink: Send + Sync {
     /// Makes the replica poll, because a [`PendingVote`] was set.
     fn wake_replica(&self);
 
-    /// Returns the handoff that began `epoch`, if the node has it.
-    fn find_handoff(&self, epoch: Epoch) -> Option<SignedHandoff>;
+    /// Returns `None` unless the node has entered `epoch`.
+    fn find_epoch_summary(&self, epoch: Epoch) -> Option<EpochSummary>;
 
     fn record_vote_latency(&self, latency: Duration);
 }
@@ -79,7 +79,7 @@ pub(crate) struct Link {
     pub calls: mpsc::Sender<(Request, Waiter)>,
     pub node: Arc<OnceLock<Box<dyn NodeLink>>>,
     pub status: Mutex<LinkStatus>,
-    pub epoch_state: watch::Sender<Option<Arc<EpochState>>>,
+    pub epoch_state: watch::Sender<Option<(Arc<EpochState>, Lineage)>>,
 }
 
 /// Dropping it closes the connection.
@@ -175,12 +175,16 @@ impl RemoteSigner {
         self.keyring.clone()
     }
 
-    /// Reports the node's committed state. It must precede the first vote of each epoch.
-    pub fn follow_state(&self, state: &Arc<EpochState>) {
+    /// Reports the node's committed state and its lineage. It must precede the first vote of each
+    /// epoch and generation.
+    pub fn follow_state(&self, state: &Arc<EpochState>, lineage: &Lineage) {
         self.link.epoch_state.send_if_modified(|known| {
-            let is_new = known.as_ref().is_none_or(|known| !Arc::ptr_eq(known, state));
+            let is_new = known.as_ref().is_none_or(|(known_state, known_lineage)| {
+                !Arc::ptr_eq(known_state, state)
+                    || known_lineage.get_number() != lineage.get_number()
+            });
             if is_new {
-                *known = Some(state.clone());
+                *known = Some((state.clone(), lineage.clone()));
             }
             is_new
         });

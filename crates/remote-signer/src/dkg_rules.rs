@@ -62,7 +62,9 @@ impl State {
     /// Checks that the transcript with `hash` made the group key of a trusted epoch.
     fn check_group_key(&self, session: &KeySession, hash: Hash) -> Result<(), Refusal> {
         let trusted = self.get_epoch(session.epoch)?;
-        check_hash("transcript", trusted.transcript_hash, hash)?;
+        if !self.lineage.is_transcript_commitment(trusted.transcript_hash, hash) {
+            check_hash("transcript", trusted.transcript_hash, hash)?;
+        }
         check_hash("validator set", trusted.validator_set_hash, session.recipients.get_hash())
     }
 }
@@ -179,13 +181,22 @@ impl SigningService {
         readiness: &MultiSignature,
     ) -> Result<Response, Failure> {
         let LoadedTranscript { session, hash, verified, .. } = &*self.find_transcript(next_key)?;
-        let previous_hash = self.state.lock().check_dealers(session)?;
+        let (previous_hash, transcript_hash) = {
+            let state = self.state.lock();
+            // The statement is of an earlier generation if a recovery plan has kept its transcript.
+            let has_generation =
+                state.lineage.is_transcript_commitment(statement.transcript_hash, *hash);
+            (
+                state.check_dealers(session)?,
+                if has_generation { statement.transcript_hash } else { *hash },
+            )
+        };
         let expected = HandoffStatement {
             chain_id: self.chain_id,
             epoch: session.epoch,
             validator_set_hash: session.recipients.get_hash(),
             group_key: verified.get_group_key(),
-            transcript_hash: *hash,
+            transcript_hash,
             previous_hash,
             ..statement.clone()
         };

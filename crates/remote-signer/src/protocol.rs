@@ -9,13 +9,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{ConsensusSignature, PartialSignature, Transcript, hash_parts};
 use handoff_signer::VoteRequest;
 use handoff_types::{
-    Certificate, Checkpoint, Epoch, HandoffStatement, Hash, KeySession, MultiSignature,
-    SignedHandoff, ValidatorKeys, ValidatorSet, encode,
+    Certificate, Checkpoint, Epoch, HandoffStatement, Hash, KeySession, Lineage, MultiSignature,
+    ProtocolVersion, RecoveryProof, SignedHandoff, ValidatorKeys, ValidatorSet, encode,
 };
 use zeroize::ZeroizeOnDrop;
 
 /// Covers the handshake, the framing and every message.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 /// The largest request holds a transcript and two validator sets.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// The largest response is a partial signature with all shares of the largest set.
@@ -34,8 +34,12 @@ pub enum Request {
 pub enum ConsensusRequest {
     Status,
     IdentityKeys,
-    /// Moves the signer forward by `handoffs`, and describes the node's live epochs.
+    /// Moves the signer to the node's generation and forward by `handoffs`, and describes the node's
+    /// live epochs.
     Follow {
+        lineage: Lineage,
+        /// It is needed if the signer has signed a history that `lineage` discards.
+        recovery_proof: Option<RecoveryProof>,
         handoffs: Vec<SignedHandoff>,
         epochs: Vec<EpochStart>,
     },
@@ -51,6 +55,7 @@ pub struct EpochStart {
     pub epoch: Epoch,
     pub validators: Arc<ValidatorSet>,
     pub start_block_hash: Hash,
+    pub protocol_version: ProtocolVersion,
 }
 
 /// Names a transcript together with the session in which it is valid.
@@ -95,7 +100,8 @@ pub struct SignerStatus {
     pub key_file_error: Option<String>,
     /// The epoch of the last handoff that it has verified.
     pub trusted_epoch: Epoch,
-    /// The epochs whose [`EpochStart`] it has.
+    pub generation_number: u64,
+    /// The epochs whose [`EpochStart`] it has, in that generation.
     pub started_epochs: Vec<Epoch>,
 }
 

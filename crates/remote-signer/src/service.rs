@@ -14,8 +14,8 @@ use handoff_signer::{
 };
 use handoff_types::limits::MAX_KEYRING_KEYS;
 use handoff_types::{
-    Certificate, CertificateError, ChainId, Epoch, EpochKey, Hash, PublicKey, Round, SafetyRecord,
-    SignedHandoff, Term, ValidatorSet,
+    Certificate, CertificateError, ChainId, Epoch, EpochKey, Hash, Lineage, PublicKey, Round,
+    SafetyRecord, SignedHandoff, Term, ValidatorSet, VoteDomains,
 };
 use parking_lot::Mutex;
 
@@ -90,8 +90,9 @@ pub(crate) struct State {
     removed_keys: BTreeMap<PublicKey, u64>,
     identities: Vec<ExportedIdentity>,
     key_file_error: Option<String>,
-    /// The sets of the trusted epochs. After a restart, a node sends them again.
-    validator_sets: BTreeMap<Epoch, Arc<ValidatorSet>>,
+    /// After a restart, a node sends the lineage and the trusted epochs' starts again.
+    pub lineage: Lineage,
+    pub started_epochs: BTreeMap<Epoch, EpochStart>,
 }
 
 /// An error from a method means that the record cannot be written. The process must then stop.
@@ -116,7 +117,8 @@ impl SigningService {
             removed_keys: BTreeMap::new(),
             identities: Vec::new(),
             key_file_error: None,
-            validator_sets: BTreeMap::new(),
+            lineage: Lineage::default(),
+            started_epochs: BTreeMap::new(),
         };
         let service = Self { chain_id, state: Mutex::new(state), transcripts: Mutex::default() };
         service.set_seeds(seeds);
@@ -199,7 +201,11 @@ impl State {
         let identities: Vec<_> = self.keyring.iter_identities().collect();
         let (mut is_replaced, mut unnamed_count) = (false, 0);
         for identity in identities.iter().rev() {
-            if self.validator_sets.values().any(|set| set.find_identity(identity).is_some()) {
+            if self
+                .started_epochs
+                .values()
+                .any(|start| start.validators.find_identity(identity).is_some())
+            {
                 is_replaced = true;
             } else if let Some(epoch_count) = self.removed_keys.get(identity) {
                 let has_expired = is_replaced && *epoch_count >= REMOVED_KEY_EPOCH_COUNT;
@@ -238,9 +244,10 @@ impl State {
             ConsensusRequest::IdentityKeys => {
                 return Ok(Decision::Respond(Response::IdentityKeys(self.identities.clone())));
             }
-            ConsensusRequest::Follow { handoffs, epochs } => {
+            ConsensusRequest::Follow { lineage, recovery_proof: _, handoffs, epochs } => {
                 check_count("handoffs", handoffs.len(), MAX_HANDOFFS_PER_REQUEST)?;
                 check_count("epochs", epochs.len(), 2)?;
+                self.lineage = lineage;
                 handoffs.iter().try_for_each(|handoff| self.follow_handoff(chain_id, handoff))?;
                 // The newest is first, so that a refusal of the ending epoch does not affect it.
                 epochs.into_iter().rev().try_for_each(|start| self.start_epoch(start))?;
@@ -252,7 +259,8 @@ impl State {
             keys: self.identities.iter().map(|identity| identity.keys.clone()).collect(),
             key_file_error: self.key_file_error.clone(),
             trusted_epoch: self.record.newest_epoch.epoch,
-            started_epochs: self.validator_sets.keys().copied().collect(),
+            generation_number: self.lineage.get_number(),
+            started_epochs: self.started_epochs.keys().copied().collect(),
         })))
     }
 
@@ -275,19 +283,19 @@ impl State {
         EpochKey { chain_id, epoch, group_key }.verify(&statement.encode_message(), signature)?;
         let previous = std::mem::replace(&mut self.record.newest_epoch, statement.into());
         self.record.previous_epoch = Some(previous);
-        self.validator_sets.retain(|started, _| *started >= epoch);
+        self.started_epochs.retain(|started, _| *started >= epoch);
         tracing::info!(epoch = %statement.epoch, "verified a handoff");
         Ok(())
     }
 
     /// Ignores an epoch that the signer has passed or has yet to reach.
     fn start_epoch(&mut self, start: EpochStart) -> Result<(), Refusal> {
-        let EpochStart { epoch, validators, start_block_hash } = start;
+        let EpochStart { epoch, ref validators, start_block_hash, .. } = start;
         let Some(trusted) = self.record.find_epoch_mut(epoch) else { return Ok(()) };
         check_recorded_hash("validator set", trusted.validator_set_hash, validators.get_hash())?;
         let expected = *trusted.start_block_hash.get_or_insert(start_block_hash);
         check_recorded_hash("start block", expected, start_block_hash)?;
-        if self.validator_sets.insert(epoch, validators).is_none() {
+        if self.started_epochs.insert(epoch, start).is_none() {
             self.removed_keys.values_mut().for_each(|epoch_count| *epoch_count += 1);
         }
         Ok(())
@@ -300,22 +308,25 @@ impl State {
         epoch: Epoch,
         request: VoteRequest,
     ) -> Result<Decision, Refusal> {
-        let started = self.get_epoch(epoch)?.start_block_hash.zip(self.validator_sets.get(&epoch));
-        let (start_block_hash, validators) = started.ok_or_else(|| self.refuse_epoch(epoch))?;
+        let statement_hash = self.get_epoch(epoch)?.statement_hash;
+        let EpochStart { ref validators, start_block_hash, protocol_version, .. } =
+            *self.started_epochs.get(&epoch).ok_or_else(|| self.refuse_epoch(epoch))?;
         let membership = self.find_membership(validators)?;
-        let voter = Voter { chain_id, epoch, start_block_hash, membership };
+        let domains =
+            VoteDomains::new(chain_id, epoch, statement_hash, protocol_version, &self.lineage);
+        let voter = Voter { domains, epoch, start_block_hash, membership };
         let record = rules.find_voting_record(&voter).ok_or_else(|| self.refuse_epoch(epoch))?;
         let (last_voted_round, abandoned_term) = (record.last_voted_round, record.abandoned_term);
         let refuse_as_unsafe = || Refusal::Unsafe { epoch, last_voted_round, abandoned_term };
         let verify_certificate = |certificate: &Certificate| {
             let is_known = record.lock.as_ref() == Some(certificate)
                 || *certificate == Certificate::for_epoch_start(epoch, start_block_hash);
-            if is_known { Ok(()) } else { certificate.verify(&chain_id, validators) }
+            if is_known { Ok(()) } else { certificate.verify(&voter.domains, validators) }
         };
         match rules.find_term_proof(&voter, &request).ok_or_else(refuse_as_unsafe)? {
             TermProof::Record => {}
             TermProof::Certificate(certificate) => verify_certificate(certificate)?,
-            TermProof::Timeout(timeout) => timeout.verify(epoch, &start_block_hash, validators)?,
+            TermProof::Timeout(timeout) => timeout.verify(&voter.domains, validators)?,
         }
         let reservation = match request {
             VoteRequest::Complaint { term } => rules.reserve_complaint(&voter, term),
@@ -324,7 +335,7 @@ impl State {
                     Anchor::LastVote => {}
                     Anchor::Certificate(certificate) => verify_certificate(certificate)?,
                     Anchor::Timeout(timeout, parent) => {
-                        timeout.verify(epoch, &start_block_hash, validators)?;
+                        timeout.verify(&voter.domains, validators)?;
                         verify_certificate(parent)?;
                     }
                 }

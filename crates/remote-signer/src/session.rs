@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use handoff_signer::{Keyring, VoteOutcome};
 use handoff_types::limits::MAX_KEYRING_KEYS;
-use handoff_types::{Epoch, EpochState};
+use handoff_types::{Epoch, EpochState, Lineage, RecoveryProof};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::MissedTickBehavior;
@@ -143,7 +143,10 @@ impl<'a> Session<'a> {
         })
     }
 
-    fn take_own_requests(&self, node_state: Option<Arc<EpochState>>) -> Vec<(Request, Waiter)> {
+    fn take_own_requests(
+        &self,
+        node_state: Option<(Arc<EpochState>, Lineage)>,
+    ) -> Vec<(Request, Waiter)> {
         let state = &mut *self.state.borrow_mut();
         let mut requests = Vec::new();
         if std::mem::take(&mut state.needs_identity_keys) {
@@ -161,31 +164,39 @@ impl<'a> Session<'a> {
         requests
     }
 
-    /// Returns `None` if the signer has started or passed each of the node's live epochs.
+    /// Returns `None` if the signer is in the node's generation, and has started or passed each of
+    /// the node's live epochs.
     fn build_follow_request(
         &self,
         status: &SignerStatus,
-        state: &EpochState,
+        (state, lineage): &(Arc<EpochState>, Lineage),
     ) -> Option<ConsensusRequest> {
         let next = state.get_next_epoch().map(|(next, _)| &**next);
-        let iter_live = || [state].into_iter().chain(next);
+        let iter_live = || [&**state].into_iter().chain(next);
         let is_unknown = |epoch: Epoch| {
-            epoch.next() >= status.trusted_epoch && !status.started_epochs.contains(&epoch)
+            status.generation_number != lineage.get_number()
+                || (epoch.next() >= status.trusted_epoch && !status.started_epochs.contains(&epoch))
         };
-        let epochs = iter_live().filter(|it| is_unknown(it.get_epoch())).map(|it| EpochStart {
-            epoch: it.get_epoch(),
-            validators: it.get_validators().clone(),
-            start_block_hash: it.start_block_hash,
-        });
+        let epochs =
+            iter_live().filter(|live| is_unknown(live.get_epoch())).map(|live| EpochStart {
+                epoch: live.get_epoch(),
+                validators: live.get_validators().clone(),
+                start_block_hash: live.start_block_hash,
+                protocol_version: live.protocol_version,
+            });
         let epochs: Vec<_> = epochs.collect();
-        let find_handoff = |epoch| match iter_live().find(|it| it.get_epoch() == epoch) {
-            Some(live) => live.summary.handoff.clone(),
-            None => self.link.node.get()?.find_handoff(epoch),
+        let find_summary = |epoch| match iter_live().find(|live| live.get_epoch() == epoch) {
+            Some(live) => Some(live.summary.clone()),
+            None => self.link.node.get()?.find_epoch_summary(epoch),
         };
-        let missing_epochs = status.trusted_epoch.next().0..=epochs.last()?.epoch.0;
-        let handoffs =
-            missing_epochs.map(Epoch).take(MAX_HANDOFFS_PER_REQUEST).map_while(find_handoff);
-        Some(ConsensusRequest::Follow { handoffs: handoffs.collect(), epochs })
+        let missing_epochs = (status.trusted_epoch.next().0..=epochs.last()?.epoch.0).map(Epoch);
+        let handoffs = missing_epochs.map_while(|epoch| find_summary(epoch)?.handoff);
+        Some(ConsensusRequest::Follow {
+            lineage: lineage.clone(),
+            recovery_proof: RecoveryProof::build(lineage, status.generation_number, find_summary),
+            handoffs: handoffs.take(MAX_HANDOFFS_PER_REQUEST).collect(),
+            epochs,
+        })
     }
 
     async fn read_responses(&self, mut reader: ReadHalf<Stream>) -> io::Result<Infallible> {
@@ -241,7 +252,10 @@ impl<'a> Session<'a> {
             (Waiter::Dkg(sender), response) => _ = sender.send(response),
             (Waiter::Follow, Response::Refused(cause)) => state.follow_refusal = Some(cause),
             (waiter @ (Waiter::Heartbeat | Waiter::Follow), Response::Status(status)) => {
-                if state.status.as_ref().is_none_or(|it| it.trusted_epoch < status.trusted_epoch) {
+                if state.status.as_ref().is_none_or(|known| {
+                    (known.generation_number, known.trusted_epoch)
+                        < (status.generation_number, status.trusted_epoch)
+                }) {
                     // The signer's record of an epoch that has ended is no longer an obstacle.
                     (state.refused_vote_count, state.vote_refusal) = (0, None);
                     state.needs_follow = true;

@@ -16,8 +16,8 @@ use std::collections::BTreeMap;
 
 use handoff_crypto::ConsensusSignature;
 use handoff_types::{
-    Certificate, ChainId, Epoch, Hash, Header, PublicKey, Round, SafetyRecord, Term,
-    TimeoutCertificate, VoteKind, VotingRecord, encode_complaint_message, encode_timeout_message,
+    Certificate, Epoch, Hash, Header, PublicKey, Round, SafetyRecord, Term, TimeoutCertificate,
+    VoteDomains, VoteKind, VotingRecord, encode_complaint_message, encode_timeout_message,
     is_regular_link, planted_bug,
 };
 
@@ -30,7 +30,7 @@ const ALL_EPOCHS: Epoch = Epoch(u64::MAX);
 /// One of this node's keys in one epoch.
 #[derive(Clone)]
 pub struct Voter {
-    pub chain_id: ChainId,
+    pub domains: VoteDomains,
     pub epoch: Epoch,
     pub start_block_hash: Hash,
     pub membership: Membership,
@@ -169,6 +169,17 @@ impl SafetyRules {
         self.report_rollback();
     }
 
+    /// Forgets the blocks and the locks that a new generation discards. The rounds never decrease, so
+    /// no round gets a vote in two generations.
+    pub fn discard_history(&mut self, is_discarded: impl Fn(Epoch, Round) -> bool) {
+        self.is_record_changed = true;
+        for (record, epoch) in self.record.epochs.iter_mut().zip(self.record.first_epoch.0..) {
+            record.last_voted_round = record.last_voted_round.max(record.get_lock_round());
+            record.last_voted_hash = Hash::default();
+            record.lock.take_if(|lock| is_discarded(Epoch(epoch), lock.get_round()));
+        }
+    }
+
     /// Returns the record of the voter's epoch, if the voter may sign in it.
     pub fn find_voting_record(&self, voter: &Voter) -> Option<&VotingRecord> {
         let record = self.record.get_voting_record(voter.epoch);
@@ -279,7 +290,7 @@ impl SafetyRules {
         }
         let record = self.get_voting_record_mut(voter.epoch);
         (record.last_voted_round, record.last_voted_hash) = (target.round, target.block_hash);
-        let message = target.encode_message(VoteKind::Prepare, &voter.chain_id);
+        let message = target.encode_message(VoteKind::Prepare, &voter.domains);
         Some(self.reserve_message(voter, message, request))
     }
 
@@ -326,7 +337,7 @@ impl SafetyRules {
         if !planted_bug!("commit-vote-without-lock") {
             raise_lock(record, certificate);
         }
-        let message = target.encode_message(VoteKind::Commit, &voter.chain_id);
+        let message = target.encode_message(VoteKind::Commit, &voter.domains);
         Some(self.reserve_message(voter, message, VoteRequest::Commit(certificate.clone())))
     }
 
@@ -352,15 +363,14 @@ impl SafetyRules {
                 if planted_bug!("timeout-not-recorded") { record.abandoned_term } else { term };
             self.abandon_term(voter.epoch, term, highest);
         }
-        let message =
-            encode_timeout_message(voter.epoch, &voter.start_block_hash, term, target.round);
+        let message = encode_timeout_message(&voter.domains, term, target.round);
         Some(self.reserve_message(voter, message, request))
     }
 
     /// A complaint promises nothing, so it changes no record and waits for no sync.
     pub fn reserve_complaint(&self, voter: &Voter, term: Term) -> Option<Reservation> {
         self.find_voting_record(voter)?;
-        let message = encode_complaint_message(voter.epoch, &voter.start_block_hash, term);
+        let message = encode_complaint_message(&voter.domains, term);
         let reservation = self.reserve_message(voter, message, VoteRequest::Complaint { term });
         Some(Reservation { sync_id: 0, ..reservation })
     }

@@ -48,7 +48,8 @@ pub(crate) fn set_parent(header: &mut Header, parent: &Header) {
 impl Simulation {
     /// Sends a vote to everyone, the voter included, whatever it has signed before.
     pub(crate) fn broadcast_vote(&mut self, node: NodeIndex, kind: VoteKind, target: VoteTarget) {
-        let message = target.encode_message(kind, &self.chain.chain_id);
+        let Some(record) = self.get_model().find_epoch(target.epoch) else { return };
+        let message = target.encode_message(kind, &record.domains);
         let signer = (self.get_model(), &self.nodes[node].keyring);
         if let Some(signature) = sign_in_epoch(signer, target.epoch, &message) {
             let vote = Message::Consensus(ConsensusMessage::Vote(Vote { kind, target, signature }));
@@ -78,7 +79,8 @@ impl Simulation {
                 && let Some(record) = self.get_model().find_epoch(proposal.header.epoch)
                 && let Some(member) = self.nodes[node].keyring.find_membership(&record.validators)
             {
-                let signature = member.keys.sign_proposal(&hash_proposal(&proposal, &payload));
+                let signature =
+                    member.keys.sign_proposal(&hash_proposal(&record.domains, &proposal, &payload));
                 *variant = encode(&Message::SignedProposal { proposal, payload, signature }).into();
             }
         }
@@ -133,10 +135,11 @@ impl Simulation {
         let is_timeout = self.randomness.sample_chance(25);
         let create_message = || {
             let model = self.get_model();
-            let root = model.find_epoch(epoch)?.start_block_hash;
+            let crate::model::EpochRecord { start_block_hash: root, ref domains, .. } =
+                *model.find_epoch(epoch)?;
             let message = match is_timeout {
-                true => encode_timeout_message(epoch, &root, term, Round(0)),
-                false => encode_complaint_message(epoch, &root, term),
+                true => encode_timeout_message(domains, term, Round(0)),
+                false => encode_complaint_message(domains, term),
             };
             let signature = sign_in_epoch((model, &self.nodes[node].keyring), epoch, &message)?;
             let highest = Certificate::for_epoch_start(epoch, root);
@@ -240,8 +243,8 @@ impl Rewriter<'_> {
             }
             (Misbehavior::Forker, ConsensusMessage::Timeout(timeout)) => {
                 timeout.certificates = self.create_start_certificates(epoch)?;
-                let root = &timeout.certificates.highest.get_target().block_hash;
-                let message = encode_timeout_message(epoch, root, timeout.term, Round(0));
+                let domains = &self.checker.model.find_epoch(epoch)?.domains;
+                let message = encode_timeout_message(domains, timeout.term, Round(0));
                 timeout.signature = self.sign_in_epoch(epoch, &message)?;
             }
             (Misbehavior::VoteAggregator, ConsensusMessage::PartialAggregate(partial)) => {
@@ -250,8 +253,8 @@ impl Rewriter<'_> {
                     0 => partial.votes.signers = (0..validators.get_members().len() as _).collect(),
                     1 => partial.kind = VoteKind::Commit,
                     _ => {
-                        let chain_id = &self.view.session.chain_id;
-                        let message = partial.target.encode_message(partial.kind, chain_id);
+                        let domains = &self.checker.model.find_epoch(epoch)?.domains;
+                        let message = partial.target.encode_message(partial.kind, domains);
                         partial.votes = self.sign_alone(validators, &message)?;
                     }
                 }
@@ -263,8 +266,8 @@ impl Rewriter<'_> {
                     1 => target.round = target.round.next(),
                     _ => {
                         let validators = &self.checker.model.find_epoch(epoch)?.validators;
-                        let chain_id = &self.view.session.chain_id;
-                        let message = target.encode_message(certificate.kind, chain_id);
+                        let domains = &self.checker.model.find_epoch(epoch)?.domains;
+                        let message = target.encode_message(certificate.kind, domains);
                         certificate.quorum.votes = self.sign_alone(validators, &message)?;
                     }
                 }

@@ -117,10 +117,11 @@ impl ScriptedLeader {
         &Vote { kind, target, signature }: &Vote,
     ) -> Option<Certificate> {
         let model = simulation.get_model();
-        let validators = &model.find_epoch(target.epoch)?.validators;
+        let crate::model::EpochRecord { validators, domains, .. } =
+            model.find_epoch(target.epoch)?;
         let find_index = |node| validators.find_identity(&simulation.get_identity(node));
         let entry = self.collectors.entry((kind, target)).or_insert_with(|| {
-            let message = target.encode_message(kind, &simulation.chain.chain_id);
+            let message = target.encode_message(kind, domains);
             let signer = (model, simulation.get_keyring(self.node));
             let own_signature = sign_in_epoch(signer, target.epoch, &message)?;
             let mut collector = SignatureCollector::new(validators.clone(), message);

@@ -12,7 +12,8 @@ const LINEAGE_PATH: &str = "journal/lineage";
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryMetadata {
-    /// The key of an earlier epoch may have signed a history that a recovery plan discarded.
+    /// The key of an earlier epoch may have signed a history that a recovery plan discarded. Only
+    /// releases without generations wrote it.
     pub first_trusted_epoch: Epoch,
     /// The keys that the safety record covered until a start with `--restored`. Only the operator's
     /// statement that the disk was intact makes them count again. It is empty if the record was not

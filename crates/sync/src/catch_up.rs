@@ -204,7 +204,7 @@ impl CatchUp {
             epoch: trust.get_last_epoch(),
             accepts_blocks: trust.get_last_epoch() == local.view.get_epoch()
                 && trust.find_expiry(now_ms).is_none(),
-            statement_timestamp_ms: local.view.get_statement_timestamp_ms(),
+            generation_number: local.lineage.get_number(),
             max_page_bytes: self.max_page_bytes as u32,
         }
     }
@@ -289,7 +289,7 @@ impl CatchUp {
             Response::Handoffs(page) if page.len() == HANDOFF_PAGE_LENGTH => {
                 requests.charge_verification(sent, TIME_PER_HANDOFF * page.len() as u32, now);
                 let result = trust.extend_page(page, wall_ms);
-                self.report_evidence(trust.take_evidence());
+                self.report_evidence(trust.take_evidence(), local);
                 result.map(|()| self.send_request(peer, trust, local, requests, context))
             }
             Response::Offer(offer) if offer.handoffs.len() >= HANDOFF_PAGE_LENGTH => {
@@ -300,7 +300,7 @@ impl CatchUp {
                 let signature_count = offer.handoffs.len() as u32 + 1;
                 requests.charge_verification(sent, TIME_PER_HANDOFF * signature_count, now);
                 let result = trust.verify_offer(&offer, wall_ms);
-                self.report_evidence(trust.take_evidence());
+                self.report_evidence(trust.take_evidence(), local);
                 result.map(|()| {
                     requests.refund_verification(sent);
                     let Offer { checkpoint: signed, manifest, .. } = *offer;
@@ -359,8 +359,10 @@ impl CatchUp {
         }
     }
 
-    fn report_evidence(&mut self, evidence: Vec<ProgressEvidence>) {
-        self.events.extend(evidence.into_iter().map(Box::new).map(SyncEvent::Evidence));
+    fn report_evidence(&mut self, evidence: Vec<ProgressEvidence>, local: &LocalState) {
+        if !local.has_distrusted_key() {
+            self.events.extend(evidence.into_iter().map(Box::new).map(SyncEvent::Evidence));
+        }
     }
 
     fn is_ahead(response: &Response, local: &LocalState) -> bool {
@@ -439,8 +441,10 @@ impl CatchUp {
             return;
         }
         let is_downloaded = download.builder.get_missing_count() == 0;
-        let is_log_checked =
-            download.log_check.advance_check(is_downloaded, local, requests, context);
+        // Only the complete state shows whether a distrusted key has signed a discarded history, whose
+        // log would differ from this node's. The executor and backfill compare the logs of any other.
+        let is_log_checked = local.has_distrusted_key()
+            || download.log_check.advance_check(is_downloaded, local, requests, context);
         if is_downloaded && is_log_checked {
             let deadline = context.now.monotonic + 8 * APPLY_TIMEOUT;
             let epoch = download.checkpoint.epoch;
@@ -450,7 +454,9 @@ impl CatchUp {
                         State::Applying { peer: None, epoch, height, deadline, has_more: true }
                 }
                 Err(error) => {
-                    tracing::error!(%height, %error, "refusing an authenticated snapshot")
+                    tracing::error!(%height, %error, "refusing an authenticated snapshot");
+                    let now = context.now.monotonic;
+                    self.offering_peer.iter().for_each(|peer| requests.record_failure(*peer, now));
                 }
             }
         } else if is_downloaded || download.request_chunks(requests, context) {
@@ -465,14 +471,20 @@ impl CatchUp {
         &mut self,
         download: Download,
         local: &LocalState,
-    ) -> Result<(), SnapshotError> {
+    ) -> Result<(), OfferError> {
         let ledger = download.builder.build_chain()?;
         // No handoffs link an attested state to this node's epoch, so its own summaries must.
         let summary = ledger.get_epoch_summary(local.view.get_epoch());
         let is_linked = download.signature.is_some()
             || summary.is_some_and(|it| it.group_key == local.view.summary.group_key);
         if !is_linked || ledger.compute_checkpoint() != download.checkpoint {
-            return Err(SnapshotError::Layout);
+            return Err(SnapshotError::Layout.into());
+        }
+        let (lineage, epoch) = (&ledger.get_view().lineage, download.checkpoint.epoch);
+        let (expected, actual) = (local.lineage.get_number(), lineage.get_number());
+        if actual < expected && local.lineage.discards_head(lineage, epoch, ledger.get_head().round)
+        {
+            return Err(OfferError::Generation { expected, actual });
         }
         let checkpoint = download.checkpoint;
         let signed = download

@@ -1,13 +1,13 @@
-//! Detecting a fork that began before this node's epoch, so that none of its offers verifies.
+//! Detecting a fork within one generation that began before this node's epoch, so that none of its
+//! offers verifies. A peer of an older generation answers no request of this check.
 //!
 //! A validator whose offer is refused, or that is behind this node during a stall, is asked for its
 //! earlier handoffs. The first one that differs from this node's has the signature of a retired key,
 //! which may have leaked. So it is a conflict only if validators with more than 1/3 of the current
 //! stake, and thus an honest one, serve one.
 //!
-//! Chain time decides which side stops, because a discarded history ends before the recovered one
-//! begins. If it orders neither before the other, validators that are only behind must be a quorum:
-//! fewer can run no chain, and the other validators' offers stop them.
+//! Validators that are only behind must be a quorum: fewer can run no chain, and the other validators'
+//! offers stop them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,21 +23,10 @@ use crate::{CatchUpRequest, Request, Response};
 /// Each validator is checked at most once in this time, and its answer counts until then.
 const CHECK_LIFETIME: Duration = Duration::from_secs(30);
 
-/// How a peer's history relates to this node's in chain time.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum HistoryOrder {
-    /// It ended before this node's epoch began.
-    Older,
-    /// It has advanced since this node's last block.
-    Newer,
-}
-
 struct PeerCheck {
     expires_at: Duration,
-    /// The stake that must serve conflicting handoffs when this peer's response arrives, unless their
-    /// history is newer.
+    /// The stake that must serve conflicting handoffs when this peer's response arrives.
     threshold: Threshold,
-    order: Option<HistoryOrder>,
     conflicting_handoff: Option<SignedHandoff>,
 }
 
@@ -48,13 +37,13 @@ pub struct ForkCheck {
 }
 
 /// Requests the handoffs after `epoch`. No catch-up request is the same, unless it is from genesis.
-fn build_request(epoch: Epoch) -> Request {
+fn build_request(epoch: Epoch, local: &LocalState) -> Request {
     Request::CatchUp(CatchUpRequest {
         height: Height(0),
         log_size: 0,
         epoch,
         accepts_blocks: false,
-        statement_timestamp_ms: None,
+        generation_number: local.lineage.get_number(),
         max_page_bytes: u32::MAX,
     })
 }
@@ -62,30 +51,12 @@ fn build_request(epoch: Epoch) -> Request {
 fn request_page_ending_at(
     epoch: Epoch,
     peer: PublicKey,
+    local: &LocalState,
     requests: &mut Requests,
     context: &mut Context,
 ) {
     let previous_epoch = Epoch(epoch.0.saturating_sub(HANDOFF_PAGE_LENGTH as u64));
-    requests.send_request(peer, build_request(previous_epoch), context);
-}
-
-/// The timestamps are unverified, since each counts only with its sender's stake. One that is ahead
-/// of `now_ms` does not show when its block committed.
-fn find_history_order(
-    handoffs: &[SignedHandoff],
-    checkpoint_ms: Option<u64>,
-    local: &LocalState,
-    now_ms: u64,
-) -> Option<HistoryOrder> {
-    let mut timestamps =
-        handoffs.iter().map(|handoff| handoff.statement.timestamp_ms).chain(checkpoint_ms);
-    if timestamps
-        .any(|timestamp_ms| local.head.timestamp_ms < timestamp_ms && timestamp_ms <= now_ms)
-    {
-        return Some(HistoryOrder::Newer);
-    }
-    let start_ms = local.view.summary.start_timestamp_ms;
-    (checkpoint_ms? < start_ms && start_ms <= now_ms).then_some(HistoryOrder::Older)
+    requests.send_request(peer, build_request(previous_epoch, local), context);
 }
 
 impl ForkCheck {
@@ -109,18 +80,16 @@ impl ForkCheck {
             && context.transport.is_connected(&peer)
         {
             let expires_at = now + CHECK_LIFETIME;
-            let check = PeerCheck { expires_at, threshold, order: None, conflicting_handoff: None };
+            let check = PeerCheck { expires_at, threshold, conflicting_handoff: None };
             self.checks.insert(peer, check);
-            // Only a page that is not full comes with the peer's checkpoint.
-            let last_epoch = Epoch(epoch.0 + HANDOFF_PAGE_LENGTH as u64 / 2);
-            request_page_ending_at(last_epoch, peer, requests, context);
+            request_page_ending_at(epoch, peer, local, requests, context);
         }
     }
 
     /// Returns the epoch after which `sent` requests handoffs, if it belongs to a check.
-    pub fn find_requested_epoch(&self, sent: &SentRequest) -> Option<Epoch> {
+    pub fn find_requested_epoch(&self, sent: &SentRequest, local: &LocalState) -> Option<Epoch> {
         let Request::CatchUp(CatchUpRequest { epoch, .. }) = sent.request else { return None };
-        (self.checks.contains_key(&sent.peer) && sent.request == build_request(epoch))
+        (self.checks.contains_key(&sent.peer) && sent.request == build_request(epoch, local))
             .then_some(epoch)
     }
 
@@ -133,19 +102,15 @@ impl ForkCheck {
         requests: &mut Requests,
         context: &mut Context,
     ) -> Option<Conflict> {
-        let (handoffs, checkpoint_ms) = match response {
-            Response::Handoffs(handoffs) => (handoffs, None),
-            Response::Offer(offer) => {
-                (offer.handoffs, Some(offer.checkpoint.checkpoint.timestamp_ms))
-            }
+        let handoffs = match response {
+            Response::Handoffs(handoffs) => handoffs,
+            Response::Offer(offer) => offer.handoffs,
             _ => return None,
         };
         let check = self.checks.get_mut(&peer)?;
-        check.order = (check.order)
-            .or_else(|| find_history_order(&handoffs, checkpoint_ms, local, context.now.wall_ms));
         // The peer's epoch precedes this page.
         if handoffs.is_empty() && requested_epoch > Epoch(0) {
-            request_page_ending_at(requested_epoch, peer, requests, context);
+            request_page_ending_at(requested_epoch, peer, local, requests, context);
             return None;
         }
         let previous_summaries = local.snapshot.iter_epoch_summaries(requested_epoch);
@@ -161,7 +126,7 @@ impl ForkCheck {
         {
             // The histories may have diverged before this page.
             if previous.epoch == requested_epoch && requested_epoch > Epoch(0) {
-                request_page_ending_at(requested_epoch, peer, requests, context);
+                request_page_ending_at(requested_epoch, peer, local, requests, context);
             }
             return None;
         }
@@ -172,22 +137,17 @@ impl ForkCheck {
         for identity in validators.iter_identities() {
             self.start_check(identity, threshold, local, requests, context);
         }
-        let is_newer = |check: &PeerCheck| check.order == Some(HistoryOrder::Newer);
-        let is_not_older = |check: &PeerCheck| check.order != Some(HistoryOrder::Older);
-        self.find_conflict(own.epoch, Threshold::OneThird, is_newer, context)
-            .or_else(|| self.find_conflict(own.epoch, threshold, is_not_older, context))
+        self.find_conflict(own.epoch, threshold, context)
     }
 
     fn find_conflict(
         &self,
         epoch: Epoch,
         threshold: Threshold,
-        is_counted: impl Fn(&PeerCheck) -> bool,
         context: &Context,
     ) -> Option<Conflict> {
         let validators = context.validators;
         let (members, handoffs): (Vec<_>, Vec<_>) = (self.checks.iter())
-            .filter(|(_, check)| is_counted(check))
             .filter_map(|(identity, check)| {
                 validators.find_identity(identity).zip(check.conflicting_handoff.as_ref())
             })

@@ -8,7 +8,7 @@ use handoff_storage::{LogPage, SPLIT_PAGE_BYTES};
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::*;
 
-const PROTOCOL_VERSION: u8 = 2;
+const PROTOCOL_VERSION: u8 = 3;
 /// The first byte of an encoded [`Message::Response`].
 const RESPONSE_TAG: u8 = 1;
 pub(crate) const LOG_PAGE_BYTES: usize = 512 << 10;
@@ -103,8 +103,8 @@ pub struct CatchUpRequest {
     /// The sender has the handoffs up to this epoch.
     pub epoch: Epoch,
     pub accepts_blocks: bool,
-    /// The timestamp of the statement that began the sender's own epoch, unless that is epoch 0.
-    pub statement_timestamp_ms: Option<u64>,
+    /// A receiver of an older generation may have a discarded history, so it offers nothing.
+    pub generation_number: u64,
     /// A page of blocks ends at the last commit within this size, or else at the first. With 0, the
     /// answer is [`Response::Busy`], which shows that no earlier response is still in transit.
     pub max_page_bytes: u32,

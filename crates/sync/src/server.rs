@@ -54,17 +54,6 @@ fn is_far_behind(request: &CatchUpRequest, snapshot: &Snapshot) -> bool {
         || snapshot.get_view().get_epoch() > request.epoch.next()
 }
 
-/// Whether the sender's epoch began later in chain time than the same epoch of `snapshot`, as a
-/// recovered epoch does after a discarded one. A vote names only the number of its epoch, so this
-/// node's blocks could verify there and stop the sender. An offer leads to the fork check instead,
-/// which counts stake. A sender on an older history gets the blocks, which prove the fork.
-fn is_on_newer_history(request: &CatchUpRequest, snapshot: &Snapshot) -> bool {
-    let handoff =
-        snapshot.get_epoch_summary(request.epoch).and_then(|summary| summary.handoff.as_ref());
-    (handoff.zip(request.statement_timestamp_ms))
-        .is_some_and(|(handoff, timestamp_ms)| handoff.statement.timestamp_ms < timestamp_ms)
-}
-
 impl Server {
     pub fn new(storage: Storage) -> Self {
         Self {
@@ -248,13 +237,15 @@ impl Server {
         request: &CatchUpRequest,
         local: &LocalState,
     ) -> Result<Option<Response>, StorageError> {
+        if request.generation_number > local.lineage.get_number() {
+            return Ok(None);
+        }
         let signed = self.retention.get_signed();
         // A later epoch at a lower height shows the peer that it is on another history.
         let signed = signed.filter(|(SignedCheckpoint { checkpoint, .. }, _)| {
             checkpoint.height > request.height || checkpoint.epoch > request.epoch
         });
         if request.accepts_blocks
-            && !is_on_newer_history(request, &local.snapshot)
             && signed.is_none_or(|(_, snapshot)| !is_far_behind(request, snapshot))
             && let Some(page) = self.read_blocks(request)?
         {

@@ -37,6 +37,8 @@ pub(crate) struct LocalState {
     pub view: Arc<EpochState>,
     pub head: ChainHead,
     pub snapshot: Snapshot,
+    /// It is ahead of that of `view` until `Recover` has committed.
+    pub lineage: Lineage,
     spec: GenesisSpec,
     pub keyring: Keyring,
     trusted_hash: Option<Hash>,
@@ -67,9 +69,21 @@ impl LocalState {
         TrustChain::new(&self.spec, &self.view, &self.head, trusted_hash, now_ms)
     }
 
+    /// Whether the key of this node's epoch may have signed a history that a recovery discarded.
+    pub fn has_distrusted_key(&self) -> bool {
+        self.view.get_epoch() < self.lineage.get_first_trusted_epoch()
+    }
+
+    fn adopt_lineage(&mut self, lineage: &Lineage) {
+        if lineage.get_number() > self.lineage.get_number() {
+            self.lineage = lineage.clone();
+        }
+    }
+
     fn advance_head(&mut self, view: &Arc<EpochState>, head: ChainHead) {
         if head.height > self.head.height {
             (self.view, self.head) = (view.clone(), head);
+            self.adopt_lineage(&view.lineage);
         }
     }
 }
@@ -110,6 +124,7 @@ impl Synchronizer {
         server.retention.add_snapshot(snapshot.clone());
         Self {
             local: LocalState {
+                lineage: view.lineage.clone(),
                 view,
                 head,
                 snapshot,
@@ -152,6 +167,11 @@ impl Synchronizer {
 
     pub fn set_trusted_hash(&mut self, trusted_hash: Hash) {
         self.local.trusted_hash = Some(trusted_hash);
+    }
+
+    /// Reports the lineage of a recovery plan or of a peer's proof.
+    pub fn adopt_lineage(&mut self, lineage: &Lineage) {
+        self.local.adopt_lineage(lineage);
     }
 
     pub fn set_keyring(&mut self, keyring: Keyring) {
@@ -221,7 +241,7 @@ impl Synchronizer {
                 return Ok(());
             };
             let check = &mut self.catch_up.fork_check;
-            if let Some(epoch) = check.find_requested_epoch(&sent) {
+            if let Some(epoch) = check.find_requested_epoch(&sent, local) {
                 return (check.handle_response(
                     (sent.peer, epoch),
                     response,

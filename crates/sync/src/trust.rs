@@ -24,6 +24,10 @@ pub enum OfferError {
     NoProgress(Epoch),
     #[error("the offer has {0} handoffs, expected fewer than {HANDOFF_PAGE_LENGTH}")]
     HandoffCount(usize),
+    #[error(transparent)]
+    Snapshot(#[from] handoff_chain::SnapshotError),
+    #[error("the state is of generation {actual}, after the branch of generation {expected}")]
+    Generation { expected: u64, actual: u64 },
 }
 
 pub struct TrustChain {

@@ -320,11 +320,6 @@ impl EpochState {
         handoff.map_or(self.start_block_hash, |handoff| handoff.statement.compute_hash())
     }
 
-    /// Returns the timestamp of the statement that began this epoch, unless this is epoch 0.
-    pub fn get_statement_timestamp_ms(&self) -> Option<u64> {
-        self.summary.handoff.as_ref().map(|handoff| handoff.statement.timestamp_ms)
-    }
-
     /// Returns the next epoch and the height of this one's last block, once the switch is committed.
     pub fn get_next_epoch(&self) -> Option<(&Arc<EpochState>, Height)> {
         match &self.phase {

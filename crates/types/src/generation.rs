@@ -106,6 +106,20 @@ impl Lineage {
         Ok(())
     }
 
+    /// Returns the generation in which `round` of `epoch` is signed, unless that is generation 0.
+    pub fn find_generation(&self, epoch: Epoch, round: Round) -> Option<&Generation> {
+        let has_round = |generation: &&Generation| {
+            generation.find_first_round(epoch).is_some_and(|first_round| round >= first_round)
+        };
+        self.0.iter().rev().find(has_round)
+    }
+
+    /// Returns the lineage that ends with generation `number`, or with the last one below it.
+    pub fn truncate_to(&self, number: u64) -> Self {
+        let count = self.0.partition_point(|generation| generation.number <= number);
+        Self(Arc::new(self.0[..count].to_vec()))
+    }
+
     /// Returns the generations of this lineage that `other` lacks.
     pub fn list_generations_since(&self, other: &Self) -> &[Generation] {
         let pairs = self.0.iter().zip(other.0.iter());
@@ -143,12 +157,17 @@ impl Lineage {
         statement: &HandoffStatement,
         transcript_hash: Hash,
     ) -> Option<GenerationPreimage> {
-        (self.0.iter().rev())
-            .map(|generation| GenerationPreimage {
-                transcript_hash,
-                generation: generation.clone(),
-            })
-            .find(|preimage| preimage.matches_statement(statement))
+        self.iter_preimages(transcript_hash).find(|preimage| preimage.matches_statement(statement))
+    }
+
+    /// Whether `commitment` is the `transcript_hash` field for that transcript in a generation after 0.
+    pub fn is_transcript_commitment(&self, commitment: Hash, transcript_hash: Hash) -> bool {
+        self.iter_preimages(transcript_hash).any(|preimage| preimage.compute_hash() == commitment)
+    }
+
+    fn iter_preimages(&self, transcript_hash: Hash) -> impl Iterator<Item = GenerationPreimage> {
+        let generations = self.0.iter().rev().cloned();
+        generations.map(move |generation| GenerationPreimage { transcript_hash, generation })
     }
 }
 

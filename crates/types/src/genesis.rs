@@ -283,6 +283,11 @@ impl GenesisSpec {
         (expected.chain_name == self.chain_name).then_some(base_name)
     }
 
+    /// Returns the chain id, unless another specification can have it too.
+    pub fn find_unique_chain_id(&self) -> Option<ChainId> {
+        self.find_base_name().map(|_| self.get_chain_id())
+    }
+
     /// `expected` is the name of the caller's application, or `None` for the ledger.
     pub fn check_application(&self, expected: Option<&str>) -> Result<(), GenesisError> {
         let describe = |name: Option<&str>| {

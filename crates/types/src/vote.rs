@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{ConsensusSignature, Hash};
 
 use crate::{
-    CertificateError, ChainId, Domain, Epoch, MultiSignature, Round, Signers, Term, Threshold,
-    ValidatorSet, check_stake, planted_bug,
+    CertificateError, Domain, Epoch, MultiSignature, Round, Signers, Term, Threshold, ValidatorSet,
+    VoteDomains, check_stake, planted_bug,
 };
 
 /// The two voting phases of a block.
@@ -44,12 +44,16 @@ pub struct VoteTarget {
 }
 
 impl VoteTarget {
-    pub fn encode_message(&self, kind: VoteKind, chain_id: &ChainId) -> Vec<u8> {
+    pub fn encode_message(&self, kind: VoteKind, domains: &VoteDomains) -> Vec<u8> {
+        self.encode_in_domain(kind, domains.find_vote_domain(self.round))
+    }
+
+    pub(crate) fn encode_in_domain(&self, kind: VoteKind, vote_domain: Hash) -> Vec<u8> {
         let domain = match kind {
             VoteKind::Prepare => Domain::Vote,
             VoteKind::Commit => Domain::Commit,
         };
-        domain.encode(&(chain_id, self))
+        domain.encode(&(vote_domain, self))
     }
 }
 
@@ -95,34 +99,27 @@ impl Certificate {
         self.get_round().next().get_term().max(Term::FIRST)
     }
 
-    /// `validators` must be the set of the target's epoch.
+    /// `domains` and `validators` must be those of the target's epoch.
     pub fn verify(
         &self,
-        chain_id: &ChainId,
+        domains: &VoteDomains,
         validators: &ValidatorSet,
     ) -> Result<(), CertificateError> {
-        let message = self.quorum.target.get_signed_target().encode_message(self.kind, chain_id);
+        let message = self.quorum.target.get_signed_target().encode_message(self.kind, domains);
         let threshold =
             if planted_bug!("majority-quorum") { Threshold::OneHalf } else { Threshold::TwoThirds };
         self.quorum.votes.verify(validators, threshold, &message)
     }
 }
 
-/// Returns what a timeout signs. `start_block_hash` is the block that began `epoch`, which
-/// separates one launch from every other. A remote signer cannot verify that hash, so it relies on
-/// `epoch` to keep a timeout from counting in another epoch.
-pub fn encode_timeout_message(
-    epoch: Epoch,
-    start_block_hash: &Hash,
-    term: Term,
-    lock_round: Round,
-) -> Vec<u8> {
-    Domain::Timeout.encode(&(epoch, start_block_hash, term, lock_round))
+/// Returns what a timeout signs.
+pub fn encode_timeout_message(domains: &VoteDomains, term: Term, lock_round: Round) -> Vec<u8> {
+    Domain::Timeout.encode(&(domains.newest, term, lock_round))
 }
 
 /// Returns what a complaint about the leader of `term` signs. A complaint promises nothing.
-pub fn encode_complaint_message(epoch: Epoch, start_block_hash: &Hash, term: Term) -> Vec<u8> {
-    Domain::Complaint.encode(&(epoch, start_block_hash, term))
+pub fn encode_complaint_message(domains: &VoteDomains, term: Term) -> Vec<u8> {
+    Domain::Complaint.encode(&(domains.newest, term))
 }
 
 /// Timeouts for one term from more than 2/3 of stake.
@@ -143,8 +140,7 @@ impl TimeoutCertificate {
 
     pub fn verify(
         &self,
-        epoch: Epoch,
-        start_block_hash: &Hash,
+        domains: &VoteDomains,
         validators: &ValidatorSet,
     ) -> Result<(), CertificateError> {
         if !self.groups.is_sorted_by(|(first, _), (second, _)| first < second) {
@@ -157,7 +153,7 @@ impl TimeoutCertificate {
             if indices.is_empty() || !indices.iter().all(|index| signers.insert(*index)) {
                 return Err(CertificateError::Signers(validators.get_members().len()));
             }
-            let message = encode_timeout_message(epoch, start_block_hash, self.term, *round);
+            let message = encode_timeout_message(domains, self.term, *round);
             groups.push((indices.into_iter().map(usize::from).collect(), message));
         }
         check_stake(validators, signers, Threshold::TwoThirds)?;

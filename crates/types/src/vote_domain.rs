@@ -1,7 +1,5 @@
 //! What binds a consensus signature to one history.
 
-use std::sync::Arc;
-
 use handoff_crypto::Hash;
 
 use crate::{ChainId, Domain, Epoch, EpochState, Feature, Lineage, ProtocolVersion, Round};
@@ -9,20 +7,26 @@ use crate::{ChainId, Domain, Epoch, EpochState, Feature, Lineage, ProtocolVersio
 /// Returns the domain of one epoch in one generation. `statement_hash` is that of the statement that
 /// began the epoch, or the genesis hash. Each statement names the one before it, so this also
 /// separates chains.
-pub fn compute_vote_domain(statement_hash: Hash, generation_id: Hash) -> Hash {
+pub(crate) fn compute_vote_domain(statement_hash: Hash, generation_id: Hash) -> Hash {
     Domain::VoteDomain.hash(&(statement_hash, generation_id))
+}
+
+/// The rounds of an epoch from `first_round` on, unless a later generation replaces them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Branch {
+    first_round: Round,
+    /// It is `None` if the votes sign the chain id.
+    generation_id: Option<Hash>,
+    domain: Hash,
 }
 
 /// The domains of the consensus signatures of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VoteDomains {
-    pub epoch: Epoch,
     /// Timeouts, complaints and proposals are never stored, so they sign the newest generation's domain.
     pub newest: Hash,
-    /// The domain of the votes of generation 0.
-    initial: Hash,
-    /// The first round of each later generation that has one in this epoch, and its domain, newest first.
-    branches: Arc<[(Round, Hash)]>,
+    /// Newest first. The last is that of generation 0, which has every round.
+    branches: std::sync::Arc<[Branch]>,
 }
 
 impl VoteDomains {
@@ -33,27 +37,34 @@ impl VoteDomains {
         protocol_version: ProtocolVersion,
         lineage: &Lineage,
     ) -> Self {
-        let compute_domain = |generation_id| compute_vote_domain(statement_hash, generation_id);
-        let initial = match protocol_version.has_feature(Feature::StatementVoteDomain) {
-            true => compute_domain(Hash::default()),
-            false => Hash(chain_id.0),
+        let build_branch = |first_round, generation_id: Option<Hash>| {
+            let domain = generation_id.map(|id| compute_vote_domain(statement_hash, id));
+            Branch { first_round, generation_id, domain: domain.unwrap_or(Hash(chain_id.0)) }
         };
-        let mut branches = Vec::new();
-        for generation in lineage.get_generations().iter().rev() {
-            let Some(first_round) = generation.find_first_round(epoch) else { continue };
-            branches.push((first_round, compute_domain(generation.compute_id())));
-            if first_round == Round(1) {
-                break;
-            }
+        let later_branches = lineage.get_generations().iter().rev().filter_map(|generation| {
+            Some(build_branch(generation.find_first_round(epoch)?, Some(generation.compute_id())))
+        });
+        let first_id =
+            protocol_version.has_feature(Feature::StatementVoteDomain).then(Hash::default);
+        Self {
+            newest: compute_vote_domain(statement_hash, lineage.compute_id()),
+            branches: later_branches.chain([build_branch(Round(0), first_id)]).collect(),
         }
-        let newest = compute_domain(lineage.compute_id());
-        Self { epoch, newest, initial, branches: branches.into() }
+    }
+
+    fn find_branch(&self, round: Round) -> &Branch {
+        let branch = self.branches.iter().find(|branch| round >= branch.first_round);
+        branch.expect("generation 0 has every round")
     }
 
     /// Returns the domain of the votes in `round`.
     pub fn find_vote_domain(&self, round: Round) -> Hash {
-        let branch = self.branches.iter().find(|(first_round, _)| round >= *first_round);
-        branch.map_or(self.initial, |(_, domain)| *domain)
+        self.find_branch(round).domain
+    }
+
+    /// Returns the generation that the votes in `round` name, unless they sign the chain id.
+    pub fn find_generation_id(&self, round: Round) -> Option<Hash> {
+        self.find_branch(round).generation_id
     }
 }
 

@@ -9,8 +9,8 @@ use handoff_dkg::{Envelope, Message as KeyMessage};
 use handoff_engine::{Delivery, Message};
 use handoff_signer::{Keyring, Membership};
 use handoff_types::{
-    Epoch, EpochState, Hash, MultiSignature, Payload, Peer, PublicKey, Randomness, VoteKind,
-    VoteTarget, decode, encode, encode_timeout_message,
+    Epoch, EpochState, Hash, MultiSignature, Payload, Peer, PublicKey, Randomness, VoteDomains,
+    VoteKind, VoteTarget, decode, encode, encode_timeout_message,
 };
 
 /// The recipients and the bytes of a message.
@@ -37,17 +37,21 @@ impl Adversary {
         Self { view: None, keyring, randomness: Randomness::from_os(), forgeries: None }
     }
 
-    /// Returns the state of a live epoch, and this node's membership in it.
-    fn find_membership(&self, epoch: Epoch) -> Option<(&EpochState, Membership)> {
+    /// Returns the state and the domains of a live epoch, and this node's membership in it.
+    fn find_membership(&self, epoch: Epoch) -> Option<(&EpochState, VoteDomains, Membership)> {
         let current = self.view.as_ref()?;
         let next = current.get_next_epoch().map(|(next, _)| next);
         let state = std::iter::once(current).chain(next).find(|it| it.get_epoch() == epoch)?;
-        Some((state, self.keyring.find_membership(state.get_validators())?))
+        Some((
+            state,
+            state.build_vote_domains(&current.lineage),
+            self.keyring.find_membership(state.get_validators())?,
+        ))
     }
 
     fn sign_vote(&self, kind: VoteKind, target: VoteTarget) -> Option<Vote> {
-        let (state, Membership { keys, .. }) = self.find_membership(target.epoch)?;
-        let message = target.encode_message(kind, &state.session.chain_id);
+        let (_, domains, Membership { keys, .. }) = self.find_membership(target.epoch)?;
+        let message = target.encode_message(kind, &domains);
         Some(Vote { kind, target, signature: keys.expose_consensus_key().sign(&message) })
     }
 
@@ -62,7 +66,7 @@ impl Adversary {
         let mut recipients = vec![sender.get_identity()];
         let vote = match message {
             Message::Proposal { proposal, .. } | Message::SignedProposal { proposal, .. } => {
-                let (state, Membership { index, .. }) =
+                let (state, _, Membership { index, .. }) =
                     self.find_membership(proposal.header.epoch)?;
                 let group = proposal.routing.find_group(index);
                 let members = state.get_validators().get_members();
@@ -89,7 +93,7 @@ impl Adversary {
             }
             ConsensusMessage::PartialAggregate(PartialAggregate { kind, target, .. }) => {
                 let Vote { target, signature, .. } = self.sign_conflicting_vote(kind, target)?;
-                let signers = [self.find_membership(target.epoch)?.1.index].into_iter().collect();
+                let signers = [self.find_membership(target.epoch)?.2.index].into_iter().collect();
                 let votes = MultiSignature { signers, signature };
                 ConsensusMessage::PartialAggregate(PartialAggregate { kind, target, votes })
             }
@@ -99,14 +103,9 @@ impl Adversary {
             // It hides this node's lock behind the last commit.
             ConsensusMessage::Timeout(mut timeout) => {
                 let commit = timeout.certificates.commit.clone()?;
-                let (state, Membership { keys, .. }) =
+                let (_, domains, Membership { keys, .. }) =
                     self.find_membership(commit.get_target().epoch)?;
-                let message = encode_timeout_message(
-                    state.get_epoch(),
-                    &state.start_block_hash,
-                    timeout.term,
-                    commit.get_round(),
-                );
+                let message = encode_timeout_message(&domains, timeout.term, commit.get_round());
                 timeout.signature = keys.expose_consensus_key().sign(&message);
                 timeout.certificates.highest = commit;
                 ConsensusMessage::Timeout(timeout)

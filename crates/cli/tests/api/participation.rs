@@ -3,7 +3,10 @@
 use anyhow::{Context, Result};
 use handoff_client::api::{ConflictProof, Participation};
 use handoff_devnet::Signal;
-use handoff_types::{ConflictingVotes, Epoch, Hash, Round, VoteKind, VoteTarget, encode};
+use handoff_types::{
+    ConflictingVotes, Epoch, Hash, ProtocolVersion, Round, VoteDomains, VoteKind, VoteTarget,
+    encode,
+};
 
 use crate::cluster::{Cluster, KEYS, LONG_EPOCH_MS, retry_request, wait_until};
 use crate::command::{assert_failure, run_command};
@@ -79,17 +82,23 @@ async fn exported_proof_verifies_only_against_its_signer() -> Result<()> {
     let index = record.validators.iter().position(|validator| validator.account == signer_account);
     let signer = index.context("node 0 is no validator")?.try_into()?;
     let keys = KEYS.derive_online_keys(0);
-    for (account, kind, expected_code) in [
-        (signer_account, VoteKind::Commit, 0),
-        (signer_account, VoteKind::Prepare, 7),
-        (other_account, VoteKind::Commit, 7),
+    let (chain_id, genesis_hash) = (cluster.local.network.chain_id, cluster.get_genesis_hash());
+    for (account, kind, version, expected_code) in [
+        // The name of this chain has no suffix, so another chain can share its id.
+        (signer_account, VoteKind::Commit, ProtocolVersion::V4, 7),
+        (signer_account, VoteKind::Commit, ProtocolVersion::V5, 0),
+        (signer_account, VoteKind::Prepare, ProtocolVersion::V5, 7),
+        (other_account, VoteKind::Commit, ProtocolVersion::V5, 7),
     ] {
+        let domains =
+            VoteDomains::new(chain_id, Epoch(0), genesis_hash, version, &Default::default());
         let votes = [1, 2].map(|byte| {
             let target = VoteTarget { block_hash: Hash([byte; 32]), ..VoteTarget::default() };
-            let message = target.encode_message(kind, &cluster.local.network.chain_id);
+            let message = target.encode_message(kind, &domains);
             (target, keys.expose_consensus_key().sign(&message))
         });
-        let votes = encode(&ConflictingVotes { signer, votes });
+        let generation_id = domains.find_generation_id(Round(0));
+        let votes = encode(&ConflictingVotes { signer, votes, generation_id });
         record.conflicts = vec![ConflictProof { account, round: Round(0), votes }];
         std::fs::write(directory.join("record.json"), serde_json::to_vec(&record)?)?;
         let command = format!("verify-conflicts record.json --node {url}");

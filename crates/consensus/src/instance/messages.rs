@@ -184,7 +184,7 @@ impl Consensus {
 
     pub(super) fn handle_vote(&mut self, sender: ValidatorIndex, vote: &Vote, now: Duration) {
         let Vote { kind, target, signature } = *vote;
-        if let Some(conflict) = self.conflicts.check_vote(sender, vote) {
+        if let Some(conflict) = self.conflicts.check_vote(sender, vote, &self.context.domains) {
             self.outbox.effects.push_back(Effect::ReportConflict(Box::new(conflict)));
         }
         self.health[sender].active_at = Some(now);

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use handoff_signer::{Membership, SafetyRules, Voter};
 use handoff_types::{
-    Block, Certificate, ChainHead, ChainId, CommittedBlocks, Epoch, Hash, Height, Term, Time,
-    ValidatorIndex,
+    Block, Certificate, ChainHead, CommittedBlocks, Epoch, Hash, Height, Term, Time,
+    ValidatorIndex, VoteDomains,
 };
 
 pub use following::Acceptance;
@@ -33,7 +33,7 @@ use crate::{
 };
 
 pub struct EpochConfig {
-    pub chain_id: ChainId,
+    pub domains: VoteDomains,
     pub epoch: Epoch,
     pub schedule: Schedule,
     pub tuning: TuningProfile,
@@ -88,10 +88,10 @@ impl Consensus {
         previous: Option<&Self>,
         now: Duration,
     ) -> Self {
-        let EpochConfig { chain_id, epoch, schedule, tuning, start_block_hash, head, .. } = config;
+        let EpochConfig { domains, epoch, schedule, tuning, start_block_hash, head, .. } = config;
         let validators = schedule.get_validators().clone();
         let context =
-            Arc::new(EpochContext { chain_id, epoch, start_block_hash, validators, tuning });
+            Arc::new(EpochContext { domains, epoch, start_block_hash, validators, tuning });
         let mut consensus = Self {
             core: OrderingCore::new(context.clone(), head, config.boundary, config.first_leader),
             voter: None,
@@ -263,10 +263,18 @@ impl Consensus {
 
     /// Follows a change of the key file.
     pub fn set_membership(&mut self, membership: Option<Membership>) {
-        let EpochContext { chain_id, epoch, start_block_hash, .. } = *self.context;
+        let EpochContext { ref domains, epoch, start_block_hash, .. } = *self.context;
         self.outbox.own_index = membership.as_ref().map(|membership| membership.index);
-        self.voter =
-            membership.map(|membership| Voter { chain_id, epoch, start_block_hash, membership });
+        self.voter = membership.map(|membership| Voter {
+            domains: domains.clone(),
+            epoch,
+            start_block_hash,
+            membership,
+        });
+    }
+
+    pub fn get_domains(&self) -> &VoteDomains {
+        &self.context.domains
     }
 
     pub fn get_voter(&self) -> Option<&Voter> {

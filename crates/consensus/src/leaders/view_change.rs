@@ -117,7 +117,7 @@ impl ViewChange {
     }
 
     fn encode_complaint(&self) -> Vec<u8> {
-        encode_complaint_message(self.context.epoch, &self.context.start_block_hash, self.term)
+        encode_complaint_message(&self.context.domains, self.term)
     }
 
     /// Sums the complaints and the timeouts. A complaint lapses unless it is repeated in `lifetime`.
@@ -128,8 +128,7 @@ impl ViewChange {
         now: Duration,
     ) -> Option<TimeoutCertificate> {
         std::mem::take(&mut self.is_changed).then_some(())?;
-        let (EpochContext { epoch, start_block_hash, validators, .. }, term) =
-            (&*self.context, self.term);
+        let (EpochContext { domains, validators, .. }, term) = (&*self.context, self.term);
         if self.cause.is_none() {
             self.complaints.retain(|_, (arrived_at, _)| now < *arrived_at + lifetime);
             let stake = validators.get_required_stake(Threshold::OneThird);
@@ -147,7 +146,7 @@ impl ViewChange {
             let signature = aggregate_signatures(parts.iter().map(|part| &part.signature)).ok()?;
             let messages = groups.iter().map(|(round, signers)| {
                 let indices = signers.iter().copied().map(usize::from).collect();
-                (indices, encode_timeout_message(*epoch, start_block_hash, term, *round))
+                (indices, encode_timeout_message(domains, term, *round))
             });
             let messages: Vec<_> = messages.collect();
             validators.get_key_table().verify_groups(&messages, &signature).ok()?;

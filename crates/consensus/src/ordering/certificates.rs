@@ -62,15 +62,14 @@ impl CertificateStore {
         self.context.check_epoch(certificate.get_target().epoch)?;
         let Certificates { highest, commit, .. } = &self.certificates;
         if ![&self.start, highest].into_iter().chain(commit).any(|known| known == certificate) {
-            certificate.verify(&self.context.chain_id, &self.context.validators)?;
+            certificate.verify(&self.context.domains, &self.context.validators)?;
         }
         Ok(())
     }
 
     pub fn verify_timeout(&self, certificate: &TimeoutCertificate) -> Result<(), ConsensusError> {
         if self.certificates.timeout.as_ref() != Some(certificate) {
-            let EpochContext { epoch, start_block_hash, validators, .. } = &*self.context;
-            certificate.verify(*epoch, start_block_hash, validators)?;
+            certificate.verify(&self.context.domains, &self.context.validators)?;
         }
         Ok(())
     }

@@ -136,7 +136,7 @@ impl Aggregator {
             let group =
                 outbox.own_index.and_then(|index| route.routing.find_served_group(index, round));
             let sum_votes = |selection: &[&Contribution]| {
-                let message = target.encode_message(kind, &context.chain_id);
+                let message = target.encode_message(kind, &context.domains);
                 sum_verified(&context.validators, &message, selection)
             };
             if let Some((group, own_index)) = group.zip(outbox.own_index)

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use handoff_crypto::ConsensusSignature;
-use handoff_types::{ConflictingVotes, ValidatorIndex, VoteKind, VoteTarget};
+use handoff_types::{ConflictingVotes, ValidatorIndex, VoteDomains, VoteKind, VoteTarget};
 
 use crate::Vote;
 
@@ -20,13 +20,20 @@ pub(crate) struct ConflictDetector {
 }
 
 impl ConflictDetector {
-    pub fn check_vote(&mut self, signer: ValidatorIndex, vote: &Vote) -> Option<ConflictingVotes> {
+    pub fn check_vote(
+        &mut self,
+        signer: ValidatorIndex,
+        vote: &Vote,
+        domains: &VoteDomains,
+    ) -> Option<ConflictingVotes> {
         if vote.kind != VoteKind::Commit {
             return None;
         }
         let (recent, new) =
             (self.recent_votes.entry(signer).or_default(), (vote.target, vote.signature));
-        let mut pairs = recent.iter().map(|old| ConflictingVotes { signer, votes: [*old, new] });
+        let generation_id = domains.find_generation_id(vote.target.round);
+        let mut pairs =
+            recent.iter().map(|old| ConflictingVotes { signer, votes: [*old, new], generation_id });
         let conflict = pairs.find(ConflictingVotes::has_conflicting_targets);
         recent.truncate(MAX_STORED_VOTES - 1);
         recent.push_front(new);

@@ -9,11 +9,11 @@ use handoff_consensus::{
 };
 use handoff_crypto::{ConsensusSignature, measure_verification_work};
 use handoff_types::{
-    Epoch, Hash, SafetyRecord, Term, ValidatorIndex, VoteKind, VoteTarget, encode_timeout_message,
+    Epoch, SafetyRecord, Term, ValidatorIndex, VoteKind, VoteTarget, encode_timeout_message,
 };
 
 use crate::committee::{
-    Committee, EPOCH, OWN_INDEX, QUORUM, TWO_THIRDS, build_block, build_round, get_chain_id,
+    Committee, OWN_INDEX, QUORUM, TWO_THIRDS, build_block, build_domains, build_round,
     get_round_trip,
 };
 
@@ -48,7 +48,7 @@ fn deliver_signed_votes(
 }
 
 fn deliver_votes(committee: &mut Committee, target: VoteTarget, voters: &[ValidatorIndex]) {
-    let message = target.encode_message(VoteKind::Prepare, &get_chain_id());
+    let message = target.encode_message(VoteKind::Prepare, &build_domains());
     let sign_vote = |it: &ValidatorIndex| (*it, committee.sign_message(&message, &[*it]).signature);
     let votes: Vec<_> = voters.iter().map(sign_vote).collect();
     deliver_signed_votes(committee, target, votes);
@@ -130,7 +130,7 @@ fn invalid_timeouts_of_850_tiny_validators_cost_at_most_one_search() {
         };
         TINY_INDICES.for_each(|sender| deliver_timeout(&mut committee, sender, invalid_signature));
         let round = certificates.highest.get_round();
-        let message = encode_timeout_message(EPOCH, &Hash::default(), term, round);
+        let message = encode_timeout_message(&build_domains(), term, round);
         for sender in QUORUM {
             if *sender == 4 && term >= Term(3) {
                 assert_eq!(count_poll_pairings(&mut committee) > 0, term == Term(3), "{term}");
@@ -171,7 +171,7 @@ fn a_valid_sum_across_groups_does_not_displace_their_partial_aggregates() {
     let (kind, target) = (VoteKind::Prepare, deliver_routing(&mut committee, &groups));
     deliver_votes(&mut committee, target, &[4, 6]);
     for (sender, signers) in [(0, &[0, 1, 3, 8][..]), (2, &[2, 3]), (7, &[7, 8, 9])] {
-        let votes = committee.sign_message(&target.encode_message(kind, &get_chain_id()), signers);
+        let votes = committee.sign_message(&target.encode_message(kind, &build_domains()), signers);
         let partial = ConsensusMessage::PartialAggregate(PartialAggregate { kind, target, votes });
         committee.deliver_message(sender, partial).unwrap();
     }
@@ -203,7 +203,7 @@ fn a_certificate_goes_to_the_other_groups_if_it_precedes_the_partial_aggregate()
     let mut committee = Committee::new();
     let target = deliver_routing(&mut committee, &[(1, &[0, 1, 2]), (OWN_INDEX, &[3, 4, 5])]);
     let (kind, message) =
-        (VoteKind::Prepare, target.encode_message(VoteKind::Prepare, &get_chain_id()));
+        (VoteKind::Prepare, target.encode_message(VoteKind::Prepare, &build_domains()));
     let votes = committee.sign_message(&message, &[0, 1, 2]);
     let partial = ConsensusMessage::PartialAggregate(PartialAggregate { kind, target, votes });
     committee.deliver_message(1, partial).unwrap();

@@ -11,9 +11,9 @@ use handoff_consensus::{
 use handoff_crypto::aggregate_signatures;
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_types::{
-    Block, Certificate, ChainHead, ChainId, Epoch, Hash, Header, Height, MultiSignature,
-    Parameters, Payload, PublicKey, QuorumCertificate, Round, SafetyRecord, Stake, Term, Time,
-    TimeoutCertificate, Validator, ValidatorIndex, ValidatorSet, VoteKind,
+    Block, Certificate, ChainHead, ChainId, Epoch, Hash, Header, Height, Lineage, MultiSignature,
+    Parameters, Payload, ProtocolVersion, PublicKey, QuorumCertificate, Round, SafetyRecord, Stake,
+    Term, Time, TimeoutCertificate, Validator, ValidatorIndex, ValidatorSet, VoteDomains, VoteKind,
     encode_complaint_message, encode_timeout_message,
 };
 
@@ -30,8 +30,11 @@ pub fn get_round_trip(_: ValidatorIndex) -> Option<Duration> {
     Some(Duration::ZERO)
 }
 
-pub fn get_chain_id() -> ChainId {
-    ChainId::from_name("test")
+pub const STATEMENT_HASH: Hash = Hash([1; 32]);
+
+pub fn build_domains() -> VoteDomains {
+    let (chain_id, version) = (ChainId::from_name("test"), ProtocolVersion::default());
+    VoteDomains::new(chain_id, EPOCH, STATEMENT_HASH, version, &Lineage::default())
 }
 
 /// Returns a schedule in which `preferred_leaders` rotate, and the keys of its validators.
@@ -98,7 +101,7 @@ impl Committee {
         let own_keyring = Keyring(vec![keyring.0[usize::from(OWN_INDEX)].clone()]);
         let safety = SafetyRules::new(record, &own_keyring.iter_identities().collect::<Vec<_>>());
         let config = EpochConfig {
-            chain_id: get_chain_id(),
+            domains: build_domains(),
             epoch: EPOCH,
             membership: own_keyring.find_membership(schedule.get_validators()),
             schedule,
@@ -126,7 +129,7 @@ impl Committee {
         signers: &[ValidatorIndex],
     ) -> Certificate {
         let target = block.header.compute_vote_target();
-        let votes = self.sign_message(&target.encode_message(kind, &get_chain_id()), signers);
+        let votes = self.sign_message(&target.encode_message(kind, &build_domains()), signers);
         Certificate { kind, quorum: QuorumCertificate { target, votes } }
     }
 
@@ -136,7 +139,7 @@ impl Committee {
             self.certify_block(VoteKind::Prepare, it, QUORUM)
         });
         let (term, round) = (Term(term), parent.get_round());
-        let message = encode_timeout_message(EPOCH, &Hash::default(), term, round);
+        let message = encode_timeout_message(&build_domains(), term, round);
         let MultiSignature { signers, signature } = self.sign_message(&message, QUORUM);
         let timeout = TimeoutCertificate { term, groups: vec![(round, signers)], signature };
         Justification { timeout, parent }
@@ -151,7 +154,7 @@ impl Committee {
     }
 
     pub fn sign_complaints(&self, term: Term, signers: &[ValidatorIndex]) -> ComplaintCertificate {
-        let message = encode_complaint_message(EPOCH, &Hash::default(), term);
+        let message = encode_complaint_message(&build_domains(), term);
         ComplaintCertificate { term, complaints: self.sign_message(&message, signers) }
     }
 

@@ -10,9 +10,7 @@ use handoff_types::{
     ReconfigurationCommand, Round, SWITCH_TAIL_LENGTH, SignedHandoff, Switch, VoteKind,
 };
 
-use crate::committee::{
-    Committee, EPOCH, QUORUM, TWO_THIRDS, build_block, build_round, get_chain_id,
-};
+use crate::committee::{Committee, EPOCH, QUORUM, TWO_THIRDS, build_block, build_round};
 
 fn build_chain(rounds: [Round; 3]) -> [Block; 3] {
     let first = build_block(None, rounds[0]);
@@ -104,7 +102,7 @@ fn replace_payload(mut block: Block, payload: Payload) -> Block {
 
 fn build_switch_block(round: Round) -> Block {
     let statement = HandoffStatement {
-        chain_id: get_chain_id(),
+        chain_id: Default::default(),
         epoch: EPOCH.next(),
         validator_set_hash: Hash::default(),
         group_key: GroupKey::default(),

@@ -2,9 +2,9 @@
 
 use handoff_consensus::{ConsensusMessage, Effect, Vote};
 use handoff_crypto::measure_verification_work;
-use handoff_types::{ChainId, ConflictingVotes, Epoch, Hash, VoteKind, VoteTarget};
+use handoff_types::{ConflictingVotes, Epoch, Hash, VoteKind, VoteTarget};
 
-use crate::committee::{Committee, EPOCH, build_round, get_chain_id};
+use crate::committee::{Committee, EPOCH, STATEMENT_HASH, build_domains, build_round};
 
 const SIGNER: u16 = 2;
 
@@ -14,7 +14,7 @@ fn build_target(round_index: u64, hash_byte: u8) -> VoteTarget {
 }
 
 fn sign_vote(committee: &Committee, kind: VoteKind, target: VoteTarget) -> Vote {
-    let message = target.encode_message(kind, &get_chain_id());
+    let message = target.encode_message(kind, &build_domains());
     Vote { kind, target, signature: committee.sign_message(&message, &[SIGNER]).signature }
 }
 
@@ -43,9 +43,9 @@ fn conflicting_commit_votes_are_reported_once_and_verify() {
     let conflicts = list_conflicts(VoteKind::Commit, &[(0, 1), (1, 2), (0, 3), (0, 4), (1, 5)]);
     let validators = Committee::new().node.get_schedule().get_validators().clone();
     assert_eq!(conflicts.len(), 1);
-    let account = conflicts[0].verify(&get_chain_id(), &validators).unwrap();
+    let account = conflicts[0].verify(None, STATEMENT_HASH, &validators).unwrap();
     assert_eq!(account, validators[SIGNER].account);
-    assert!(conflicts[0].verify(&ChainId::from_name("other"), &validators).is_err());
+    assert!(conflicts[0].verify(None, Hash([2; 32]), &validators).is_err());
 }
 
 #[test]
@@ -63,6 +63,7 @@ fn honest_votes_cannot_be_combined_into_a_proof() {
         let second = sign_vote(&committee, kind, target);
         let votes = [&first, &second].map(|vote| (vote.target, vote.signature));
         let validators = committee.node.get_schedule().get_validators();
-        assert!(ConflictingVotes { signer, votes }.verify(&get_chain_id(), validators).is_err());
+        let conflict = ConflictingVotes { signer, votes, generation_id: Some(Hash::default()) };
+        assert!(conflict.verify(None, STATEMENT_HASH, validators).is_err());
     }
 }

@@ -9,7 +9,7 @@ use handoff_types::{
 };
 
 use crate::committee::{
-    Committee, EPOCH, OWN_INDEX, build_block, build_round, build_schedule, get_chain_id,
+    Committee, EPOCH, OWN_INDEX, build_block, build_domains, build_round, build_schedule,
     get_round_trip,
 };
 
@@ -49,7 +49,7 @@ fn an_invalid_signer_neither_counts_nor_prevents_a_certificate() {
     committee.run_node();
     for (sender, signer) in [(0, 1), (1, 1), (2, 2), (3, 3), (0, 0), (4, 4)] {
         assert_eq!(committee.node.core.get_certificates().highest.get_round(), Round(0));
-        let message = target.encode_message(kind, &get_chain_id());
+        let message = target.encode_message(kind, &build_domains());
         let signature = committee.sign_message(&message, &[signer]).signature;
         committee
             .deliver_message(sender, ConsensusMessage::Vote(Vote { kind, target, signature }))

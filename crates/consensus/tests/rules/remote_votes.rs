@@ -10,7 +10,7 @@ use handoff_signer::{
 };
 use handoff_types::{Epoch, KeySession, Term, ValidatorIndex, ValidatorKeys, VoteKind};
 
-use crate::committee::{Committee, QUORUM, build_block, build_round, get_chain_id};
+use crate::committee::{Committee, QUORUM, build_block, build_domains, build_round};
 
 /// Queues the requests for votes, which the test answers.
 struct ScriptedSigner {
@@ -96,7 +96,7 @@ fn a_vote_waits_for_the_signer_and_the_journal_and_covers_a_failed_one() {
     committee.poll_node();
     committee.node.core.approve_payload(&second.header.compute_hash());
     let message =
-        second.header.compute_vote_target().encode_message(VoteKind::Prepare, &get_chain_id());
+        second.header.compute_vote_target().encode_message(VoteKind::Prepare, &build_domains());
     let request = signer
         .answer_request(VoteOutcome::Signed(signer.keys.expose_consensus_key().sign(&message)));
     assert!(

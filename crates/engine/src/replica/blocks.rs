@@ -54,6 +54,7 @@ enum RelayError {
 /// Checks everything that a relay could have changed. If a changed payload were accepted with its
 /// header, the correct copy would be ignored as a duplicate.
 fn verify_relayed(
+    domains: &handoff_types::VoteDomains,
     proposal: &Proposal,
     payload: &Delivery,
     proposer: &PublicKey,
@@ -67,7 +68,7 @@ fn verify_relayed(
     {
         return Err(RelayError::PayloadHash);
     }
-    let message = Domain::Proposal.encode(&hash_proposal(proposal, payload));
+    let message = Domain::Proposal.encode(&hash_proposal(domains, proposal, payload));
     proposer.verify(&message, signature).map_err(|_| RelayError::Signature)
 }
 
@@ -216,7 +217,13 @@ impl Replica {
         // The connection authenticates a direct proposal, but a relay answers for what it passes on.
         let sender_index = live.state.get_validators().find_peer(&sender.peer);
         if (!is_direct || is_standby || !recipients.is_empty())
-            && let Err(error) = verify_relayed(&proposal, &payload, &proposer.identity, &signature)
+            && let Err(error) = verify_relayed(
+                live.consensus.get_domains(),
+                &proposal,
+                &payload,
+                &proposer.identity,
+                &signature,
+            )
         {
             sender_index.into_iter().for_each(|index| live.consensus.distrust_validator(index));
             return self.penalties.penalize_peer(sender, &error, now);

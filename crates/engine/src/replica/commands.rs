@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use handoff_epoch::match_command;
 use handoff_types::{
-    Epoch, EpochState, Landmarks, Phase, Placement, PlacementError, ReconfigurationCommand,
-    RoundTripReport, ValidatorIndex,
+    Epoch, EpochState, Landmarks, Lineage, Phase, Placement, PlacementError,
+    ReconfigurationCommand, RoundTripReport, ValidatorIndex,
 };
 
 /// An epoch's first placement is due this long after its start. The time grows eightfold for each
@@ -21,17 +21,11 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 const REPORT_GRACE_PERIOD: Duration = Duration::from_millis(400);
 /// In one locality, reports start once some validator has been unreachable for this long.
 const MIN_REPORTED_ABSENCE: Duration = Duration::from_secs(30);
-/// A freeze costs its proposer the term if a third of the stake lacks the plan, so repetitions are rare.
-const FREEZE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct CommandPool {
     /// It is verified, and has not committed.
     pub pending: Option<ReconfigurationCommand>,
-    /// A recovery plan has asked for an immediate freeze of every earlier epoch.
-    pub first_trusted_epoch: Epoch,
-    /// The epoch of this node's last proposed freeze, and when it may propose that one again.
-    next_freeze: (Epoch, Duration),
     /// The epoch and the sequence number of the placement that the reports are for.
     placement_id: (Epoch, u64),
     reports: BTreeMap<ValidatorIndex, RoundTripReport>,
@@ -107,21 +101,15 @@ impl CommandPool {
         Ok(())
     }
 
-    fn is_freeze_due(&self, state: &EpochState, now: Duration) -> bool {
-        matches!(state.phase, Phase::Active)
-            && state.get_epoch() < self.first_trusted_epoch
-            && (state.get_epoch(), now) >= self.next_freeze
-    }
-
     /// Returns the command for a block whose uncommitted ancestors have none.
     pub fn get_command(
-        &mut self,
+        &self,
         state: &EpochState,
+        lineage: &Lineage,
         now: Duration,
     ) -> Option<ReconfigurationCommand> {
-        if self.is_freeze_due(state, now) {
-            self.next_freeze = (state.get_epoch(), now + FREEZE_RETRY_INTERVAL);
-            return Some(ReconfigurationCommand::Freeze);
+        if let [generation, ..] = lineage.list_generations_since(&state.lineage) {
+            return Some(ReconfigurationCommand::Recover(Arc::new(generation.clone())));
         }
         let build_placement = || {
             let placement = Placement::new(state, self.reports.values().cloned());

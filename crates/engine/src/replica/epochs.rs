@@ -8,8 +8,8 @@ use handoff_chain::Snapshot;
 use handoff_consensus::{Consensus, EpochConfig, Proposal, Recipients, Schedule, TuningProfile};
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_types::{
-    Block, ChainHead, Domain, Epoch, EpochState, Height, Parameters, PublicKey, Round, Transport,
-    ValidatorIndex,
+    Block, ChainHead, Domain, Epoch, EpochState, Height, Lineage, Parameters, PublicKey, Round,
+    Transport, ValidatorIndex,
 };
 
 use crate::{Delivery, Message};
@@ -97,6 +97,7 @@ impl LiveEpoch {
 #[derive(Clone, Copy)]
 pub(super) struct Environment<'a> {
     pub keyring: &'a Keyring,
+    pub lineage: &'a Lineage,
     pub safety: &'a SafetyRules,
     pub now: Duration,
 }
@@ -194,11 +195,11 @@ fn start_epoch(
     state: &Arc<EpochState>,
     head: ChainHead,
     (tuning, journaled_blocks, previous): (TuningProfile, &mut Vec<Block>, Option<&Consensus>),
-    Environment { keyring, safety, now }: Environment,
+    Environment { keyring, lineage, safety, now }: Environment,
 ) -> LiveEpoch {
     let epoch = state.get_epoch();
     let config = EpochConfig {
-        chain_id: state.session.chain_id,
+        domains: state.build_vote_domains(lineage),
         epoch,
         schedule: build_schedule(state),
         tuning,

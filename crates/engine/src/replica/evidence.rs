@@ -116,6 +116,12 @@ impl Replica {
         self.resumption.floor = floor;
     }
 
+    /// Forgets the evidence of a history that a new generation may have discarded.
+    pub(super) fn reset_resume_floor(&mut self) {
+        (self.resumption.floor, self.pending_evidence) = Default::default();
+        self.floor_evidence = FloorEvidence { is_journal_outdated: true, ..Default::default() };
+    }
+
     /// Restores the height of the journal's highest block.
     pub fn set_journaled_height(&mut self, height: Height) {
         self.resumption.record_journaled_height(height);
@@ -177,7 +183,7 @@ impl Replica {
         let is_relevant = !self.safety.has_recovered_all_keys()
             && proof.len() <= MAX_PROOF_LENGTH
             && proof.first().is_some_and(|evidence| evidence.get_signing_epoch() == key.epoch)
-            && key.epoch >= self.commands.first_trusted_epoch
+            && key.epoch >= self.generations.lineage.get_first_trusted_epoch()
             && !self.has_trust_expired(now)
             && claimed_floor != *floor
             && !has_reached_floor(&self.epochs, &claimed_floor);
@@ -204,7 +210,7 @@ impl Replica {
 
     pub(super) fn receive_evidence(&mut self, evidence: &ProgressEvidence) {
         // This epoch's key may have signed a history that a recovery plan discarded.
-        if self.get_state().get_epoch() < self.commands.first_trusted_epoch {
+        if self.get_state().get_epoch() < self.generations.lineage.get_first_trusted_epoch() {
             return;
         }
         if let Some(conflict) = find_conflict(evidence, &self.chain) {

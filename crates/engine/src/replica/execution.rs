@@ -18,6 +18,7 @@ use handoff_types::{
 
 use super::Replica;
 use super::epochs::Environment;
+use super::generations::lacks_generation;
 use crate::payload::ReplicaEvent;
 use crate::{
     ArchiveInput, BlockOutcome, ExecutionResult, ExecutorInput, Host, KeysInput,
@@ -93,8 +94,17 @@ impl Replica {
         if self.execution.running.is_some() {
             return false;
         }
+        if let Some(chain) = &self.execution.fetched_chain {
+            self.generations.record_proven_lineage(chain.get_view().lineage.clone());
+        }
+        self.adopt_proven_lineage(host);
+        if self.conflict.is_some() {
+            return false;
+        }
         if let Some(chain) = self.execution.fetched_chain.take() {
-            if chain.get_head().height > self.chain.get_head().height {
+            if chain.get_head().height > self.chain.get_head().height
+                && !lacks_generation(&chain, &self.generations.lineage)
+            {
                 self.begin_job(Origin::Synchronizer, Vec::new(), host);
                 host.post(ExecutorInput::Install(chain));
                 return true;
@@ -271,7 +281,9 @@ impl Replica {
             if executed.checkpoint.is_some() || !executed.entries.is_empty() {
                 self.post_records(None, host);
             }
-            if let Some(snapshot) = &executed.checkpoint {
+            if let Some(snapshot) = &executed.checkpoint
+                && !lacks_generation(snapshot, &self.generations.lineage)
+            {
                 host.post(KeysInput::Snapshot(Box::new(snapshot.clone())));
             }
         }
@@ -298,7 +310,12 @@ impl Replica {
     fn adopt_chain_state(&mut self, host: &mut dyn Host) {
         let (previous, state) = (self.get_state().clone(), self.chain.get_view().clone());
         let (head, now) = (self.chain.get_head(), host.get_time().monotonic);
-        let environment = Environment { keyring: &self.keyring, safety: &self.safety, now };
+        let environment = Environment {
+            keyring: &self.keyring,
+            lineage: &self.generations.lineage,
+            safety: &self.safety,
+            now,
+        };
         self.epochs.follow_state(&self.chain, environment);
         // The answers cover only the members and certificates of the epochs that were live.
         if previous.get_epoch() != state.get_epoch()

@@ -1,5 +1,6 @@
 //! Decoding peers' messages and routing each to the component that owns it.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use handoff_consensus::{ConsensusError, ConsensusMessage};
@@ -20,7 +21,10 @@ pub(super) type Leaderships = [Option<(Epoch, Term, Option<ValidatorIndex>)>; 2]
 impl Replica {
     pub(super) fn handle_bytes(&mut self, peer: Peer, bytes: &[u8], host: &mut dyn Host) {
         let (sender, now) = (Sender::new(peer, self.get_state()), host.get_time().monotonic);
-        if bytes.len() > MAX_REPLICA_MESSAGE_BYTES || self.penalties.is_penalized(&sender, now) {
+        // Honest peers of two generations send each other invalid certificates until one has the proof.
+        let is_ignored =
+            self.penalties.is_penalized(&sender, now) && !Message::is_generation_encoding(bytes);
+        if bytes.len() > MAX_REPLICA_MESSAGE_BYTES || is_ignored {
             return;
         }
         match decode(bytes) {
@@ -63,7 +67,7 @@ impl Replica {
         self.progress.record_message(
             &sender,
             &message,
-            (current_epoch, head.height),
+            (self.generations.lineage.get_number(), current_epoch, head.height),
             now.monotonic,
         );
         match message.get_epoch() {
@@ -115,6 +119,7 @@ impl Replica {
             Message::FetchBlocks { .. }
             | Message::Probe { .. }
             | Message::FloorQuery(_)
+            | Message::Generation(_)
             | Message::ClockQuery
                 if !self.limits.can_answer(source) => {}
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
@@ -144,29 +149,27 @@ impl Replica {
                     );
                 }
             }
+            Message::Generation(number) => self.receive_generation_number(sender, number, host),
+            Message::GenerationProof(proof) => self.receive_generation_proof(sender, &proof, host),
             Message::FloorProof(proof) => self.receive_floor_proof(sender, &proof, host),
             Message::Progress {
                 height,
                 certificates,
                 next_certificates,
-                statement_hashes,
-                statement_timestamp_ms,
+                vote_domains,
+                generation_number,
                 stalled_challenge,
                 record_state,
             } => {
-                let is_shared = |live: &LiveEpoch| {
-                    statement_hashes.contains(&live.state.compute_statement_hash())
-                };
+                let is_shared =
+                    |live: &LiveEpoch| vote_domains.contains(&live.consensus.get_domains().newest);
                 let is_same_epoch = certificates.get_epoch() == self.get_state().get_epoch()
                     && is_shared(&self.epochs.current);
-                // A recovered epoch's certificates can show that this node's record is old.
-                let is_newer_history = certificates.get_epoch() == self.get_state().get_epoch()
-                    && statement_timestamp_ms > self.get_state().get_statement_timestamp_ms();
                 let is_feed_candidate =
                     is_same_epoch && self.is_feed_candidate(sender, &certificates);
                 for certificates in std::iter::once(&certificates).chain(&next_certificates) {
                     if let Some(live) = self.epochs.find_epoch(certificates.get_epoch())
-                        && (is_shared(live) || is_newer_history)
+                        && is_shared(live)
                     {
                         live.consensus.handle_certificates(certificates, now)?;
                     }
@@ -179,8 +182,14 @@ impl Replica {
                 }
                 let state = &self.epochs.current.state;
                 let index = state.get_validators().find_peer(&sender.peer);
-                let is_ahead = certificates.get_epoch() > state.get_epoch()
-                    || height > self.chain.get_head().height;
+                self.generations.record_claim(identity, generation_number);
+                let is_ahead = match generation_number.cmp(&self.generations.lineage.get_number()) {
+                    Ordering::Equal => {
+                        certificates.get_epoch() > state.get_epoch()
+                            || height > self.chain.get_head().height
+                    }
+                    order => order.is_gt(),
+                };
                 let is_behind = certificates.get_epoch() < state.get_epoch()
                     || height < self.chain.get_head().height;
                 if let Some(index) = index.filter(|_| is_behind)

@@ -12,6 +12,7 @@ mod epochs;
 mod evidence;
 mod execution;
 mod feeds;
+mod generations;
 mod ingress;
 mod measurement;
 mod observers;
@@ -32,7 +33,7 @@ use handoff_dissemination::{Assembler, Fetcher, Localities};
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_storage::{Conflict, JournalRecord};
 use handoff_types::{
-    Block, Certificate, EpochState, GenesisSpec, PublicKey, Randomness, SafetyRecord,
+    Block, Certificate, EpochState, GenesisSpec, Lineage, PublicKey, Randomness, SafetyRecord,
 };
 
 use crate::penalties::Penalties;
@@ -43,6 +44,7 @@ use crate::{
 pub(crate) use conflict_guard::ConflictGuard;
 use epochs::{Environment, LiveEpochs};
 use execution::Origin;
+pub(crate) use generations::lacks_generation;
 
 /// How often the replica checks its coarse timers: resends, probes and subscriptions.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -71,6 +73,7 @@ pub(crate) struct Replica {
     limits: peer_limits::PeerLimits,
     observers: observers::Observers,
     feeds: feeds::Feeds,
+    generations: generations::Generations,
     penalties: Penalties,
     progress: progress::Progress,
     recent_blocks: blocks::RecentBlocks,
@@ -100,14 +103,19 @@ impl Replica {
     pub fn new(
         spec: Arc<GenesisSpec>,
         chain: ChainReader,
-        record: SafetyRecord,
+        (record, lineage): (SafetyRecord, Lineage),
         blocks: Vec<Block>,
         keyring: Keyring,
         options: Options,
         mut randomness: Randomness,
     ) -> Self {
         let safety = SafetyRules::new(record, &keyring.iter_identities().collect::<Vec<_>>());
-        let environment = Environment { keyring: &keyring, safety: &safety, now: Duration::ZERO };
+        let environment = Environment {
+            keyring: &keyring,
+            lineage: &lineage,
+            safety: &safety,
+            now: Duration::ZERO,
+        };
         let mut commands = commands::CommandPool::default();
         commands.follow_state(chain.get_view());
         let epochs = LiveEpochs::new(&chain, blocks, options.has_shared_cores, environment);
@@ -137,6 +145,7 @@ impl Replica {
             limits: Default::default(),
             observers: Default::default(),
             feeds: Default::default(),
+            generations: generations::Generations::new(lineage),
             penalties: Default::default(),
             progress: Default::default(),
             recent_blocks: Default::default(),
@@ -150,11 +159,6 @@ impl Replica {
             timeout_count: 0,
             takeover_count: 0,
         }
-    }
-
-    /// Makes this node propose, and vote for, an immediate freeze of every epoch before `epoch`.
-    pub fn set_first_trusted_epoch(&mut self, epoch: handoff_types::Epoch) {
-        self.commands.first_trusted_epoch = epoch;
     }
 
     /// States that a witness matches the record with which this replica was created.
@@ -185,7 +189,7 @@ impl Replica {
                 self.unposted_records.push(JournalRecord::Safety(record));
                 self.post_records(Some(sync_id), host);
             }
-            self.verification.request_payloads(&mut self.epochs, &self.commands, host);
+            self.verification.request_payloads(&mut self.epochs, &self.generations.lineage, host);
             let has_retried = self.retry_early_messages(host);
             if let Err(proposal_deadline) = self.propose_if_due(host)
                 && !self.start_execution(host)
@@ -214,8 +218,9 @@ impl Replica {
                         (has_left_branch, self.timeout_count) = (true, self.timeout_count + 1)
                     }
                     Effect::TakeoverCommitted => self.takeover_count += 1,
-                    Effect::ReportConflict(votes) => host
-                        .notify(Notification::Conflict(live.state.get_validators().clone(), votes)),
+                    Effect::ReportConflict(votes) => {
+                        host.notify(Notification::Conflict(live.state.clone(), votes))
+                    }
                 }
             }
         }
@@ -249,6 +254,7 @@ impl Replica {
         self.update_sync_status(host);
         self.probe_disk(now);
         self.resumption.detect_stall(&self.epochs.current, now);
+        self.generations.send_messages(host);
         self.probe_peers(host);
         self.renew_subscription(host);
         self.clock_check.query_validators(self.epochs.current.state.get_validators(), host);
@@ -321,7 +327,8 @@ impl Actor for Replica {
             }
             ReplicaInput::RecordConfirmed => self.resumption.record_confirmation(),
             // The poll that follows notices a disconnected leader, and releases signed votes.
-            ReplicaInput::Disconnected { .. } | ReplicaInput::SignerAnswered => {}
+            ReplicaInput::Disconnected { peer } => self.generations.remove_peer(&peer),
+            ReplicaInput::SignerAnswered => {}
         }
         Ok(())
     }
@@ -337,6 +344,7 @@ impl Actor for Replica {
             );
             self.execution.lacks_commit_record = self.journaled_commit.is_none();
             host.post(KeysInput::EpochState(self.get_state().clone()));
+            host.post(SyncInput::Lineage(self.generations.lineage.clone()));
             self.publish_peers(host);
             self.report_progress(host);
         }

@@ -117,15 +117,20 @@ impl Progress {
         })
     }
 
-    /// `epoch` and `head` are this node's.
+    /// The tuple describes this node.
     pub fn record_message(
         &mut self,
         sender: &Sender,
         message: &Message,
-        (epoch, head): (Epoch, Height),
+        (own_generation_number, epoch, head): (u64, Epoch, Height),
         now: Duration,
     ) {
         let height = match message {
+            Message::Progress { generation_number, .. }
+                if *generation_number < own_generation_number =>
+            {
+                return;
+            }
             // A peer on another history may be in a later epoch at a lower height.
             Message::Progress { height, certificates, .. } if certificates.get_epoch() > epoch => {
                 head.next().max(*height)
@@ -235,9 +240,12 @@ impl Replica {
                 .next
                 .as_ref()
                 .map(|it| Box::new(it.consensus.core.get_certificates().clone())),
-            statement_hashes: (self.epochs.iter().map(|live| live.state.compute_statement_hash()))
+            vote_domains: self
+                .epochs
+                .iter()
+                .map(|live| live.consensus.get_domains().newest)
                 .collect(),
-            statement_timestamp_ms: current.state.get_statement_timestamp_ms(),
+            generation_number: self.generations.lineage.get_number(),
             stalled_challenge: can_resume.then_some(challenge),
             record_state: self.resumption.get_record_state(current, &self.safety),
         };
@@ -322,7 +330,7 @@ impl Replica {
         host.notify(Notification::ReplicaStatus(ReplicaStatus {
             parameters: self.chain.get_parameters().clone(),
             view: live.state.clone(),
-            lineage: live.state.lineage.clone(),
+            lineage: self.generations.lineage.clone(),
             pending_members: self
                 .chain
                 .list_pending_validators()

@@ -55,7 +55,7 @@ impl Replica {
         if accepts_command
             && !slot.must_be_empty
             && now >= slot.command_at
-            && let Some(command) = self.commands.get_command(state, now)
+            && let Some(command) = self.commands.get_command(state, &self.generations.lineage, now)
         {
             let payload = Arc::new(Payload { command: Some(command), ..Payload::default() });
             self.propose_block(epoch, BuiltPayload { payload, ..Default::default() }, host);
@@ -156,8 +156,11 @@ impl Replica {
                 }
             }
             recipients.retain(|recipient| !aggregators.contains(recipient));
-            let signature =
-                voter.membership.keys.sign_proposal(&hash_proposal(&proposal, &delivery));
+            let signature = voter.membership.keys.sign_proposal(&hash_proposal(
+                &voter.domains,
+                &proposal,
+                &delivery,
+            ));
             let (proposal, payload) = (Box::new(proposal.clone()), delivery.clone());
             Message::SignedProposal { proposal, payload, signature }.send(&aggregators, host);
         }

@@ -151,7 +151,6 @@ impl Resumption {
     }
 
     /// Begins another recovery, which only a nonce that is sampled from now on can end.
-    #[expect(dead_code, reason = "the adoption of a generation will call it")]
     pub fn require_nonce(&mut self, safety: &mut SafetyRules, now: Duration) {
         safety.require_nonce();
         self.discard_nonce();

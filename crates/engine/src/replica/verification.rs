@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_epoch::match_command;
-use handoff_types::{Block, EpochState, Hash, Peer, Phase, PublicKey, ReconfigurationCommand};
+use handoff_types::{
+    Block, EpochState, Hash, Lineage, Peer, Phase, PublicKey, ReconfigurationCommand,
+};
 
 use super::Replica;
 use super::commands::CommandPool;
@@ -37,7 +39,7 @@ impl VerificationQueue {
     pub fn request_payloads(
         &mut self,
         epochs: &mut LiveEpochs,
-        commands: &CommandPool,
+        lineage: &Lineage,
         host: &mut dyn Host,
     ) {
         match epochs.current.state.phase.get_session().map(|session| session.session_id) {
@@ -52,8 +54,8 @@ impl VerificationQueue {
                 return false;
             };
             let state = match &block.payload.command {
-                Some(ReconfigurationCommand::Freeze)
-                    if block.header.epoch < commands.first_trusted_epoch =>
+                Some(ReconfigurationCommand::Recover(generation))
+                    if lineage.get_generations().contains(generation) =>
                 {
                     None
                 }
@@ -68,6 +70,12 @@ impl VerificationQueue {
                     if superseded_ids.contains(&ready.certified.session_id) =>
                 {
                     None
+                }
+                // The statement of this transcript must name the newest generation.
+                Some(ReconfigurationCommand::ReadyTranscript(_))
+                    if live.state.lineage != *lineage =>
+                {
+                    return true;
                 }
                 Some(command) if match_command(&live.state, command).is_err() => return true,
                 _ => Some(live.state.clone()),

@@ -32,17 +32,25 @@ fn assert_transfer_is_not_replayable([mut rehearsal, production]: [TestChain; 2]
     assert!(result.is_err(), "the rehearsal's transfer is valid in production");
 }
 
-fn assert_votes_do_not_conflict(mut chains: [TestChain; 2]) {
+/// Combines honest votes of both chains in `epoch`. Those of epoch 0 sign the chain id.
+fn assert_votes_do_not_conflict(mut chains: [TestChain; 2], epoch: u64) {
     let votes = chains.each_mut().map(|chain| {
+        (0..epoch).for_each(|_| chain.finish_epoch());
         let target = chain.build_block(Vec::new(), None).header.compute_vote_target();
-        let message = target.encode_message(VoteKind::Commit, &chain.genesis.spec.get_chain_id());
+        let domains = chain.ledger.get_view().build_vote_domains(&Default::default());
+        let message = target.encode_message(VoteKind::Commit, &domains);
         (target, derive_keys(0).expose_consensus_key().sign(&message))
     });
-    let validators = chains[1].ledger.get_view().get_validators();
-    let signer = validators.find_account(&derive_account(0)).unwrap();
-    let result = ConflictingVotes { signer, votes }
-        .verify(&chains[1].genesis.spec.get_chain_id(), validators);
-    assert!(result.is_err(), "honest votes on two chains prove double signing");
+    let (state, chain_id) =
+        (chains[1].ledger.get_view(), chains[1].genesis.spec.find_unique_chain_id());
+    let signer = state.get_validators().find_account(&derive_account(0)).unwrap();
+    for generation_id in [None, Some(Default::default())] {
+        let conflict = ConflictingVotes { signer, votes, generation_id };
+        assert!(conflict.has_conflicting_targets());
+        let result =
+            conflict.verify(chain_id, state.compute_statement_hash(), state.get_validators());
+        assert!(result.is_err(), "honest votes on two chains prove double signing");
+    }
 }
 
 #[test]
@@ -52,7 +60,7 @@ fn a_transfer_is_invalid_on_another_chain_with_the_same_name() {
 
 #[test]
 fn votes_on_two_chains_with_the_same_name_are_no_conflict() {
-    assert_votes_do_not_conflict(build_chains(true));
+    (0..2).for_each(|epoch| assert_votes_do_not_conflict(build_chains(true), epoch));
 }
 
 /// A released client signs the same bytes for both chains, and each chain must accept them.
@@ -62,9 +70,7 @@ fn a_transfer_is_invalid_on_another_chain_from_before_0_5_0() {
     assert_transfer_is_not_replayable(build_chains(false));
 }
 
-/// The votes that earlier releases have signed cover only the chain id.
 #[test]
-#[should_panic(expected = "honest votes on two chains prove double signing")]
 fn votes_on_two_chains_from_before_0_5_0_are_no_conflict() {
-    assert_votes_do_not_conflict(build_chains(false));
+    (0..2).for_each(|epoch| assert_votes_do_not_conflict(build_chains(false), epoch));
 }

@@ -13,8 +13,8 @@ use std::time::Duration;
 use handoff_api::ConflictProof;
 use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
-    ChainId, ConflictingVotes, Epoch, EpochState, Header, Height, PublicKey, Signers, ValidatorSet,
-    encode,
+    ConflictingVotes, Epoch, EpochState, GenesisSpec, Header, Height, PublicKey, Signers,
+    ValidatorSet, encode,
 };
 use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::counter::Counter;
@@ -37,7 +37,7 @@ struct State {
     /// The current epoch's record is the last. The others have not been written since they ended.
     records: VecDeque<EpochRecord>,
     /// It has at most [`MAX_VALIDATORS`] elements.
-    unverified_conflicts: Vec<(Arc<ValidatorSet>, ConflictingVotes)>,
+    unverified_conflicts: Vec<(Arc<EpochState>, ConflictingVotes)>,
     is_stopping: bool,
 }
 
@@ -113,10 +113,10 @@ impl ParticipationStore {
         }
     }
 
-    pub(crate) fn add_conflict(&self, validators: Arc<ValidatorSet>, votes: ConflictingVotes) {
+    pub(crate) fn add_conflict(&self, epoch_state: Arc<EpochState>, votes: ConflictingVotes) {
         let conflicts = &mut self.state.lock().unverified_conflicts;
         if conflicts.len() < MAX_VALIDATORS {
-            conflicts.push((validators, votes));
+            conflicts.push((epoch_state, votes));
         }
     }
 
@@ -140,11 +140,17 @@ impl ParticipationStore {
 
     fn store_conflict(
         &self,
-        chain_id: &ChainId,
-        validators: &ValidatorSet,
+        spec: &GenesisSpec,
+        state: &EpochState,
         votes: &ConflictingVotes,
     ) -> Result<(), FileError> {
-        let Ok(account) = votes.verify(chain_id, validators) else { return Ok(()) };
+        let Ok(account) = votes.verify(
+            spec.find_unique_chain_id(),
+            state.compute_statement_hash(),
+            state.get_validators(),
+        ) else {
+            return Ok(());
+        };
         let (epoch, round, votes) = (votes.get_epoch(), votes.get_round(), encode(votes));
         let proof = hex::encode(&votes);
         tracing::error!(%account, %epoch, %round, proof, "a validator signed conflicting votes");
@@ -167,7 +173,7 @@ impl ParticipationStore {
     }
 
     /// Writes the files periodically, and once more after [`Self::stop_writer`].
-    pub(crate) fn run_writer(&self, chain_id: &ChainId) {
+    pub(crate) fn run_writer(&self, spec: &GenesisSpec) {
         loop {
             let mut state = self.state.lock();
             self.stop_signal.wait_while_for(&mut state, |state| !state.is_stopping, WRITE_INTERVAL);
@@ -175,7 +181,7 @@ impl ParticipationStore {
                 (std::mem::take(&mut state.unverified_conflicts), state.is_stopping);
             drop(state);
             let results =
-                conflicts.iter().map(|(set, votes)| self.store_conflict(chain_id, set, votes));
+                conflicts.iter().map(|(state, votes)| self.store_conflict(spec, state, votes));
             for error in results.chain([self.write_records()]).filter_map(Result::err) {
                 tracing::warn!(%error, "cannot write the participation record");
             }
@@ -222,8 +228,8 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
-    use handoff_signer::Keyring;
-    use handoff_types::{Hash, Stake, Validator, VoteKind, VoteTarget, decode};
+    use handoff_ledger::testing::{TestChain, build_parameters, derive_account, derive_keys};
+    use handoff_types::{Hash, VoteKind, VoteTarget, decode};
 
     use super::*;
 
@@ -244,29 +250,26 @@ mod tests {
 
     #[test]
     fn one_verified_proof_of_a_validator_survives_a_restart() {
-        let (directory, chain_id) = (tempfile::tempdir().unwrap(), ChainId::from_name("test"));
-        let keys = &Keyring::from_seeds(&[[1; 32]]).0[0];
-        let member = Validator {
-            account: PublicKey([2; 32]),
-            stake: Stake(1),
-            keys: keys.get_public_keys().clone(),
-            address: "localhost:1".into(),
-        };
-        let validators = Arc::new(ValidatorSet::new(vec![member]).unwrap());
+        let directory = tempfile::tempdir().unwrap();
+        let mut chain = TestChain::with_current_rules(4, build_parameters());
+        chain.finish_epoch();
+        let (state, keys) = (chain.ledger.get_view(), derive_keys(0));
+        let domains = state.build_vote_domains(&state.lineage);
+        let signer = state.get_validators().find_account(&derive_account(0)).unwrap();
         let sign_votes = |kind, hash_bytes: [u8; 2]| {
             let votes = hash_bytes.map(|byte| {
                 let target = VoteTarget { block_hash: Hash([byte; 32]), ..VoteTarget::default() };
-                (target, keys.expose_consensus_key().sign(&target.encode_message(kind, &chain_id)))
+                (target, keys.expose_consensus_key().sign(&target.encode_message(kind, &domains)))
             });
-            ConflictingVotes { signer: 0, votes }
+            ConflictingVotes { signer, votes, generation_id: Some(Hash::default()) }
         };
         let expected = sign_votes(VoteKind::Commit, [1, 2]);
         let store = ParticipationStore::open(directory.path());
-        store.add_conflict(validators.clone(), sign_votes(VoteKind::Prepare, [1, 2]));
-        store.add_conflict(validators.clone(), expected.clone());
-        store.add_conflict(validators, sign_votes(VoteKind::Commit, [3, 4]));
+        store.add_conflict(state.clone(), sign_votes(VoteKind::Prepare, [1, 2]));
+        store.add_conflict(state.clone(), expected.clone());
+        store.add_conflict(state.clone(), sign_votes(VoteKind::Commit, [3, 4]));
         store.stop_writer();
-        store.run_writer(&chain_id);
+        store.run_writer(&chain.genesis.spec);
         let proofs = ParticipationStore::open(directory.path()).read_conflicts(Epoch(0)).unwrap();
         assert_eq!(proofs.len(), 1);
         assert_eq!(decode::<ConflictingVotes>(&proofs[0].votes).unwrap(), expected);

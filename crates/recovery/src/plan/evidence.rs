@@ -84,13 +84,13 @@ impl<'a> Evidence<'a> {
         let signers = newest.find_signers(self.chain_id, epoch, self.lineage);
         for (file, report) in self.reports {
             for certificate in report.iter_certificates() {
-                if let Some((_, validators)) = &signers
+                if let Some((domains, validators)) = &signers
                     && !report.state.is_discarded(certificate, self.lineage)
                     && certificate.get_target().epoch == epoch
                     && certificate.get_round() > record.get_lock_round()
                     && let Some(path) = self.find_path(certificate)
                 {
-                    let result = certificate.verify(&self.chain_id, validators);
+                    let result = certificate.verify(domains, validators);
                     result.map_err(|error| describe_invalid(file, error))?;
                     (record.lock, blocks) = (Some(certificate.clone()), path);
                 }

@@ -17,13 +17,13 @@ use tokio::runtime::Runtime;
 
 use crate::fixture::{Fixture, Key, build_round};
 
-struct History(Vec<SignedHandoff>);
+struct History(Vec<EpochSummary>);
 
 impl NodeLink for History {
     fn wake_replica(&self) {}
 
-    fn find_handoff(&self, epoch: Epoch) -> Option<SignedHandoff> {
-        self.0.iter().find(|handoff| handoff.statement.epoch == epoch).cloned()
+    fn find_epoch_summary(&self, epoch: Epoch) -> Option<EpochSummary> {
+        self.0.iter().find(|summary| summary.epoch == epoch).cloned()
     }
 
     fn record_vote_latency(&self, _: Duration) {}
@@ -146,8 +146,13 @@ fn a_signer_catches_up_on_more_handoffs_than_one_request_holds() {
     let (_server, address) = start_server(&fixture);
     let client = connect_client(&fixture, &address);
     let state = build_state(&key.unwrap(), handoffs.pop(), Hash([1; 32]));
-    client.attach_node(History(handoffs));
-    client.follow_state(&state);
+    let summaries = handoffs.into_iter().map(|handoff| EpochSummary {
+        epoch: handoff.statement.epoch,
+        handoff: Some(handoff),
+        ..state.summary.clone()
+    });
+    client.attach_node(History(summaries.collect()));
+    client.follow_state(&state, &state.lineage);
     let credentials = build_credentials(&fixture, 1);
     wait_until(|| {
         fetch_status(&address, &credentials).is_ok_and(|it| it.started_epochs == [Epoch(70)])
@@ -191,7 +196,7 @@ fn another_version_a_reflected_role_and_an_oversized_frame_end_only_their_connec
     };
     server.block_on(async {
         let reply = send_bytes(PROTOCOL_VERSION + 1, false, &[]).await;
-        assert!(String::from_utf8_lossy(&reply).contains("protocol version 3, got 4"));
+        assert!(String::from_utf8_lossy(&reply).contains("protocol version 4, got 5"));
         let reply = send_bytes(PROTOCOL_VERSION, true, &[]).await;
         assert!(String::from_utf8_lossy(&reply).contains("different connection keys"));
         let hello_bytes = 2 + 4 + 1 + 32 + 64;

@@ -11,9 +11,9 @@ use handoff_remote_signer::{RecordFile, SigningService, encode_first_record};
 use handoff_signer::{OnlineKeys, PrepareRequest, Seed, Signer, VoteRequest};
 use handoff_types::{
     Certificate, ChainId, Epoch, GENESIS_FORMAT_VERSION, Genesis, GenesisSpec, HandoffStatement,
-    Hash, Header, KeySession, MultiSignature, Parameters, PublicKey, QuorumCertificate, Randomness,
-    Registration, Round, SignedHandoff, Stake, Term, TimeoutCertificate, ValidatorSet, VoteKind,
-    encode_timeout_message, hash_balances,
+    Hash, Header, KeySession, Lineage, MultiSignature, Parameters, PublicKey, QuorumCertificate,
+    Randomness, Registration, Round, SignedHandoff, Stake, Term, TimeoutCertificate, ValidatorSet,
+    VoteDomains, VoteKind, encode_timeout_message, hash_balances,
 };
 
 pub const QUORUM: &[u16] = &[1, 2, 3];
@@ -57,6 +57,11 @@ pub fn assert_refused(response: Response, expected: &str) {
 
 pub fn send_request(service: &SigningService, request: ConsensusRequest) -> Response {
     service.answer_consensus_requests(vec![request]).unwrap().remove(0)
+}
+
+/// Builds the request of a node in generation 0.
+pub fn build_follow(handoffs: Vec<SignedHandoff>, epochs: Vec<EpochStart>) -> ConsensusRequest {
+    ConsensusRequest::Follow { lineage: Lineage::default(), recovery_proof: None, handoffs, epochs }
 }
 
 pub fn request_vote(service: &SigningService, request: VoteRequest) -> Response {
@@ -111,12 +116,30 @@ impl Fixture {
         let seeds = [Seed::from_bytes([0; 32])];
         let service = SigningService::new(self.chain_id, self.open_record().unwrap(), &seeds);
         let epochs = vec![self.build_start(0, self.genesis.compute_hash())];
-        send_request(&service, ConsensusRequest::Follow { handoffs: Vec::new(), epochs });
+        send_request(&service, build_follow(Vec::new(), epochs));
         service
     }
 
     pub fn build_start(&self, epoch: u64, start_block_hash: Hash) -> EpochStart {
-        EpochStart { epoch: Epoch(epoch), validators: self.validators.clone(), start_block_hash }
+        EpochStart {
+            epoch: Epoch(epoch),
+            validators: self.validators.clone(),
+            start_block_hash,
+            protocol_version: Default::default(),
+        }
+    }
+
+    pub fn build_domains(
+        &self,
+        epoch: u64,
+        statement_hash: Hash,
+        lineage: &Lineage,
+    ) -> VoteDomains {
+        VoteDomains::new(self.chain_id, Epoch(epoch), statement_hash, Default::default(), lineage)
+    }
+
+    pub fn build_genesis_domains(&self) -> VoteDomains {
+        self.build_domains(0, self.genesis.compute_hash(), &Lineage::default())
     }
 
     /// Returns a block of epoch 0 on `parent`, or on genesis. Blocks differ by `timestamp_ms`.
@@ -150,12 +173,13 @@ impl Fixture {
 
     pub fn certify_block(&self, header: &Header, signers: &[u16]) -> Certificate {
         let (kind, target) = (VoteKind::Prepare, header.compute_vote_target());
-        let votes = self.sign_together(&target.encode_message(kind, &self.chain_id), signers);
+        let votes = self
+            .sign_together(&target.encode_message(kind, &self.build_genesis_domains()), signers);
         Certificate { kind, quorum: QuorumCertificate { target, votes } }
     }
 
     pub fn certify_timeout(&self, term: Term, lock: Round, signers: &[u16]) -> TimeoutCertificate {
-        let message = encode_timeout_message(Epoch(0), &self.genesis.compute_hash(), term, lock);
+        let message = encode_timeout_message(&self.build_genesis_domains(), term, lock);
         let MultiSignature { signers, signature } = self.sign_together(&message, signers);
         TimeoutCertificate { term, groups: vec![(lock, signers)], signature }
     }

@@ -10,7 +10,8 @@ use handoff_types::{
 };
 
 use crate::fixture::{
-    Fixture, MINORITY, QUORUM, assert_refused, build_round, request_vote, send_request,
+    Fixture, MINORITY, QUORUM, assert_refused, build_follow, build_round, request_vote,
+    send_request,
 };
 
 const UNSAFE: &str = "the safety rules forbid it";
@@ -32,7 +33,9 @@ fn one_of_two_conflicting_blocks_gets_a_vote_in_one_batch_and_after_a_restart() 
     });
     let mut responses = fixture.start_service().answer_consensus_requests(requests.into()).unwrap();
     assert_refused(responses.remove(1), UNSAFE);
-    let message = first.compute_vote_target().encode_message(VoteKind::Prepare, &fixture.chain_id);
+    let message = first
+        .compute_vote_target()
+        .encode_message(VoteKind::Prepare, &fixture.build_genesis_domains());
     assert_signed(&fixture, responses.remove(0), &message);
 
     let service = fixture.start_service();
@@ -44,7 +47,9 @@ fn one_of_two_conflicting_blocks_gets_a_vote_in_one_batch_and_after_a_restart() 
     // The signer missed the request for `second`, which the node has recorded as its last vote.
     let second = fixture.build_header(Some(&first), build_round(1, 1), 4);
     let third = fixture.build_header(Some(&second), build_round(1, 2), 5);
-    let message = third.compute_vote_target().encode_message(VoteKind::Prepare, &fixture.chain_id);
+    let message = third
+        .compute_vote_target()
+        .encode_message(VoteKind::Prepare, &fixture.build_genesis_domains());
     let request = fixture.build_prepare(&[&first, &second, &third], None);
     assert_signed(&fixture, request_vote(&service, request), &message);
 }
@@ -90,14 +95,14 @@ fn a_timeout_reports_the_lock_and_ends_the_term_across_restarts() {
     let second = fixture.build_header(Some(&first), build_round(1, 1), 2);
     let lock = fixture.certify_block(&first, QUORUM);
     let request_once = |request| request_vote(&fixture.start_service(), request);
-    let message = lock.get_target().encode_message(VoteKind::Commit, &fixture.chain_id);
+    let message =
+        lock.get_target().encode_message(VoteKind::Commit, &fixture.build_genesis_domains());
     assert_signed(&fixture, request_once(VoteRequest::Commit(lock.clone())), &message);
 
     let build_timeout = |highest| VoteRequest::Timeout { term: Term(1), highest, previous: None };
     let response = request_once(build_timeout(fixture.get_root_certificate()));
     assert!(matches!(response, Response::Locked(reported) if *reported == lock));
-    let message =
-        encode_timeout_message(Epoch(0), &fixture.genesis.compute_hash(), Term(1), first.round);
+    let message = encode_timeout_message(&fixture.build_genesis_domains(), Term(1), first.round);
     assert_signed(&fixture, request_once(build_timeout(lock.clone())), &message);
 
     assert_refused(request_once(fixture.build_prepare(&[&second], Some(lock))), UNSAFE);
@@ -114,10 +119,9 @@ fn only_a_signed_handoff_starts_an_epoch() {
     let (next_key, start_hash) =
         (fixture.create_key(1, fixture.validators.clone(), 1), Hash([7; 32]));
     let statement = fixture.build_statement(&next_key, genesis_hash);
+    let domains = fixture.build_domains(1, statement.compute_hash(), &Default::default());
     let handoff = fixture.sign_handoff(&fixture.genesis_key, statement.clone());
-    let follow = |handoffs, start| {
-        send_request(&service, ConsensusRequest::Follow { handoffs, epochs: vec![start] })
-    };
+    let follow = |handoffs, start| send_request(&service, build_follow(handoffs, vec![start]));
     let request_timeout = || {
         let highest = Certificate::for_epoch_start(Epoch(1), start_hash);
         let request = VoteRequest::Timeout { term: Term(1), highest, previous: None }.into();
@@ -136,7 +140,7 @@ fn only_a_signed_handoff_starts_an_epoch() {
 
     follow(Vec::new(), start);
     assert_refused(follow(Vec::new(), fixture.build_start(1, Hash([8; 32]))), "the start block is");
-    let message = encode_timeout_message(Epoch(1), &start_hash, Term(1), Round(0));
+    let message = encode_timeout_message(&domains, Term(1), Round(0));
     assert_signed(&fixture, request_timeout(), &message);
 
     // The ending epoch has a record of its own.
@@ -155,13 +159,13 @@ fn a_false_start_block_gives_no_timeout_that_hides_the_lock_of_another_epoch() {
     let statement = fixture.build_statement(&next_key, genesis_hash);
     let handoffs = vec![fixture.sign_handoff(&fixture.genesis_key, statement)];
     let epochs = vec![fixture.build_start(1, genesis_hash)];
-    send_request(&service, ConsensusRequest::Follow { handoffs, epochs });
+    send_request(&service, build_follow(handoffs, epochs));
 
     let highest = Certificate::for_epoch_start(Epoch(1), genesis_hash);
     let request = VoteRequest::Timeout { term: Term(1), highest, previous: None }.into();
     let response = send_request(&service, ConsensusRequest::Vote { epoch: Epoch(1), request });
     let Response::Signature(signature) = response else { panic!("expected a signature") };
-    let message = encode_timeout_message(Epoch(0), &genesis_hash, Term(1), Round(0));
+    let message = encode_timeout_message(&fixture.build_genesis_domains(), Term(1), Round(0));
     assert_ne!(signature, fixture.keys[0].expose_consensus_key().sign(&message));
 }
 
@@ -188,7 +192,7 @@ fn a_key_that_is_removed_before_its_first_epoch_signs_in_that_epoch() {
     service.set_seeds(&seeds[..1]);
     service.set_seeds(&seeds[..1]);
     let epochs = vec![fixture.build_start(0, fixture.genesis.compute_hash())];
-    send_request(&service, ConsensusRequest::Follow { handoffs: Vec::new(), epochs });
+    send_request(&service, build_follow(Vec::new(), epochs));
     let header = fixture.build_header(None, build_round(1, 0), 1);
     let response = request_vote(&service, fixture.build_prepare(&[&header], None));
     assert!(matches!(response, Response::Signature(_)));
@@ -205,8 +209,8 @@ fn request_timeout_after_handoff(
     statement.validator_set_hash = validators.get_hash();
     let start_block_hash = statement.compute_hash();
     let handoffs = vec![fixture.sign_handoff(&fixture.genesis_key, statement)];
-    let epochs = vec![EpochStart { epoch: Epoch(1), validators, start_block_hash }];
-    send_request(service, ConsensusRequest::Follow { handoffs, epochs });
+    let epochs = vec![EpochStart { validators, ..fixture.build_start(1, start_block_hash) }];
+    send_request(service, build_follow(handoffs, epochs));
     let highest = Certificate::for_epoch_start(Epoch(1), start_block_hash);
     let request = VoteRequest::Timeout { term: Term(1), highest, previous: None };
     send_request(service, ConsensusRequest::Vote { epoch: Epoch(1), request: request.into() })
@@ -219,7 +223,7 @@ fn an_older_key_that_is_removed_during_a_rotation_back_to_it_signs_in_the_next_e
         let seeds = [9, 0].map(|byte| Seed::from_bytes([byte; 32]));
         let service = SigningService::new(fixture.chain_id, fixture.open_record().unwrap(), &seeds);
         let epochs = vec![fixture.build_start(0, fixture.genesis.compute_hash())];
-        send_request(&service, ConsensusRequest::Follow { handoffs: Vec::new(), epochs });
+        send_request(&service, build_follow(Vec::new(), epochs));
         service.set_seeds(&seeds[removed_count..]);
         let mut members = fixture.validators.get_members().to_vec();
         members[0].keys = OnlineKeys::from_seed(&[9; 32]).public;
@@ -245,7 +249,7 @@ fn follow_recovered_chain() -> Response {
         fixture.sign_handoff(&keys[0], second),
     ];
     let epochs = vec![fixture.build_start(2, Hash([2; 32]))];
-    send_request(&service, ConsensusRequest::Follow { handoffs, epochs })
+    send_request(&service, build_follow(handoffs, epochs))
 }
 
 #[test]

@@ -130,10 +130,11 @@ impl Generator {
     ) -> Option<Certificate> {
         self.strategy.branch.is_none_or(|rule| rule.is_certifying).then_some(())?;
         self.branches.blocks.get(&target.block_hash)?;
-        let validators = &simulation.get_model().find_epoch(target.epoch)?.validators;
+        let crate::model::EpochRecord { validators, domains, .. } =
+            simulation.get_model().find_epoch(target.epoch)?;
         let member = self.find_membership(simulation, target.epoch)?;
         let entry = self.branches.collectors.entry((kind, target)).or_insert_with(|| {
-            let message = target.encode_message(kind, &simulation.chain.chain_id);
+            let message = target.encode_message(kind, domains);
             let own_signature = member.keys.expose_consensus_key().sign(&message);
             let mut collector = SignatureCollector::new(validators.clone(), message);
             collector.add_signature(member.index, own_signature);

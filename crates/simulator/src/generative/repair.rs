@@ -46,7 +46,8 @@ impl Generator {
             Message::SignedProposal { proposal, payload, signature } => {
                 self.repair_proposal(proposal, payload);
                 let member = self.find_membership(simulation, proposal.header.epoch)?;
-                *signature = member.keys.sign_proposal(&hash_proposal(proposal, payload));
+                let domains = &simulation.get_model().find_epoch(proposal.header.epoch)?.domains;
+                *signature = member.keys.sign_proposal(&hash_proposal(domains, proposal, payload));
             }
             Message::RoundTrips { report, .. } => {
                 let state = &simulation.get_status(self.node)?.view;
@@ -75,29 +76,27 @@ impl Generator {
         simulation: &Simulation,
         message: &mut ConsensusMessage,
     ) -> Option<()> {
-        let (epoch, chain_id) = (message.get_epoch(), &simulation.chain.chain_id);
+        let epoch = message.get_epoch();
+        let domains = &simulation.get_model().find_epoch(epoch)?.domains;
         let sign_bytes = |bytes: Vec<u8>| self.sign_bytes(simulation, epoch, &bytes);
         match message {
             ConsensusMessage::Vote(Vote { kind, target, signature }) => {
-                *signature = sign_bytes(target.encode_message(*kind, chain_id))?;
+                *signature = sign_bytes(target.encode_message(*kind, domains))?;
             }
             ConsensusMessage::PartialAggregate(partial) => {
                 let signers =
                     [self.find_membership(simulation, epoch)?.index].into_iter().collect();
-                let signature = sign_bytes(partial.target.encode_message(partial.kind, chain_id))?;
+                let signature = sign_bytes(partial.target.encode_message(partial.kind, domains))?;
                 partial.votes = MultiSignature { signers, signature };
             }
             ConsensusMessage::Complaint(complaint) => {
-                let root_hash = &simulation.get_model().find_epoch(epoch)?.start_block_hash;
                 complaint.signature =
-                    sign_bytes(encode_complaint_message(epoch, root_hash, complaint.term))?;
+                    sign_bytes(encode_complaint_message(domains, complaint.term))?;
             }
             ConsensusMessage::Timeout(timeout) => {
                 let Timeout { term, certificates, signature, .. } = &mut **timeout;
-                let root_hash = &simulation.get_model().find_epoch(epoch)?.start_block_hash;
                 let lock_round = certificates.highest.get_round();
-                *signature =
-                    sign_bytes(encode_timeout_message(epoch, root_hash, *term, lock_round))?;
+                *signature = sign_bytes(encode_timeout_message(domains, *term, lock_round))?;
             }
             _ => {}
         }

@@ -134,7 +134,8 @@ fn a_relayed_copy_with_another_payload_does_not_displace_the_correct_one() -> Ou
     let barriers = vec![Barrier([1; 16])];
     let payload = Delivery::Inline(Payload { barriers, ..Payload::default() }.into());
     let keys = &simulation.get_keyring(leader).0[0];
-    let signature = keys.sign_proposal(&hash_proposal(&proposal, &payload));
+    let domains = &simulation.get_model().get_current().domains;
+    let signature = keys.sign_proposal(&hash_proposal(domains, &proposal, &payload));
     let bytes = encode(&Message::SignedProposal { proposal, payload, signature });
     simulation.inject_message(relay, victim, Channel::Consensus, bytes);
     simulation.run_for(SECOND)?;

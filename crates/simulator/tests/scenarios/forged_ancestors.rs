@@ -156,12 +156,12 @@ impl ScriptedLeader {
     /// Returns the certificates that the received votes complete.
     pub fn collect_certificates(&mut self) -> Vec<Certificate> {
         let validators = self.simulation.get_model().get_current().validators.clone();
-        let chain_id = self.simulation.get_genesis().spec.get_chain_id();
+        let domains = self.simulation.get_model().get_current().domains.clone();
         let votes = std::mem::take(&mut self.inbox.borrow_mut().votes);
         let mut certificates = Vec::new();
         for (node, Vote { kind, target, signature }) in votes {
             let collector = self.collectors.entry((kind, target)).or_insert_with(|| {
-                SignatureCollector::new(validators.clone(), target.encode_message(kind, &chain_id))
+                SignatureCollector::new(validators.clone(), target.encode_message(kind, &domains))
             });
             let index = validators.find_identity(&self.simulation.get_identity(node)).unwrap();
             collector.add_signature(index, signature);
@@ -480,7 +480,7 @@ fn a_prepared_block_with_16_key_proofs_commits_after_a_restart_and_replays() -> 
     let (target, ids) = propose_invalid_key_proofs(&mut leader);
     leader.simulation.run_for(PROPOSAL_INTERVAL)?;
     let (kind, nodes) = (VoteKind::Prepare, list_nodes(&leader.simulation));
-    let message = target.encode_message(kind, &leader.simulation.get_genesis().spec.get_chain_id());
+    let message = target.encode_message(kind, &leader.simulation.get_model().get_current().domains);
     for &node in &nodes {
         let keys = &leader.simulation.get_keyring(node).0[0];
         let signature = keys.expose_consensus_key().sign(&message);

@@ -55,8 +55,8 @@ fn a_false_height_does_not_prevent_the_fetch_of_a_certified_block() -> Outcome {
         height: Height(1 << 40),
         certificates,
         next_certificates: None,
-        statement_hashes: vec![simulation.get_genesis().compute_hash()],
-        statement_timestamp_ms: None,
+        vote_domains: vec![simulation.get_model().epochs[0].domains.newest],
+        generation_number: 0,
         stalled_challenge: None,
         record_state: handoff_engine::RecordState::Present,
     }];

@@ -252,21 +252,44 @@ fn a_slow_link_carries_a_snapshot() {
     cluster.run_until(60_000, |cluster| cluster.installed_count == 1);
 }
 
-/// A recovery has discarded the history of node 3, which the key of genesis has signed too.
+/// A recovery has discarded the history of node 3, which the key of genesis has signed too. A node
+/// that lacks the generation cannot tell the histories apart, so it serves no entry before its barrier.
 #[test]
-#[should_panic(expected = "the node downloads a discarded history")]
-fn an_empty_node_that_reaches_only_a_discarded_history_does_not_download_it() {
-    let (mut cluster, mut discarded) = (Cluster::new(1, 20), Cluster::new(1, 20));
-    cluster.run_epochs(1);
-    discarded.commit_transfers(1);
-    discarded.run_epochs(3);
-    cluster.nodes[3] = discarded.nodes.remove(3);
-    cluster.silent_nodes = vec![0, 1, 2];
-    for _ in 0..2000 {
-        cluster.run_for(5);
-        let epoch = cluster.get_client_status().verified_epoch;
-        assert_eq!(epoch, Epoch(0), "the node downloads a discarded history");
+fn an_empty_node_that_knows_the_generation_installs_no_discarded_history() {
+    for is_server_honest in [true, false] {
+        let mut cluster = Cluster::with_chain(build_history(Some(1), 1), 1, 20);
+        let mut discarded = Cluster::with_chain(build_history(None, 3), 1, 20);
+        [&mut cluster, &mut discarded].into_iter().for_each(Cluster::publish_blocks);
+        let lineage = cluster.chain.ledger.get_view().lineage.clone();
+        cluster.nodes[3] = discarded.nodes.remove(3);
+        cluster.nodes[CLIENT].synchronizer.adopt_lineage(&lineage);
+        if !is_server_honest {
+            cluster.nodes[3].synchronizer.adopt_lineage(&lineage);
+        }
+        cluster.silent_nodes = vec![0, 1, 2];
+        cluster.run_for(10_000);
+        let has_downloaded = cluster.served_counts.get(&3).is_some_and(|count| *count > 0);
+        assert_eq!((has_downloaded, cluster.installed_count), (!is_server_honest, 0));
+        cluster.silent_nodes.clear();
+        cluster.run_until(30_000, Cluster::is_client_current);
     }
+}
+
+/// The discarded log differs from the node's, and the key of the node's epoch has signed it.
+#[test]
+fn a_discarded_snapshot_from_a_dishonest_peer_stops_no_recovered_node() {
+    let mut cluster = Cluster::with_chain(build_history(Some(1), 2), 1, 20);
+    let mut discarded = Cluster::with_chain(build_history(None, 0), 1, 20);
+    discarded.run_epochs(3);
+    for (block, _) in &cluster.chain.history[..2] {
+        cluster.nodes[CLIENT].apply_block(block);
+    }
+    cluster.nodes[3] = discarded.nodes.remove(3);
+    cluster.nodes[3].synchronizer.adopt_lineage(&cluster.chain.ledger.get_view().lineage);
+    cluster.silent_nodes = vec![0, 1, 2];
+    cluster.run_for(10_000);
+    assert!(cluster.served_counts[&3] > 0);
+    assert_eq!(cluster.installed_count, 0);
 }
 
 /// Returns whether a client whose fork has `handoff_count` handoffs records a conflict. The servers
@@ -302,12 +325,12 @@ fn validators_in_an_earlier_epoch_stop_a_node_only_if_they_are_a_quorum() {
     assert!(detect_earlier_fork(3, 3));
 }
 
-/// Returns a history that begins with a transfer after `previous` has ended, and has `handoff_count`
-/// handoffs.
-fn build_history(previous: Option<&TestChain>, handoff_count: usize) -> TestChain {
+/// Returns a history of `generation_number`, or of generation 0, that begins with a transfer of its
+/// own and has `handoff_count` handoffs.
+fn build_history(generation_number: Option<u64>, handoff_count: usize) -> TestChain {
     let mut chain = TestChain::new(ACCOUNT_COUNT, build_parameters());
-    chain.time_ms = previous.map_or(chain.time_ms, |previous| previous.time_ms) + 1000;
-    chain.commit_action(5, build_transfer(6, 2));
+    generation_number.into_iter().for_each(|number| chain.commit_generation(number));
+    chain.commit_action(5, build_transfer(6, 2 + u128::from(generation_number.unwrap_or(0))));
     (0..handoff_count).for_each(|_| chain.finish_epoch());
     chain
 }
@@ -323,46 +346,20 @@ fn detect_other_history(own: &TestChain, other: TestChain, server_count: usize) 
     run_fork_check(cluster, own)
 }
 
-#[test]
-fn a_node_in_a_discarded_later_epoch_stops_while_another_validator_is_down() {
-    let discarded = build_history(None, 3);
-    let recovered = build_history(Some(&discarded), 1);
-    assert!(detect_other_history(&discarded, recovered, 2), "the node keeps its discarded history");
-}
-
+/// Without the replica's proof of the generation, a leaked key may have signed that history.
 #[test]
 fn a_newer_history_of_a_quarter_of_the_stake_stops_no_node() {
-    let own = build_history(None, 2);
     for handoff_count in [1, 3] {
-        assert!(!detect_other_history(&own, build_history(Some(&own), handoff_count), 1));
+        let newer = build_history(Some(1), handoff_count);
+        assert!(!detect_other_history(&build_history(None, 2), newer, 1));
     }
 }
 
-/// The node receives the same as in the previous test, where a leaked key has signed that history.
 #[test]
-#[should_panic(expected = "the node keeps its discarded history")]
-fn a_node_on_a_discarded_history_stops_beside_one_intact_validator() {
-    let discarded = build_history(None, 2);
-    let recovered = build_history(Some(&discarded), 3);
-    assert!(detect_other_history(&discarded, recovered, 1), "the node keeps its discarded history");
-}
-
-#[test]
-fn half_of_the_stake_in_a_discarded_later_epoch_stops_no_intact_node() {
-    let discarded = build_history(None, 3);
-    assert!(!detect_other_history(&build_history(Some(&discarded), 1), discarded, 2));
-}
-
-#[test]
-fn a_quorum_in_a_discarded_earlier_epoch_stops_a_node_only_once_it_has_resumed() {
-    for has_resumed in [false, true] {
-        let mut discarded = build_history(None, 1);
-        let recovered = build_history(Some(&discarded), 3);
-        if has_resumed {
-            discarded.time_ms = recovered.time_ms;
-            discarded.finish_epoch();
-        }
-        assert_eq!(detect_other_history(&recovered, discarded, 3), has_resumed);
+fn no_stake_on_a_discarded_history_stops_a_recovered_node() {
+    for (recovered_count, discarded_count) in [(1, 3), (3, 1), (3, 2)] {
+        let recovered = build_history(Some(1), recovered_count);
+        assert!(!detect_other_history(&recovered, build_history(None, discarded_count), CLIENT));
     }
 }
 
@@ -370,20 +367,9 @@ fn a_quorum_in_a_discarded_earlier_epoch_stops_a_node_only_once_it_has_resumed()
 fn a_discarded_history_stops_no_intact_node_after_a_full_page_of_common_handoffs() {
     let (mut discarded, mut recovered) = (build_history(None, 256), build_history(None, 256));
     (0..2).for_each(|_| discarded.finish_epoch());
-    recovered.time_ms = discarded.time_ms;
+    recovered.commit_generation(1);
     recovered.finish_epoch();
     assert!(!detect_other_history(&recovered, discarded, 3));
-}
-
-#[test]
-fn a_history_whose_chain_time_is_in_the_future_is_not_newer() {
-    let own = build_history(None, 3);
-    let mut cluster = Cluster::with_chain(build_history(Some(&own), 1), 1, 20);
-    cluster.silent_nodes = vec![2, 3];
-    cluster.is_conflict_expected = true;
-    cluster.publish_blocks();
-    cluster.chain.time_ms = own.time_ms;
-    assert!(!run_fork_check(cluster, &own));
 }
 
 #[test]
@@ -391,21 +377,13 @@ fn a_fork_is_detected_if_the_chain_is_more_than_one_page_of_handoffs_behind() {
     assert!(detect_earlier_fork(258, CLIENT));
 }
 
-/// Both histories have the same set in epoch 1, so the replica would accept such a page as the proof
-/// of a fork, and stop.
 #[test]
-fn a_peer_sends_no_blocks_of_an_epoch_that_began_with_an_earlier_handoff() {
+fn a_peer_of_an_older_generation_offers_nothing() {
     let mut discarded = Cluster::new(1, 20);
     discarded.run_epochs(2);
-    let mut recovered = TestChain::new(ACCOUNT_COUNT, build_parameters());
-    recovered.time_ms = discarded.chain.time_ms;
-    recovered.commit_action(5, build_transfer(6, 2));
-    recovered.finish_epoch();
-    for (block, _) in &recovered.history {
+    for (block, _) in &build_history(Some(1), 1).history {
         discarded.nodes[CLIENT].apply_block(block);
     }
-    assert_eq!(discarded.chain.history[recovered.history.len()].0.header.epoch, Epoch(1));
-    discarded.silent_nodes = vec![1, 2, 3];
     let (sender, receiver) = std::sync::mpsc::channel();
     discarded.fault = Box::new(move |_, response| {
         sender.send(response.clone()).unwrap();
@@ -413,25 +391,6 @@ fn a_peer_sends_no_blocks_of_an_epoch_that_began_with_an_earlier_handoff() {
     });
     discarded.run_for(10_000);
     let responses = Vec::from_iter(receiver.try_iter());
-    assert!(!responses.iter().any(|response| matches!(response, Response::Blocks(_))));
-    assert!(responses.iter().any(|response| matches!(response, Response::Offer(_))));
-}
-
-#[test]
-fn a_peer_sends_blocks_of_an_epoch_that_began_with_a_later_handoff() {
-    let discarded = build_history(None, 1);
-    let mut cluster = Cluster::with_chain(build_history(Some(&discarded), 2), 1, 20);
-    cluster.publish_blocks();
-    for (block, _) in &discarded.history {
-        cluster.nodes[CLIENT].apply_block(block);
-    }
-    assert_eq!(cluster.chain.history[discarded.history.len()].0.header.epoch, Epoch(1));
-    cluster.silent_nodes = vec![1, 2, 3];
-    let (sender, receiver) = std::sync::mpsc::channel();
-    cluster.fault = Box::new(move |_, response| {
-        sender.send(response).unwrap();
-        None
-    });
-    cluster.run_for(10_000);
-    assert!(receiver.try_iter().any(|response| matches!(response, Response::Blocks(_))));
+    assert!(!responses.is_empty());
+    assert!(responses.iter().all(|response| matches!(response, Response::Unavailable)));
 }

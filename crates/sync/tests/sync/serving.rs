@@ -91,7 +91,7 @@ fn server_answers_exactly_the_mutated_requests_that_decode() {
                 log_size: number,
                 epoch,
                 accepts_blocks: true,
-                statement_timestamp_ms: None,
+                generation_number: 0,
                 max_page_bytes: 1 << 22,
             }),
             Request::Chunk { height, id },
@@ -114,7 +114,7 @@ fn server_answers_exactly_the_mutated_requests_that_decode() {
 #[test]
 fn wire_format_is_unchanged() {
     let request = Request::Chunk { height: Height(3), id: ChunkId::ApplicationTable(5) };
-    let expected = [2, 0, 2, 0, 0, 0, 0, 0, 0, 0, 1, 3, 0, 0, 0, 0, 0, 0, 0, 4, 5, 0, 0, 0];
+    let expected = [3, 0, 2, 0, 0, 0, 0, 0, 0, 0, 1, 3, 0, 0, 0, 0, 0, 0, 0, 4, 5, 0, 0, 0];
     assert_eq!(Message::Request { id: 2, request }.to_bytes(), expected);
 }
 
@@ -132,7 +132,7 @@ fn a_request_for_a_damaged_block_gets_a_snapshot_offer() {
         log_size: 0,
         epoch,
         accepts_blocks: true,
-        statement_timestamp_ms: None,
+        generation_number: 0,
         max_page_bytes: u32::MAX,
     });
     let (sender, bytes) = (cluster.identities[1], Message::Request { id: 1, request }.to_bytes());

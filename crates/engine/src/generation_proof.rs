@@ -1,0 +1,57 @@
+//! What shows a node of an older generation that a quorum has begun a newer one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_chain::Snapshot;
+use handoff_types::{Certificate, EpochKey, Lineage, RecoveryProof};
+
+/// Either kind of signature proves one generation, and through its id every earlier one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GenerationProof {
+    pub lineage: Lineage,
+    /// The sender's highest certificate, for a recipient in the same epoch.
+    pub certificate: Certificate,
+    pub recovery_proof: Option<RecoveryProof>,
+}
+
+impl GenerationProof {
+    /// Builds the proof of the node with `lineage` and `state` for a peer in generation `peer_number`.
+    pub fn new(
+        lineage: &Lineage,
+        state: &Snapshot,
+        certificate: Certificate,
+        peer_number: u64,
+    ) -> Self {
+        let find_summary = |epoch| state.get_epoch_summary(epoch).cloned();
+        let recovery_proof = RecoveryProof::build(lineage, peer_number, find_summary);
+        Self { lineage: lineage.clone(), certificate, recovery_proof }
+    }
+
+    /// Returns the longest part of `lineage` that the signatures prove to a node with `state`, whose
+    /// trust must not have expired at `now_ms`.
+    pub fn verify_lineage(&self, state: &Snapshot, now_ms: u64) -> Option<Lineage> {
+        let lineages = [self.verify_certificate(state), self.verify_handoffs(state, now_ms)];
+        lineages.into_iter().flatten().max_by_key(Lineage::get_number)
+    }
+
+    fn verify_certificate(&self, state: &Snapshot) -> Option<Lineage> {
+        let (view, target) = (state.get_view(), self.certificate.get_target());
+        let next = view.get_next_epoch().map(|(next, _)| next);
+        let live = next.into_iter().chain([view]).find(|live| live.get_epoch() == target.epoch)?;
+        let generation = self.lineage.find_generation(target.epoch, target.round)?;
+        let domains = live.build_vote_domains(&self.lineage);
+        self.certificate.verify(&domains, live.get_validators()).ok()?;
+        Some(self.lineage.truncate_to(generation.number))
+    }
+
+    fn verify_handoffs(&self, state: &Snapshot, now_ms: u64) -> Option<Lineage> {
+        let proof = self.recovery_proof.as_ref()?;
+        let epoch = proof.find_signing_epoch()?;
+        let group_key = state.get_epoch_summary(epoch)?.group_key;
+        let retired_at_ms =
+            state.get_epoch_summary(epoch.next()).map_or(now_ms, |next| next.start_timestamp_ms);
+        let is_trusted =
+            now_ms.saturating_sub(retired_at_ms) < state.get_parameters().trusting_period_ms;
+        let key = EpochKey { chain_id: state.get_view().session.chain_id, epoch, group_key };
+        is_trusted.then(|| proof.verify(&self.lineage, key))?
+    }
+}
