@@ -244,8 +244,10 @@ async fn restart_after_rotation_on_signer() -> Result<Recovery> {
     let prove = format!("keys prove --account {} --output {proof_path}", local.node.account);
     build_command(&signer.directory, &prove).args(["--chain-name", CHAIN_NAME]).output().await?;
     let urls = [1, 2, 3].map(|index| cluster.get_node(index).get_url()).join(",");
+    let hash = cluster.get_genesis_hash();
     let rotate = format!(
-        "validator rotate-keys --keys {proof_path} --owner-key owner.key --node {urls} --skip-reachability-check"
+        "validator rotate-keys --keys {proof_path} --owner-key owner.key --node {urls} \
+         --genesis-hash {hash} --skip-reachability-check"
     );
     let result = run_command(&local.directory, &rotate, 0).await?;
     let epoch = Epoch(result["effective_epoch"].as_u64().context("effective_epoch is missing")?);
