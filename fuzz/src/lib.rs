@@ -13,6 +13,7 @@ pub mod relay;
 pub mod remote_signer;
 pub mod shards;
 pub mod storage;
+pub mod subtrees;
 pub mod text;
 
 // The framing and the TLS settings are private to their crate, so they are compiled here a second time.

@@ -1,0 +1,5 @@
+#![no_main]
+
+use handoff_fuzz::subtrees::{check_pages, list_pages};
+
+handoff_fuzz::define_target!(check_pages, list_pages);
