@@ -187,14 +187,16 @@ fn require_nonce(storage: &Storage, record: &mut SafetyRecord) -> Result<(), Sto
     suspend_voting(storage, record)
 }
 
-/// Prunes the log before the replay writes to it, if that needs no confirmation. This frees a full disk.
+/// Prunes a full disk before the replay writes to it, if that needs no confirmation.
 fn prune_without_archives(
     storage: &Storage,
     snapshot_log_size: u64,
     options: &Options,
 ) -> Result<(), StorageError> {
     match (options.retained_log_entries, &options.archives) {
-        (Some(retained_count), Archives::Listed(addresses)) if addresses.is_empty() => {
+        (Some(retained_count), Archives::Listed(addresses))
+            if addresses.is_empty() && storage.history.is_disk_full() =>
+        {
             storage.history.prune_below(Position(snapshot_log_size.saturating_sub(retained_count)))
         }
         _ => Ok(()),

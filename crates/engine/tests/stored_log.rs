@@ -269,11 +269,15 @@ fn the_first_snapshot_after_a_restart_prunes_the_journal() {
 }
 
 #[test]
-fn a_start_prunes_the_log_only_if_no_archive_has_to_confirm_it() {
+fn a_start_prunes_only_a_full_disk_and_only_if_no_archive_has_to_confirm_it() {
     let chain = build_chain(&[1; 40]);
     let disk = build_disk(&chain, 40);
     write_snapshot(&chain, &disk);
-    for (addresses, expected) in [(vec!["archive.invalid:1".to_owned()], 0), (Vec::new(), 30)] {
+    let listed = vec!["archive.invalid:1".to_owned()];
+    for (addresses, available_bytes, expected) in
+        [(listed, 0, 0), (vec![], 1 << 30, 0), (vec![], 0, 30)]
+    {
+        disk.set_available_bytes(available_bytes);
         let archives = handoff_sync::Archives::Listed(addresses);
         let options = Options { retained_log_entries: Some(10), archives, ..Options::default() };
         let history = start_configured_engine(&chain, &disk, options).unwrap().storage.history;

@@ -1,9 +1,9 @@
 //! Fetching the history that a snapshot skipped, or that corruption destroyed.
 //!
-//! Log pages are verified against this node's own log root or that of a handoff, and blobs against
-//! the hashes in its epoch summaries. At most one page is requested in each [`PAGE_INTERVAL`]. Blobs
-//! are small, so [`MAX_BLOB_REQUESTS`] of them are requested at a time, and each one that arrives
-//! makes room.
+//! Log pages are verified against this node's own log root, that of a handoff or that of whole
+//! subtrees, and blobs against the hashes in its epoch summaries. At most one page is requested in
+//! each [`PAGE_INTERVAL`]. Blobs are small, so [`MAX_BLOB_REQUESTS`] of them are requested at a time,
+//! and each one that arrives frees a slot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
@@ -16,6 +16,7 @@ use handoff_types::*;
 use crate::gap_search::GapSearch;
 use crate::message::{HistoryExtent, LOG_PAGE_BYTES};
 use crate::requests::{Context, Requests, SentRequest};
+use crate::subtree_backfill::SubtreeBackfill;
 use crate::synchronizer::LocalState;
 use crate::{HistoryReport, Request, Response};
 
@@ -46,6 +47,7 @@ pub struct Backfill {
     page_request_count: usize,
     /// Blob requests since the last blob arrived.
     blob_attempt_count: usize,
+    subtrees: SubtreeBackfill,
     scrubber: Scrubber,
     next_scrub_at: Duration,
     has_unsynced_pages: bool,
@@ -71,6 +73,7 @@ impl Backfill {
     pub fn new(storage: Storage) -> Self {
         Self {
             scrubber: Scrubber::new(storage.history.clone()),
+            subtrees: SubtreeBackfill::new(storage.history.clone()),
             next_scrub_at: Duration::ZERO,
             searches: BTreeMap::new(),
             preferred_peer: None,
@@ -131,6 +134,7 @@ impl Backfill {
             .is_some_and(|summary| history.get_size() >= summary.start_position.0)
             && self.missing_blobs.is_empty()
             && !self.has_unsynced_pages
+            && !self.subtrees.expects_pages()
             && (gaps.is_empty() || has_pruned_peers);
         let start = if has_pruned_peers { Position(gaps[0].positions.end) } else { first_retained };
         let pruning_horizon = (start > Position(0)).then_some(start);
@@ -153,7 +157,9 @@ impl Backfill {
             self.next_scrub_at = now + SCAN_INTERVAL;
             self.storage.journal.check_files()?;
             self.scrubber.run_step()?;
+            self.subtrees.scrub_batch(now)?;
         }
+        self.subtrees.scan_new_subtrees(now)?;
         // The installation of a snapshot may add a gap at any time, so the size comes first.
         let stored_size = self.storage.history.get_stored_size();
         self.gaps = self.storage.history.list_gaps()?;
@@ -176,12 +182,14 @@ impl Backfill {
             self.has_unsynced_pages = false;
         }
         if !is_paused {
+            self.subtrees.request_page(local, requests, context);
             self.request_page(local, requests, context);
             self.request_blobs(requests, context);
         }
         let expects_blobs =
             !self.missing_blobs.is_empty() && self.blob_attempt_count <= 8 * MAX_BLOB_REQUESTS;
-        let is_active = has_unscanned_epochs || expects_pages || expects_blobs;
+        let is_active =
+            has_unscanned_epochs || expects_pages || expects_blobs || self.subtrees.is_active();
         self.next_pass_at = now + if is_active { PAGE_INTERVAL } else { SCAN_INTERVAL };
         Ok(self.next_pass_at)
     }
@@ -340,6 +348,18 @@ impl Backfill {
                     }
                     None => false,
                 }
+            }
+            (Request::LogPage { from, .. }, Response::SubtreeLogPage { size, page }) => {
+                let Some(gap) = &self.requested_gap else { return Ok(()) };
+                let Some(root) = self.storage.history.find_prefix_root(size, gap)? else {
+                    // The search repeats the request, and this node may then have the roots.
+                    self.record_refusal(from, peer);
+                    return Ok(());
+                };
+                self.store_page((peer, sent), &page, (size, root), local)?
+            }
+            (request @ Request::SubtreeRoots { .. }, Response::SubtreeRoots(page)) => {
+                self.subtrees.store_page(request, &page, now)?
             }
             _ => false,
         };

@@ -21,6 +21,7 @@ mod retention;
 mod retirement;
 mod server;
 mod status;
+mod subtree_backfill;
 mod synchronizer;
 mod trust;
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{ChunkId, Manifest};
-use handoff_storage::{LogPage, SPLIT_PAGE_BYTES};
+use handoff_storage::{LogPage, SPLIT_PAGE_BYTES, SUBTREE_PAGE_LENGTH, SubtreePage};
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::*;
 
@@ -92,6 +92,13 @@ pub enum Request {
     Blob(Hash),
     /// From a node whose trusted hash has matched no offer.
     Attestation,
+    /// The last roots of the subtrees from `start` to `end`, proved against the tree of
+    /// `subtree_count` subtrees.
+    SubtreeRoots {
+        start: u64,
+        end: u64,
+        subtree_count: u64,
+    },
 }
 
 /// Where the sender stands. The receiver answers with whatever gets it to the head sooner.
@@ -129,6 +136,12 @@ pub enum Response {
         page: LogPage,
     },
     Attestation(Box<crate::Attestation>),
+    /// Like [`Response::HandoffLogPage`], for the log of `size` entries that ends with a subtree.
+    SubtreeLogPage {
+        size: u64,
+        page: LogPage,
+    },
+    SubtreeRoots(SubtreePage),
 }
 
 /// A snapshot that the sender serves, and the proof of its manifest.
@@ -155,6 +168,7 @@ impl Request {
     pub(crate) fn get_max_response_bytes(&self) -> usize {
         match self {
             Self::LogPage { .. } => 2 * LOG_PAGE_BYTES,
+            Self::SubtreeRoots { .. } => 2 * SUBTREE_PAGE_LENGTH as usize * size_of::<Hash>(),
             // A transcript fits in a payload, and a validator set is smaller.
             Self::Blob(_) | Self::Attestation => 2 * MAX_PAYLOAD_BYTES,
             Self::CatchUp(_) | Self::Chunk { .. } => SPLIT_PAGE_BYTES + 2 * MAX_PAYLOAD_BYTES,

@@ -4,6 +4,9 @@
 //! operator has configured, or from more than 1/3 of the stake, which includes an honest validator.
 //! Unless the operator lists the archives, two nodes must confirm, so that one may lose its disk.
 //! A confirmation counts only if its log root is that of this node's log.
+//!
+//! An epoch is due for deletion only as a whole, because a light client in that epoch may need a
+//! consistency proof from any of its checkpoints. A full disk overrides that.
 
 mod audit;
 mod horizons;
@@ -12,8 +15,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use handoff_chain::Snapshot;
 use handoff_storage::{History, StorageError};
-use handoff_types::{Channel, Peer, Position, PublicKey, Threshold, ValidatorSet};
+use handoff_types::{Channel, Epoch, Peer, Position, PublicKey, Threshold, ValidatorSet};
 
 use self::audit::Audit;
 use self::horizons::Horizons;
@@ -68,6 +72,8 @@ pub struct Pruner {
     history: History,
     /// The entries below this position are due for deletion.
     target_position: u64,
+    /// The first of the last `retained_log_entries` entries of the durable snapshot.
+    retained_start: u64,
     /// The end of the entries that enough archives held in the last completed round.
     archived_end: u64,
     audit: Audit,
@@ -84,12 +90,21 @@ pub struct Pruner {
     pub error: Option<String>,
 }
 
+/// Returns the first position of the epoch with `position`, or of the last epoch that `state` has.
+fn find_epoch_start(state: &Snapshot, position: u64) -> u64 {
+    let epochs = (0..=state.get_view().get_epoch().0).rev();
+    let summaries = epochs.filter_map(|epoch| state.get_epoch_summary(Epoch(epoch)));
+    let mut starts = summaries.map(|summary| summary.start_position.0);
+    starts.find(|start| *start <= position).unwrap_or(0)
+}
+
 impl Pruner {
     pub fn new(policy: PruningPolicy, history: History) -> Self {
         Self {
             policy,
             history,
             target_position: 0,
+            retained_start: 0,
             archived_end: 0,
             audit: Audit::default(),
             horizons: Horizons::default(),
@@ -103,8 +118,10 @@ impl Pruner {
     }
 
     /// A snapshot of `log_size` entries is durable, so a restart replays none of them.
-    pub fn record_snapshot(&mut self, log_size: u64) {
-        self.target_position = log_size.saturating_sub(self.policy.retained_log_entries);
+    pub fn record_snapshot(&mut self, log_size: u64, state: &Snapshot) {
+        self.retained_start = log_size.saturating_sub(self.policy.retained_log_entries);
+        self.target_position =
+            self.target_position.max(find_epoch_start(state, self.retained_start));
     }
 
     /// Whether entries are due for deletion, and pruning is not suspended.
@@ -163,7 +180,7 @@ impl Pruner {
     }
 
     /// Returns the position below which the policy requires no entry of this node's disk.
-    pub fn get_disposable_end(&self) -> u64 {
+    pub fn get_prunable_end_position(&self) -> u64 {
         match &self.policy.archives {
             Archives::Listed(addresses) if addresses.is_empty() => u64::MAX,
             _ => self.archived_end.max(self.history.get_first_retained().0),
@@ -172,7 +189,7 @@ impl Pruner {
 
     /// Returns `None` unless the archives verify entries of this node below `validator_horizon`.
     pub fn get_audit_pass_count(&self, validator_horizon: Position) -> Option<u64> {
-        let has_archives = self.get_disposable_end() < u64::MAX;
+        let has_archives = self.get_prunable_end_position() < u64::MAX;
         (has_archives && self.history.get_first_retained() < validator_horizon)
             .then_some(self.audit.pass_count)
     }
@@ -186,6 +203,9 @@ impl Pruner {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         let now = context.now.monotonic;
+        if self.target_position < self.retained_start && self.history.is_disk_full() {
+            self.target_position = self.retained_start;
+        }
         // This deletes no entry. It only ends the backfill of those that the validators have pruned.
         let skipped_end = self.horizons.get_pruned_end().min(self.target_position);
         if skipped_end > self.history.get_first_retained().0 {

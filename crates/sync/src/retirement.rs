@@ -29,7 +29,7 @@ struct Holding {
 #[derive(Default)]
 pub struct Retirement {
     /// On a node that prunes, the position below which validators need not hold its entries.
-    pub disposable_end: Option<Position>,
+    pub prunable_end_position: Option<Position>,
     /// What this node held at its last two queries, oldest first. Reports must cover the older one,
     /// because a validator may execute the newest blocks slightly later than this node.
     own_extents: Option<[HistoryExtent; 2]>,
@@ -46,7 +46,7 @@ impl Retirement {
         validators: &ValidatorSet,
     ) -> impl Iterator<Item = ValidatorIndex> {
         let holders = (self.holders.iter()).filter(move |(_, holding)| {
-            (holding.pruning_horizon <= self.disposable_end) == is_sufficient
+            (holding.pruning_horizon <= self.prunable_end_position) == is_sufficient
         });
         holders.filter_map(|(identity, _)| validators.find_identity(identity))
     }
@@ -68,7 +68,7 @@ impl Retirement {
     pub fn query_validators(&mut self, local: &LocalState, log_size: u64, context: &mut Context) {
         let now = context.now.monotonic;
         if local.is_member() {
-            *self = Self { disposable_end: self.disposable_end, ..Self::default() };
+            *self = Self { prunable_end_position: self.prunable_end_position, ..Self::default() };
             return;
         }
         self.holders.retain(|identity, holding| {
@@ -114,7 +114,7 @@ impl Retirement {
         let (pruned_stake, total_stake) =
             (self.sum_holder_stake(false, validators), validators.get_total_stake());
         let needs_operator =
-            self.disposable_end.is_none() && total_stake - pruned_stake < required_stake;
+            self.prunable_end_position.is_none() && total_stake - pruned_stake < required_stake;
         status.removal_error = needs_operator.then(|| {
             format!(
                 "validators with {pruned_stake} of {total_stake} stake have pruned their logs or \

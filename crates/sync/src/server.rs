@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use handoff_chain::Snapshot;
-use handoff_storage::{LogPage, SPLIT_PAGE_BYTES, Storage, StorageError};
+use handoff_storage::{LogPage, SPLIT_PAGE_BYTES, SUBTREE_LENGTH, Storage, StorageError};
 use handoff_types::*;
 
 use crate::budget::Budgets;
@@ -140,8 +140,9 @@ impl Server {
         };
         let message = Message::Response { id, response }.to_bytes();
         if is_admitted {
-            // The search for a log page may read a whole page and return nothing.
-            let read_bytes = if let Request::LogPage { .. } = request { LOG_PAGE_BYTES } else { 0 };
+            // The search for a page may read a whole log page and return nothing.
+            let is_page = matches!(request, Request::LogPage { .. } | Request::SubtreeRoots { .. });
+            let read_bytes = if is_page { LOG_PAGE_BYTES } else { 0 };
             self.charge_bytes(peer, message.len().max(read_bytes), local, context);
         }
         context.transport.send(&[peer.get_identity()], Channel::Sync, message);
@@ -182,6 +183,9 @@ impl Server {
             Request::Attestation => (self.retention.find_unsigned_epoch_state())
                 .and_then(Attestation::from_snapshot)
                 .map(|attestation| Response::Attestation(Box::new(attestation))),
+            Request::SubtreeRoots { start, end, subtree_count } => {
+                history.read_subtree_page(start..end, subtree_count)?.map(Response::SubtreeRoots)
+            }
             Request::Blob(key) => blobs.get(key)?.map(Response::Bytes),
         })
     }
@@ -196,23 +200,30 @@ impl Server {
         let history = &self.storage.history;
         let is_requested = |page: &LogPage| !is_exact || page.frontier.get_size() == from.0;
         let page = history.read_page(from, size, LOG_PAGE_BYTES)?;
-        // That page skips the entries whose proof crosses a gap. A handoff before the gap proves them.
+        // That page skips the entries whose proof crosses a gap. A log that ends before the gap proves
+        // them, if the peer knows its root: that of a handoff, or else that of whole subtrees.
         let skipped = from.0..page.as_ref().map_or(size, |page| page.frontier.get_size());
         let anchor = history.list_present().into_iter().find_map(|present| {
             let start = Some(present.start.max(from.0))
                 .filter(|start| skipped.contains(start) && present.contains(start))?;
+            let end = present.end.min(size);
             let summaries = snapshot.iter_epoch_summaries(Epoch(1));
-            let statement = (summaries.filter_map(|summary| summary.handoff.as_ref()))
-                .map(|handoff| &handoff.statement)
-                .take_while(|statement| statement.log_size <= present.end.min(size))
-                .last()?;
-            (start < statement.log_size).then_some((Position(start), statement))
+            let handoffs = summaries.filter_map(|summary| summary.handoff.as_ref());
+            let handoff_log = (handoffs.map(|handoff| &handoff.statement))
+                .take_while(|statement| statement.log_size <= end)
+                .last()
+                .map(|statement| (statement.log_size, Some(statement.epoch)));
+            let mut logs = handoff_log.into_iter().chain([(end - end % SUBTREE_LENGTH, None)]);
+            logs.find(|(size, _)| start < *size).map(|log| (Position(start), log))
         });
-        if let Some((start, statement)) = anchor
-            && let Some(page) = history.read_page(start, statement.log_size, LOG_PAGE_BYTES)?
+        if let Some((start, (size, epoch))) = anchor
+            && let Some(page) = history.read_page(start, size, LOG_PAGE_BYTES)?
             && is_requested(&page)
         {
-            return Ok(Some(Response::HandoffLogPage { epoch: statement.epoch, page }));
+            return Ok(Some(match epoch {
+                Some(epoch) => Response::HandoffLogPage { epoch, page },
+                None => Response::SubtreeLogPage { size, page },
+            }));
         }
         Ok(page.filter(is_requested).map(Response::LogPage))
     }

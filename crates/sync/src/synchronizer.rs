@@ -147,14 +147,14 @@ impl Synchronizer {
     /// prune can count as holders of its history when it leaves.
     pub fn enable_pruning(&mut self, policy: PruningPolicy) {
         let pruner = Pruner::new(policy, self.server.storage.history.clone());
-        self.retirement.disposable_end = Some(Position(pruner.get_disposable_end()));
+        self.retirement.prunable_end_position = Some(Position(pruner.get_prunable_end_position()));
         self.log_role = LogRole::Pruning(Box::new(pruner));
     }
 
     /// Reports that a snapshot of `log_size` entries is durable. Only those entries are pruned.
     pub fn record_durable_snapshot(&mut self, log_size: u64) {
         if let LogRole::Pruning(pruner) = &mut self.log_role {
-            pruner.record_snapshot(log_size);
+            pruner.record_snapshot(log_size, &self.local.snapshot);
         }
     }
 
@@ -343,7 +343,8 @@ impl Synchronizer {
         if let LogRole::Pruning(pruner) = &mut self.log_role {
             let gaps = self.backfill.list_permanent_gaps();
             pruner.run_round(&gaps, self.retirement.get_highest_horizon(), context)?;
-            self.retirement.disposable_end = Some(Position(pruner.get_disposable_end()));
+            self.retirement.prunable_end_position =
+                Some(Position(pruner.get_prunable_end_position()));
         }
         let deadlines = catch_up_deadline.into_iter().chain(requests.get_deadline());
         Ok(deadlines.fold(backfill_deadline, Duration::min))
@@ -375,7 +376,7 @@ impl Synchronizer {
                 self.retain_snapshot(ledger.take_snapshot());
                 checkpoint
                     .iter()
-                    .for_each(|it| self.update_checkpoint(SignedCheckpoint::clone(it)));
+                    .for_each(|signed| self.update_checkpoint(SignedCheckpoint::clone(signed)));
             }
         }
         self.catch_up.events = events;

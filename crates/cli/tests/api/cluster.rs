@@ -165,6 +165,23 @@ impl Cluster {
         Ok(results.into_iter().collect::<Result<_, _>>()?)
     }
 
+    /// Like [`Cluster::commit_transfers`], but the last 10 begin an epoch. A node that retains 10
+    /// entries then prunes all others. The cluster needs short epochs.
+    pub async fn commit_prunable_transfers(
+        &self,
+        nonces: std::ops::Range<u64>,
+    ) -> Result<Vec<Commit>> {
+        let mut commits = self.commit_transfers(nonces.start..nonces.end - 10).await?;
+        let epoch = commits.iter().map(|commit| commit.epoch).max();
+        let node = self.get_node(0);
+        wait_until(async || {
+            node.get_status().await.is_ok_and(|status| Some(status.local_epoch) > epoch)
+        })
+        .await?;
+        commits.extend(self.commit_transfers(nonces.end - 10..nonces.end).await?);
+        Ok(commits)
+    }
+
     /// Sets the stake of node 0.
     pub async fn commit_stake(&self, stake: u64) -> Result<Commit> {
         let (key, action) = (KEYS.derive_owner_key(0), Action::SetStake { stake: Stake(stake) });

@@ -108,7 +108,7 @@ async fn pruned_entries_are_reported_as_pruned_and_handoffs_remain() -> Result<(
     };
     let cluster = Cluster::start_with_config(SHORT_EPOCH_MS, enable_pruning).await?;
     let (node, first) = (cluster.get_node(0), cluster.commit_transfers(0..1).await?[0]);
-    cluster.commit_transfers(1..300).await?;
+    cluster.commit_prunable_transfers(1..300).await?;
     cluster.wait_for_epoch(Epoch(1)).await?;
     wait_until(async || {
         node.get_status().await.is_ok_and(|it| it.oldest_position == Position(290))

@@ -48,7 +48,7 @@ async fn a_pruned_node_does_not_prevent_the_reachability_check() -> Result<()> {
     })
     .await?;
     let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
-    cluster.commit_transfers(0..300).await?;
+    cluster.commit_prunable_transfers(0..300).await?;
     let has_pruned =
         async || node.get_status().await.is_ok_and(|status| status.oldest_position > Position(0));
     wait_until(has_pruned).await?;
@@ -493,7 +493,7 @@ async fn a_file_that_is_retried_until_its_timeout_does_not_delay_later_files() -
     let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
     cluster.commit_transfers(0..1).await?;
     let old_transaction = sign_transfer(0, 2, 1);
-    cluster.commit_transfers(1..300).await?;
+    cluster.commit_prunable_transfers(1..300).await?;
     let is_pruned = async || {
         get_error_code(node.submit_transaction(&old_transaction).await) == Some(ErrorCode::Pruned)
     };

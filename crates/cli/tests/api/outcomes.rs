@@ -20,7 +20,7 @@ async fn a_pruned_transaction_is_found_on_the_archive_and_never_rejected() -> Re
     let (directory, transfer) = (cluster.directory.path(), sign_transfer(0, 1, 200_000));
     write_json(&directory.join("transfer.json"), &transfer, WriteMode::CreateNew)?;
     let id = cluster.client.submit_transaction(&transfer).await?.id;
-    cluster.commit_transfers(1..300).await?;
+    cluster.commit_prunable_transfers(1..300).await?;
     let has_pruned = async || {
         cluster.get_node(0).get_status().await.is_ok_and(|it| it.oldest_position > Position(0))
     };

@@ -51,11 +51,11 @@ async fn run_archive_outage(
         enable_pruning(local, list_archives(&cluster.nodes[3].node.peer_address))?;
     }
     cluster.local.start_nodes(TIMEOUT).await?;
-    cluster.commit_transfers(0..300).await?;
+    cluster.commit_prunable_transfers(0..300).await?;
     wait_for_status(cluster.get_node(0), |status| status.oldest_position.0 == 290).await?;
     wait_for_status(cluster.get_node(3), |status| status.log_size == 300).await?;
     stop_node(&cluster.nodes[3]).await?;
-    let commits = cluster.commit_transfers(300..600).await?;
+    let commits = cluster.commit_prunable_transfers(300..600).await?;
     let epoch = commits.iter().map(|commit| Epoch(commit.epoch.0 + 2)).max();
     for index in 0..3 {
         wait_for_status(cluster.get_node(index), |status| status.checkpoint_epoch >= epoch).await?;
@@ -116,7 +116,7 @@ async fn entries_that_every_peer_has_pruned_are_reported_as_a_permanent_gap() ->
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retired_disk_stops_being_removable_when_the_validators_prune() -> Result<()> {
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
-    cluster.commit_transfers(0..300).await?;
+    cluster.commit_prunable_transfers(0..300).await?;
     commit_action(&cluster, 0, Action::Leave {}).await?;
     wait_for_status(cluster.get_node(0), |status| status.is_disk_removable).await?;
     for local in &cluster.nodes[1..] {
@@ -151,9 +151,9 @@ async fn a_node_keeps_committing_while_it_cannot_write_snapshots() -> Result<()>
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_stops_pruning_backfills_its_log() -> Result<()> {
-    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
     let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
-    cluster.commit_transfers(0..300).await?;
+    cluster.commit_prunable_transfers(0..300).await?;
     let path = local.directory.join(CONFIG_FILE);
     let archive_config = Config::read(&path)?;
     restart_with_pruning(local).await?;

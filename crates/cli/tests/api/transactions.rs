@@ -154,7 +154,7 @@ async fn a_node_answers_pruned_for_an_id_only_after_a_barrier() -> Result<()> {
     };
     let cluster = Cluster::start_with_config(SHORT_EPOCH_MS, enable_pruning).await?;
     let node = cluster.get_node(0);
-    cluster.commit_transfers(0..300).await?;
+    cluster.commit_prunable_transfers(0..300).await?;
     wait_until(async || {
         node.get_status().await.is_ok_and(|status| status.oldest_position > Position(0))
     })

@@ -1,5 +1,5 @@
 use handoff_ledger::testing::{TestChain, build_parameters};
-use handoff_storage::Disk;
+use handoff_storage::{Disk, SUBTREE_LENGTH};
 use handoff_sync::{Archives, Message, Request, Response};
 use handoff_types::*;
 
@@ -269,30 +269,88 @@ fn entries_before_a_segment_whose_entries_and_index_the_only_archive_lost_are_co
     assert_eq!(gaps[0], lost.start / 64 * 64..lost.end);
 }
 
+/// Returns a cluster in which node 3 has the first `archived_count` entries, and then installed a
+/// snapshot. The other servers have pruned their logs, and the client has only a snapshot.
+fn build_cluster_with_archive_gap(mut cluster: Cluster, archived_count: u64) -> Cluster {
+    cluster.fault = Box::new(|_, response| {
+        (!matches!(response, Response::LogPage(_) | Response::SubtreeRoots(_))).then_some(response)
+    });
+    cluster.run_until(1000, Cluster::is_client_current);
+    for node in &cluster.nodes[..3] {
+        node.storage.history.prune_below(Position(u64::MAX)).unwrap();
+    }
+    let mut archive = cluster.create_node(3, None);
+    let history = &archive.storage.history;
+    let blocks = cluster.chain.history.iter();
+    for (_, executed) in blocks.take_while(|_| history.get_size() < archived_count) {
+        history.append(&executed.entries, &executed.ids, &executed.leaf_hashes).unwrap();
+    }
+    assert_eq!(history.get_size(), archived_count);
+    history.skip_to(cluster.chain.ledger.get_frontier()).unwrap();
+    archive.synchronizer.update_snapshot(cluster.chain.ledger.take_snapshot());
+    (cluster.nodes[3], cluster.fault) = (archive, build_mutation_fault(0, 1));
+    cluster
+}
+
+/// Runs until the client reports the gap from `expected_start` as its only one, and as permanent.
+fn wait_for_permanent_gap(cluster: &mut Cluster, expected_start: u64) {
+    let expected = expected_start..cluster.chain.ledger.get_log_size();
+    cluster.run_until(30_000, |cluster| {
+        let status = cluster.get_client_status();
+        status.permanent_gaps == std::slice::from_ref(&expected)
+            && status.missing_entry_count == status.count_lost_entries()
+    });
+    let [archive, client] = [3, CLIENT].map(|index| {
+        cluster.nodes[index]
+            .storage
+            .history
+            .read_entries(Position(0), expected_start as usize)
+            .unwrap()
+    });
+    assert!(client.len() as u64 == expected_start && client == archive);
+}
+
+/// The archive has 70,040 entries, of which 70,000 follow the last handoff. Its gap spans a subtree.
+fn build_cluster_with_long_epoch() -> Cluster {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.run_epochs(1);
+    (0..40).for_each(|_| cluster.commit_transfers(5000));
+    cluster.run_epochs(2);
+    build_cluster_with_archive_gap(cluster, 70_040)
+}
+
 #[test]
-#[should_panic(expected = "intact entries of the archive count as lost")]
 fn entries_between_a_handoff_and_a_gap_of_the_only_archive_are_copied() {
+    let mut cluster = build_cluster_with_long_epoch();
+    // Node 0 changes one bit of each response.
+    cluster.fault = build_mutation_fault(1, 1);
+    wait_for_permanent_gap(&mut cluster, SUBTREE_LENGTH);
+    // Both nodes installed a snapshot, and have obtained the roots that a receipt needs.
+    let frontier = cluster.chain.ledger.get_frontier();
+    for history in [3, CLIENT].map(|index| &cluster.nodes[index].storage.history) {
+        let (position, size) = (Position(SUBTREE_LENGTH - 1), frontier.get_size());
+        let leaf_hash = history.get_entry(position).unwrap().compute_leaf_hash();
+        let proof = history.prove_inclusion(position, size).unwrap();
+        let root = merkle::compute_proof_root(leaf_hash, position.0, size, &proof);
+        assert_eq!(root, Some(frontier.compute_root()));
+    }
+}
+
+#[test]
+fn an_archive_without_the_roots_of_its_gap_serves_its_whole_subtrees() {
+    let mut cluster = build_cluster_with_long_epoch();
+    cluster.nodes[3].transport.peers.clear();
+    wait_for_permanent_gap(&mut cluster, SUBTREE_LENGTH);
+    let history = &cluster.nodes[3].storage.history;
+    assert!(history.prove_inclusion(Position(0), history.get_size()).is_err());
+}
+
+#[test]
+fn only_entries_after_both_the_last_handoff_and_the_last_subtree_are_not_copied() {
     let mut cluster = Cluster::new(1, 20);
     cluster.run_epochs(1);
     cluster.commit_transfers(25);
     cluster.run_epochs(2);
-    cluster.fault =
-        Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
-    cluster.run_until(1000, Cluster::is_client_current);
-    for node in &cluster.nodes[..3] {
-        node.storage.history.prune_below(Position(145)).unwrap();
-    }
-    // The archive has 25 entries after the first handoff, and neither the last 80 nor their index.
-    let mut archive = cluster.create_node(3, None);
-    let history = &archive.storage.history;
-    for (_, executed) in cluster.chain.history.iter().take_while(|_| history.get_size() < 65) {
-        history.append(&executed.entries, &executed.ids, &executed.leaf_hashes).unwrap();
-    }
-    history.skip_to(cluster.chain.ledger.get_frontier()).unwrap();
-    archive.synchronizer.update_snapshot(cluster.chain.ledger.take_snapshot());
-    (cluster.nodes[3], cluster.fault) = (archive, build_mutation_fault(0, 1));
-    cluster.run_until(30_000, |cluster| cluster.get_client_status().count_lost_entries() > 0);
-    let lost_count = cluster.get_client_status().count_lost_entries();
-    assert!(lost_count <= 105, "entries before the handoff are among the {lost_count} lost ones");
-    assert_eq!(lost_count, 80, "intact entries of the archive count as lost");
+    // No remaining hash links the archive's 25 entries after the first handoff to a trusted root.
+    wait_for_permanent_gap(&mut build_cluster_with_archive_gap(cluster, 65), 40);
 }

@@ -192,8 +192,13 @@ impl Cluster {
     }
 
     pub fn run_epochs(&mut self, epoch_count: u64) {
-        for _ in 0..epoch_count {
-            self.commit_transfers(40);
+        self.run_epochs_with(&vec![40; epoch_count as usize]);
+    }
+
+    /// Runs one epoch for each of `transfer_counts`.
+    pub fn run_epochs_with(&mut self, transfer_counts: &[u64]) {
+        for count in transfer_counts {
+            self.commit_transfers(*count);
             self.chain.finish_epoch();
         }
         self.publish_blocks();

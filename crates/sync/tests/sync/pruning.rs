@@ -3,6 +3,9 @@ use handoff_types::{Action, Position};
 
 use crate::cluster::{CLIENT, Cluster, build_mutation_fault};
 
+/// The 10 entries that a node retains are a whole epoch.
+const EPOCH_LENGTHS: [u64; 3] = [40, 70, 10];
+
 fn get_first_retained(cluster: &Cluster) -> u64 {
     cluster.nodes[0].storage.history.get_first_retained().0
 }
@@ -16,7 +19,7 @@ fn a_node_prunes_only_what_every_listed_archive_holds() {
     let mut cluster = Cluster::new(1, 20);
     cluster.fault =
         Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
-    cluster.run_epochs(3);
+    cluster.run_epochs_with(&EPOCH_LENGTHS);
     cluster.enable_pruning(0, Archives::Listed(vec!["1".into(), CLIENT.to_string()]));
     cluster.run_for(10_000);
     assert!(cluster.is_client_current());
@@ -42,7 +45,7 @@ fn the_default_requires_two_seeds_or_two_nodes_with_more_than_a_third_of_stake()
         (4, Archives::Listed(Vec::new()), 110),
     ] {
         let mut cluster = Cluster::new(1, 20);
-        cluster.run_epochs(3);
+        cluster.run_epochs_with(&EPOCH_LENGTHS);
         (0..pruning_count).for_each(|index| cluster.enable_pruning(index, archives.clone()));
         cluster.run_for(10_000);
         assert_eq!(get_first_retained(&cluster), expected, "{pruning_count} with {archives:?}");
@@ -55,7 +58,7 @@ fn the_default_requires_two_seeds_or_two_nodes_with_more_than_a_third_of_stake()
 fn one_validator_with_half_of_the_stake_permits_no_pruning() {
     let mut cluster = Cluster::new(1, 20);
     cluster.chain.commit_action(3, Action::SetStake { stake: handoff_types::Stake(300) });
-    cluster.run_epochs(3);
+    cluster.run_epochs_with(&EPOCH_LENGTHS);
     assert_eq!(cluster.chain.ledger.get_view().get_validators().get_total_stake(), 600);
     (0..3).for_each(|index| cluster.enable_pruning(index, list_seeds(&[3])));
     cluster.run_for(10_000);
@@ -65,7 +68,7 @@ fn one_validator_with_half_of_the_stake_permits_no_pruning() {
 #[test]
 fn an_archive_repairs_unnoticed_damage_before_it_confirms_the_entries() {
     let mut cluster = Cluster::new(1, 20);
-    cluster.run_epochs(3);
+    cluster.run_epochs_with(&EPOCH_LENGTHS);
     cluster.nodes[CLIENT].transport.peers.clear();
     cluster.nodes[3].disk.edit_file(&format!("history/{:020}.entries", 0), |bytes| bytes[500] ^= 1);
     (0..3).for_each(|index| cluster.enable_pruning(index, Archives::Listed(vec!["3".into()])));
@@ -79,7 +82,7 @@ fn a_confirmation_from_before_a_pause_permits_no_pruning() {
     // The pause begins while the confirmation is in transit, or after it has arrived.
     for pause_start_ms in [15, 100] {
         let mut cluster = Cluster::new(1, 20);
-        cluster.run_epochs(3);
+        cluster.run_epochs_with(&EPOCH_LENGTHS);
         cluster.enable_pruning(0, Archives::Listed(vec!["1".into()]));
         cluster.run_for(pause_start_ms);
         cluster.elapsed += std::time::Duration::from_secs(60);
@@ -95,7 +98,7 @@ fn a_new_node_backfills_exactly_the_old_entries_that_its_archive_lacks() {
         let mut cluster = Cluster::new(1, 20);
         cluster.fault =
             Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
-        cluster.run_epochs(3);
+        cluster.run_epochs_with(&EPOCH_LENGTHS);
         cluster.run_until(1000, Cluster::is_client_current);
         cluster.nodes[CLIENT].transport.peers.pop_if(|_| !is_archive_connected);
         cluster.enable_pruning(CLIENT, Archives::Listed(vec!["3".into()]));
@@ -111,7 +114,7 @@ fn a_new_node_backfills_exactly_the_old_entries_that_its_archive_lacks() {
 fn a_pruning_leaver_waits_until_its_archive_has_what_the_validators_pruned() {
     let mut cluster = Cluster::new(1, 20);
     cluster.chain.commit_action(0, Action::Leave {});
-    cluster.run_epochs(3);
+    cluster.run_epochs_with(&EPOCH_LENGTHS);
     (1..CLIENT).for_each(|index| cluster.enable_pruning(index, Archives::Listed(Vec::new())));
     let archives = Archives::Listed(vec![CLIENT.to_string()]);
     let policy = PruningPolicy { retained_log_entries: 1000, archives };
@@ -130,7 +133,7 @@ fn a_pruning_leaver_waits_until_its_archive_has_what_the_validators_pruned() {
 fn a_slow_confirmation_counts_until_it_expires() {
     for (round_trip_ms, expected) in [(1100, 110), (2800, 110), (3200, 0)] {
         let mut cluster = Cluster::new(1, round_trip_ms);
-        cluster.run_epochs(3);
+        cluster.run_epochs_with(&EPOCH_LENGTHS);
         cluster.enable_pruning(0, Archives::Listed(vec!["1".into()]));
         cluster.run_for(10_000);
         assert_eq!(get_first_retained(&cluster), expected, "round trip of {round_trip_ms} ms");
@@ -144,7 +147,7 @@ fn a_new_node_skips_what_the_validators_pruned_while_an_archive_is_down() {
         [(&[70, 60, 50][..], 60), (&[70, 0, 0], 0), (&[120; 3], 110), (&[70], 70)]
     {
         let mut cluster = Cluster::new(1, 20);
-        cluster.run_epochs(3);
+        cluster.run_epochs_with(&EPOCH_LENGTHS);
         for (index, horizon) in horizons.iter().enumerate() {
             cluster.nodes[index].storage.history.prune_below(Position(*horizon)).unwrap();
             cluster.enable_pruning(index, Archives::Listed(vec!["stopped".into()]));
@@ -166,7 +169,7 @@ fn an_archive_with_another_history_confirms_nothing() {
         discarded.commit_transfers(discarded_count);
         discarded.publish_blocks();
         let mut cluster = Cluster::new(1, 20);
-        cluster.run_epochs(3);
+        cluster.run_epochs_with(&EPOCH_LENGTHS);
         cluster.nodes[CLIENT].transport.peers.clear();
         cluster.nodes[3] = discarded.nodes.remove(3);
         cluster.nodes[3].transport.peers.clear();
@@ -184,7 +187,7 @@ fn a_pruning_leaver_keeps_the_only_intact_copy_until_its_archive_is_repaired() {
     for is_damaged_after_verification in [false, true] {
         let mut cluster = Cluster::new(1, 20);
         cluster.chain.commit_action(0, Action::Leave {});
-        cluster.run_epochs(3);
+        cluster.run_epochs_with(&EPOCH_LENGTHS);
         cluster.run_for(5000);
         cluster.fault =
             Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
@@ -215,7 +218,7 @@ fn a_pruning_leaver_keeps_the_only_intact_copy_until_its_archive_is_repaired() {
 #[test]
 fn a_read_error_permits_no_pruning_without_a_confirmation() {
     let mut cluster = Cluster::new(1, 20);
-    cluster.run_epochs(3);
+    cluster.run_epochs_with(&EPOCH_LENGTHS);
     cluster.nodes[CLIENT].transport.peers.clear();
     for node in &cluster.nodes[..CLIENT] {
         node.disk.fail_pages(&format!("history/{:020}.entries", 0), 0..16);
@@ -232,7 +235,7 @@ fn build_cluster_with_read_errors() -> Cluster {
     let mut cluster = Cluster::new(1, 20);
     cluster.fault =
         Box::new(|_, response| (!matches!(response, Response::LogPage(_))).then_some(response));
-    cluster.run_epochs(3);
+    cluster.run_epochs_with(&EPOCH_LENGTHS);
     cluster.nodes[0].disk.fail_pages(&format!("history/{:020}.entries", 0), 0..1);
     assert!(cluster.nodes[0].storage.history.get_entry(Position(0)).is_err());
     cluster
@@ -283,7 +286,7 @@ fn pruning_resumes_when_a_retry_finds_the_unreadable_group_corrupt() {
 #[test]
 fn a_new_node_fetches_only_its_retained_entries_until_a_quorum_reports_its_horizons() {
     let mut cluster = Cluster::new(1, 20);
-    cluster.run_epochs(3);
+    cluster.run_epochs_with(&EPOCH_LENGTHS);
     cluster.silent_nodes = vec![1, 2, 3];
     cluster.enable_pruning(CLIENT, Archives::Listed(vec!["stopped".into()]));
     cluster.run_until(15_000, Cluster::is_client_current);
@@ -296,4 +299,19 @@ fn a_new_node_fetches_only_its_retained_entries_until_a_quorum_reports_its_horiz
         // No validator has pruned, so the node must then hold what its archive has not confirmed.
         cluster.silent_nodes.clear();
     }
+}
+
+#[test]
+fn an_epoch_is_pruned_only_as_a_whole_unless_the_disk_is_full() {
+    let mut cluster = Cluster::new(1, 20);
+    cluster.run_epochs(3);
+    cluster.enable_pruning(0, Archives::Listed(vec!["1".into()]));
+    cluster.run_for(10_000);
+    assert_eq!(get_first_retained(&cluster), 80);
+    assert_eq!(cluster.nodes[0].synchronizer.get_status().pruning_error, None);
+    for old_size in (80..=120).filter_map(std::num::NonZeroU64::new) {
+        cluster.nodes[0].storage.history.prove_consistency(old_size, 120).unwrap();
+    }
+    cluster.nodes[0].disk.set_available_bytes((1 << 30) - 1);
+    cluster.run_until(5000, |cluster| get_first_retained(cluster) == 110);
 }
