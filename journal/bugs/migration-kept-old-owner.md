@@ -34,5 +34,5 @@ tells the histories apart, and a node that has pruned it or started from a snaps
 ## Test
 
 `owner_key_that_release_0_4_0_replaced_with_the_node_keys_loses_its_vote` in `crates/ledger/tests/ledger/revision_4.rs` shows the bug under
-revision 3 of the rules, and the fix under revision 4. The tests named `migration_*` cover the joiners, and record the undecided cases as
-expected failures. `release_0_4_0_has_one_state_for_histories_with_different_owners` compares the encoded states of both rows.
+revision 3 of the rules, and the fix under revision 4. The tests named `migration_*` cover the joiners. The undecided cases are a
+[precondition of the upgrade](../decisions/upgrade-check.md). `release_0_4_0_has_one_state_for_histories_with_different_owners` compares the encoded states of both rows.

@@ -13,4 +13,4 @@
 
 **Open case.** A directory without enough such files still needs free space for the conversion, which the upgrade steps now ask for. Nothing is lost.
 Pruning without the conversion would need a way to open the journal and the history that writes nothing, which was not tried.
-`an_older_releases_full_disk_opens_without_an_account_index` is the expected failure.
+It is now a [precondition of the upgrade](../decisions/upgrade-check.md).
