@@ -15,4 +15,4 @@ A handoff or a checkpoint enters the comparison only after its signature is veri
 
 ## Test
 
-`an_unsigned_handoff_of_an_earlier_epoch_is_neither_returned_nor_evidence` in `crates/client/tests/light_client.rs` failed before the fix.
+`an_unsigned_handoff_of_an_earlier_epoch_is_neither_returned_nor_evidence` in `crates/client/tests/light_client/` failed before the fix.

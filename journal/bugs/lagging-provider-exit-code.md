@@ -16,7 +16,7 @@ Both commands then exit with 4.
 
 ## Test
 
-`a_retired_key_yields_evidence_only_with_a_valid_conflicting_signature` in `crates/client/tests/light_client.rs` failed before the fix.
+`a_retired_key_yields_evidence_only_with_a_valid_conflicting_signature` in `crates/client/tests/light_client/` failed before the fix.
 
 One of the tester's scripts expected an observer to prune after a single seed's confirmation, which is no longer the default. It passes with
 that seed named in `archives`, and with no other change.

@@ -28,6 +28,6 @@ epochs' checkpoints without a consistency proof.
 ## Test
 
 `a_shorter_log_in_a_later_epoch_yields_evidence_and_stops_the_client` and
-`a_retired_key_yields_evidence_only_with_a_valid_conflicting_signature` in `crates/client/tests/light_client.rs`, and "only a signed
+`a_retired_key_yields_evidence_only_with_a_valid_conflicting_signature` in `crates/client/tests/light_client/`, and "only a signed
 replacement of a verified handoff stops the light client" in `clients/typescript/test/failover.test.ts`, failed before the fix.
 `a_saved_history_proves_a_fork_only_within_the_trusting_period` covers a restart.

@@ -14,5 +14,5 @@ that answer. TypeScript verifies only the first signature after its state, becau
 **Cost and limits.** TypeScript makes one more request with `genesisHash`, and up to two after `not_found`. A node that
 copies the chain's checkpoint can still answer `not_found` falsely.
 
-**Test.** `not_found_from_a_provider_of_another_chain_is_no_answer` in `crates/client/tests/light_client.rs`, and "not_found from a node of another chain is no answer" and
+**Test.** `not_found_from_a_provider_of_another_chain_is_no_answer` in `crates/client/tests/light_client/`, and "not_found from a node of another chain is no answer" and
 "a light client uses only nodes that report genesisHash" in `clients/typescript/test/failover.test.ts` failed before the fix.

@@ -31,6 +31,6 @@ under the key that it introduced. To verify that checkpoint, anyone needs the lo
 Nor can the client stop without evidence. Past epoch 0, its state has no genesis hash, and the id of a chain from before 0.5.0 depends only on its name. A provider without any
 key can therefore create a genesis with that name and serve a history that the client cannot tell from the recovered one.
 
-**Test.** `a_lost_handoff_outside_the_saved_history_yields_evidence` in `crates/client/tests/light_client.rs`, and "a saved state proves
+**Test.** `a_lost_handoff_outside_the_saved_history_yields_evidence` in `crates/client/tests/light_client/`, and "a saved state proves
 the replacement of a verified handoff" in `clients/typescript/test/failover.test.ts`. For the second fix, `a_lost_handoff_before_an_upgrade_or_a_trusted_hash_yields_evidence` and "the replacement of the
 handoff of a trusted hash is a conflict" failed before it. `a_handoff_that_is_lost_before_the_first_update_of_this_release_yields_evidence` is an expected failure.

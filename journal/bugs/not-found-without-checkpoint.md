@@ -10,7 +10,7 @@ also hid `TrustExpired`.
 
 **Cost and limits.** A provider must serve `/v1/checkpoint` for its `not_found` to count.
 
-**Test.** `not_found_without_a_checkpoint_is_no_answer_and_hides_no_expiry` in `crates/client/tests/light_client.rs`, and "not_found does not count if the
+**Test.** `not_found_without_a_checkpoint_is_no_answer_and_hides_no_expiry` in `crates/client/tests/light_client/`, and "not_found does not count if the
 node's checkpoint request fails" in `clients/typescript/test/failover.test.ts`.
 `a_provider_without_a_checkpoint_cannot_report_an_account_as_absent` in `crates/cli/tests/api/static_provider/tests.rs` covers the two paths.
 

@@ -12,4 +12,4 @@ It applies `retain_trusted` first, and keeps the history of the state if nothing
 
 ## Test
 
-`an_outdated_history_does_not_replace_the_history_of_the_state` in `crates/client/tests/light_client.rs`.
+`an_outdated_history_does_not_replace_the_history_of_the_state` in `crates/client/tests/light_client/`.

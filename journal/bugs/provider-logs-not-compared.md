@@ -23,4 +23,4 @@ tolerated by a client without a trusted log. A provider with a stolen group key 
 
 ## Test
 
-`the_longest_log_must_extend_the_logs_of_the_other_providers` in `crates/client/tests/light_client.rs` failed before the fix.
+`the_longest_log_must_extend_the_logs_of_the_other_providers` in `crates/client/tests/light_client/` failed before the fix.

@@ -20,4 +20,4 @@ Each error response costs one more request and its verification.
 
 ## Test
 
-`a_provider_that_lacks_the_account_is_compared_by_its_checkpoint` in `crates/client/tests/light_client.rs` shows it.
+`a_provider_that_lacks_the_account_is_compared_by_its_checkpoint` in `crates/client/tests/light_client/` shows it.

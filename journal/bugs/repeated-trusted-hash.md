@@ -10,4 +10,4 @@ update. The procedure now checks the `statement_hash` that `light-client` prints
 
 **Limits.** The history covers the trusting period, so an older hash still fails.
 
-**Test.** `the_trusted_hash_of_an_ancestor_is_accepted_and_renews_nothing` in `crates/client/tests/light_client.rs` failed before the fix.
+**Test.** `the_trusted_hash_of_an_ancestor_is_accepted_and_renews_nothing` in `crates/client/tests/light_client/` failed before the fix.

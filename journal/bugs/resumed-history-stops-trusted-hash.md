@@ -20,4 +20,4 @@ and the same two providers, and require opposite results. That also holds for Ty
 
 Only new input could separate them, such as a count of recoveries in the signed statement. Deployed contracts accept only the present 300 bytes, and have no upgrade path.
 
-**Test.** `a_fork_before_the_trusted_hash_is_no_conflict_while_the_trusted_history_is_served` in `crates/client/tests/light_client.rs` is marked `should_panic`.
+**Test.** `a_fork_before_the_trusted_hash_is_no_conflict_while_the_trusted_history_is_served` in `crates/client/tests/light_client/` is marked `should_panic`.

@@ -9,4 +9,4 @@ by 15 s for each missing epoch, although another provider has answered.
 
 **Cost and limits.** A provider that limits its pages must serve 1,000 handoffs in 15 s. A node sends full pages.
 
-**Test.** `a_provider_cannot_extend_its_timeout_with_short_pages` in `crates/client/tests/light_client.rs` failed before the fix.
+**Test.** `a_provider_cannot_extend_its_timeout_with_short_pages` in `crates/client/tests/light_client/` failed before the fix.

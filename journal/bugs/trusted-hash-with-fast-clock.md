@@ -16,6 +16,6 @@ trusting period of 20 s, the client followed nine handoffs. Checking only the ne
 no handoff until 10 minutes before that time. No fix was attempted, because it would change the specified verifier in three languages, and the contract's anchor has no checkpoint.
 A client that makes no call until 10 minutes before the stored time cannot detect the error, and its trust lasts longer by that error.
 
-**Test.** `an_update_corrects_a_trusting_period_that_a_fast_clock_started` and `the_correction_of_a_fast_clock_renews_no_expired_trust` in `crates/client/tests/light_client.rs`,
+**Test.** `an_update_corrects_a_trusting_period_that_a_fast_clock_started` and `the_correction_of_a_fast_clock_renews_no_expired_trust` in `crates/client/tests/light_client/`,
 and the tests of those names in `clients/typescript/test/failover.test.ts`, cover it. The second failed with the first fix, in both languages.
 `the_verifier_follows_a_handoff_from_a_state_that_a_fast_clock_started` is an expected failure. The contract has no such test.

@@ -6,7 +6,7 @@
 
 **Fix.** A retryable error takes precedence, because the unavailable provider may have the statement. So a false hash also exits with 4 while a provider is down.
 
-**Test.** `an_unavailable_provider_may_have_the_trusted_hash_that_a_lagging_one_lacks` in `crates/client/tests/light_client.rs` failed before the fix.
+**Test.** `an_unavailable_provider_may_have_the_trusted_hash_that_a_lagging_one_lacks` in `crates/client/tests/light_client/` failed before the fix.
 
 **Second fix.** Another model tester listed only a partitioned node, and got 7 again. The search ended at the epoch of the provider's checkpoint, which needs no read barrier.
 It now ends only at an empty page of handoffs, which does. That also finds a statement whose epoch has no checkpoint yet. A false hash therefore exits with 4 on a stopped chain,

@@ -17,5 +17,5 @@ already did. `handoff verify` returns no handoffs.
 
 ## Test
 
-`an_unsigned_handoff_of_an_earlier_epoch_is_neither_returned_nor_evidence` in `crates/client/tests/light_client.rs`, and "the light client
+`an_unsigned_handoff_of_an_earlier_epoch_is_neither_returned_nor_evidence` in `crates/client/tests/light_client/`, and "the light client
 refuses a page that repeats an epoch without a signature" in `clients/typescript/test/failover.test.ts`. Both failed before the fix.

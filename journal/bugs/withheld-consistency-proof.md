@@ -31,5 +31,5 @@ once a provider proves that the trusted log extends that log, which costs one re
 `an_update_that_omits_a_provider_keeps_its_proven_prefix`, `a_prefix_that_the_first_update_proved_needs_no_second_proof` and
 `prefixes_of_an_older_log_count_only_if_the_trusted_log_extends_it` failed before this fix.
 
-**Test.** `an_update_fails_if_a_trusted_fork_withholds_the_proof_from_an_old_checkpoint` in `crates/client/tests/light_client.rs` failed before the fix.
+**Test.** `an_update_fails_if_a_trusted_fork_withholds_the_proof_from_an_old_checkpoint` in `crates/client/tests/light_client/` failed before the fix.
 `a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider` requires the opposite result for indistinguishable input, and is an expected failure.

@@ -8,6 +8,7 @@ import { ChainCheck } from "./chain-check.js";
 import { type Hex, bytesToHex, decodeHex, parseExactJson } from "./encoding.js";
 import { ApiError, UnknownOutcomeError, hasApiErrorCode } from "./errors.js";
 import { NodePool } from "./failover.js";
+import type { Handoff } from "./generation.js";
 import type { Heartbeat } from "./heartbeats.js";
 import type { Commit, LogEntry } from "./log.js";
 import type { SignedMessage } from "./statement.js";
@@ -144,10 +145,9 @@ export class NodeClient {
   }
 
   /** Waits up to `waitMs` for the handoff that enters epoch `from`. */
-  async getHandoffs(from: number, limit: number, waitMs = 0): Promise<SignedMessage[]> {
+  async getHandoffs(from: number, limit: number, waitMs = 0): Promise<Handoff[]> {
     const path = `/v1/handoffs?from=${from}&limit=${limit}&wait_ms=${waitMs}`;
-    return (await this.requestJson<{ handoffs: SignedMessage[] }>(path, undefined, waitMs))
-      .handoffs;
+    return (await this.requestJson<{ handoffs: Handoff[] }>(path, undefined, waitMs)).handoffs;
   }
 
   getCheckpoint(): Promise<SignedMessage> {
@@ -170,8 +170,8 @@ export class NodeClient {
 }
 
 export class Client {
+  readonly nodes: readonly NodeClient[];
   readonly #pool: NodePool;
-  readonly #nodeCount: number;
   readonly #hasChainCheck: boolean;
 
   constructor(urls: readonly string[], options: ClientOptions = {}) {
@@ -181,7 +181,7 @@ export class Client {
     const chainCheck = this.#hasChainCheck ? new ChainCheck(genesisHash) : undefined;
     const nodes = urls.map((url) => new NodeClient(url, attemptTimeoutMs, chainCheck));
     this.#pool = new NodePool(nodes, options.retryTimeoutMs ?? 60_000);
-    this.#nodeCount = nodes.length;
+    this.nodes = nodes;
   }
 
   /** Any one node may be the only one that responds, so comparing the nodes would not suffice. */
@@ -231,7 +231,7 @@ export class Client {
     const refusingNodes = new Set<NodeClient>();
     const isInvalid = (error: unknown) => hasApiErrorCode(error, "invalid_transaction");
     const isFinal = (error: unknown) =>
-      hasApiErrorCode(error, "expired") || refusingNodes.size === this.#nodeCount;
+      hasApiErrorCode(error, "expired") || refusingNodes.size === this.nodes.length;
     const submitToNode = (node: NodeClient) =>
       node.requestJson<Commit>("/v1/transactions", transaction).catch((error: unknown) => {
         if (isInvalid(error)) refusingNodes.add(node);

@@ -17,6 +17,8 @@ export type VerificationErrorCode =
   | "invalid_consistency_proof"
   | "conflicting_log"
   | "invalid_balance_proof"
+  | "history_replaced"
+  | "missing_history"
   | "unknown_trusted_hash";
 
 /** Invalid input, or a proof that the trusted state refuses. */

@@ -10,6 +10,7 @@ export {
   VerificationError,
   type VerificationErrorCode,
 } from "./errors.js";
+export * from "./generation.js";
 export * from "./genesis.js";
 export type { Heartbeat } from "./heartbeats.js";
 export * from "./light-client.js";

@@ -1,5 +1,6 @@
 /**
- * Fetches proofs from nodes that it does not trust. A node that sends an invalid proof is skipped.
+ * Fetches proofs from nodes that it does not trust. A call takes the first valid proof, and compares
+ * it with every other node. A node that sends an invalid proof or is in a lower generation is skipped.
  * The state changes only when a call succeeds, and calls run one at a time. After two valid proofs
  * have conflicted, every call throws that conflict.
  */
@@ -7,42 +8,44 @@
 import { parseAccount } from "./account.js";
 import { type ProvenBalance, verifyBalance } from "./balance.js";
 import type { Client, NodeClient } from "./client.js";
+import { NodeComparison, isTimeout } from "./comparison.js";
 import { ApiError, VerificationError, hasApiErrorCode } from "./errors.js";
-import { type Genesis, createTrustedState } from "./genesis.js";
+import { findReplacement, getGenerationNumber } from "./forks.js";
+import type { Handoff } from "./generation.js";
 import {
-  MAX_RECORD_COUNT,
   appendHandoffs,
-  findConflictingEpoch,
-  findMissingHandoff,
-  listRecords,
-  prependHandoffs,
+  createPreimageAdder,
+  decodeRecord,
+  getRecords,
+  replaceRecords,
 } from "./history.js";
 import type { LogEntry } from "./log.js";
-import { type SignedMessage, decodeCheckpoint, decodeHandoffStatement } from "./statement.js";
 import {
-  MAX_CLOCK_DRIFT_MS,
-  type Receipt,
-  type TrustedState,
-  describeEpoch,
-  getLatestEpoch,
-  getTrustedCheckpoint,
-  verifyCheckpoint,
-  verifyConsistency,
-  verifyHandoffs,
-  verifyReceipt,
-} from "./verifier.js";
+  Verification,
+  checkLog,
+  fetchCheckpoint,
+  fetchOlderHistory,
+  fetchPage,
+} from "./provider.js";
+import { decodeCheckpoint } from "./statement.js";
+import { type Receipt, type TrustedState, getLatestEpoch, verifyReceipt } from "./verifier.js";
 
-const PAGE_SIZE = 100;
-const HANDOFF_WAIT_MS = 1000;
 /** A node whose newest checkpoint is older may be partitioned from the chain. */
 const MAX_CHECKPOINT_AGE_MS = 5000;
 /** A silent node may be slow, so an update waits for it if the other checkpoints are older. */
 const MAX_FALLBACK_AGE_MS = 120_000;
 
+export interface LightClientOptions {
+  /** A call throws `too_few_providers` unless it has compared this many nodes. The default is 1. */
+  minProviders?: number;
+}
+
 export interface Update {
   state: TrustedState;
   /** The handoffs that this call verified, oldest first. */
-  handoffs: SignedMessage[];
+  handoffs: Handoff[];
+  /** The nodes that this call did not compare: those that failed, were silent or are in a lower generation. */
+  uncompared_providers: { url: string; cause: string }[];
 }
 
 export interface VerifiedReceipt extends Update {
@@ -50,181 +53,48 @@ export interface VerifiedReceipt extends Update {
   receipt: Receipt;
 }
 
-/** A valid update, which counts only if no other node has a newer one. */
-class OutdatedUpdateError<T extends Update> extends Error {
-  constructor(readonly update: T) {
+/** Fetches and verifies one node's proof, and returns its content. */
+type FetchProof<T> = (verification: Verification) => Promise<{ content: T; isOutdated?: boolean }>;
+
+interface Candidate<T> {
+  source: Verification;
+  content: T;
+}
+
+/** A valid checkpoint, which counts only if no other node has a newer one. */
+class OutdatedCheckpointError extends Error {
+  constructor() {
     super(`the checkpoint is older than ${MAX_CHECKPOINT_AGE_MS} ms`);
   }
 }
 
-/** This module throws these codes only for proofs with valid signatures. */
-function isConflict(error: unknown): error is VerificationError {
-  return (
-    error instanceof VerificationError &&
-    ["conflicting_handoff", "conflicting_checkpoint", "conflicting_log"].includes(error.code)
-  );
+function hasVerificationCode(error: unknown, ...codes: string[]): boolean {
+  return error instanceof VerificationError && codes.includes(error.code);
 }
 
-/** No other node can repair these. */
-function isFinalError(error: unknown): boolean {
-  return (
-    isConflict(error) || (error instanceof VerificationError && error.code === "trust_expired")
-  );
+/** No other node can repair it. */
+function isExpiry(error: unknown): boolean {
+  return hasVerificationCode(error, "trust_expired");
 }
 
-/** Omits the other fields of a node's response, which no signature covers. */
-function copySignedMessage({ message, signature }: SignedMessage): SignedMessage {
-  return { message, signature };
-}
-
-/** Reserves `not_found` for an absent entry or account. For `resource`, it becomes `stale`. */
-async function replaceNotFound<T>(
-  node: NodeClient,
-  resource: string,
-  request: Promise<T>,
-): Promise<T> {
-  try {
-    return await request;
-  } catch (error) {
-    if (!hasApiErrorCode(error, "not_found")) throw error;
-    throw new ApiError("stale", `${node.url} serves no ${resource}`, true);
-  }
-}
-
-/**
- * Lowers a `trusted_at_ms` that `restoreTrust` took from a fast clock, since it fails every handoff.
- * The new value is the stored checkpoint's timestamp, because `nowMs` would renew expired trust.
- */
-function clampTrustStart(state: TrustedState, nowMs: number): TrustedState {
-  const checkpointMs = getTrustedCheckpoint(state)?.timestamp_ms;
-  if (checkpointMs === undefined) return state;
-  const isAhead = state.trusted_at_ms > Math.max(nowMs, checkpointMs) + MAX_CLOCK_DRIFT_MS;
-  return isAhead ? { ...state, trusted_at_ms: checkpointMs } : state;
-}
-
-/**
- * Verifies each page before it requests the next, so a node cannot send an endless chain. Short
- * pages share one timeout, so a node cannot take one for each handoff.
- */
-async function fetchHandoffs(
-  node: NodeClient,
-  trusted: TrustedState,
-  checkpoint: SignedMessage,
-  nowMs: number,
-  maxCount = Infinity,
-): Promise<Update> {
-  const { epoch } = decodeCheckpoint(checkpoint.message);
-  if (epoch < trusted.current.epoch) {
-    throw new ApiError(
-      "stale",
-      `${node.url}: the checkpoint is of epoch ${epoch}, expected at least ${trusted.current.epoch}`,
-      true,
-    );
-  }
-  let state = clampTrustStart(trusted, nowMs);
-  const handoffs = [];
-  const lastEpoch = Math.min(epoch, getLatestEpoch(trusted).epoch + maxCount);
-  let shortPageDurationMs = 0;
-  while (getLatestEpoch(state).epoch < lastEpoch) {
-    if (shortPageDurationMs > node.timeoutMs) {
-      const message = `${node.url}: short pages of handoffs took more than ${node.timeoutMs} ms`;
-      throw Object.assign(new ApiError("unreachable", message, true), { isTimeout: true });
-    }
-    const from = getLatestEpoch(state).epoch + 1;
-    const limit = Math.min(lastEpoch - from + 1, PAGE_SIZE);
-    const startTimeMs = performance.now();
-    const request = node.getHandoffs(from, limit, HANDOFF_WAIT_MS);
-    const page = (await replaceNotFound(node, "handoffs", request)).slice(0, limit);
-    if (page.length < limit) shortPageDurationMs += performance.now() - startTimeMs;
-    // `verifyHandoffs` skips a handoff of a known epoch without verifying its signature.
-    for (const [index, { message }] of page.entries()) {
-      const actual = decodeHandoffStatement(message).epoch;
-      if (actual === from + index) continue;
-      throw new VerificationError(
-        "epoch_gap",
-        `${node.url}: expected the handoff to epoch ${from + index}, found the handoff to epoch ${actual}`,
-      );
-    }
-    state = verifyHandoffs(state, page, nowMs);
-    if (getLatestEpoch(state).epoch < from) {
-      throw new ApiError(
-        "history_unavailable",
-        `${node.url}: the handoff to epoch ${from} is missing`,
-        true,
-      );
-    }
-    handoffs.push(...page.map(copySignedMessage));
-  }
-  return { state, handoffs };
-}
-
-/**
- * Throws if the checkpoint of `node` shows that it does not follow the trusted chain. It verifies only
- * the first signature after `trusted`, because a call that fails saves no progress.
- */
-async function checkChain(node: NodeClient, trusted: TrustedState, nowMs: number): Promise<void> {
-  const checkpoint = await replaceNotFound(node, "checkpoint", node.getCheckpoint());
-  const { state, handoffs } = await fetchHandoffs(node, trusted, checkpoint, nowMs, 1);
-  if (handoffs.length === 0) verifyCheckpoint(state, checkpoint, nowMs);
-}
-
-/** Verifies that the logs of the trusted checkpoint and of the verified `signed` do not diverge. */
-async function checkLog(node: NodeClient, trusted: TrustedState, signed: SignedMessage) {
-  const known = getTrustedCheckpoint(trusted);
-  if (known === undefined) return;
-  const received = decodeCheckpoint(signed.message);
-  const [shorter, longer] =
-    known.log_size <= received.log_size ? [known, received] : [received, known];
-  if (shorter.log_size === 0 || shorter.log_size === longer.log_size) return;
-  try {
-    verifyConsistency(
-      shorter,
-      longer,
-      await node.getConsistencyProof(shorter.log_size, longer.log_size),
-    );
-  } catch (error) {
-    if (!(error instanceof ApiError) || error.retryable) throw error;
-    // A node's `not_found` must not be read as the absence of an entry.
-    throw new ApiError(
-      error.code === "pruned" ? "pruned" : "history_unavailable",
-      `${error.message}; add a node that can prove its log from position ${shorter.log_size} on, or start from a new state`,
-      false,
-    );
-  }
-}
-
-/** Adds the handoffs that precede a trusted hash or a state of an earlier release to the history. */
-async function fetchOlderHistory(
-  node: NodeClient,
-  state: TrustedState,
-  nowMs: number,
-): Promise<TrustedState> {
-  const missing = findMissingHandoff(state);
-  if (missing === undefined) return state;
-  const isExpired = ({ message }: SignedMessage) =>
-    nowMs >= decodeHandoffStatement(message).timestamp_ms + state.trusting_period_ms;
-  const [newest] = await node.getHandoffs(missing.epoch, 1);
-  if (newest && isExpired(newest) && describeEpoch(newest.message).statement_hash === missing.hash)
-    return state;
-  const count = Math.min(missing.epoch, MAX_RECORD_COUNT);
-  const page = (await node.getHandoffs(missing.epoch - count + 1, count)).slice(0, count);
-  const signerIndex = Math.max(page.findLastIndex(isExpired), count < missing.epoch ? 0 : -1);
-  const signerHandoff = page[signerIndex];
-  const signer = signerHandoff
-    ? describeEpoch(signerHandoff.message)
-    : createTrustedState(await node.requestJson<Genesis>("/v1/genesis")).current;
-  return {
-    ...state,
-    history: await prependHandoffs(state, signer, page.slice(signerIndex + 1), missing.hash),
-  };
+function createGenerationError(verification: Verification, expected: number): ApiError {
+  const [{ url }, actual] = [verification.node, verification.getGenerationNumber()];
+  const message = `${url} is in generation ${actual}, which generation ${expected} replaces`;
+  return new ApiError("stale", message, true);
 }
 
 export class LightClient {
   #state: TrustedState;
+  /** It is `#state` with the handoffs and preimages that failed calls have added to its history. */
+  #trusted: TrustedState;
   /** Whether the history is known to cover the trusting period, as far as its limit allows. */
   #isHistoryComplete = false;
+  /** Whether the nodes were asked for a preimage that the saved history may lack. */
+  #hasRequestedPreimage = false;
   /** These nodes are not asked for the history again, since each attempt verifies its signatures. */
   readonly #nodesWithInvalidHistory = new Set<NodeClient>();
+  readonly #comparison: NodeComparison;
+  readonly #minProviders: number;
   #conflict: VerificationError | undefined;
   #queue: Promise<unknown> = Promise.resolve();
 
@@ -232,8 +102,13 @@ export class LightClient {
     state: TrustedState,
     private readonly client: Client,
     private readonly getTimeMs: () => number = Date.now,
+    { minProviders = 1 }: LightClientOptions = {},
   ) {
-    this.#state = state;
+    const nodeCount = this.#listNodes().length;
+    if (!Number.isInteger(minProviders) || minProviders < 1 || minProviders > nodeCount)
+      throw new TypeError(`minProviders is ${minProviders}, expected 1 to ${nodeCount}`);
+    [this.#state, this.#trusted, this.#minProviders] = [state, state, minProviders];
+    this.#comparison = new NodeComparison(getTimeMs);
   }
 
   /** Returns the state to save, for example with `JSON.stringify`. */
@@ -246,40 +121,33 @@ export class LightClient {
    * within each trusting period, which counts from the `trusted_at_ms` of the resulting state.
    */
   updateState(): Promise<Update> {
-    const fetchUpdate = async (node: NodeClient) => {
-      const checkpoint = await replaceNotFound(node, "checkpoint", node.getCheckpoint());
+    return this.#enqueueCall(async (verification) => {
+      const checkpoint = await fetchCheckpoint(verification.node);
       const ageMs = this.getTimeMs() - decodeCheckpoint(checkpoint.message).timestamp_ms;
-      const { state, handoffs } = await fetchHandoffs(
-        node,
-        this.#state,
-        checkpoint,
-        this.getTimeMs(),
-      );
-      const verified = verifyCheckpoint(state, checkpoint, this.getTimeMs());
-      // A node that lags changes nothing, and cannot prove anything about a longer log.
-      if (verified.checkpoint !== state.checkpoint) await checkLog(node, state, checkpoint);
-      const update = { state: verified, handoffs };
-      if (ageMs > MAX_CHECKPOINT_AGE_MS) throw new OutdatedUpdateError(update);
-      return update;
-    };
-    return this.#applyUpdate(fetchUpdate);
+      await verification.advanceToCheckpoint(checkpoint);
+      return { content: {}, isOutdated: ageMs > MAX_CHECKPOINT_AGE_MS };
+    });
   }
 
   /** Returns the verified entry at `position`. Check its `id` and its `outcome`. */
   fetchReceipt(position: number): Promise<VerifiedReceipt> {
-    return this.#applyUpdate(async (node) => {
+    return this.#enqueueCall(async (verification) => {
+      const { node, trusted } = verification;
       const { leaf, proof, checkpoint } = await node.getReceipt(position);
-      const receipt = { leaf, proof, checkpoint: copySignedMessage(checkpoint) };
-      const update = await fetchHandoffs(node, this.#state, receipt.checkpoint, this.getTimeMs());
-      const { state, entry } = verifyReceipt(update.state, receipt, this.getTimeMs());
+      // No signature covers the other fields of the response.
+      const { message, signature } = checkpoint;
+      const receipt = { leaf, proof, checkpoint: { message, signature } };
+      await verification.followHandoffs(checkpoint);
+      const { state, entry } = verifyReceipt(verification.state, receipt, this.getTimeMs());
       if (entry.position !== position) {
         throw new VerificationError(
           "invalid_inclusion_proof",
           `${node.url} sent the receipt of position ${entry.position}, expected ${position}`,
         );
       }
-      await checkLog(node, update.state, receipt.checkpoint);
-      return { state, handoffs: update.handoffs, entry, receipt };
+      await checkLog(node, trusted, checkpoint);
+      verification.state = state;
+      return { content: { entry, receipt } };
     });
   }
 
@@ -288,11 +156,12 @@ export class LightClient {
    * it, a node may present an old balance. The error `not_found` is a node's word: it has no proof.
    */
   fetchBalance(account: string, minPosition?: number): Promise<Update & ProvenBalance> {
-    return this.#applyUpdate(async (node) => {
+    return this.#enqueueCall(async (verification) => {
+      const { node, trusted } = verification;
       const expected = parseAccount(account);
       const proof = await node.getBalanceProof(expected, minPosition);
-      const update = await fetchHandoffs(node, this.#state, proof.checkpoint, this.getTimeMs());
-      const { state, proven } = verifyBalance(update.state, proof, this.getTimeMs());
+      await verification.followHandoffs(proof.checkpoint);
+      const { state, proven } = verifyBalance(verification.state, proof, this.getTimeMs());
       const minLogSize = (minPosition ?? -1) + 1;
       if (proven.account !== expected || proven.log_size < minLogSize) {
         throw new VerificationError(
@@ -300,112 +169,231 @@ export class LightClient {
           `${node.url} sent account ${proven.account} at log size ${proven.log_size}, expected ${expected} at ${minLogSize} or later`,
         );
       }
-      await checkLog(node, update.state, proof.checkpoint);
-      return { state, handoffs: update.handoffs, ...proven };
+      await checkLog(node, trusted, proof.checkpoint);
+      verification.state = state;
+      return { content: proven };
     });
   }
 
-  /** Returns a conflict if `node` has another signed handoff for an epoch that this client verified. */
-  async #findHandoffConflict(node: NodeClient): Promise<VerificationError | undefined> {
-    const records = listRecords(this.#state, this.getTimeMs());
-    if (records[0] === undefined) return undefined;
-    const handoffs = await node.getHandoffs(records[0].signer.epoch + 1, records.length);
-    const epoch = findConflictingEpoch(records, handoffs);
-    if (epoch === undefined) return undefined;
-    return new VerificationError(
-      "conflicting_handoff",
-      `${node.url} has another valid handoff to epoch ${epoch}: the chain was restored from a backup, or a key is compromised`,
-    );
+  /** A URL that is listed twice is one node. */
+  #listNodes(): NodeClient[] {
+    return [...new Map(this.client.nodes.map((node) => [node.url, node])).values()];
+  }
+
+  #enqueueCall<T>(fetchProof: FetchProof<T>): Promise<Update & T> {
+    const result = this.#queue.then(() => this.#runCall(fetchProof));
+    this.#queue = Promise.allSettled([result]);
+    return result;
+  }
+
+  /** Repeats the call whenever the comparison shows that its source is in a lower generation. */
+  async #runCall<T>(fetchProof: FetchProof<T>): Promise<Update & T> {
+    if (this.#conflict !== undefined) throw this.#conflict;
+    const attempts: Verification[] = [];
+    for (let minGeneration = 0; ;) {
+      const { source, content } = await this.#fetchCandidate(fetchProof, attempts, minGeneration);
+      await this.#completeHistory(source.node);
+      source.records = appendHandoffs(this.#trusted, source.handoffs);
+      const nodes = this.#listNodes();
+      const needsRequest = ({ url }: NodeClient) =>
+        url !== source.node.url &&
+        !attempts.some(({ node, error }) => node.url === url && isTimeout(error));
+      const witnesses = await this.#comparison.compareNodes(
+        source.node,
+        replaceRecords(source.state, source.records),
+        nodes.filter(needsRequest),
+        Math.max(Math.floor(nodes.length / 2), this.#minProviders - 1),
+      );
+      const all = [...attempts, ...witnesses];
+      await this.#sharePreimages(all, source);
+      minGeneration = Math.max(minGeneration, this.#findHighestGeneration(all));
+      if (source.getGenerationNumber() < minGeneration) continue;
+      // `source` shows that its generation contains the state, so a conflict is a fork.
+      this.#conflict = all.find(
+        (other) => other.conflict && other.getGenerationNumber() === minGeneration,
+      )?.conflict;
+      if (this.#conflict !== undefined) throw this.#conflict;
+      const uncompared_providers = this.#listUncompared(source, attempts, witnesses);
+      this.#state = this.#trusted = replaceRecords(source.state, source.records);
+      return { ...content, state: this.#state, handoffs: source.handoffs, uncompared_providers };
+    }
+  }
+
+  #findHighestGeneration(verifications: readonly Verification[]): number {
+    const numbers = verifications.map((verification) => verification.getGenerationNumber());
+    return Math.max(getGenerationNumber(getRecords(this.#trusted)), ...numbers);
+  }
+
+  /** Throws if fewer than `minProviders` nodes were compared. */
+  #listUncompared(source: Verification, attempts: Verification[], witnesses: Verification[]) {
+    const [nodes, generation] = [this.#listNodes(), source.getGenerationNumber()];
+    const uncompared = nodes.flatMap(({ url }) => {
+      const hasUrl = ({ node }: Verification) => node.url === url;
+      const witness = witnesses.find(hasUrl);
+      if (hasUrl(source) || (witness && !witness.error)) return [];
+      const error =
+        witness && witness.getGenerationNumber() < generation
+          ? createGenerationError(witness, generation)
+          : (witness ?? attempts.findLast(hasUrl))?.error;
+      return [{ url, cause: error instanceof Error ? error.message : "it is silent" }];
+    });
+    const actual = nodes.length - uncompared.length;
+    if (actual >= this.#minProviders) return uncompared;
+    const causes = uncompared.map(({ url, cause }) => `; ${url}: ${cause}`).join("");
+    const message = `only ${actual} providers were compared, expected at least ${this.#minProviders}`;
+    throw new ApiError("too_few_providers", message + causes, true);
   }
 
   /**
-   * Asks `validNodes`, and then each other node once. A failure leaves the update valid, and the next
-   * call tries again.
+   * Returns the first valid proof of the highest known generation, and adds each attempt to `attempts`.
+   * A conflict is final only after the other nodes were asked, since one may prove a higher generation.
    */
-  async #completeHistory(validNodes: ReadonlySet<NodeClient>): Promise<void> {
+  async #fetchCandidate<T>(
+    fetchProof: FetchProof<T>,
+    attempts: Verification[],
+    minGeneration: number,
+  ): Promise<Candidate<T>> {
+    const candidates: Candidate<T>[] = [];
+    const getGeneration = () => Math.max(minGeneration, this.#findHighestGeneration(attempts));
+    const isCurrent = (attempt: Verification) => attempt.getGenerationNumber() >= getGeneration();
+    const listFallbacks = () => candidates.filter(({ source }) => isCurrent(source));
+    const runAttempt = async (node: NodeClient) => {
+      const source = new Verification(node, this.#trusted, this.getTimeMs);
+      const result = await fetchProof(source)
+        .catch(async (error: unknown) => {
+          // A recovered node may lack the entry because the trusted history was replaced.
+          if (hasApiErrorCode(error, "not_found")) {
+            if (isCurrent(source)) await source.checkChain();
+            else await source.advanceToCheckpoint(await fetchCheckpoint(node));
+          }
+          throw error;
+        })
+        .catch((error: unknown) => source.diagnoseFailure(error));
+      attempts.push(source);
+      // A preimage that arrives later can show that this node's generation is the highest.
+      if (result) candidates.push({ source, content: result.content });
+      if (source.claimedEpoch !== undefined && !isExpiry(source.error) && !isCurrent(source))
+        throw createGenerationError(source, getGeneration());
+      if (!result) throw source.conflict ?? source.error;
+      if (!result.isOutdated) return { source, content: result.content };
+      throw new OutdatedCheckpointError();
+    };
+    const endsRetries = (error: unknown) =>
+      error instanceof OutdatedCheckpointError ||
+      hasApiErrorCode(error, "not_found") ||
+      attempts.some(({ conflict }) => conflict === error);
+    // A short trusting period lowers the limit, so that a slow node can renew the trust in time.
+    const isFallbackTooOld = ({ source: { state } }: Candidate<T>) =>
+      this.getTimeMs() - state.trusted_at_ms >
+      Math.min(MAX_FALLBACK_AGE_MS, state.trusting_period_ms / 4);
+    // Without any valid update, the only answer is a `not_found`, which has no proof.
+    const awaitsSilentNodes = () => listFallbacks().every(isFallbackTooOld);
+    try {
+      return await this.client.runWithFailover(
+        runAttempt,
+        isExpiry,
+        endsRetries,
+        awaitsSilentNodes,
+      );
+    } catch (error) {
+      if (isExpiry(error)) throw error;
+      await this.#sharePreimages(attempts);
+      const [newest] = listFallbacks().sort(
+        (first, second) => second.source.state.trusted_at_ms - first.source.state.trusted_at_ms,
+      );
+      if (newest !== undefined) return newest;
+      throw this.#selectError(error, attempts, getGeneration());
+    }
+  }
+
+  /** Returns the cause of a call without a valid proof. An answer of a lower generation is none. */
+  #selectError(error: unknown, attempts: readonly Verification[], generation: number): unknown {
+    const isCurrent = (attempt: Verification) => attempt.getGenerationNumber() === generation;
+    const records = getRecords(this.#trusted);
+    const conflicting = attempts.find((attempt) => attempt.conflict && isCurrent(attempt));
+    if (conflicting) {
+      this.#conflict = findReplacement(records, conflicting.records) ?? conflicting.conflict;
+      return this.#conflict;
+    }
+    const hasLaterEpoch = getLatestEpoch(this.#trusted).epoch > 0;
+    const mayBeFork = hasVerificationCode(error, "invalid_signature", "wrong_predecessor");
+    if (mayBeFork && hasLaterEpoch && records.length === 0 && !this.#isHistoryComplete)
+      return this.#createMissingHistoryError();
+    const origin = attempts.find((attempt) =>
+      error instanceof OutdatedCheckpointError
+        ? !attempt.error
+        : (attempt.conflict ?? attempt.error) === error,
+    );
+    if (origin?.claimedEpoch === undefined || isCurrent(origin)) return error;
+    return attempts.findLast(isCurrent)?.error ?? createGenerationError(origin, generation);
+  }
+
+  /**
+   * Completes the preimages of every history with those of the others, so that one node cannot lower
+   * the state's generation by withholding one. Each node is also asked for that of the newest trusted
+   * handoff: at the client's first call, and before a conflict is decided.
+   */
+  async #sharePreimages(verifications: readonly Verification[], source?: Verification) {
+    const hasConflict = verifications.some(({ conflict }) => conflict);
+    const generation = this.#findHighestGeneration(verifications);
+    const differs = verifications.some((other) => other.getGenerationNumber() < generation);
+    const isUnchecked = !this.#hasRequestedPreimage && source?.handoffs.length === 0;
+    if (!hasConflict && !differs && !isUnchecked) return;
+    const last = (source?.records ?? getRecords(this.#trusted)).at(-1);
+    const proofs: Pick<Handoff, "generation_preimage">[] = verifications.flatMap(
+      ({ records }) => records,
+    );
+    if (last && !last.generation_preimage && (hasConflict || isUnchecked)) {
+      const responsive = verifications.filter(({ claimedEpoch }) => claimedEpoch !== undefined);
+      const requests = [...new Set(responsive.map(({ node }) => node))].map((node) =>
+        fetchPage(node, decodeRecord(last).epoch, 1).catch(() => []),
+      );
+      const handoffs = (await Promise.all(requests)).flat();
+      this.#hasRequestedPreimage ||= handoffs.length > 0;
+      proofs.push(...handoffs);
+    }
+    const addPreimages = createPreimageAdder(
+      new Set(proofs.flatMap(({ generation_preimage }) => generation_preimage ?? [])),
+    );
+    this.#trusted = replaceRecords(this.#trusted, addPreimages(getRecords(this.#trusted)));
+    for (const verification of verifications)
+      verification.records = addPreimages(verification.records);
+  }
+
+  #createMissingHistoryError(): VerificationError {
+    const { epoch } = getLatestEpoch(this.#trusted);
+    return new VerificationError(
+      "missing_history",
+      `the state lacks the handoffs that lead to its epoch ${epoch}, and no provider serves them, so a recovery may have discarded that epoch: add a provider that serves /v1/handoffs and /v1/genesis, or start a new state from a trusted hash`,
+    );
+  }
+
+  /** Asks `source`, and then each other node once. After a failure, the call must verify nothing. */
+  async #completeHistory(source: NodeClient): Promise<void> {
     if (this.#isHistoryComplete) return;
+    let retryableError: ApiError | undefined;
     const fetchHistory = async (node: NodeClient) => {
       if (this.#nodesWithInvalidHistory.has(node)) return undefined;
       try {
-        return await fetchOlderHistory(node, this.#state, this.getTimeMs());
+        return await fetchOlderHistory(node, this.#trusted, this.getTimeMs());
       } catch (error) {
-        if (
-          error instanceof VerificationError &&
-          ["invalid_signature", "malformed"].includes(error.code)
-        )
+        if (error instanceof ApiError && error.retryable) retryableError = error;
+        if (hasVerificationCode(error, "invalid_signature", "malformed"))
           this.#nodesWithInvalidHistory.add(node);
         return undefined;
       }
     };
     const fetchFromOtherNode = async (node: NodeClient) => {
-      const result = validNodes.has(node) ? undefined : await fetchHistory(node);
+      const result = node === source ? undefined : await fetchHistory(node);
       if (result === undefined) throw new Error(`${node.url} supplied no valid history`);
       return result;
     };
-    let state: TrustedState | undefined;
-    for (const node of validNodes) state ??= await fetchHistory(node);
-    state ??= await this.client
-      .runWithFailover(fetchFromOtherNode, isFinalError, () => true)
-      .catch(() => undefined);
-    if (state !== undefined) [this.#state, this.#isHistoryComplete] = [state, true];
-  }
-
-  #applyUpdate<T extends Update>(fetchUpdate: (node: NodeClient) => Promise<T>): Promise<T> {
-    const outdatedUpdates: T[] = [];
-    const validNodes = new Set<NodeClient>();
-    const runAttempt = async (node: NodeClient) => {
-      try {
-        const update = await fetchUpdate(node).catch(async (error: unknown) => {
-          if (hasApiErrorCode(error, "not_found"))
-            await checkChain(node, this.#state, this.getTimeMs());
-          throw error;
-        });
-        validNodes.add(node);
-        return update;
-      } catch (error) {
-        if (error instanceof OutdatedUpdateError) {
-          validNodes.add(node);
-          outdatedUpdates.push(error.update as T);
-        } else if (isConflict(error)) {
-          this.#conflict ??= error;
-        } else if (error instanceof VerificationError || hasApiErrorCode(error, "stale")) {
-          // A failed request or an invalid handoff proves no conflict, so `error` remains the cause.
-          const conflict = await this.#findHandoffConflict(node).catch(() => undefined);
-          this.#conflict ??= conflict;
-        }
-        throw this.#conflict ?? error;
-      }
-    };
-    const checkConflict = () => {
-      if (this.#conflict !== undefined) throw this.#conflict;
-    };
-    const endsRetries = (error: unknown) =>
-      error instanceof OutdatedUpdateError || hasApiErrorCode(error, "not_found");
-    // A short trusting period lowers the limit, so that a slow node can renew the trust in time.
-    const isFallbackTooOld = ({ state }: T) =>
-      this.getTimeMs() - state.trusted_at_ms >
-      Math.min(MAX_FALLBACK_AGE_MS, state.trusting_period_ms / 4);
-    // Without any valid update, the only answer is a `not_found`, which has no proof.
-    const awaitsSilentNodes = () => outdatedUpdates.every(isFallbackTooOld);
-    const selectNewestUpdate = (error: unknown) => {
-      const [newest] = outdatedUpdates.sort(
-        (first, second) => second.state.trusted_at_ms - first.state.trusted_at_ms,
-      );
-      if (newest === undefined || isFinalError(error)) throw error;
-      return newest;
-    };
-    const result = this.#queue.then(async () => {
-      checkConflict();
-      const update = await this.client
-        .runWithFailover(runAttempt, isFinalError, endsRetries, awaitsSilentNodes)
-        .catch(selectNewestUpdate);
-      checkConflict();
-      const history = appendHandoffs(this.#state, update.handoffs);
-      this.#state = { ...update.state, ...(history && { history }) };
-      await this.#completeHistory(validNodes);
-      return { ...update, state: this.#state };
-    });
-    this.#queue = Promise.allSettled([result]);
-    return result;
+    const state =
+      (await fetchHistory(source)) ??
+      (await this.client
+        .runWithFailover(fetchFromOtherNode, isExpiry, () => true)
+        .catch(() => undefined));
+    if (state === undefined) throw retryableError ?? this.#createMissingHistoryError();
+    [this.#trusted, this.#isHistoryComplete] = [state, true];
   }
 }

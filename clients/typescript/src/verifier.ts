@@ -14,6 +14,7 @@ import {
   parseJsonFile,
 } from "./encoding.js";
 import { VerificationError } from "./errors.js";
+import type { GenerationPreimage } from "./generation.js";
 import {
   type LogEntry,
   computeConsistencyRoots,
@@ -58,7 +59,15 @@ export interface TrustedState {
 /** Consecutive handoffs, oldest first. `handoff` is a message without its tag, and the signature. */
 export interface HandoffHistory {
   format_version: 1;
-  records: { signer_key: Hex; handoff: Hex; min_conflict_timestamp_ms?: number }[];
+  records: HandoffRecord[];
+}
+
+export interface HandoffRecord {
+  signer_key: Hex;
+  handoff: Hex;
+  /** A trusted hash has selected this handoff, so an older one of its generation is no conflict. */
+  min_conflict_timestamp_ms?: number;
+  generation_preimage?: GenerationPreimage;
 }
 
 /** The authenticated fields of a `GET /v1/receipts/{position}` response. */
@@ -87,10 +96,19 @@ function findEpoch({ current, next }: TrustedState, epoch: number): TrustedEpoch
   return [current, next ?? undefined].find((trusted) => trusted?.epoch === epoch);
 }
 
-function checkExpiry(state: TrustedState, nowMs: number): void {
+/**
+ * Returns the state that an operation at `nowMs` starts from, unless its trust has expired.
+ *
+ * `restoreTrust` with a fast clock leaves a `trusted_at_ms` that fails every handoff. The stored
+ * checkpoint's timestamp replaces it, because `nowMs` would renew expired trust.
+ */
+function checkExpiry(trusted: TrustedState, nowMs: number): TrustedState {
   if (!Number.isFinite(nowMs)) throw new TypeError(`nowMs is ${nowMs}, expected Unix milliseconds`);
+  const checkpointMs = getTrustedCheckpoint(trusted)?.timestamp_ms ?? Infinity;
+  const isAhead = trusted.trusted_at_ms > Math.max(nowMs, checkpointMs) + MAX_CLOCK_DRIFT_MS;
+  const state = isAhead ? { ...trusted, trusted_at_ms: checkpointMs } : trusted;
   const expiryMs = state.trusted_at_ms + state.trusting_period_ms;
-  if (nowMs < expiryMs) return;
+  if (nowMs < expiryMs) return state;
   throw new VerificationError(
     "trust_expired",
     `trust in the key of epoch ${state.current.epoch} expired at ${expiryMs} ms, and the time is ${nowMs} ms`,
@@ -161,8 +179,7 @@ export function verifyHandoffs(
   handoffs: readonly SignedMessage[],
   nowMs: number,
 ): TrustedState {
-  checkExpiry(trusted, nowMs);
-  let state = trusted;
+  let state = checkExpiry(trusted, nowMs);
   for (const handoff of handoffs) {
     const extended = appendStatement(state, handoff.message);
     if (extended !== state)
@@ -218,13 +235,13 @@ export function verifyConsistency(
 
 /** Verifies a checkpoint. The first one under the next key retires the current key. */
 export function verifyCheckpoint(
-  state: TrustedState,
+  trusted: TrustedState,
   signed: SignedMessage,
   nowMs: number,
 ): TrustedState {
   const checkpoint = decodeCheckpoint(signed.message);
   const { epoch, height, timestamp_ms } = checkpoint;
-  checkExpiry(state, nowMs);
+  const state = checkExpiry(trusted, nowMs);
   checkChain(state, checkpoint.chain_id);
   if (epoch < state.current.epoch) {
     throw new VerificationError(
@@ -251,11 +268,16 @@ export function verifyCheckpoint(
       `the checkpoint at height ${height} contradicts the trusted one at height ${known.height}`,
     );
   }
+  const next = signer === state.next ? null : state.next;
+  // The newest proof replaces the local time of `restoreTrust`, unless that expires the trust.
+  const isNewest = next === null && (known === undefined || known.height <= height);
+  const isRecent = nowMs < timestamp_ms + state.trusting_period_ms;
   return {
     ...state,
-    trusted_at_ms: Math.max(state.trusted_at_ms, timestamp_ms),
+    trusted_at_ms:
+      isNewest && isRecent ? timestamp_ms : Math.max(state.trusted_at_ms, timestamp_ms),
     current: signer,
-    next: signer === state.next ? null : state.next,
+    next,
     checkpoint: known === undefined || known.height < height ? encoding : state.checkpoint,
   };
 }
@@ -302,7 +324,7 @@ export function restoreTrust(
     );
   }
   const restored = { ...state, trusted_at_ms: nowMs, current: getLatestEpoch(state), next: null };
-  // The trusted hash selects one history, so a fork that precedes it in time is no conflict.
+  // A history holds only handoffs whose signatures are verified. `LightClient` fetches them.
   delete restored.history;
   return restored;
 }

@@ -63,7 +63,7 @@ function createClient(context: TestContext, trustedRoot: Hex, getProof = buildPr
   const runWithFailover = (operation: (node: NodeClient) => Promise<unknown>) => operation(node);
   return new LightClient(
     { ...state, checkpoint },
-    { runWithFailover } as unknown as Client,
+    { runWithFailover, nodes: [node] } as unknown as Client,
     () => NOW_MS,
   );
 }

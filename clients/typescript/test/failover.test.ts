@@ -454,17 +454,18 @@ test("a read succeeds if proxies hide the status route with an HTML page", async
   assert.deepEqual(await client.getJson("/v1/log/0"), commit);
 });
 
-/** Its first node has a checkpoint of age `ageMs` and no receipt. Its second node is silent. */
+/** Its first two nodes have a checkpoint of age `ageMs` and no receipt. Its third node is silent. */
 async function startClientWithSilentNode(
   context: TestContext,
   ageMs: number,
   attemptTimeoutMs: number,
 ) {
   const checkpoint = getCheckpoint("epoch_0");
+  const createReply = ({ pathname }: URL): Reply =>
+    pathname === "/v1/checkpoint" ? [200, checkpoint] : createError(404, "not_found");
   const urls = await Promise.all([
-    startServer(context, ({ pathname }) =>
-      pathname === "/v1/checkpoint" ? [200, checkpoint] : createError(404, "not_found"),
-    ),
+    startServer(context, createReply),
+    startServer(context, createReply),
     startServer(
       context,
       () => "no_response",
@@ -479,11 +480,15 @@ async function startClientWithSilentNode(
   );
 }
 
-test("a light client with an answer leaves a silent node", { timeout: 30_000 }, async (context) => {
-  const light = await startClientWithSilentNode(context, 6000, 600_000);
-  const { state } = await light.updateState();
-  assert.ok(state.checkpoint.endsWith(getCheckpoint("epoch_0").signature));
-});
+test(
+  "a light client with a majority leaves a silent node",
+  { timeout: 30_000 },
+  async (context) => {
+    const light = await startClientWithSilentNode(context, 6000, 600_000);
+    const { state } = await light.updateState();
+    assert.ok(state.checkpoint.endsWith(getCheckpoint("epoch_0").signature));
+  },
+);
 
 test("an update waits for a silent node if the checkpoint is an hour old", async (context) => {
   const light = await startClientWithSilentNode(context, 3_600_000, 4000);
@@ -574,7 +579,7 @@ test("another chain at a known URL is detected, with one node also without genes
   }
 });
 
-/** Returns a client that has updated once from the hash of `epoch`, and the proofs of its provider. */
+/** Returns a client that starts from the hash of `epoch`, and the proofs of its provider. */
 async function startAtTrustedHash(context: TestContext, epoch: number, firstHandoff = "epoch_1") {
   const handoffs = ["epoch_1", "epoch_2"].map(getHandoff);
   const { statement_hash } = describeEpoch(getItem(handoffs, epoch - 1).message);
@@ -584,7 +589,6 @@ async function startAtTrustedHash(context: TestContext, epoch: number, firstHand
     handoffs: [firstHandoff, "epoch_2"].map(getHandoff),
   };
   const light = await startLightClient(context, proofs, state);
-  await light.updateState();
   return { light, proofs };
 }
 
@@ -595,6 +599,7 @@ const FORK_AT_EPOCH_1 = {
 
 test("the replacement of the handoff of a trusted hash is a conflict", async (context) => {
   const { light } = await startAtTrustedHash(context, 1);
+  await light.updateState();
   const saved = parseTrustedState(JSON.stringify(light.getState()));
   const restarted = await startLightClient(context, FORK_AT_EPOCH_1, saved);
   await assert.rejects(restarted.updateState(), { code: "conflicting_handoff" });
@@ -602,6 +607,7 @@ test("the replacement of the handoff of a trusted hash is a conflict", async (co
 
 test("a fork that is older than the trusted hash is no conflict", async (context) => {
   const { light, proofs } = await startAtTrustedHash(context, 2);
+  await light.updateState();
   assert.equal(light.getState().history?.records.length, 2);
   Object.assign(proofs, FORK_AT_EPOCH_1);
   await assert.rejects(light.updateState(), { code: "stale" });
@@ -609,6 +615,7 @@ test("a fork that is older than the trusted hash is no conflict", async (context
 
 test("only the ancestors of a trusted hash enter the history", async (context) => {
   const { light, proofs } = await startAtTrustedHash(context, 2, "other_key");
+  await assert.rejects(light.updateState(), { code: "missing_history" });
   assert.equal(light.getState().history, undefined);
   proofs.handoffs[0] = getHandoff("epoch_1");
   assert.equal((await light.updateState()).state.history?.records.length, 2);
@@ -621,7 +628,8 @@ test("an ancestor with an invalid signature does not enter the history", async (
   const state = restoreTrust(lightClientVectors.initial_state, handoffs, statement_hash, NOW_MS);
   const proofs = { checkpoint: getCheckpoint("epoch_2"), handoffs };
   const light = await startLightClient(context, proofs, state);
-  assert.equal((await light.updateState()).state.history, undefined);
+  await assert.rejects(light.updateState(), { code: "missing_history" });
+  assert.equal(light.getState().history, undefined);
 });
 
 test("a light client uses only nodes that report genesisHash", async (context) => {
@@ -785,10 +793,10 @@ test("not_found for the handoffs does not report an entry as absent", async (con
     await assert.rejects(light.fetchReceipt(position), { code: "stale" });
 });
 
-/** Returns the state after a trusted hash and one update, with a clock that is 8 hours ahead. */
+/** Returns the state after a trusted hash and one update, with a clock that is 30 days ahead. */
 function buildFastClockState() {
   const { initial_state } = lightClientVectors;
-  const fastTimeMs = NOW_MS + 8 * 3_600_000;
+  const fastTimeMs = NOW_MS + 30 * 24 * 3_600_000;
   const state = restoreTrust(initial_state, [], initial_state.current.statement_hash, fastTimeMs);
   return verifyCheckpoint(state, getCheckpoint("epoch_0"), fastTimeMs);
 }

@@ -170,3 +170,22 @@ test("a saved state parses, and any other file is refused", () => {
     assert.throws(() => handoff.parseTrustedState(text), { code: "malformed" });
   }
 });
+
+test("the first checkpoint replaces the time of a trusted hash, unless that expires the trust", () => {
+  const checkpoint = getCheckpoint("epoch_0");
+  const { timestamp_ms } = handoff.decodeCheckpoint(checkpoint.message);
+  const expiryMs = timestamp_ms + initialState.trusting_period_ms;
+  const restoreAt = (nowMs: number) => {
+    const state = handoff.restoreTrust(
+      initialState,
+      [],
+      initialState.current.statement_hash,
+      nowMs,
+    );
+    return handoff.verifyCheckpoint(state, checkpoint, nowMs);
+  };
+  assert.equal(restoreAt(expiryMs - 1).trusted_at_ms, timestamp_ms);
+  assert.equal(restoreAt(expiryMs).trusted_at_ms, expiryMs);
+  const corrected = handoff.verifyHandoffs(restoreAt(expiryMs), [getHandoff("epoch_1")], NOW_MS);
+  assert.ok(corrected.trusted_at_ms < NOW_MS);
+});

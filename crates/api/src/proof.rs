@@ -5,13 +5,17 @@
 
 use handoff_crypto::ThresholdSignature;
 use handoff_types::{
-    Checkpoint, DecodeError, Domain, Epoch, GroupKey, Hash, Height, Receipt, SignedCheckpoint,
-    SignedHandoff, decode, encode,
+    Checkpoint, DecodeError, Domain, Epoch, GenerationPreimage, GroupKey, Hash, Height, Receipt,
+    SignedCheckpoint, SignedHandoff, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::Entry;
+
+fn create_inconsistency_error() -> DecodeError {
+    DecodeError("a JSON field differs from the signed or hashed bytes".into())
+}
 
 /// Returns `decoded` if `json` is its JSON form.
 fn require_consistency<Json, T>(json: &Json, decoded: T) -> Result<T, DecodeError>
@@ -19,8 +23,7 @@ where
     Json: PartialEq + for<'a> From<&'a T>,
 {
     let is_consistent = Json::from(&decoded) == *json;
-    let error = || DecodeError("a JSON field differs from the signed or hashed bytes".into());
-    is_consistent.then_some(decoded).ok_or_else(error)
+    is_consistent.then_some(decoded).ok_or_else(create_inconsistency_error)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -34,6 +37,10 @@ pub struct Handoff {
     pub message: Vec<u8>,
     /// `S ‖ R`, by the key of the previous epoch.
     pub signature: ThresholdSignature,
+    /// What the message's `transcript_hash` field hashes. It is absent before the chain's first
+    /// recovery with a loss.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation_preimage: Option<GenerationPreimage>,
 }
 
 impl From<&SignedHandoff> for Handoff {
@@ -43,6 +50,7 @@ impl From<&SignedHandoff> for Handoff {
             group_key: statement.group_key,
             message: statement.encode_message(),
             signature: *signature,
+            generation_preimage: None,
         }
     }
 }
@@ -50,7 +58,11 @@ impl From<&SignedHandoff> for Handoff {
 impl Handoff {
     pub fn decode(&self) -> Result<SignedHandoff, DecodeError> {
         let statement = Domain::Handoff.decode(&self.message)?;
-        require_consistency(self, SignedHandoff { statement, signature: self.signature })
+        let handoff = SignedHandoff { statement, signature: self.signature };
+        let generation_preimage = (self.generation_preimage.clone())
+            .filter(|preimage| preimage.matches_statement(&handoff.statement));
+        let is_consistent = Self { generation_preimage, ..Self::from(&handoff) } == *self;
+        is_consistent.then_some(handoff).ok_or_else(create_inconsistency_error)
     }
 }
 
@@ -63,6 +75,10 @@ pub struct HandoffPage {
 impl HandoffPage {
     pub fn decode(&self) -> Result<Vec<SignedHandoff>, DecodeError> {
         self.handoffs.iter().map(Handoff::decode).collect()
+    }
+
+    pub fn list_preimages(&self) -> Vec<GenerationPreimage> {
+        self.handoffs.iter().filter_map(|handoff| handoff.generation_preimage.clone()).collect()
     }
 }
 

@@ -9,6 +9,7 @@ use handoff_client::{LightClient, LightClientError, NodeClient};
 use handoff_types::{AccountId, Action, BalanceProof, Position};
 use serde_json::json;
 
+use crate::light_client::Providers;
 use crate::nodes::{NodeList, Nodes};
 use crate::output::Output;
 use crate::proofs::TrustSource;
@@ -101,7 +102,7 @@ pub struct VerifyBalance {
     #[command(flatten)]
     trust: TrustSource,
     #[command(flatten)]
-    nodes: Nodes,
+    providers: Providers,
 }
 
 impl VerifyBalance {
@@ -126,7 +127,7 @@ impl VerifyBalance {
             let fetch_present =
                 async |node: &NodeClient| node.get_balance(&self.account, None).await;
             // The size only selects a checkpoint, which is verified, so it needs no genesis hash.
-            let nodes = NodeList(self.nodes.create_linked_clients()?);
+            let nodes = NodeList(self.providers.nodes.create_linked_clients()?);
             let log_size = match nodes.query(fetch_present).await {
                 // That node's checkpoint is unverified, so its `not_found` does not count.
                 Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
@@ -141,7 +142,8 @@ impl VerifyBalance {
 
     pub async fn run_command(self, output: &Output) -> Result<()> {
         let fetch_balance = async |client: &mut LightClient| self.fetch_proof(client).await;
-        let proof = self.trust.run_light_client(&self.nodes, fetch_balance).await?;
+        let (proof, uncompared_providers) =
+            self.trust.run_light_client(&self.providers, fetch_balance).await?;
         let checkpoint = &proof.checkpoint.checkpoint;
         output.print_result(&json!({
             "account": proof.account,
@@ -149,6 +151,7 @@ impl VerifyBalance {
             "log_size": checkpoint.log_size,
             "timestamp_ms": checkpoint.timestamp_ms,
             "verified_with_epoch": checkpoint.epoch,
+            "uncompared_providers": uncompared_providers,
         }))
     }
 }

@@ -7,6 +7,7 @@ mod exit;
 mod genesis;
 mod governance;
 mod keys;
+mod light_client;
 mod nodes;
 mod output;
 mod participation;
@@ -161,7 +162,7 @@ enum ClientCommand {
     /// Verify a receipt offline
     Verify(proofs::Verify),
     /// Follow a chain by its handoffs and checkpoints, and keep the trusted state in a file
-    LightClient(proofs::Follow),
+    LightClient(light_client::Follow),
     /// Verify every transcript and handoff from genesis
     Audit(proofs::Audit),
 }

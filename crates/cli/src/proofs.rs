@@ -5,27 +5,23 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use handoff_client::api::{ErrorCode, Handoff, MAX_PAGE_SIZE, ReceiptInfo};
+use handoff_client::api::{ErrorCode, Handoff, HandoffPage, MAX_PAGE_SIZE, ReceiptInfo};
 use handoff_client::verifier::{Evidence, HandoffHistory, TrustedState, VerifyError};
 use handoff_client::{
     AuditError, AuditedEpoch, ClientError, LightClient, LightClientError, NodeClient, PageReader,
-    audit_chain, audit_to_epoch, get_unix_time_ms,
+    UncomparedProvider, audit_chain, audit_to_epoch, get_unix_time_ms,
 };
 use handoff_node::files::{self, FileError, WriteMode};
-use handoff_types::{Epoch, Hash, Position};
+use handoff_types::{Epoch, Hash, Position, SignedCheckpoint};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::accounts::{CHECKPOINT_TIMEOUT, RETRY_INTERVAL};
 use crate::exit::Exit;
+use crate::light_client::{Providers, report_uncompared};
 use crate::nodes::Nodes;
 use crate::output::{Output, print_progress};
 use crate::state_file::StateFile;
-
-/// At this interval, an update of `light-client` gives silent providers the full request timeout.
-const FULL_COMPARISON_INTERVAL: Duration = Duration::from_secs(60);
-/// After other processes have superseded this many updates in a row, the next one holds the lock.
-const MAX_UNLOCKED_ATTEMPTS: usize = 3;
 
 /// The answer of `GET /v1/receipts/{position}`, optionally with handoffs.
 #[derive(Serialize)]
@@ -48,7 +44,11 @@ impl ReceiptFile {
     }
 }
 
-fn trust_genesis(path: &Path) -> Result<TrustedState> {
+fn get_thread_count() -> NonZeroUsize {
+    std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
+}
+
+pub fn trust_genesis(path: &Path) -> Result<TrustedState> {
     Ok(TrustedState::from_genesis(&files::read_genesis(path)?)?)
 }
 
@@ -153,31 +153,37 @@ impl TrustSource {
         }
     }
 
-    fn load_history(&self) -> Result<HandoffHistory> {
-        match &self.state {
-            Some(path) => StateFile::new(path)?.read_history(),
-            None => Ok(HandoffHistory::default()),
-        }
+    /// Returns the handoffs that lead to `state`. An SDK saves them in the state itself.
+    fn load_history(&self, state: &TrustedState) -> Result<HandoffHistory> {
+        let saved = self.state.as_deref().map(|path| StateFile::new(path)?.read_history());
+        let client = LightClient::new(state.clone(), Vec::new());
+        let mut history =
+            client.with_history(saved.transpose()?.unwrap_or_default()).get_history().clone();
+        history.retain_trusted(state, get_unix_time_ms());
+        Ok(history)
     }
 
-    /// Runs `request` with a light client of `nodes`, and records a conflict beside `--state`.
+    /// Runs `request` with a light client of `providers`, and records a conflict beside `--state`.
     pub async fn run_light_client<T>(
         &self,
-        nodes: &Nodes,
+        providers: &Providers,
         request: impl AsyncFnOnce(&mut LightClient) -> Result<T, LightClientError>,
-    ) -> Result<T> {
+    ) -> Result<(T, Vec<UncomparedProvider>)> {
         let file = self.state.as_deref().map(StateFile::new).transpose()?;
-        let mut client = LightClient::new(self.load_state()?, nodes.create_linked_clients()?)
-            .with_history(self.load_history()?)
+        let state = self.load_state()?;
+        let history = self.load_history(&state)?;
+        let mut client = (providers.create_light_client(state)?)
+            .with_history(history)
             .with_proven_prefixes(file.as_ref().map(StateFile::read_prefixes).unwrap_or_default());
         if let Some(hash) = self.trusted_hash {
             client.restore_trust(hash).await?;
         }
         let result = request(&mut client).await;
-        if let (Some(file), Err(error)) = (&file, &result) {
-            file.record_conflict(error);
+        if let Err(error) = &result {
+            file.inspect(|file| file.record_conflict(error));
+            report_uncompared(&client);
         }
-        Ok(result?)
+        Ok((result?, client.get_uncompared_providers().into()))
     }
 }
 
@@ -190,30 +196,60 @@ pub struct Verify {
 }
 
 impl Verify {
-    pub fn run_command(self, output: &Output) -> Result<()> {
-        let mut state = self.trust.load_state()?;
-        let ReceiptFile { receipt, handoffs } = ReceiptFile::read(&self.receipt)?;
-        let handoffs = handoffs.iter().map(Handoff::decode).collect::<Result<Vec<_>, _>>()?;
-        let now_ms = get_unix_time_ms();
-        if let Some(hash) = self.trust.trusted_hash {
-            let has_ancestor = |mut history: HandoffHistory| {
-                history.retain_trusted(&state, now_ms);
-                history.has_predecessor(hash)
-            };
-            if !has_ancestor(self.trust.load_history()?) && !has_ancestor(state.history.clone()) {
-                state = state.restore_trust(&handoffs, hash, now_ms)?;
-            }
+    /// Returns the conflict that must stop the users of `state`, which has refused a receipt file
+    /// with `error`. That file has `page` and `checkpoint`.
+    fn find_conflict(
+        state: &TrustedState,
+        mut history: HandoffHistory,
+        page: &HandoffPage,
+        checkpoint: &SignedCheckpoint,
+        error: &VerifyError,
+    ) -> Option<LightClientError> {
+        let (handoffs, preimages) = (page.decode().ok()?, page.list_preimages());
+        history.add_preimages(&preimages);
+        // The verifier returns this error only for valid signatures.
+        if let VerifyError::ConflictingCheckpoint { .. } = error {
+            let evidence = Evidence::from_checkpoints(state.checkpoint.as_ref()?, checkpoint)?;
+            let mut other = history.clone();
+            let mut later = handoffs;
+            later.retain(|handoff| handoff.statement.epoch > state.get_latest().epoch);
+            other.append_handoffs(state, &later);
+            other.add_preimages(&preimages);
+            return Some(match history.find_replacement(&other) {
+                Some(replacement) => LightClientError::HistoryReplaced { replacement, evidence },
+                None => LightClientError::Conflict(evidence),
+            });
         }
-        let thread_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-        let (state, decoded) =
-            (state.verify_handoffs(&handoffs, now_ms, thread_count)?, receipt.decode()?);
-        let verification = state.verify_receipt(&decoded, now_ms);
-        // The verifier returns this error only for a valid signature.
-        if let Err(VerifyError::ConflictingCheckpoint { .. }) = verification
-            && let (Some(path), Some(known)) = (&self.trust.state, &state.checkpoint)
-            && let Some(evidence) = Evidence::from_checkpoints(known, &decoded.checkpoint)
+        // A file can omit its preimages, and nobody else is asked here. So only a higher generation counts.
+        let fork = history.find_fork(state, &handoffs, &preimages, get_thread_count())?;
+        let replacement = history.find_replacement(&fork.history)?;
+        Some(LightClientError::HistoryReplaced { replacement, evidence: fork.evidence })
+    }
+
+    pub fn run_command(self, output: &Output) -> Result<()> {
+        let now_ms = get_unix_time_ms();
+        let file = self.trust.state.as_deref().map(StateFile::new).transpose()?;
+        let mut state = self.trust.load_state()?;
+        let mut history = self.trust.load_history(&state)?;
+        let ReceiptFile { receipt, handoffs } = ReceiptFile::read(&self.receipt)?;
+        let page = HandoffPage { handoffs };
+        let (handoffs, decoded) = (page.decode()?, receipt.decode()?);
+        match (self.trust.trusted_hash, &file) {
+            (Some(hash), _) if !history.has_predecessor(hash) => {
+                state = state.restore_trust(&handoffs, hash, now_ms)?;
+                history.retain_trusted(&state, now_ms);
+            }
+            (_, Some(file)) => file.check_anchor(&state)?,
+            _ => {}
+        }
+        let verification = (state.verify_handoffs(&handoffs, now_ms, get_thread_count()))
+            .and_then(|state| state.verify_receipt(&decoded, now_ms));
+        if let (Err(error), Some(file)) = (&verification, &file)
+            && let Some(conflict) =
+                Self::find_conflict(&state, history, &page, &decoded.checkpoint, error)
         {
-            StateFile::new(path)?.record_conflict(&LightClientError::Conflict(evidence));
+            file.record_conflict(&conflict);
+            return Err(conflict.into());
         }
         let state = verification?;
         // The id is not in the leaf. `decode` derived it from the chain id that was just verified.
@@ -226,131 +262,6 @@ impl Verify {
                 format!("the receipt is valid, but its transaction was rejected: {reason}");
             Err(Exit::Rejected.create_error(message))
         })
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Follow {
-    /// The trusted state, which is replaced after each update
-    #[arg(long, value_name = "FILE")]
-    state: PathBuf,
-    /// Start from this genesis file if the state file does not exist
-    #[arg(long, value_name = "FILE")]
-    genesis: Option<PathBuf>,
-    /// Renew an expired trusting period at the statement with this hash
-    #[arg(long, value_name = "HASH")]
-    trusted_hash: Option<Hash>,
-    /// Exit after one update
-    #[arg(long)]
-    once: bool,
-    /// The time between updates
-    #[arg(long, value_name = "SECONDS", default_value = "5")]
-    interval_seconds: std::num::NonZeroU64,
-    #[command(flatten)]
-    nodes: Nodes,
-}
-
-impl Follow {
-    fn load_state(&self) -> Result<TrustedState> {
-        let genesis = self.genesis.as_deref().map(trust_genesis).transpose()?;
-        if !self.state.try_exists()? {
-            let cause = "does not exist; pass --genesis to create it";
-            return genesis.ok_or_else(|| FileError::new(&self.state, cause).into());
-        }
-        let state: TrustedState = files::read_json(&self.state)?;
-        if genesis.is_some_and(|genesis| genesis.chain_id != state.chain_id) {
-            return Err(
-                FileError::new(&self.state, "belongs to another chain than --genesis").into()
-            );
-        }
-        Ok(state)
-    }
-
-    fn load_client(&self, file: &StateFile) -> Result<LightClient> {
-        let client = LightClient::new(self.load_state()?, self.nodes.create_linked_clients()?);
-        Ok(client.with_history(file.read_history()?).with_proven_prefixes(file.read_prefixes()))
-    }
-
-    fn has_state_changed(&self, saved_state: &TrustedState) -> Result<bool> {
-        Ok(self.state.try_exists()? && *saved_state != files::read_json(&self.state)?)
-    }
-
-    fn print_state(state: &TrustedState, output: &Output) -> Result<()> {
-        let checkpoint = state.checkpoint.as_ref().map(|signed| &signed.checkpoint);
-        output.print_result(&json!({
-            "epoch": state.current.epoch,
-            "group_key": state.current.group_key,
-            "statement_hash": state.current.statement_hash,
-            "height": checkpoint.map(|checkpoint| checkpoint.height),
-            "log_size": checkpoint.map(|checkpoint| checkpoint.log_size),
-            "trust_expires_at_ms": state.get_expiry_ms(),
-        }))
-    }
-
-    pub async fn run_command(self, output: &Output) -> Result<()> {
-        let file = StateFile::new(&self.state)?;
-        file.check_evidence()?;
-        let mut client = self.load_client(&file)?;
-        let mut saved_state = client.get_state().clone();
-        if let Some(hash) = self.trusted_hash {
-            client.restore_trust(hash).await?;
-        }
-        let (mut unsaved_hash, mut superseded_count) = (self.trusted_hash, 0);
-        let mut next_full_comparison_at = Instant::now() + FULL_COMPARISON_INTERVAL;
-        let (linked_providers, unlinked_providers) =
-            (self.nodes.create_linked_clients()?, self.nodes.create_clients()?);
-        loop {
-            let needs_lock = superseded_count >= MAX_UNLOCKED_ATTEMPTS;
-            let lock = needs_lock.then(|| file.acquire_lock()).transpose()?;
-            // Another process may have recorded a conflict or advanced the state.
-            file.check_evidence()?;
-            if self.has_state_changed(&saved_state)? {
-                client = self.load_client(&file)?;
-                saved_state = client.get_state().clone();
-                if let Some(hash) = unsaved_hash {
-                    client.restore_trust(hash).await?;
-                }
-            }
-            if Instant::now() < next_full_comparison_at {
-                client.set_providers(linked_providers.clone());
-            } else {
-                client.set_providers(unlinked_providers.clone());
-                next_full_comparison_at = Instant::now() + FULL_COMPARISON_INTERVAL;
-            }
-            let result = client.update_state().await;
-            let lock = lock.map_or_else(|| file.acquire_lock(), Ok)?;
-            match &result {
-                Ok(_) if self.has_state_changed(&saved_state)? => {
-                    superseded_count += 1;
-                    continue;
-                }
-                Ok(_) => {
-                    file.check_evidence()?;
-                    // The history has its own file, so that earlier releases can read the state.
-                    saved_state =
-                        TrustedState { history: Default::default(), ..client.get_state().clone() };
-                    unsaved_hash = None;
-                    file.write_state(&saved_state, client.get_history())?;
-                    file.write_prefixes(&client.get_proven_prefixes());
-                }
-                Err(error) => file.record_conflict(error),
-            }
-            superseded_count = 0;
-            drop(lock);
-            match result {
-                Ok(_) => Self::print_state(&saved_state, output)?,
-                Err(error @ LightClientError::Conflict(_)) => return Err(error.into()),
-                Err(error @ LightClientError::Verify(VerifyError::TrustExpired { .. })) => {
-                    return Err(error.into());
-                }
-                Err(error) if self.once => return Err(error.into()),
-                Err(error) => print_progress(format_args!("no update: {error}")),
-            }
-            if self.once {
-                return Ok(());
-            }
-            tokio::time::sleep(Duration::from_secs(self.interval_seconds.get())).await;
-        }
     }
 }
 

@@ -5,15 +5,18 @@
 //! | `handoffs.json` | The [`HandoffHistory`]. It is written first, so it always reaches the state |
 //! | `prefixes.json` | The [`ProvenPrefixes`]. It is a cache: without it, the proofs are requested again |
 //! | `evidence.json` | A conflict. No command uses the state while it exists |
+//! | `replaced.json` | The [`Replacement`], if that conflict results from a recovery. It has the same effect |
+//! | `unanchored` | No provider has served the state's history, so `verify` must not trust the state |
 //! | `lock` | A process locks it to replace the state that it started from, so the state never regresses |
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use handoff_client::verifier::{HandoffHistory, TrustedState};
+use handoff_client::verifier::{HandoffHistory, Replacement, TrustedState};
 use handoff_client::{LightClientError, ProvenPrefixes};
 use handoff_node::files::{self, FileError, WriteMode};
+use serde::Serialize;
 
 use crate::exit::Exit;
 use crate::output::print_progress;
@@ -21,6 +24,8 @@ use crate::output::print_progress;
 const EVIDENCE_EXTENSION: &str = "evidence.json";
 const HISTORY_EXTENSION: &str = "handoffs.json";
 const PREFIXES_EXTENSION: &str = "prefixes.json";
+const REPLACEMENT_EXTENSION: &str = "replaced.json";
+const UNANCHORED_EXTENSION: &str = "unanchored";
 
 pub struct StateFile<'a> {
     path: &'a Path,
@@ -65,6 +70,10 @@ impl<'a> StateFile<'a> {
 
     /// Fails if a conflict is recorded.
     pub fn check_evidence(&self) -> Result<()> {
+        let path = self.target_path.with_added_extension(REPLACEMENT_EXTENSION);
+        if path.try_exists()? {
+            return Err(files::read_json::<Replacement>(&path)?.into());
+        }
         for state_path in [self.path, &self.target_path] {
             let path = state_path.with_added_extension(EVIDENCE_EXTENSION);
             if path.try_exists()? {
@@ -77,12 +86,34 @@ impl<'a> StateFile<'a> {
 
     /// Writes the evidence if `error` is a conflict. A failed write must not replace its exit code.
     pub fn record_conflict(&self, error: &LightClientError) {
-        let LightClientError::Conflict(evidence) = error else { return };
-        let path = self.target_path.with_added_extension(EVIDENCE_EXTENSION);
-        match files::write_json(&path, evidence, WriteMode::CreateNew) {
-            Ok(()) => print_progress(format_args!("the evidence is in {}", path.display())),
-            Err(cause) => print_progress(format_args!("the evidence was not saved: {cause}")),
+        let Some(evidence) = error.get_evidence() else { return };
+        // The evidence is first, because the relayer and release 0.5.0 check only that file.
+        self.write_finding("evidence", EVIDENCE_EXTENSION, evidence);
+        if let Some(replacement) = error.get_replacement() {
+            self.write_finding("recovery", REPLACEMENT_EXTENSION, &replacement);
         }
+    }
+
+    fn write_finding(&self, name: &str, extension: &str, finding: &impl Serialize) {
+        let path = self.target_path.with_added_extension(extension);
+        match files::write_json(&path, finding, WriteMode::CreateNew) {
+            Ok(()) => print_progress(format_args!("the {name} is in {}", path.display())),
+            Err(cause) => print_progress(format_args!("the {name} was not saved: {cause}")),
+        }
+    }
+
+    /// Records that no provider serves the state's history, until [`StateFile::write_state`] saves it.
+    pub fn mark_unanchored(&self) -> Result<(), FileError> {
+        let path = self.target_path.with_added_extension(UNANCHORED_EXTENSION);
+        files::write_json(&path, &(), WriteMode::Replace)
+    }
+
+    /// Fails if [`StateFile::mark_unanchored`] is in effect.
+    pub fn check_anchor(&self, state: &TrustedState) -> Result<()> {
+        if self.target_path.with_added_extension(UNANCHORED_EXTENSION).try_exists()? {
+            return Err(LightClientError::MissingHistory { epoch: state.get_latest().epoch }.into());
+        }
+        Ok(())
     }
 
     pub fn read_history(&self) -> Result<HandoffHistory> {
@@ -109,6 +140,11 @@ impl<'a> StateFile<'a> {
             let path = self.target_path.with_added_extension(HISTORY_EXTENSION);
             files::write_json(&path, history, WriteMode::Replace)?;
         }
-        Ok(files::write_json(self.path, state, WriteMode::Replace)?)
+        files::write_json(self.path, state, WriteMode::Replace)?;
+        let path = self.target_path.with_added_extension(UNANCHORED_EXTENSION);
+        if path.try_exists()? {
+            std::fs::remove_file(&path).map_err(|error| FileError::new(&path, error))?;
+        }
+        Ok(())
     }
 }

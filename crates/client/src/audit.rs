@@ -10,8 +10,8 @@ use futures_util::stream::{self, StreamExt, TryStreamExt};
 use handoff_api::{EpochStart, EpochTranscript, MAX_PAGE_SIZE};
 use handoff_crypto::CryptoError;
 use handoff_types::{
-    Amount, ChainId, DecodeError, Epoch, Genesis, GenesisError, GroupKey, Hash, KeySession,
-    Randomness, SignedHandoff, ValidatorSet, ValidatorSetError, get_encoded_size,
+    Amount, ChainId, DecodeError, Epoch, GenerationPreimage, Genesis, GenesisError, GroupKey, Hash,
+    KeySession, Randomness, SignedHandoff, ValidatorSet, ValidatorSetError, get_encoded_size,
 };
 use handoff_verifier::{TrustedEpoch, TrustedState, VerifyError};
 use serde::Serialize;
@@ -43,6 +43,8 @@ pub struct AuditedEpoch {
     pub group_key: GroupKey,
     /// The hash of the epoch's handoff statement, or the genesis hash.
     pub statement_hash: Hash,
+    /// The number of the generation that signed the statement. It is 0 before any recovery with a loss.
+    pub generation: u64,
     pub validator_count: usize,
     pub dealer_count: usize,
     pub dealer_stake: Amount,
@@ -94,7 +96,8 @@ pub async fn audit_to_epoch(
     let mut reader = PageReader::new(provider);
     while last.epoch < current_epoch {
         let from = last.epoch.next();
-        let page = reader.get_handoffs(from, MAX_PAGE_SIZE, Duration::ZERO).await?.decode()?;
+        let response = reader.get_handoffs(from, MAX_PAGE_SIZE, Duration::ZERO).await?;
+        let page = response.decode()?;
         if page.is_empty() {
             let latest_epoch = last.epoch;
             return Err(VerifyError::UnknownKey { epoch: current_epoch, latest_epoch }.into());
@@ -106,13 +109,18 @@ pub async fn audit_to_epoch(
         let handoffs = page.clone();
         let verify = move || state.verify_handoff_signatures(&handoffs, get_thread_count());
         state = run_blocking(verify).await?;
-        let mut results = stream::iter(page)
-            .map(|handoff| fetch_epoch(provider, handoff))
+        let preimages = response.handoffs.into_iter().map(|handoff| handoff.generation_preimage);
+        let mut results = stream::iter(page.into_iter().zip(preimages))
+            .map(async |(handoff, preimage)| {
+                let (recipients, transcript) =
+                    fetch_epoch(provider, handoff.statement.epoch).await?;
+                Ok::<_, AuditError>((handoff, preimage, recipients, transcript))
+            })
             .buffered(get_thread_count().get())
-            .map_ok(|(handoff, recipients, transcript)| {
+            .map_ok(|(handoff, preimage, recipients, transcript)| {
                 let dealers = std::mem::replace(&mut dealers, recipients.clone());
                 run_blocking(move || {
-                    verify_epoch(chain_id, &handoff, dealers, recipients, &transcript)
+                    verify_epoch(chain_id, &handoff, preimage, dealers, recipients, &transcript)
                 })
             })
             .try_buffered(get_thread_count().get());
@@ -126,20 +134,21 @@ pub async fn audit_to_epoch(
 
 async fn fetch_epoch(
     provider: &NodeClient,
-    handoff: SignedHandoff,
-) -> Result<(SignedHandoff, Arc<ValidatorSet>, EpochTranscript), AuditError> {
-    let epoch = handoff.statement.epoch;
+    epoch: Epoch,
+) -> Result<(Arc<ValidatorSet>, EpochTranscript), AuditError> {
     let start_path = format!("/v1/epochs/{epoch}/start");
     let fetch_start = provider.get_json::<EpochStart>(&start_path);
     let (info, transcript) = tokio::try_join!(fetch_start, provider.get_transcript(epoch))?;
     let set = ValidatorSet::new(info.validators);
     let set = set.map_err(|cause| AuditError::ValidatorSet { epoch, cause })?;
-    Ok((handoff, Arc::new(set), transcript))
+    Ok((Arc::new(set), transcript))
 }
 
+/// `preimage` is that of the handoff's statement, as `Handoff::decode` has checked.
 fn verify_epoch(
     chain_id: ChainId,
     SignedHandoff { statement, .. }: &SignedHandoff,
+    preimage: Option<GenerationPreimage>,
     dealers: Arc<ValidatorSet>,
     recipients: Arc<ValidatorSet>,
     EpochTranscript { anchor_hash, transcript, .. }: &EpochTranscript,
@@ -151,10 +160,14 @@ fn verify_epoch(
         statement.validator_set_hash,
         recipients.get_hash(),
     )?;
-    require_equal(epoch, "transcript hash", statement.transcript_hash, transcript.get_hash())?;
+    let (generation, transcript_hash) = preimage
+        .map_or((0, statement.transcript_hash), |preimage| {
+            (preimage.generation.number, preimage.transcript_hash)
+        });
+    require_equal(epoch, "transcript hash", transcript_hash, transcript.get_hash())?;
     require_equal(epoch, "group key", statement.group_key, transcript.get_group_key())?;
     let session = KeySession::new(chain_id, epoch, *anchor_hash, dealers, recipients);
-    verify_transcript(&session, transcript, &statement.into())
+    Ok(AuditedEpoch { generation, ..verify_transcript(&session, transcript, &statement.into())? })
 }
 
 fn verify_transcript(
@@ -170,6 +183,7 @@ fn verify_transcript(
         epoch,
         group_key,
         statement_hash,
+        generation: 0,
         validator_count: session.recipients.get_members().len(),
         dealer_count: dealers.len(),
         dealer_stake: Amount(session.dealers.sum_stake(dealers)),

@@ -52,8 +52,8 @@ pub fn build_transfer(recipient: u64, amount: u128) -> Action {
     Action::Transfer { recipient, amount, reference: String::new() }
 }
 
-fn run_dkg(session: &KeySession, keyring: &Keyring) -> VerifiedTranscript {
-    let (dkg_session, randomness) = (session.build_dkg_session(), &mut Randomness::from_seed(1));
+fn run_dkg(session: &KeySession, keyring: &Keyring, seed: u64) -> VerifiedTranscript {
+    let (dkg_session, randomness) = (session.build_dkg_session(), &mut Randomness::from_seed(seed));
     let mut aggregator = Aggregator::new(&dkg_session);
     for Membership { index, keys } in list_memberships(keyring, &session.dealers) {
         let dealing = dkg_session.deal(index.into(), keys.expose_identity_key(), randomness);
@@ -79,6 +79,8 @@ pub struct TestChain {
     pub term: Term,
     /// The rules of the next block, unless its term is 0.
     pub protocol_version: ProtocolVersion,
+    /// The same dealers create the same group key until it changes.
+    pub dkg_seed: u64,
     /// Every block so far, and its result.
     pub history: Vec<(Block, ExecutedBlock)>,
     keyring: Keyring,
@@ -112,7 +114,7 @@ impl TestChain {
     pub fn from_spec(spec: GenesisSpec, balances: Vec<(AccountId, Amount)>) -> Self {
         let keyring = (0..KEY_SEED_COUNT).map(derive_keys).collect();
         let session = spec.build_session().expect("the parameters are valid");
-        let verified = run_dkg(&session, &keyring);
+        let verified = run_dkg(&session, &keyring, 1);
         let genesis = Genesis { spec, transcript: Arc::new(verified.get_transcript().clone()) };
         Self {
             ledger: Chain::from_genesis::<Ledger>(&genesis, &balances)
@@ -122,6 +124,7 @@ impl TestChain {
             time_ms: START_TIME_MS,
             term: Term(0),
             protocol_version: ProtocolVersion::default(),
+            dkg_seed: 1,
             history: Vec::new(),
             keyring,
             transcripts: vec![(session.recipients, verified)],
@@ -203,7 +206,7 @@ impl TestChain {
             }
             Phase::Switching { .. } => None,
             Phase::Frozen { session } => {
-                let verified = run_dkg(session, &self.keyring);
+                let verified = run_dkg(session, &self.keyring, self.dkg_seed);
                 let transcript = Arc::new(verified.get_transcript().clone());
                 self.transcripts.truncate(session.epoch.0 as usize);
                 self.transcripts.push((session.recipients.clone(), verified));

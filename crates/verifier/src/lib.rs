@@ -14,7 +14,7 @@ mod state;
 pub use consistency::{get_consistency_sizes, verify_consistency};
 pub use error::VerifyError;
 pub use evidence::{Conflict, Evidence};
-pub use history::HandoffHistory;
+pub use history::{Fork, HandoffHistory, Replacement};
 pub use state::{MAX_CLOCK_DRIFT_MS, TrustedEpoch, TrustedState};
 
 use serde::{Deserialize, Serialize};

@@ -107,8 +107,7 @@ impl TrustedState {
         now_ms: u64,
         thread_count: NonZeroUsize,
     ) -> Result<Self, VerifyError> {
-        self.check_expiry(now_ms)?;
-        let state = self.verify_handoff_signatures(handoffs, thread_count)?;
+        let state = self.check_expiry(now_ms)?.verify_handoff_signatures(handoffs, thread_count)?;
         check_timestamp(state.trusted_at_ms, now_ms)?;
         Ok(state)
     }
@@ -149,6 +148,23 @@ impl TrustedState {
         }
     }
 
+    /// Like [`TrustedState::verify_handoff_signatures`], but it refuses a known epoch instead of
+    /// skipping it, so every one of `handoffs` is verified.
+    pub(crate) fn verify_consecutive_signatures(
+        &self,
+        handoffs: &[SignedHandoff],
+        thread_count: NonZeroUsize,
+    ) -> Result<Self, VerifyError> {
+        for (handoff, offset) in handoffs.iter().zip(1..) {
+            let expected = Epoch(self.get_latest().epoch.0.saturating_add(offset));
+            let actual = handoff.statement.epoch;
+            if actual != expected {
+                return Err(VerifyError::EpochGap { expected, actual });
+            }
+        }
+        self.verify_handoff_signatures(handoffs, thread_count)
+    }
+
     /// Verifies a checkpoint. The first one under the next key retires the current key.
     pub fn verify_checkpoint(
         &self,
@@ -156,7 +172,7 @@ impl TrustedState {
         now_ms: u64,
     ) -> Result<Self, VerifyError> {
         let checkpoint = &signed.checkpoint;
-        self.check_expiry(now_ms)?;
+        let mut state = self.check_expiry(now_ms)?;
         self.check_chain(checkpoint.chain_id)?;
         let key = self.get_key(checkpoint.epoch)?;
         if self.checkpoint.as_ref() != Some(signed) {
@@ -168,14 +184,19 @@ impl TrustedState {
         if known.is_some_and(|known| are_checkpoints_in_conflict(known, checkpoint)) {
             return Err(VerifyError::ConflictingCheckpoint { height: checkpoint.height });
         }
-        let mut state = self.clone();
         if let Some(next) = state.next.take_if(|next| next.epoch == checkpoint.epoch) {
             state.current = next;
         }
         if known.is_none_or(|known| known.height < checkpoint.height) {
             state.checkpoint = Some(signed.clone());
         }
-        state.trusted_at_ms = state.trusted_at_ms.max(checkpoint.timestamp_ms);
+        // The newest proof replaces the local time of `restore_trust`, unless that expires the trust.
+        let is_newest =
+            state.next.is_none() && known.is_none_or(|known| known.height <= checkpoint.height);
+        let is_recent = now_ms < checkpoint.timestamp_ms.saturating_add(state.trusting_period_ms);
+        if (is_newest && is_recent) || checkpoint.timestamp_ms > state.trusted_at_ms {
+            state.trusted_at_ms = checkpoint.timestamp_ms;
+        }
         Ok(state)
     }
 
@@ -210,7 +231,7 @@ impl TrustedState {
                 statement.ok_or(VerifyError::UnknownTrustedHash(trusted_hash))?,
             )?;
         }
-        // The trusted hash selects one history, so a fork that precedes it in time is no conflict.
+        // A history holds only handoffs whose signatures are verified.
         state.history = HandoffHistory::default();
         Ok(Self { current: *state.get_latest(), next: None, trusted_at_ms: now_ms, ..state })
     }
@@ -251,12 +272,23 @@ impl TrustedState {
         if actual == expected { Ok(()) } else { Err(VerifyError::WrongChain { expected, actual }) }
     }
 
-    fn check_expiry(&self, now_ms: u64) -> Result<(), VerifyError> {
-        let (epoch, expired_at_ms) = (self.current.epoch, self.get_expiry_ms());
+    /// Returns the state that an operation at `now_ms` starts from, unless its trust has expired.
+    ///
+    /// [`TrustedState::restore_trust`] with a fast clock leaves a `trusted_at_ms` that fails every
+    /// handoff. The stored checkpoint's timestamp replaces it, because `now_ms` would renew expired trust.
+    fn check_expiry(&self, now_ms: u64) -> Result<Self, VerifyError> {
+        let mut state = self.clone();
+        if let Some(signed) = &self.checkpoint
+            && let checkpoint_ms = signed.checkpoint.timestamp_ms
+            && check_timestamp(self.trusted_at_ms, now_ms.max(checkpoint_ms)).is_err()
+        {
+            state.trusted_at_ms = checkpoint_ms;
+        }
+        let (epoch, expired_at_ms) = (state.current.epoch, state.get_expiry_ms());
         if now_ms >= expired_at_ms {
             return Err(VerifyError::TrustExpired { epoch, expired_at_ms, now_ms });
         }
-        Ok(())
+        Ok(state)
     }
 }
 

@@ -93,6 +93,26 @@ pub fn prove_inclusion(entries: &[LogEntry], index: usize) -> (Hash, Vec<Hash>) 
     (hash_node(&compute_root(left), &compute_root(right)), proof)
 }
 
+fn run_dkg(
+    spec: &GenesisSpec,
+    keys: &[OnlineKeys],
+    epoch: u64,
+    randomness: &mut Randomness,
+) -> VerifiedTranscript {
+    let validators = spec.build_session().expect("the specification is valid").recipients;
+    let set = || validators.clone();
+    let session =
+        KeySession::new(spec.get_chain_id(), Epoch(epoch), spec.compute_hash(), set(), set());
+    let session = session.build_dkg_session();
+    let mut aggregator = Aggregator::new(&session);
+    for keys in keys {
+        let dealing =
+            session.deal(find_index(&validators, keys), keys.expose_identity_key(), randomness);
+        aggregator.add(&dealing).expect("the dealing is valid");
+    }
+    aggregator.finish(randomness).expect("every validator has dealt")
+}
+
 impl Chain {
     pub fn new() -> Self {
         let mut randomness = Randomness::from_seed(1);
@@ -118,27 +138,18 @@ impl Chain {
             balances_hash: hash_balances(&[]),
         };
         let validators = spec.verify().expect("the specification is valid").recipients;
-        let run_dkg = |epoch| {
-            let set = || validators.clone();
-            let session =
-                KeySession::new(chain_id, Epoch(epoch), spec.compute_hash(), set(), set());
-            let session = session.build_dkg_session();
-            let mut aggregator = Aggregator::new(&session);
-            for keys in &keys {
-                let dealing = session.deal(
-                    find_index(&validators, keys),
-                    keys.expose_identity_key(),
-                    &mut randomness,
-                );
-                aggregator.add(&dealing).expect("the dealing is valid");
-            }
-            aggregator.finish(&mut randomness).expect("every validator has dealt")
-        };
+        let run_dkg = |epoch| run_dkg(&spec, &keys, epoch, &mut randomness);
         let transcripts: Vec<_> = (0..=LAST_EPOCH).map(run_dkg).collect();
         let genesis =
             Genesis { spec, transcript: Arc::new(transcripts[0].get_transcript().clone()) };
         let entries = create_entries(&chain_id, &mut randomness);
         Self { genesis, chain_id, entries, transcripts, keys, validators, randomness }
+    }
+
+    /// Gives `epoch` another group key.
+    pub fn repeat_dkg(&mut self, epoch: u64) {
+        self.transcripts[epoch as usize] =
+            run_dkg(&self.genesis.spec, &self.keys, epoch, &mut self.randomness);
     }
 
     pub fn sign_message(&mut self, epoch: u64, message: &[u8]) -> ThresholdSignature {

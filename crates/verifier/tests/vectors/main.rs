@@ -7,6 +7,7 @@
 mod chain;
 mod encodings;
 mod forgery;
+mod generations;
 mod governance;
 mod scenarios;
 mod signatures;
@@ -40,4 +41,5 @@ fn generate_vectors() {
     write_vectors("governance.json", &governance::generate_governance(chain.genesis.clone()));
     write_vectors("signatures.json", &signatures::generate_signatures(&mut chain));
     write_vectors("light_client.json", &scenarios::generate_scenarios(&mut chain));
+    write_vectors("generations.json", &generations::generate_generations(&mut chain));
 }

@@ -36,12 +36,14 @@ async fn run_during_pause(
 #[tokio::test(flavor = "multi_thread")]
 async fn the_light_client_leaves_a_paused_node_before_the_request_timeout() {
     let cluster = Cluster::start(LONG_EPOCH_MS).await.expect("the cluster starts");
-    let urls = [0, 1].map(|index| cluster.get_node(index).get_url()).join(",");
+    let urls = [0, 1, 2].map(|index| cluster.get_node(index).get_url()).join(",");
     cluster.send_signal(&[0], Signal::STOP).expect("the node is running");
     let arguments = format!("{LIGHT_CLIENT} --node {urls}");
     let run = run_command(cluster.directory.path(), &arguments, 0);
     let result = tokio::time::timeout(Duration::from_secs(14), run).await;
-    result.expect("light-client waits for the paused node").expect("the update succeeds");
+    let result =
+        result.expect("light-client waits for the paused node").expect("the update succeeds");
+    assert_eq!(result["uncompared_providers"][0]["url"], cluster.get_node(0).get_url());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,7 +8,7 @@ use borsh::BorshDeserialize;
 use futures_util::FutureExt;
 use handoff_api::{
     EpochInfo, EpochPhase, EpochStart, EpochTranscript, EpochWeights, ErrorCode, FutureSet,
-    HandoffPage, NextValidators, Participation, ValidatorParticipation,
+    Handoff, HandoffPage, NextValidators, Participation, ValidatorParticipation,
 };
 use handoff_chain::Snapshot;
 use handoff_crypto::{Transcript, Weights};
@@ -291,7 +291,11 @@ pub async fn get_handoffs(State(api): ApiState, query: Query) -> Result<Response
     let state = api.read_epoch_state(Epoch(0), from).await?;
     api.run_with_permit(permit, move |api| {
         let summaries = state.iter_epoch_summaries(from).take(query.get_page_size());
-        let handoffs = summaries.filter_map(|summary| summary.handoff.as_ref()).map(Into::into);
+        let lineage = &state.get_view().lineage;
+        let handoffs = summaries.filter_map(|summary| {
+            let generation_preimage = summary.find_preimage(lineage);
+            Some(Handoff { generation_preimage, ..summary.handoff.as_ref()?.into() })
+        });
         api.encode_large_response(&HandoffPage { handoffs: handoffs.collect() })
     })
     .await

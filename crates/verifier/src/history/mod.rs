@@ -3,15 +3,19 @@
 //! The verifier uses no retired key, so it cannot distinguish a fork before its epoch from
 //! unsigned data. These records can. They only prove conflicts, and never make a proof acceptable.
 
+mod forks;
+
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 
 use handoff_types::{
-    Epoch, EpochKey, GroupKey, Hash, SignedCheckpoint, SignedHandoff, hex_encoded,
+    Epoch, EpochKey, GenerationPreimage, GroupKey, Hash, SignedHandoff, hex_encoded,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Evidence, FormatVersion, TrustedEpoch, TrustedState, VerifyError};
+pub use self::forks::{Fork, Replacement};
+use crate::{FormatVersion, TrustedEpoch, TrustedState, VerifyError};
 
 const MAX_RECORD_COUNT: usize = 1000;
 
@@ -21,9 +25,12 @@ struct HandoffRecord {
     signer_key: GroupKey,
     #[serde(with = "hex_encoded")]
     handoff: SignedHandoff,
-    /// An earlier message is no conflict. See [`HandoffHistory::prepend_handoffs`].
+    /// See [`HandoffHistory::mark_anchor`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     min_conflict_timestamp_ms: Option<u64>,
+    /// It is absent in generation 0, and until a provider has served it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    generation_preimage: Option<GenerationPreimage>,
 }
 
 impl HandoffRecord {
@@ -59,10 +66,45 @@ impl HandoffHistory {
                 signer_key,
                 handoff: handoff.clone(),
                 min_conflict_timestamp_ms: None,
+                generation_preimage: None,
             });
             signer_key = handoff.statement.group_key;
         }
         self.records.drain(..self.records.len().saturating_sub(MAX_RECORD_COUNT));
+    }
+
+    /// Stores each of the unverified `preimages` whose hash is in one of the handoffs.
+    pub fn add_preimages(&mut self, preimages: &[GenerationPreimage]) {
+        let by_hash: BTreeMap<_, _> =
+            preimages.iter().map(|preimage| (preimage.compute_hash(), preimage)).collect();
+        for record in &mut self.records {
+            if let Some(&preimage) = by_hash.get(&record.handoff.statement.transcript_hash) {
+                record.generation_preimage = Some(preimage.clone());
+            }
+        }
+    }
+
+    pub fn iter_preimages(&self) -> impl Iterator<Item = &GenerationPreimage> {
+        self.records.iter().filter_map(|record| record.generation_preimage.as_ref())
+    }
+
+    /// Returns the epoch of the newest handoff, unless that has a preimage. The generation may then
+    /// be higher than it appears: a provider can withhold a preimage, and release 0.5.0 stores none.
+    pub fn find_missing_preimage(&self) -> Option<Epoch> {
+        let last = self.records.last()?;
+        last.generation_preimage.is_none().then_some(last.handoff.statement.epoch)
+    }
+
+    /// Records that a trusted hash has selected these handoffs. An older message of their generation
+    /// is then no conflict, so that a trusted hash can resolve a fork.
+    pub fn mark_anchor(&mut self) {
+        let timestamp_ms = self.records.last().map(|last| last.handoff.statement.timestamp_ms);
+        self.records.iter_mut().for_each(|record| record.min_conflict_timestamp_ms = timestamp_ms);
+    }
+
+    /// Removes the handoffs that enter an epoch after `epoch`.
+    pub fn truncate_after(&mut self, epoch: Epoch) {
+        self.records.retain(|record| record.handoff.statement.epoch <= epoch);
     }
 
     /// Returns the epoch and the statement hash of the newest handoff that leads to `state` and is
@@ -78,9 +120,7 @@ impl HandoffHistory {
 
     /// Verifies and prepends the consecutive `handoffs` after `signer`, which must end at the
     /// [missing handoff](HandoffHistory::find_missing_handoff). Its hash authenticates them and `signer`.
-    ///
-    /// A trusted hash may have selected this history over another. So only a message that is no older
-    /// than the last of `handoffs` conflicts with them, as that of a later recovery is.
+    /// They count as [selected by a trusted hash](HandoffHistory::mark_anchor).
     pub fn prepend_handoffs(
         &mut self,
         state: &TrustedState,
@@ -90,23 +130,14 @@ impl HandoffHistory {
     ) -> Result<(), VerifyError> {
         let Some((_, hash)) = self.find_missing_handoff(state) else { return Ok(()) };
         let start = TrustedState { current: signer, next: None, ..state.clone() };
-        // The verifier skips a known epoch without verifying it.
-        for (handoff, offset) in handoffs.iter().zip(1..) {
-            let (expected, actual) =
-                (Epoch(signer.epoch.0.saturating_add(offset)), handoff.statement.epoch);
-            if actual != expected {
-                return Err(VerifyError::EpochGap { expected, actual });
-            }
-        }
-        if start.verify_handoff_signatures(handoffs, thread_count)?.get_latest().statement_hash
+        if start.verify_consecutive_signatures(handoffs, thread_count)?.get_latest().statement_hash
             != hash
         {
             return Err(VerifyError::UnknownTrustedHash(hash));
         }
         let mut older = Self::default();
         older.append_handoffs(&start, handoffs);
-        let timestamp_ms = handoffs.last().map(|last| last.statement.timestamp_ms);
-        older.records.iter_mut().for_each(|record| record.min_conflict_timestamp_ms = timestamp_ms);
+        older.mark_anchor();
         self.records.splice(..0, older.records);
         self.records.drain(..self.records.len().saturating_sub(MAX_RECORD_COUNT));
         Ok(())
@@ -133,32 +164,5 @@ impl HandoffHistory {
     pub fn get_epoch_range(&self) -> Option<RangeInclusive<Epoch>> {
         let [first, last] = [self.records.first()?, self.records.last()?];
         Some(first.handoff.statement.epoch..=last.handoff.statement.epoch)
-    }
-
-    /// Returns evidence if the first of `handoffs` that differs has a valid signature.
-    ///
-    /// `handoffs` are unverified, and begin at the start of [`HandoffHistory::get_epoch_range`].
-    pub fn find_handoff_conflict(&self, handoffs: &[SignedHandoff]) -> Option<Evidence> {
-        let mut pairs = self.records.iter().zip(handoffs);
-        let (record, other) = pairs
-            .find(|(record, other)| record.handoff.statement != other.statement)
-            .filter(|(record, other)| record.can_conflict_at(other.statement.timestamp_ms))?;
-        record.get_signer().verify(&other.statement.encode_message(), &other.signature).ok()?;
-        Evidence::from_handoffs(&record.handoff, other)
-    }
-
-    /// Returns evidence if a retired key has signed the unverified `other`, which contradicts `trusted`.
-    pub fn find_checkpoint_conflict(
-        &self,
-        trusted: &SignedCheckpoint,
-        other: &SignedCheckpoint,
-    ) -> Option<Evidence> {
-        let evidence = Evidence::from_checkpoints(trusted, other)?;
-        let timestamp_ms = other.checkpoint.timestamp_ms;
-        let records = self.records.iter().filter(|record| record.can_conflict_at(timestamp_ms));
-        let mut signers = records.map(HandoffRecord::get_signer);
-        let signer = signers.find(|signer| signer.epoch == other.checkpoint.epoch)?;
-        signer.verify(&other.checkpoint.encode_message(), &other.signature).ok()?;
-        Some(evidence)
     }
 }

@@ -1,0 +1,81 @@
+//! Orders the providers' histories by generation.
+//!
+//! | A provider's generation | Effect |
+//! | --- | --- |
+//! | Lower than the highest that any provider or the state proves | The provider is ignored |
+//! | Equal to the state's | A conflict is a fork |
+//! | Higher than the state's | A conflict with the state means that its history was replaced |
+
+use futures_util::future::join_all;
+
+use super::LightClient;
+use super::error::{LightClientError, Result, create_stale_error};
+use super::pages::fetch_page;
+use super::update::UpdateResult;
+
+fn is_conflict<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(LightClientError::Conflict(_)))
+}
+
+impl LightClient {
+    /// Returns the highest generation number that the state or one of `results` proves.
+    pub(super) fn find_highest_generation<'a, 'b: 'a, T: 'a>(
+        &self,
+        results: impl Iterator<Item = &'a UpdateResult<'b, T>>,
+    ) -> u64 {
+        let numbers = results.map(|(update, _)| update.history.get_generation_number());
+        numbers.fold(self.history.get_generation_number(), u64::max)
+    }
+
+    /// Completes the preimages of every history with those of the others, so that one provider
+    /// cannot lower the state's generation by withholding one. Each provider is also asked for that
+    /// of the state's newest handoff: at the client's first call, and before a conflict is decided.
+    pub(super) async fn share_preimages<T>(&mut self, results: &mut [UpdateResult<'_, T>]) {
+        let histories = results.iter().map(|(update, _)| &update.history).chain([&self.history]);
+        let mut preimages: Vec<_> =
+            histories.flat_map(|history| history.iter_preimages().cloned()).collect();
+        if let Some(epoch) = self.history.find_missing_preimage()
+            && (!self.has_requested_preimage
+                || results.iter().any(|(_, result)| is_conflict(result)))
+        {
+            let providers = results.iter().filter(|(update, _)| update.checkpoint.is_some());
+            let requests = providers.map(|(update, _)| fetch_page(update.provider, epoch, epoch));
+            for page in join_all(requests).await.into_iter().flatten() {
+                self.has_requested_preimage = true;
+                preimages.extend(page.preimages);
+            }
+        }
+        self.history.add_preimages(&preimages);
+        results.iter_mut().for_each(|(update, _)| update.history.add_preimages(&preimages));
+    }
+
+    /// Discards the proofs of lower generations, and fails if a higher one contradicts the state.
+    pub(super) fn order_generations<T>(&self, results: &mut [UpdateResult<'_, T>]) -> Result<()> {
+        let expected = self.find_highest_generation(results.iter());
+        for (update, result) in results.iter_mut() {
+            let actual = update.history.get_generation_number();
+            let has_proof =
+                update.checkpoint.is_some() || !update.handoffs.is_empty() || is_conflict(result);
+            if actual < expected && has_proof {
+                let cause =
+                    format!("is in generation {actual}, which generation {expected} replaces");
+                *result = Err(create_stale_error(update.provider, cause));
+                (update.handoffs, update.checkpoint) = (Vec::new(), None);
+                update.is_not_found_discarded = true;
+            }
+        }
+        // A valid update shows that this generation contains the state, so a conflict is a fork.
+        if results.iter().any(|(_, result)| result.is_ok()) {
+            return Ok(());
+        }
+        for (update, result) in results {
+            if let Err(LightClientError::Conflict(evidence)) = result
+                && let Some(replacement) = self.history.find_replacement(&update.history)
+            {
+                let evidence = evidence.clone();
+                return Err(LightClientError::HistoryReplaced { replacement, evidence });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,8 @@
+//! The light client against mock providers that serve real signatures.
+
+mod anchors;
+mod comparison;
+mod generations;
+mod mock;
+mod prefixes;
+mod silence;
