@@ -1,7 +1,7 @@
 //! Exit codes. Their numbers and names are stable. Code 2 is a usage error, which clap reports.
 
 use handoff_client::api::ErrorCode;
-use handoff_client::verifier::VerifyError;
+use handoff_client::verifier::{Replacement, VerifyError};
 use handoff_client::{AuditError, ClientError, LightClientError, SubmitError};
 use handoff_node::NodeError;
 use handoff_node::files::FileError;
@@ -54,6 +54,12 @@ fn classify_file_error(error: &FileError) -> Exit {
     if error.is_disk_failure { Exit::Failed } else { Exit::InvalidInput }
 }
 
+/// Returns the recovery that has stopped a light client, now or in an earlier process.
+pub fn find_replacement(error: &anyhow::Error) -> Option<Replacement> {
+    let recorded = error.downcast_ref().copied();
+    recorded.or_else(|| error.downcast_ref().and_then(LightClientError::get_replacement))
+}
+
 pub fn classify_error(error: &anyhow::Error) -> Exit {
     if let Some(failure) = error.downcast_ref::<Failure>() {
         failure.exit
@@ -63,6 +69,10 @@ pub fn classify_error(error: &anyhow::Error) -> Exit {
         classify_request_error(error)
     } else if let Some(LightClientError::Request(error)) = error.downcast_ref() {
         classify_request_error(error)
+    } else if find_replacement(error).is_some() {
+        Exit::HistoryReplaced
+    } else if let Some(LightClientError::TooFewProviders { .. }) = error.downcast_ref() {
+        Exit::Unavailable
     } else if let Some(LightClientError::PrunedLog { .. }) = error.downcast_ref() {
         Exit::NotFound
     } else if let Some(AuditError::Request(error)) = error.downcast_ref() {

@@ -9,7 +9,7 @@ use handoff_client::ClientError;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-use crate::exit::{Exit, ReportedFailure, classify_error};
+use crate::exit::{Exit, ReportedFailure, classify_error, find_replacement};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Output")]
@@ -161,6 +161,10 @@ impl Output {
             let mut fields = json!({ "code": exit, "message": message });
             if let Some(cursor) = error.downcast_ref().and_then(ClientError::get_resume_cursor) {
                 fields["resume_from"] = json!(cursor);
+            }
+            if let Some(replacement) = find_replacement(error) {
+                fields["generation"] = json!(replacement.generation);
+                fields["log_size"] = json!(replacement.log_size);
             }
             print_line(&json!({ "error": fields }).to_string()).ok();
         }

@@ -25,13 +25,15 @@ async fn commands_leave_a_paused_node_before_the_request_timeout() -> Result<()>
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let account = KEYS.derive_load_key(0).get_public_key();
     let urls = [0, 1].map(|index| cluster.get_node(index).get_url()).join(",");
+    let third_url = cluster.get_node(2).get_url();
     cluster.send_signal(&[0], Signal::STOP)?;
     cluster.commit_transfers(0..1).await?;
     for command in [
         format!("transfer --owner-key owner.key --recipient {account} --amount 1 --output tx.json"),
         "submit tx.json".into(),
         format!("entries {account}"),
-        format!("verify-balance {account} --genesis genesis.json"),
+        // A light client leaves a silent node only beside a majority.
+        format!("verify-balance {account} --genesis genesis.json --node {third_url}"),
     ] {
         let arguments = format!("{command} --node {urls}");
         let run = run_command(cluster.directory.path(), &arguments, 0);
