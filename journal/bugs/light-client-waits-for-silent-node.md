@@ -31,3 +31,7 @@ has always left a silent node, and would still miss a pause of 16 s. Only a clie
 
 `the_light_client_leaves_a_paused_node_before_the_request_timeout` in `crates/cli/tests/api/static_provider/tests.rs` shows it.
 `a_linked_provider_that_is_silent_for_less_than_the_request_timeout_is_compared` in `crates/client/tests/light_client/` is an expected failure.
+
+## Second fix
+
+A provider is now left early [only beside a majority](../decisions/light-client-majority.md), and that test passes.

@@ -34,3 +34,5 @@ key can therefore create a genesis with that name and serve a history that the c
 **Test.** `a_lost_handoff_outside_the_saved_history_yields_evidence` in `crates/client/tests/light_client/`, and "a saved state proves
 the replacement of a verified handoff" in `clients/typescript/test/failover.test.ts`. For the second fix, `a_lost_handoff_before_an_upgrade_or_a_trusted_hash_yields_evidence` and "the replacement of the
 handoff of a trusted hash is a conflict" failed before it. `a_handoff_that_is_lost_before_the_first_update_of_this_release_yields_evidence` is an expected failure.
+
+**Third fix.** A trusted hash keeps its handoffs, and a state without a history [verifies nothing](../decisions/light-client-requires-history.md). The expected failure is replaced.

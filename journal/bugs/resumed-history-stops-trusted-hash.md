@@ -10,7 +10,7 @@ handed off. A light client from the new trusted hash that listed one of them exi
 Commit `5430333` skipped such a fork while any provider served the trusted history. Another model tester then listed one cut-off observer: the client ignored a real
 loss that two providers proved, and TypeScript verified a lost receipt. A wrong answer is worse than a stop, so that commit was undone.
 
-**State.** The bug is open. The client's operator must unlist the old hosts and start from the trusted hash again.
+**State in 0.5.0.** The client's operator had to unlist the old hosts and start from the trusted hash again.
 
 **Why no client rule can fix it.** Two histories share a prefix. History X hands off first, a client takes its hash from X, and history Y hands off later.
 Either X is the recovered history and Y the resumed one, or X was lost and Y is its recovery. The client must continue in the first case and stop in the second.
@@ -21,3 +21,5 @@ and the same two providers, and require opposite results. That also holds for Ty
 Only new input could separate them, such as a count of recoveries in the signed statement. Deployed contracts accept only the present 300 bytes, and have no upgrade path.
 
 **Test.** `a_fork_before_the_trusted_hash_is_no_conflict_while_the_trusted_history_is_served` in `crates/client/tests/light_client/` is marked `should_panic`.
+
+**Fix.** [Generations](../decisions/light-client-generations.md) are that new input, in a field that contracts do not read. The test now gives the trusted history a generation, and passes.

@@ -19,3 +19,8 @@ A client that makes no call until 10 minutes before the stored time cannot detec
 **Test.** `an_update_corrects_a_trusting_period_that_a_fast_clock_started` and `the_correction_of_a_fast_clock_renews_no_expired_trust` in `crates/client/tests/light_client/`,
 and the tests of those names in `clients/typescript/test/failover.test.ts`, cover it. The second failed with the first fix, in both languages.
 `the_verifier_follows_a_handoff_from_a_state_that_a_fast_clock_started` is an expected failure. The contract has no such test.
+
+**Third fix.** The limits above are gone. The first checkpoint now replaces `trusted_at_ms` unless that would expire the trust, so a state that `light-client` saves has no trace of the clock, and neither has a
+contract from it. The rule needs no flag for "first": without `next`, the highest checkpoint's timestamp is the newest one, except after `restore_trust`. That rule alone left the expected failure failing, because its clock is 8 hours
+ahead and its trusting period is 100 s. So the correction moved from the light clients into both verifiers, where it also covers states that 0.5.0 saved. The test passes unchanged. A contract still refuses
+handoffs if its state was saved with a clock that was ahead by about the trusting period or more. On a stopped chain, a trusted hash now gives a full period only once the last checkpoint has expired.

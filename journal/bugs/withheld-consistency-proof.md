@@ -33,3 +33,6 @@ once a provider proves that the trusted log extends that log, which costs one re
 
 **Test.** `an_update_fails_if_a_trusted_fork_withholds_the_proof_from_an_old_checkpoint` in `crates/client/tests/light_client/` failed before the fix.
 `a_replayed_checkpoint_does_not_block_updates_from_a_pruning_provider` requires the opposite result for indistinguishable input, and is an expected failure.
+
+**Fifth fix.** Nodes now prune only whole epochs, so a provider that keeps the end of the client's epoch can prove every checkpoint of it, and an earlier epoch's checkpoint needs no proof. The client is unchanged.
+Two tests in `prefixes.rs` replace the expected failure: one with a provider that has pruned to the epoch's start, and one in which it has pruned further, as on a full disk, and the update still fails.
