@@ -21,9 +21,6 @@ pub enum ConsensusError {
     #[error("the blocks do not form a chain from the committed head to their commit proof")]
     BrokenChain,
     /// The sender is not at fault: `page` has a valid commit certificate.
-    #[error(
-        "this node committed block {local_hash} at height {height}, but a quorum committed a child \
-         of block {other_hash} at the next height"
-    )]
+    #[error("the page continues block {other_hash} at height {height}, expected {local_hash}")]
     Fork { height: Height, local_hash: Hash, other_hash: Hash, page: Box<CommittedBlocks> },
 }

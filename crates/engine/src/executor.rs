@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use handoff_chain::{Chain, ChainReader, ExecutedBlock};
 use handoff_storage::{Conflict, Storage, StorageError};
-use handoff_types::{Block, EpochState, encode};
+use handoff_types::{Block, EpochState};
 
 use crate::{Actor, EngineError, ExecutorInput, Host, ReplicaInput};
 
@@ -53,13 +53,10 @@ impl Executor {
     fn install_chain(&mut self, chain: Chain) -> Result<(), StorageError> {
         let (log_size, executed_size) = (chain.get_log_size(), self.chain.get_log_size());
         if log_size < executed_size {
-            let description = format!(
-                "this node has executed {executed_size} entries, but the later checkpoint at \
-                 height {} has {log_size}",
-                chain.get_head().height
-            );
-            let evidence = encode(&chain.compute_checkpoint());
-            return Err(self.storage.record_conflict(Conflict { description, evidence }));
+            let checkpoint = Box::new(chain.compute_checkpoint());
+            return Err(self
+                .storage
+                .record_conflict(Conflict::ShorterLog { executed_size, checkpoint }));
         }
         self.storage.history.compare_frontier(chain.get_frontier())?;
         self.chain = chain;

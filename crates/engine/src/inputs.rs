@@ -86,9 +86,14 @@ pub enum ExecutorInput {
 pub enum JournalInput {
     /// A `sync_id` is answered by [`ReplicaInput::Synced`], possibly with a later id. `witness` is
     /// written between that sync and its answer.
-    Append { records: Vec<JournalRecord>, sync_id: Option<u64>, witness: Option<WitnessUpdate> },
+    Append {
+        records: Vec<JournalRecord>,
+        sync_id: Option<u64>,
+        witness: Option<WitnessUpdate>,
+    },
     /// It is stored after every earlier record is durable, and before any later one.
     Lineage(handoff_types::Lineage),
+    HistoryConfirmed,
     /// The state goes on to the snapshot writer once the journal is durable.
     Persist(Box<SignedSnapshot>),
 }

@@ -59,6 +59,8 @@ pub struct ReplicaStatus {
     pub freshness: Freshness,
     /// Recovered, not known to be behind, and committing.
     pub is_current: bool,
+    /// Whether the node began with an empty directory, and may have copied a discarded history.
+    pub is_history_unconfirmed: bool,
     /// Whether the system clock has jumped back, but those of more than 1/3 of the stake have not.
     pub is_clock_confirmed: bool,
     /// The monotonic time of the last commit.

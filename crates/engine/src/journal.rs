@@ -63,6 +63,7 @@ impl Actor for JournalWriter {
                 self.storage.journal.sync()?;
                 self.storage.write_lineage(&lineage)?;
             }
+            JournalInput::HistoryConfirmed => self.storage.mark_history_confirmed()?,
             // A node that restarts past a switch must still have the proof that its peers may need.
             JournalInput::Persist(signed) => {
                 self.storage.journal.sync()?;

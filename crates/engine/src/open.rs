@@ -8,8 +8,8 @@ use handoff_resume::WitnessVerdict;
 use handoff_storage::{JournalRecord, Storage, StorageError};
 use handoff_sync::Archives;
 use handoff_types::{
-    AccountId, Amount, Genesis, Lineage, Position, Randomness, SafetyRecord, SignedCheckpoint,
-    decode, planted_bug,
+    AccountId, Amount, Genesis, Height, Lineage, Position, Randomness, SafetyRecord,
+    SignedCheckpoint, decode, planted_bug,
 };
 
 use crate::archive::Archive;
@@ -122,6 +122,10 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     );
     replica.set_resume_floor(recovered.resume_floor);
     replica.set_journaled_height(journaled_height);
+    if ledger.get_head().height == Height(0) {
+        storage.mark_history_unconfirmed()?;
+    }
+    replica.is_history_unconfirmed = storage.is_history_unconfirmed()?;
     if verdict == Some(WitnessVerdict::Current) {
         replica.record_witness();
     }

@@ -74,7 +74,9 @@ impl QueuedInput for JournalInput {
             Self::Append { records, .. } => OverflowPolicy::BackPressure {
                 size_bytes: records.iter().map(estimate_bytes).sum(),
             },
-            Self::Lineage(_) => OverflowPolicy::BackPressure { size_bytes: RECORD_BYTES },
+            Self::Lineage(_) | Self::HistoryConfirmed => {
+                OverflowPolicy::BackPressure { size_bytes: RECORD_BYTES }
+            }
             Self::Persist(_) => OverflowPolicy::KeepNewest,
         }
     }

@@ -3,6 +3,11 @@
 //! The data directory keeps what the node held, and the record keeps what contradicts it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_types::merkle::Frontier;
+use handoff_types::{
+    Checkpoint, CommittedBlocks, Epoch, Hash, Header, Height, Lineage, LogEntry, ResumeFloor,
+    SignedCheckpoint, SignedHandoff, encode,
+};
 
 use crate::frame::Format;
 use crate::volume::Volume;
@@ -10,20 +15,75 @@ use crate::{Storage, StorageError};
 
 pub(crate) const PATH: &str = "history/conflict";
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Conflict {
-    /// A clause for the operator that names both sides.
-    pub description: String,
-    /// The canonical encoding of the side that the data directory lacks.
-    pub evidence: Vec<u8>,
+/// Each variant holds the side that the data directory lacks, and its message names both sides.
+#[derive(Clone, Debug, thiserror::Error, BorshSerialize)]
+pub enum Conflict {
+    #[error(
+        "this node committed block {local_hash} at height {height}, but a quorum committed a child \
+         of block {other_hash} at the next height"
+    )]
+    CommittedBlock {
+        height: Height,
+        local_hash: Hash,
+        other_hash: Hash,
+        page: Box<CommittedBlocks>,
+    },
+    #[error(
+        "the signed handoff to epoch {} contradicts the blocks that this node executed up to height \
+         {height}", .handoff.statement.epoch
+    )]
+    Handoff { height: Height, handoff: Box<SignedHandoff> },
+    #[error(
+        "the signed checkpoint at height {} contradicts the blocks that this node executed up to \
+         height {height}", .signed.checkpoint.height
+    )]
+    Checkpoint { height: Height, signed: Box<SignedCheckpoint> },
+    #[error(
+        "this node's nonce committed in epoch {} at height {}, below the resume floor (epoch {}, \
+         height {}) that it had verified before", .header.epoch, .header.height, .floor.epoch, .floor.height
+    )]
+    NonceBelowFloor { header: Box<Header>, floor: ResumeFloor },
+    #[error(
+        "this node has executed {executed_size} entries, but the later checkpoint at height {} has {}",
+        .checkpoint.height, .checkpoint.log_size
+    )]
+    ShorterLog { executed_size: u64, checkpoint: Box<Checkpoint> },
+    #[error(
+        "the stored entry at position {} has hash {stored}, but the committed one has hash {expected}",
+        .entry.position
+    )]
+    LogEntry { stored: Hash, expected: Hash, entry: Box<LogEntry> },
+    #[error(
+        "the stored entries at positions {first} to {last} have hash {stored}, but those of the \
+         verified log have hash {expected}"
+    )]
+    LogSubtree { first: u64, last: u64, stored: Hash, expected: Hash, frontier: Frontier },
+    #[error(
+        "validators with {stake} of {total_stake} stake serve signed handoffs that differ from this \
+         node's, such as the one to epoch {epoch}"
+    )]
+    PeerHandoffs { stake: u128, total_stake: u128, epoch: Epoch, handoffs: Vec<SignedHandoff> },
+    #[error(
+        "a recovery has replaced this node's history with generation {}, which shares only its first \
+         {log_size} entries", .lineage.get_number()
+    )]
+    HistoryReplaced { log_size: u64, lineage: Lineage },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ConflictRecord {
+    description: String,
+    /// The canonical encoding of the [`Conflict`]. It is for the operator, and no program reads it.
+    evidence: Vec<u8>,
 }
 
 impl Conflict {
     pub(crate) fn record_on(self, volume: &Volume) -> StorageError {
-        if let Err(error) = volume.write_value(PATH, Format::Conflict, &self) {
+        let record = ConflictRecord { description: self.to_string(), evidence: encode(&self) };
+        if let Err(error) = volume.write_value(PATH, Format::Conflict, &record) {
             tracing::error!(%error, "cannot record the conflict");
         }
-        let error = StorageError::Conflict(self.description);
+        let error = StorageError::Conflict(record.description);
         volume.record_failure(&error);
         error
     }
@@ -38,7 +98,7 @@ impl Storage {
 
     /// Fails if a conflict is recorded, even if the record is corrupt.
     pub fn check_conflict(&self) -> Result<(), StorageError> {
-        match self.volume.read_value::<Conflict>(PATH, Format::Conflict) {
+        match self.volume.read_value::<ConflictRecord>(PATH, Format::Conflict) {
             Ok(None) => Ok(()),
             Ok(Some(conflict)) => Err(StorageError::Conflict(conflict.description)),
             Err(error) if error.is_damage() => Err(StorageError::Conflict(error.to_string())),

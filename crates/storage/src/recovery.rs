@@ -9,6 +9,7 @@ use crate::{AccountIndex, DEFAULT_RUN_LENGTH, Storage, StorageError, conflict};
 
 const PATH: &str = "journal/recovery";
 const LINEAGE_PATH: &str = "journal/lineage";
+const UNCONFIRMED_PATH: &str = "history/unconfirmed";
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryMetadata {
@@ -74,6 +75,19 @@ impl Storage {
 
     pub fn write_lineage(&self, lineage: &Lineage) -> Result<(), StorageError> {
         self.volume.write_value(LINEAGE_PATH, Format::Lineage, lineage)
+    }
+
+    /// Durably records that nothing shows the blocks that follow to be those of the running chain.
+    pub fn mark_history_unconfirmed(&self) -> Result<(), StorageError> {
+        self.volume.write_value(UNCONFIRMED_PATH, Format::Recovery, &())
+    }
+
+    pub fn mark_history_confirmed(&self) -> Result<(), StorageError> {
+        self.volume.remove_file_durably(UNCONFIRMED_PATH)
+    }
+
+    pub fn is_history_unconfirmed(&self) -> Result<bool, StorageError> {
+        Ok(self.volume.find_file(UNCONFIRMED_PATH)?.is_some())
     }
 
     /// Durably removes the entries from position `log_size` on, their part of the account index and

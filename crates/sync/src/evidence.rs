@@ -3,6 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::Snapshot;
+use handoff_storage::Conflict;
 use handoff_types::{
     Checkpoint, Epoch, EpochKey, HandoffStatement, Phase, ResumeFloor, SignedCheckpoint,
     SignedHandoff,
@@ -60,24 +61,14 @@ impl ProgressEvidence {
         }
     }
 
-    /// Whether this evidence and `state` provably belong to different histories.
-    pub fn contradicts_state(&self, state: &Snapshot) -> bool {
+    /// Returns the conflict if this evidence and `state` provably belong to different histories.
+    pub fn find_conflict(&self, state: &Snapshot) -> Option<Conflict> {
+        let height = state.get_head().height;
         match self {
-            Self::Handoff(signed) => !is_handoff_consistent(&signed.statement, state),
-            Self::Checkpoint(signed) => !is_checkpoint_consistent(&signed.checkpoint, state),
-        }
-    }
-}
-
-impl std::fmt::Display for ProgressEvidence {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Handoff(signed) => {
-                write!(formatter, "the signed handoff to epoch {}", signed.statement.epoch)
-            }
-            Self::Checkpoint(signed) => {
-                write!(formatter, "the signed checkpoint at height {}", signed.checkpoint.height)
-            }
+            Self::Handoff(signed) => (!is_handoff_consistent(&signed.statement, state))
+                .then(|| Conflict::Handoff { height, handoff: Box::new(signed.clone()) }),
+            Self::Checkpoint(signed) => (!is_checkpoint_consistent(&signed.checkpoint, state))
+                .then(|| Conflict::Checkpoint { height, signed: Box::new(signed.clone()) }),
         }
     }
 }

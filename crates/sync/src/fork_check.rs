@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use handoff_storage::Conflict;
-use handoff_types::{Epoch, EpochKey, Height, PublicKey, SignedHandoff, Threshold, encode};
+use handoff_types::{Epoch, EpochKey, Height, PublicKey, SignedHandoff, Threshold};
 
 use crate::requests::{Context, Requests, SentRequest};
 use crate::server::HANDOFF_PAGE_LENGTH;
@@ -149,16 +149,15 @@ impl ForkCheck {
         let validators = context.validators;
         let (members, handoffs): (Vec<_>, Vec<_>) = (self.checks.iter())
             .filter_map(|(identity, check)| {
-                validators.find_identity(identity).zip(check.conflicting_handoff.as_ref())
+                validators.find_identity(identity).zip(check.conflicting_handoff.clone())
             })
             .unzip();
         let (stake, total_stake) = (validators.sum_stake(members), validators.get_total_stake());
-        (stake >= validators.get_required_stake(threshold)).then(|| Conflict {
-            description: format!(
-                "validators with {stake} of {total_stake} stake serve signed handoffs that differ \
-                 from this node's, such as the one to epoch {epoch}"
-            ),
-            evidence: encode(&handoffs),
+        (stake >= validators.get_required_stake(threshold)).then_some(Conflict::PeerHandoffs {
+            stake,
+            total_stake,
+            epoch,
+            handoffs,
         })
     }
 }

@@ -15,7 +15,7 @@ pub(crate) struct ConflictGuard {
 
 impl ConflictGuard {
     fn check_conflict(&mut self) -> Result<(), EngineError> {
-        let conflict = self.replica.conflict.take();
+        let conflict = self.replica.forks.take_conflict();
         conflict.map_or(Ok(()), |conflict| Err(self.storage.record_conflict(conflict).into()))
     }
 }

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use handoff_chain::Snapshot;
-use handoff_storage::{Conflict, JournalRecord};
+use handoff_storage::JournalRecord;
 use handoff_sync::ProgressEvidence;
 use handoff_types::{Epoch, Height, ResumeFloor, SignedCheckpoint, decode, encode};
 
 use super::Replica;
 use super::resumption::has_reached_floor;
 use crate::penalties::Sender;
-use crate::{ArchiveInput, ExecutionResult, Host, Message, SyncInput};
+use crate::{ArchiveInput, Host, Message, SyncInput};
 
 const MAX_PROOF_LENGTH: usize = 2;
 /// About 2 MB, or 11 months of two-hour epochs.
@@ -31,7 +31,7 @@ pub(super) struct PendingEvidence(BTreeMap<(Epoch, EvidenceKind), ProgressEviden
 
 impl PendingEvidence {
     /// Returns whether `evidence` is new. Each epoch keeps its highest checkpoint.
-    fn add_evidence(&mut self, evidence: &ProgressEvidence) -> bool {
+    pub fn add_evidence(&mut self, evidence: &ProgressEvidence) -> bool {
         let kind = match evidence {
             ProgressEvidence::Checkpoint(_) => EvidenceKind::Checkpoint,
             ProgressEvidence::Handoff(_) => EvidenceKind::Handoff,
@@ -47,6 +47,10 @@ impl PendingEvidence {
             self.0.remove(&evicted_key);
         }
         true
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &ProgressEvidence> {
+        self.0.values()
     }
 
     pub fn remove_reached(&mut self, state: &Snapshot) {
@@ -96,16 +100,6 @@ impl FloorEvidence {
     }
 }
 
-fn find_conflict(evidence: &ProgressEvidence, state: &Snapshot) -> Option<Conflict> {
-    let height = state.get_head().height;
-    evidence.contradicts_state(state).then(|| Conflict {
-        description: format!(
-            "{evidence} contradicts the blocks that this node executed up to height {height}"
-        ),
-        evidence: encode(evidence),
-    })
-}
-
 impl Replica {
     /// Restores the journal's floor.
     pub fn set_resume_floor(&mut self, mut floor: ResumeFloor) {
@@ -118,7 +112,7 @@ impl Replica {
 
     /// Forgets the evidence of a history that a new generation may have discarded.
     pub(super) fn reset_resume_floor(&mut self) {
-        (self.resumption.floor, self.pending_evidence) = Default::default();
+        (self.resumption.floor, self.forks.pending_evidence) = Default::default();
         self.floor_evidence = FloorEvidence { is_journal_outdated: true, ..Default::default() };
     }
 
@@ -132,7 +126,7 @@ impl Replica {
     pub(super) fn send_floor_proof(&mut self, sender: &Sender, epoch: Epoch, host: &mut dyn Host) {
         let stall = self.resumption.measure_stall(&self.epochs.current, host.get_time().monotonic);
         let proof = match has_reached_floor(&self.epochs, &self.resumption.floor) {
-            true => stall.and_then(|_| self.pending_evidence.build_proof(epoch)),
+            true => stall.and_then(|_| self.forks.pending_evidence.build_proof(epoch)),
             false => self.floor_evidence.evidence.build_proof(epoch),
         };
         if let Some(proof) = proof {
@@ -150,7 +144,7 @@ impl Replica {
             return;
         }
         self.receive_evidence(&ProgressEvidence::Checkpoint(*signed.clone()));
-        if self.conflict.is_none() {
+        if !self.forks.has_conflict() {
             host.post(SyncInput::Checkpoint(signed.clone()));
             host.post(ArchiveInput::Checkpoint(signed));
         }
@@ -197,27 +191,12 @@ impl Replica {
         }
     }
 
-    /// Compares `result` with the earlier evidence, before any of its blocks is acknowledged.
-    pub(super) fn find_execution_conflict(&self, result: &ExecutionResult) -> Option<Conflict> {
-        let mut evidence = self.pending_evidence.0.values();
-        evidence.find_map(|evidence| find_conflict(evidence, &result.chain)).or_else(|| {
-            result
-                .outcomes
-                .iter()
-                .find_map(|outcome| self.resumption.find_nonce_conflict(&outcome.block))
-        })
-    }
-
     pub(super) fn receive_evidence(&mut self, evidence: &ProgressEvidence) {
         // This epoch's key may have signed a history that a recovery plan discarded.
         if self.get_state().get_epoch() < self.generations.lineage.get_first_trusted_epoch() {
             return;
         }
-        if let Some(conflict) = find_conflict(evidence, &self.chain) {
-            self.conflict = Some(conflict);
-        } else if evidence.is_ahead_of(&self.chain) {
-            self.pending_evidence.add_evidence(evidence);
-        }
+        self.forks.check_evidence(evidence, &self.chain);
         // A node that follows the chain journals the commits that this evidence covers.
         if !evidence.is_ahead_of(&self.chain)
             && self.safety.has_recovered_all_keys()

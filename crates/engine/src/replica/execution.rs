@@ -13,7 +13,7 @@ use handoff_consensus::ConsensusError;
 use handoff_epoch::is_unretired_quorum;
 use handoff_storage::{Conflict, JournalRecord};
 use handoff_types::{
-    Block, ChainHead, CommitProof, CommittedBlocks, PublicKey, Time, encode, get_encoded_size,
+    Block, ChainHead, CommitProof, CommittedBlocks, PublicKey, Time, get_encoded_size,
 };
 
 use super::Replica;
@@ -98,7 +98,7 @@ impl Replica {
             self.generations.record_proven_lineage(chain.get_view().lineage.clone());
         }
         self.adopt_proven_lineage(host);
-        if self.conflict.is_some() {
+        if self.forks.has_conflict() {
             return false;
         }
         if let Some(chain) = self.execution.fetched_chain.take() {
@@ -173,9 +173,13 @@ impl Replica {
                 tracing::debug!(%error, "discarding a page");
                 Ok(None)
             }
-            Err(ref error @ ConsensusError::Fork { ref page, .. }) => {
-                self.conflict =
-                    Some(Conflict { description: error.to_string(), evidence: encode(page) });
+            Err(ConsensusError::Fork { height, local_hash, other_hash, page }) => {
+                self.forks.record_conflict(Some(Conflict::CommittedBlock {
+                    height,
+                    local_hash,
+                    other_hash,
+                    page,
+                }));
                 Ok(None)
             }
             result => result,

@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use handoff_chain::Snapshot;
-use handoff_storage::{Conflict, JournalRecord};
-use handoff_types::{Hash, Lineage, Peer, PublicKey, Threshold, ValidatorSet, encode};
+use handoff_storage::JournalRecord;
+use handoff_types::{Hash, Lineage, Peer, PublicKey, Threshold, ValidatorSet};
 
 use super::Replica;
 use super::epochs::{Environment, LiveEpochs};
@@ -149,19 +149,13 @@ impl Replica {
     /// The executor must be idle, so that `self.chain` has every committed block.
     pub(super) fn adopt_proven_lineage(&mut self, host: &mut dyn Host) {
         let Some(lineage) = self.generations.proven_lineage.take() else { return };
-        let (epoch, head) = (self.get_state().get_epoch(), self.chain.get_head());
-        let (previous, number) = (&self.generations.lineage, lineage.get_number());
-        if lineage.discards_head(previous, epoch, head.round) {
-            let log_size = lineage.find_shared_log_size(previous.get_number()).unwrap_or(0);
-            let description = format!(
-                "a recovery has replaced this node's history with generation {number}, which keeps \
-                 only its first {log_size} entries"
-            );
-            self.conflict = Some(Conflict { description, evidence: encode(&lineage) });
+        let previous = &self.generations.lineage;
+        self.forks.check_lineage(&lineage, previous, &self.chain);
+        if self.forks.has_conflict() {
             return;
         }
         tracing::warn!(
-            generation = number,
+            generation = lineage.get_number(),
             "the operators have recovered the chain with a loss; this node has executed nothing that \
              they discarded, and follows the new generation"
         );

@@ -12,6 +12,7 @@ mod epochs;
 mod evidence;
 mod execution;
 mod feeds;
+mod fork_detector;
 mod generations;
 mod ingress;
 mod measurement;
@@ -31,7 +32,7 @@ use handoff_chain::ChainReader;
 use handoff_consensus::Effect;
 use handoff_dissemination::{Assembler, Fetcher, Localities};
 use handoff_signer::{Keyring, SafetyRules};
-use handoff_storage::{Conflict, JournalRecord};
+use handoff_storage::JournalRecord;
 use handoff_types::{
     Block, Certificate, EpochState, GenesisSpec, Lineage, PublicKey, Randomness, SafetyRecord,
 };
@@ -67,8 +68,7 @@ pub(crate) struct Replica {
     commands: commands::CommandPool,
     execution: execution::ExecutionQueue,
     payloads: payloads::PayloadLink,
-    /// The evidence of this run that is ahead of the executed state.
-    pending_evidence: evidence::PendingEvidence,
+    forks: fork_detector::ForkDetector,
     floor_evidence: evidence::FloorEvidence,
     limits: peer_limits::PeerLimits,
     observers: observers::Observers,
@@ -90,8 +90,9 @@ pub(crate) struct Replica {
     /// Records that the next post to the journal carries.
     unposted_records: Vec<JournalRecord>,
     unposted_witness: Option<WitnessUpdate>,
-    /// Verified proof of a fork. It stops the node at the end of the current step.
-    conflict: Option<Conflict>,
+    /// Whether the node began with an empty directory, and has not recovered since. It may then have
+    /// copied a discarded history, on which no nonce can commit.
+    pub is_history_unconfirmed: bool,
     next_tick_at: Option<Duration>,
     next_measurement_at: Duration,
     timeout_count: u64,
@@ -138,7 +139,7 @@ impl Replica {
             clock_check: Default::default(),
             execution: Default::default(),
             payloads: Default::default(),
-            pending_evidence: Default::default(),
+            forks: Default::default(),
             floor_evidence: Default::default(),
             pending_count: Arc::default(),
             journaled_commit: None,
@@ -153,7 +154,7 @@ impl Replica {
             predicted_leader: None,
             unposted_records: Vec::new(),
             unposted_witness: None,
-            conflict: None,
+            is_history_unconfirmed: false,
             next_tick_at: None,
             next_measurement_at: Duration::ZERO,
             timeout_count: 0,
@@ -309,11 +310,10 @@ impl Actor for Replica {
             ReplicaInput::Command(command) => self.add_command(command),
             ReplicaInput::Executed(result) => {
                 let previous_epoch = self.get_state().get_epoch();
-                self.conflict = self.find_execution_conflict(&result);
-                if self.conflict.is_none() {
+                self.forks.check_execution(&result, self.resumption.get_nonce());
+                if !self.forks.has_conflict() {
                     self.finish_execution(*result, host);
                     self.transfer_trust(previous_epoch, host);
-                    self.pending_evidence.remove_reached(&self.chain);
                     self.floor_evidence.remove_before(self.get_state().get_epoch());
                 }
             }

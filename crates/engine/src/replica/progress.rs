@@ -14,7 +14,7 @@ use handoff_types::{
 
 use super::Replica;
 use crate::penalties::Sender;
-use crate::{Host, KeysInput, Message, Notification, ReplicaStatus, SyncInput};
+use crate::{Host, JournalInput, KeysInput, Message, Notification, ReplicaStatus, SyncInput};
 
 /// A proposal that is this many blocks ahead is beyond the blocks that peers keep in memory.
 const FAR_AHEAD_BLOCKS: u64 = 64;
@@ -279,6 +279,9 @@ impl Replica {
         let timeout = self.epochs.current.get_progress_timeout()
             + 2 * self.epochs.current.consensus.get_sync_delay();
         let (max_age, now) = (STALE_AFTER + 2 * timeout, host.get_time().monotonic);
+        if self.safety.has_recovered_any_key() && std::mem::take(&mut self.is_history_unconfirmed) {
+            host.post(JournalInput::HistoryConfirmed);
+        }
         // A nonce in the tail recovers only the epoch that is ending, which makes no node current.
         let is_current = super::resumption::has_recovered(&self.epochs.current, &self.safety)
             && self.safety.has_recovered_any_key()
@@ -324,7 +327,7 @@ impl Replica {
             Some(_) if is_refuted => self
                 .progress
                 .find_confirmed_height(live.state.get_validators())
-                .max(self.pending_evidence.find_checkpoint_height()),
+                .max(self.forks.pending_evidence.find_checkpoint_height()),
             height => height,
         };
         host.notify(Notification::ReplicaStatus(ReplicaStatus {
@@ -346,6 +349,7 @@ impl Replica {
             recovery: self.resumption.get_recovery_state(live, &self.safety),
             freshness: self.resumption.get_freshness(),
             is_current: self.progress.is_current,
+            is_history_unconfirmed: self.is_history_unconfirmed,
             is_clock_confirmed: self.clock_check.is_confirmed(live.state.get_validators()),
             last_commit_at: self.progress.last_commit_at,
             peer_height: peer_height.unwrap_or_default().max(head.height),

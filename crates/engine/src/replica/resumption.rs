@@ -10,10 +10,9 @@ use handoff_resume::{
     Answer, Freshness, Input, LocalView, Output, RecordState, ResumeMachine, WaitReason,
 };
 use handoff_signer::{Keyring, SafetyRules};
-use handoff_storage::Conflict;
 use handoff_types::{
     Barrier, Block, ChainHead, EpochState, GenesisSpec, Height, Peer, PublicKey, Randomness,
-    ResumeFloor, Round, Time, ValidatorIndex, encode,
+    ResumeFloor, Round, Time, ValidatorIndex,
 };
 
 use super::epochs::{LiveEpoch, LiveEpochs};
@@ -22,10 +21,10 @@ use crate::{Host, Options, RecoveryState, WitnessUpdate};
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The barrier that ends the recovery. It is younger than every key in the key file.
-struct Nonce {
-    barrier: Barrier,
+pub(super) struct Nonce {
+    pub barrier: Barrier,
     /// The floor when `barrier` was sampled. Its blocks are older, so they cannot contain `barrier`.
-    floor: ResumeFloor,
+    pub floor: ResumeFloor,
 }
 
 pub(super) struct Resumption {
@@ -177,18 +176,8 @@ impl Resumption {
         self.nonce = None;
     }
 
-    /// A committed `block` that has the nonce below [`Nonce::floor`] is on a fork.
-    pub fn find_nonce_conflict(&self, block: &Block) -> Option<Conflict> {
-        let (header, Nonce { barrier, floor }) = (&block.header, self.nonce.as_ref()?);
-        let is_below_floor = header.epoch < floor.epoch || header.height <= floor.height;
-        (is_below_floor && block.payload.barriers.contains(barrier)).then(|| Conflict {
-            description: format!(
-                "this node's nonce committed in epoch {} at height {}, below the resume floor \
-                 (epoch {}, height {}) that it had verified before",
-                header.epoch, header.height, floor.epoch, floor.height
-            ),
-            evidence: encode(header),
-        })
+    pub fn get_nonce(&self) -> Option<&Nonce> {
+        self.nonce.as_ref()
     }
 
     /// `barriers` committed in the epoch of `consensus`.

@@ -180,7 +180,7 @@ pub async fn serve(
     });
     tokio::spawn(api.clone().publish_activity());
     tokio::spawn(api.clone().track_oldest_position());
-    let router: Router = routes::build_router(&api.node.get_snapshot())
+    let router: Router = routes::build_router(&api, &api.node.get_snapshot())
         .merge(status_page::build_router())
         .fallback(request::refuse_route)
         .method_not_allowed_fallback(request::refuse_method)

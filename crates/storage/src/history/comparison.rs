@@ -3,9 +3,8 @@
 //! A difference is recorded as a [`Conflict`]. Whatever is missing or damaged is not compared, since
 //! it is not served either, and its replacement is verified.
 
-use borsh::BorshSerialize;
 use handoff_types::merkle::Frontier;
-use handoff_types::{Hash, LogEntry, encode};
+use handoff_types::{Hash, LogEntry};
 
 use super::reader::Reader;
 use super::{History, LogPage, PageError};
@@ -19,18 +18,14 @@ impl History {
         entries: &[LogEntry],
         leaf_hashes: &[Hash],
     ) -> Result<(), StorageError> {
-        self.run_comparison(&entries, |reader| {
+        self.run_comparison(|reader| {
             let size = reader.get_state().get_size();
-            let positions = entries.iter().map(|entry| entry.position.0);
-            for (position, expected) in
-                positions.take_while(|position| *position < size).zip(leaf_hashes)
-            {
-                match reader.read_leaf_hash(position) {
-                    Ok(stored) if stored != *expected => {
-                        return Ok(Some(format!(
-                            "the stored entry at position {position} has hash {stored}, but the \
-                             committed one has hash {expected}"
-                        )));
+            let stored_entries = entries.iter().take_while(|entry| entry.position.0 < size);
+            for (entry, &expected) in stored_entries.zip(leaf_hashes) {
+                match reader.read_leaf_hash(entry.position.0) {
+                    Ok(stored) if stored != expected => {
+                        let entry = Box::new(entry.clone());
+                        return Ok(Some(Conflict::LogEntry { stored, expected, entry }));
                     }
                     Err(error @ ReadError::Storage(_)) => return Err(error),
                     _ => {}
@@ -54,22 +49,26 @@ impl History {
         let size = frontier.get_size();
         // A segment that starts at `size` holds only a frontier, and its predecessor has the entries.
         for segment_index in 0..2 {
-            self.run_comparison(frontier, |reader| {
+            self.run_comparison(|reader| {
                 let mut segments = reader.get_state().segments.range(..=size);
                 let Some((_, segment)) = segments.nth_back(segment_index) else { return Ok(None) };
                 let levels = (0..u64::BITS).rev().filter(|level| size >> level & 1 == 1);
-                for (level, expected) in levels.zip(frontier.get_peaks()) {
+                for (level, &expected) in levels.zip(frontier.get_peaks()) {
                     let end = size >> level << level;
                     if end > segment.summary.positions.end {
                         break;
                     }
                     let stored = reader.read_segment_node(segment, level, end)?;
-                    if stored != *expected {
-                        let (first, last) = (end - (1 << level), end - 1);
-                        return Ok(Some(format!(
-                            "the stored entries at positions {first} to {last} have hash {stored}, \
-                             but those of the verified log have hash {expected}"
-                        )));
+                    if stored != expected {
+                        let (first, last, frontier) =
+                            (end - (1 << level), end - 1, frontier.clone());
+                        return Ok(Some(Conflict::LogSubtree {
+                            first,
+                            last,
+                            stored,
+                            expected,
+                            frontier,
+                        }));
                     }
                 }
                 Ok(None)
@@ -94,13 +93,10 @@ impl History {
 
     fn run_comparison(
         &self,
-        evidence: &impl BorshSerialize,
-        describe_difference: impl Fn(&mut Reader) -> Result<Option<String>, ReadError>,
+        find_conflict: impl Fn(&mut Reader) -> Result<Option<Conflict>, ReadError>,
     ) -> Result<(), StorageError> {
-        match self.run_query(describe_difference) {
-            Ok(Some(description)) => {
-                Err(Conflict { description, evidence: encode(evidence) }.record_on(&self.0.volume))
-            }
+        match self.run_query(find_conflict) {
+            Ok(Some(conflict)) => Err(conflict.record_on(&self.0.volume)),
             Err(ReadError::Storage(error)) => Err(error),
             _ => Ok(()),
         }

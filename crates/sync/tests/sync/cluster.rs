@@ -246,7 +246,7 @@ impl Cluster {
                 self.installed_count += 1;
             }
             SyncEvent::Evidence(evidence) => {
-                self.has_contradicting_evidence |= evidence.contradicts_state(&client.ledger);
+                self.has_contradicting_evidence |= evidence.find_conflict(&client.ledger).is_some();
                 assert!(self.is_conflict_expected || !self.has_contradicting_evidence);
             }
         }

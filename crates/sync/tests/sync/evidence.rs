@@ -40,7 +40,7 @@ fn no_evidence_contradicts_any_state_of_its_own_history() {
     let states = list_states(&chain);
     for evidence in list_evidence(&chain) {
         for state in &states {
-            assert!(!evidence.contradicts_state(state), "{evidence} and {state:?}");
+            assert!(evidence.find_conflict(state).is_none(), "{evidence:?} and {state:?}");
         }
     }
 }
@@ -54,7 +54,7 @@ fn all_evidence_contradicts_a_chain_that_continued_from_an_earlier_state() {
         fork.time_ms += 1;
         fork.commit_block(Vec::new(), None);
         for evidence in &all_evidence[..evidence_count] {
-            assert!(evidence.contradicts_state(&fork.ledger), "{evidence}");
+            assert!(evidence.find_conflict(&fork.ledger).is_some(), "{evidence:?}");
         }
         // The three handoffs also contradict a fork that has a handoff of its own.
         fork.finish_epoch();

@@ -87,6 +87,20 @@ async fn check_query_names(
     }
 }
 
+/// Refuses a request about the chain while this node's copy of it may be a discarded history.
+async fn require_confirmed_history(
+    State(api): State<Arc<Api>>,
+    request: Request,
+) -> Result<Request> {
+    let status = api.node.latest.replica_status.borrow();
+    let is_unconfirmed = status.as_ref().is_some_and(|status| status.is_history_unconfirmed);
+    drop(status);
+    match is_unconfirmed {
+        true => Err(api.describe_stale("this node began with an empty data directory, and serves nothing before its nonce commits")),
+        false => Ok(request),
+    }
+}
+
 /// Returns the routes that read the application's state. Those of the ledger panic on any other.
 fn build_application_router(state: &Snapshot) -> OpenApiRouter<Arc<Api>> {
     if state.get_application::<Ledger>().is_none() {
@@ -99,7 +113,7 @@ fn build_application_router(state: &Snapshot) -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(governance::get_governance))
 }
 
-pub(super) fn build_router(state: &Snapshot) -> Router<Arc<Api>> {
+pub(super) fn build_router(api: &Arc<Api>, state: &Snapshot) -> Router<Arc<Api>> {
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(transactions::submit_transaction))
         .routes(routes!(transactions::submit_batch))
@@ -118,6 +132,8 @@ pub(super) fn build_router(state: &Snapshot) -> Router<Arc<Api>> {
         .routes(routes!(epochs::get_transcript))
         .routes(routes!(epochs::get_next_validators))
         .routes(routes!(epochs::get_handoffs))
+        .merge(build_application_router(state))
+        .route_layer(map_request_with_state(api.clone(), require_confirmed_history))
         .routes(routes!(epochs::get_genesis))
         .routes(routes!(diagnostics::get_status))
         .routes(routes!(diagnostics::get_latency))
@@ -125,7 +141,6 @@ pub(super) fn build_router(state: &Snapshot) -> Router<Arc<Api>> {
         .routes(routes!(diagnostics::check_liveness))
         .routes(routes!(diagnostics::check_readiness))
         .routes(routes!(diagnostics::get_metrics))
-        .merge(build_application_router(state))
         .split_for_parts();
     complete_document(&mut document);
     let paths = Arc::new(document.paths.clone());

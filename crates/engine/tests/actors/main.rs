@@ -1,0 +1,6 @@
+//! The actors of one node, driven input by input.
+#![allow(clippy::unwrap_used)]
+
+mod fixture;
+mod generations;
+mod stored_log;
