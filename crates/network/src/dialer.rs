@@ -24,7 +24,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// Limits the wait for the probe of this node's own address, which a firewall may leave unanswered.
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// Further addresses of one name are not tried.
-const MAX_ADDRESSES: usize = 8;
+pub(crate) const MAX_ADDRESSES: usize = 8;
 const MAX_REFUSAL_CHARACTERS: usize = 300;
 const SEED_LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
 /// A name that rotates among several hosts causes a dial only after this many consecutive look-ups
@@ -38,12 +38,25 @@ pub(crate) struct Target {
     pub(crate) identity: Option<PublicKey>,
 }
 
-async fn resolve_address(mesh: &Mesh, address: &str) -> io::Result<Vec<SocketAddr>> {
+pub(crate) async fn resolve_address(mesh: &Mesh, address: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(literal) = address.parse() {
         return Ok(vec![literal]);
     }
     let (resolve_name, address) = (mesh.settings.resolve_name.clone(), address.to_owned());
     tokio::task::spawn_blocking(move || resolve_name(&address)).await?
+}
+
+pub(crate) async fn dial_socket(
+    mesh: &Arc<Mesh>,
+    address: SocketAddr,
+    expected_identity: Option<PublicKey>,
+) -> io::Result<Option<Session>> {
+    let dial = timeout(HANDSHAKE_TIMEOUT, async {
+        let (socket, task_mesh) = (TcpStream::connect(address).await?, mesh.clone());
+        let handshake = async move { handshake::dial(&task_mesh, socket, expected_identity).await };
+        mesh.handshakes.run_handshake(handshake).await
+    });
+    dial.await?
 }
 
 /// Tries each address of a name, each with its own timeout, and returns the successful one too.
@@ -57,13 +70,7 @@ pub(crate) async fn dial_addresses(
     let addresses = resolve_address(mesh, address).await?;
     let mut failure = addresses.is_empty().then(|| io::Error::other("the name has no address"));
     for address in addresses.into_iter().take(MAX_ADDRESSES) {
-        let dial = timeout(HANDSHAKE_TIMEOUT, async {
-            let (socket, task_mesh) = (TcpStream::connect(address).await?, mesh.clone());
-            let handshake =
-                async move { handshake::dial(&task_mesh, socket, expected_identity).await };
-            mesh.handshakes.run_handshake(handshake).await
-        });
-        match dial.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        match dial_socket(mesh, address, expected_identity).await {
             Ok(Some(session)) => return Ok(Some((session, address))),
             Ok(None) => {}
             Err(error) => {

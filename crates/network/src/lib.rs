@@ -26,6 +26,7 @@ mod presence;
 mod read_turns;
 mod reader;
 mod relay;
+mod search;
 mod throttle;
 pub mod tls;
 
@@ -39,7 +40,7 @@ use bytes::Bytes;
 use handoff_signer::Keyring;
 use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{ChainId, Channel, Hash, Peer, PeerSource, PublicKey, Transport};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::budget::Budget;
 pub use crate::budget::Permit;
@@ -123,6 +124,7 @@ pub struct Traffic {
 pub struct Network {
     mesh: Arc<Mesh>,
     commands: mpsc::UnboundedSender<Command>,
+    search_addresses: watch::Sender<Option<Vec<String>>>,
     dispatch_budget: Arc<Budget>,
     local_address: SocketAddr,
 }
@@ -144,12 +146,14 @@ impl Network {
             listener::bind_listener(settings.listen_address)?
         };
         let (commands, receiver) = mpsc::unbounded_channel();
+        let (search_addresses, search_receiver) = watch::channel(None);
         let (relay, relay_inputs) = RelayHandle::new();
         let handshakes = HandshakeThread::start(settings.lower_thread_priority)?;
         let mesh = Arc::new(Mesh::new(settings, relay, handshakes, Box::new(handle_event))?);
         let network = Self {
             mesh: mesh.clone(),
             commands,
+            search_addresses,
             dispatch_budget: Budget::new(MAX_DISPATCH_BYTES),
             local_address: listener.local_addr()?,
         };
@@ -159,6 +163,7 @@ impl Network {
         std::thread::Builder::new().name("network".into()).spawn(move || {
             runtime.spawn(listener::accept_connections(mesh.clone(), listener));
             runtime.spawn(mesh.clone().check_connections());
+            runtime.spawn(search::run_searches(mesh.clone(), search_receiver));
             runtime.block_on(mesh.handle_commands(receiver));
         })?;
         Ok(network)
@@ -168,6 +173,12 @@ impl Network {
     /// them, it relays messages with the others. An identity may have several addresses.
     pub fn set_peers(&self, peers: Vec<(PublicKey, String)>) {
         self.commands.send(Command::SetPeers(peers)).ok();
+    }
+
+    /// While `extra_addresses` is `Some`, periodically dials every address of those names, of the seeds
+    /// and of the listed peers, and accepts any node of this chain there.
+    pub fn set_peer_search(&self, extra_addresses: Option<Vec<String>>) {
+        self.search_addresses.send_replace(extra_addresses);
     }
 
     /// Proves the identities of `keyring` on every connection, in place of the previous ones.

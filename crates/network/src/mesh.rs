@@ -260,6 +260,12 @@ impl Mesh {
         }
     }
 
+    /// Lists the addresses of the seeds and of the listed peers.
+    pub(crate) fn list_known_addresses(&self) -> Vec<String> {
+        let table = self.table.lock();
+        table.listed_addresses.values().flatten().chain(&self.settings.seeds).cloned().collect()
+    }
+
     /// Whether this node or a connected peer is listed at `address`. After a key rotation, the list
     /// may still name a retired identity there.
     pub(crate) fn is_address_in_use(&self, address: &str) -> bool {

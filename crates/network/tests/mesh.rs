@@ -540,3 +540,32 @@ fn a_seed_keeps_one_connection_while_its_name_rotates_among_hosts() {
     assert_eq!(node.network.list_peers(), [hosts[0].identity]);
     assert!(node.events.try_recv().is_err());
 }
+
+#[test]
+fn a_search_reaches_every_address_of_a_seed_a_rotated_key_and_an_extra_address() {
+    let hosts = [1, 2, 3, 4].map(|seed| start_node(seed, |_| {}));
+    let [first, second, rotated, unlisted] = &hosts;
+    let addresses = [first, second].map(|host| host.network.get_local_address());
+    let look_up_count = Arc::new(AtomicUsize::new(0));
+    let node = start_node(5, |settings| {
+        let look_up_count = look_up_count.clone();
+        settings.seeds = vec!["seeds.invalid:1".into()];
+        settings.heartbeat_interval = Duration::from_secs(1);
+        settings.resolve_name = Arc::new(move |name| {
+            look_up_count.fetch_add(usize::from(name == "empty.invalid:1"), Relaxed);
+            Ok(if name == "seeds.invalid:1" { addresses.to_vec() } else { Vec::new() })
+        });
+    });
+    let retired_identity = derive_identity(6);
+    node.network.set_peers(vec![(retired_identity, rotated.get_entry().1)]);
+    node.wait_for_peer(first);
+    wait_until(|| node.network.get_refusal(&retired_identity).is_some());
+    assert_eq!(node.network.list_peers(), [first.identity]);
+
+    node.network.set_peer_search(Some(vec![unlisted.get_entry().1, "empty.invalid:1".into()]));
+    hosts.iter().for_each(|host| node.wait_for_peer(host));
+    wait_until(|| look_up_count.load(Relaxed) >= 3);
+    assert_eq!(node.network.get_peer_count(), hosts.len());
+    assert!(node.events.try_recv().is_err(), "a repeated search has disconnected a peer");
+    assert_eq!(node.network.find_seed("seeds.invalid:1"), Some(first.identity));
+}

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use handoff_engine::{
     Actor, ActorId, ActorInput, ArchiveInput, EngineError, ExecutorInput, Host, Input,
-    JournalInput, KeysInput, Notification, PayloadInput, ReplicaInput, Resolution, SnapshotsInput,
-    SyncInput, VerifierInput,
+    JournalInput, KeysInput, Notification, PayloadInput, ReplicaInput, ReplicaStatus, Resolution,
+    SnapshotsInput, SyncInput, VerifierInput,
 };
 use handoff_network::{Event, Network, Permit};
+use handoff_sync::SyncStage;
 use handoff_types::{Channel, PeerSource, PublicKey, Time, TransactionId, Transport};
 use parking_lot::Mutex;
 
@@ -60,6 +61,9 @@ impl Mailboxes {
     }
 }
 
+/// How long a node executes no block before it searches for further peers.
+const PEER_SEARCH_DELAY: Duration = Duration::from_secs(10);
+
 pub(crate) struct NodeHost {
     node: NodeHandle,
     network: Network,
@@ -67,6 +71,7 @@ pub(crate) struct NodeHost {
     actor_id: ActorId,
     /// The monotonic time at which the journal writer took its current inputs.
     write_started_at: Duration,
+    is_searching_peers: bool,
 }
 
 impl NodeHost {
@@ -77,6 +82,25 @@ impl NodeHost {
             mailboxes: mailboxes.clone(),
             actor_id,
             write_started_at: Duration::ZERO,
+            is_searching_peers: false,
+        }
+    }
+
+    /// Searches for further peers while the connected ones supply neither blocks nor a snapshot.
+    fn update_peer_search(&mut self, status: &ReplicaStatus) {
+        let node = &self.node;
+        let is_stalled = !status.is_current
+            && node.get_time().monotonic
+                >= status.last_commit_at.unwrap_or_default() + PEER_SEARCH_DELAY
+            && node.latest.sync_status.borrow().stage != SyncStage::FetchingSnapshot;
+        if std::mem::replace(&mut self.is_searching_peers, is_stalled) != is_stalled {
+            self.network.set_peer_search(is_stalled.then(|| {
+                let genesis = node.genesis.spec.validators.iter();
+                let pending = status.head_state.list_pending_validators().into_iter();
+                (genesis.map(|registration| registration.address.clone()))
+                    .chain(pending.map(|member| member.address.clone()))
+                    .collect()
+            }));
         }
     }
 
@@ -178,6 +202,9 @@ impl Host for NodeHost {
     }
 
     fn notify(&mut self, notification: Notification) {
+        if let Notification::ReplicaStatus(status) = &notification {
+            self.update_peer_search(status);
+        }
         let (node, latest) = (&self.node, &self.node.latest);
         match notification {
             Notification::Executed(block) => node.metrics.record_block(&block, node.get_time()),
