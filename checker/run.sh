@@ -12,7 +12,7 @@ binary=$1
 shift
 if (($# == 0)); then
   set -- --validators 7 --epoch-seconds 2 --rate 50 --read-rate 50 --duration-seconds 0 \
-    --faults long_kill,pause,wipe,rollback,isolate,restart_all_active
+    --faults long_kill,pause,wipe,rollback,isolate,restart_all_active,power_loss_all
 fi
 
 checker_directory=$(cd "$(dirname "$0")" && pwd)

@@ -23,6 +23,19 @@ groups:
         annotations:
           summary: The chain has been stopped for {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#the-chain-has-stopped
+      - alert: HandoffConfirmationNeeded
+        expr: handoff_needs_confirmation == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The stopped chain waits for `handoff confirm-intact` on this node
+          runbook: docs/runbook.md#after-a-power-loss
+      - alert: HandoffWitnessUnwritable
+        expr: handoff_has_witness_error == 1 and handoff_is_validator == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The validator has no witness, so a restart of a stopped chain needs its operator
+          runbook: docs/operations.md#witnesses
       - alert: HandoffMissingStake
         expr: max without (instance) (handoff_missing_stake_ratio) >= 1 / 6
         for: 1m

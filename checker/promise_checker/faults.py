@@ -5,13 +5,14 @@ It ends early if churn raises that fraction to 1/3.
 """
 
 import asyncio
+import os
 import shutil
 import signal
 from pathlib import Path
 from random import Random
 
 from .audit import wait_for_recovery
-from .client import Client, wait_until
+from .client import Client, LivenessError, wait_until
 from .devnet import Devnet, Node
 from .encoding import Json
 from .record import Fault, Run
@@ -28,6 +29,7 @@ FAULT_KINDS = [
     "restart_all_active",
     "restart_all_frozen",
     "restart_all_key_committed",
+    "power_loss_all",
 ]
 MAX_FAULTED_STAKE = 0.3
 MAX_ATTEMPTS = 8
@@ -35,6 +37,7 @@ BLOCK_POLL_INTERVAL_S = 0.002
 MAX_PROBED_NODES = 4
 MAX_COPIED_NODES = 10
 LONG_FAULT_HANDOFFS = 3
+NEEDS_NONCE_EXIT_CODE = 5
 
 
 def compute_stake_fraction(nodes: list[Node], sets: list[list[Json]]) -> float:
@@ -80,6 +83,8 @@ class FaultInjector:
         """Returns None if no node fits the stake budget."""
         if kind == "isolate":
             return await self.isolate_node()
+        if kind == "power_loss_all":
+            return await self.remove_power()
         if kind.startswith("restart_all_"):
             return await self.restart_all(kind)
         nodes = await self.select_nodes()
@@ -221,6 +226,39 @@ class FaultInjector:
         fault.detail = exchange.describe()
         await self.resume_nodes(fault, others)
         return fault
+
+    async def remove_power(self) -> Fault:
+        """Kills every node and deletes its witnesses, as a reboot would. Unsynced writes survive."""
+        nodes = list(self.devnet.nodes)
+        genesis_hash = (await self.probe_started_node(nodes[0])).get("genesis_hash")
+        for node in nodes:
+            node.send_signal(signal.SIGKILL)
+        fault = await self.stop_nodes("power_loss_all", nodes, signal.SIGKILL)
+        fault.has_quorum = False
+        paths = list(Path(f"/dev/shm/handoff-{os.geteuid()}").glob(f"*.{genesis_hash}"))
+        for path in paths:
+            path.unlink()
+        await self.start_nodes(fault, nodes)
+        count = await self.confirm_nodes(nodes)
+        fault.is_effective, fault.detail = count > 0, f"deleted {len(paths)} witnesses, confirmed {count} nodes"
+        return fault
+
+    async def confirm_nodes(self, nodes: list[Node]) -> int:
+        """Runs `confirm-intact` on each of the intact `nodes` that has no witness, and returns their number."""
+
+        async def confirm_node(node: Node) -> bool:
+            if (await self.probe_started_node(node)).get("record_freshness") != "unknown":
+                return False
+            command = ["confirm-intact" if argument == "node" else argument for argument in node.command]
+            process = await asyncio.create_subprocess_exec(
+                *command, stdout=asyncio.subprocess.DEVNULL, stderr=asyncio.subprocess.PIPE
+            )
+            _, errors = await process.communicate()
+            if process.returncode not in (0, NEEDS_NONCE_EXIT_CODE) and not node.is_removed:
+                raise LivenessError(f"{command}: expected exit code 0, actual {process.returncode}: {errors!r}")
+            return process.returncode == 0
+
+        return sum(await asyncio.gather(*map(confirm_node, nodes)))
 
     async def wait_for_phase(self, node: Node, phase: str) -> int | None:
         """Long-polls the status. Returns the epoch, or None if `node` stops or skips `phase`."""

@@ -51,6 +51,8 @@ class Upgrade:
             self.injector.run.faults.append(fault)
             if fault.is_effective:
                 await self.restart_old_joiners()
+                # An old release writes no witnesses.
+                await self.injector.confirm_nodes(list(self.devnet.nodes))
             await wait_for_recovery(self.client, self.devnet.nodes, self.injector.timeout_s)
             duration_s = self.client.get_time() - fault.up_time
             self.client.print_progress(f"{fault.kind}: {fault.detail}; recovered in {duration_s:.1f} s")

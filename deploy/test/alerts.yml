@@ -145,3 +145,27 @@ tests:
             exp_annotations:
               summary: A validator has signed conflicting votes, and the node has the proof
               runbook: docs/participation.md#conflicting-votes
+
+  - name: A validator without a witness restarts after a power loss
+    interval: 1m
+    input_series:
+      - { series: 'handoff_is_validator{instance="a"}', values: 1x20 }
+      - { series: 'handoff_has_witness_error{instance="a"}', values: 1x20 }
+      - { series: 'handoff_needs_confirmation{instance="a"}', values: 0x14 1x5 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: HandoffWitnessUnwritable }
+      - { eval_time: 14m, alertname: HandoffConfirmationNeeded }
+      - eval_time: 11m
+        alertname: HandoffWitnessUnwritable
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: The validator has no witness, so a restart of a stopped chain needs its operator
+              runbook: docs/operations.md#witnesses
+      - eval_time: 16m
+        alertname: HandoffConfirmationNeeded
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations:
+              summary: The stopped chain waits for `handoff confirm-intact` on this node
+              runbook: docs/runbook.md#after-a-power-loss

@@ -20,6 +20,17 @@ pub enum Recovery {
     Recovered,
 }
 
+/// What shows that a node's safety record is not a restored copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RecordFreshness {
+    Unknown,
+    /// `handoff confirm-intact` or `max_unwitnessed_downtime_ms`, for this run.
+    Confirmed,
+    /// A witness outside the data directory, or a recovery in this run.
+    Witnessed,
+}
+
 /// The local state of one node. `GET /v1/epoch` is the authority on the current epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -39,6 +50,10 @@ pub struct Status {
     /// A jump of the system clock, or the distance between this node's clock and chain time.
     pub clock_fault: Option<String>,
     pub recovery: Recovery,
+    /// A node before release 0.6.0 omits it.
+    pub record_freshness: Option<RecordFreshness>,
+    /// A random value that changes with each start. A node before release 0.6.0 omits it.
+    pub run_id: Option<Hash>,
 
     /// Each incident, and each risk of one, as a sentence. The list is empty if all is well.
     #[serde(default)]

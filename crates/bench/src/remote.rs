@@ -213,9 +213,9 @@ pub fn install_host(arguments: &InstallArguments) -> Result<Vec<PathBuf>> {
         let seed_indices = (1..node_count.min(SEED_COUNT + 1))
             .map(|step| (index + node_count - step) % node_count);
         let seeds = seed_indices.map(|seed_index| layout.get_peer_address(seed_index)).collect();
-        let data_directory = spec.write_node_files(directory, index, addresses, seeds, false)?;
+        spec.write_node_files(directory, index, addresses, seeds, false)?;
         if !replacement {
-            files::initialize_data_directory(&data_directory)?;
+            spec.initialize_node(directory, index, genesis.compute_hash())?;
         }
     }
     Ok(indices

@@ -1,14 +1,17 @@
 //! `handoff config`.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::Result;
+use handoff_client::NodeClient;
+use handoff_client::api::Status;
 use handoff_node::files::{
-    Config, FileError, KeyFile, RemoteSignerConfig, SignerConfig, WriteMode,
+    Config, FileError, KeyFile, RemoteSignerConfig, SignerConfig, WriteMode, read_genesis,
 };
 use serde_json::json;
 
+use crate::exit::Exit;
 use crate::output::Output;
 use crate::passphrases::PassphrasePath;
 
@@ -45,6 +48,33 @@ impl ConfigPath {
         let config = self.read_key_config()?;
         KeyFile::unlock(&config.key_file, &mut config.build_passphrase_source())
     }
+}
+
+/// Returns a client of the node that runs on this machine with `config`.
+pub fn create_local_client(config: &Config) -> Result<NodeClient> {
+    let address = match config.api_address {
+        SocketAddr::V4(any) if any.ip().is_unspecified() => {
+            (Ipv4Addr::LOCALHOST, any.port()).into()
+        }
+        SocketAddr::V6(any) if any.ip().is_unspecified() => {
+            (Ipv6Addr::LOCALHOST, any.port()).into()
+        }
+        address => address,
+    };
+    Ok(NodeClient::new(&format!("http://{address}"))?)
+}
+
+/// Two chains may have one name, so only the genesis hash identifies the chain.
+pub fn check_local_genesis(config: &Config, status: &Status) -> Result<()> {
+    let (address, expected) =
+        (config.api_address, read_genesis(&config.genesis_file)?.compute_hash());
+    if status.genesis_hash != Some(expected) {
+        let actual = status.genesis_hash.map_or("unknown".into(), |hash| hash.to_string());
+        let message =
+            format!("the genesis_hash of the node at {address} is {actual}, expected {expected}");
+        return Err(Exit::InvalidInput.create_error(message));
+    }
+    Ok(())
 }
 
 #[derive(clap::Subcommand)]

@@ -1,20 +1,18 @@
 //! `handoff keys`. No subcommand prints a secret or overwrites a key that may be in use.
 
 use std::collections::HashSet;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use handoff_client::NodeClient;
 use handoff_client::api::{format_checksummed_account, parse_account};
 use handoff_node::files::{self, Config, FileError, KeyFile, OwnerKeyFile, Seed, WriteMode};
 use handoff_types::{AccountId, ChainId, ProvenKeys, PublicKey, Randomness};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::config::ConfigPath;
+use crate::config::{ConfigPath, check_local_genesis, create_local_client};
 use crate::exit::Exit;
-use crate::output::Output;
+use crate::output::{Output, print_progress};
 use crate::passphrases::{self, Encryption, PassphrasePath};
 
 /// The node that proves its newest keys, and whom it proves them for.
@@ -127,28 +125,12 @@ fn select_retained(identities: &[PublicKey], named: &HashSet<PublicKey>) -> Vec<
 }
 
 async fn fetch_named_identities(config: &Config) -> Result<HashSet<PublicKey>> {
-    let address = match config.api_address {
-        SocketAddr::V4(any) if any.ip().is_unspecified() => {
-            (Ipv4Addr::LOCALHOST, any.port()).into()
-        }
-        SocketAddr::V6(any) if any.ip().is_unspecified() => {
-            (Ipv6Addr::LOCALHOST, any.port()).into()
-        }
-        address => address,
-    };
-    let node = NodeClient::new(&format!("http://{address}"))?;
+    let node = create_local_client(config)?;
     // A key moves from the pending set to the frozen and the current one, so this order misses none.
     let next = node.get_next_validators().await?;
     let current = node.get_current_epoch().await?;
     let status = node.get_status().await?;
-    // Two chains may have one name, so only the genesis hash identifies the chain.
-    let expected = files::read_genesis(&config.genesis_file)?.compute_hash();
-    if status.genesis_hash != Some(expected) {
-        let actual = status.genesis_hash.map_or("unknown".into(), |hash| hash.to_string());
-        let message =
-            format!("the genesis_hash of the node at {address} is {actual}, expected {expected}");
-        return Err(Exit::InvalidInput.create_error(message));
-    }
+    check_local_genesis(config, &status)?;
     if status.checkpoint_epoch < Some(current.epoch) {
         let message = format!("the node has no checkpoint of epoch {} yet; retry", current.epoch);
         return Err(Exit::Unavailable.create_error(message));
@@ -170,8 +152,8 @@ impl Command {
                 result
             }
             Self::Generate { config, encryption } => {
-                let Config { key_file, passphrase_file, data_directory, .. } =
-                    config.read_key_config()?;
+                let config = config.read_key_config()?;
+                let Config { key_file, passphrase_file, data_directory, .. } = config.clone();
                 let passphrase =
                     encryption.read_passphrase(passphrase_file.as_deref(), &key_file)?;
                 let file = KeyFile { seeds: vec![Seed::generate()] };
@@ -183,6 +165,13 @@ impl Command {
                 ) {
                     std::fs::remove_file(&key_file)?;
                     return Err(FileError::from_storage_error(&data_directory, error).into());
+                }
+                if let Err(error) =
+                    files::create_unused_witness(&config, &list_identities(&file)[0])
+                {
+                    print_progress(format_args!(
+                        "{error}; if this validator launches a chain, it needs `handoff confirm-intact`"
+                    ));
                 }
                 json!({
                     "identity_keys": list_identities(&file),

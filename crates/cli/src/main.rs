@@ -3,6 +3,7 @@
 mod accounts;
 mod agreement;
 mod config;
+mod confirmation;
 mod exit;
 mod genesis;
 mod governance;
@@ -61,6 +62,12 @@ enum Command {
         #[arg(long, value_name = "HASH")]
         trusted_hash: Option<Hash>,
     },
+    /// Let the running node resume a stopped chain after a restart of its machine
+    ///
+    /// Run this on the node's machine, and only if the data directory is not a restored copy and
+    /// its key has not run elsewhere since: a false confirmation can fork the chain. It is valid
+    /// until the node stops.
+    ConfirmIntact(ConfigPath),
     /// Write or check a node's configuration
     #[command(subcommand)]
     Config(config::Command),
@@ -223,6 +230,9 @@ fn run_command(command: Command, output: &Output) -> Result<()> {
             Ok(handoff_node::run_node(&config.read_config()?, options, Hooks::default())?)
         }
         Command::Devnet(arguments) => handoff_devnet::run_devnet(arguments),
+        Command::ConfirmIntact(config) => {
+            run_future(confirmation::confirm_record(&config.read_config()?, output))
+        }
         Command::Config(command) => command.run_command(output),
         Command::Keys(command) => run_future(command.run_command(output)),
         Command::Signer(command) => command.run_command(output),

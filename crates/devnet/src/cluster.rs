@@ -12,8 +12,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use handoff_node::files::initialize_data_directory;
-use handoff_types::{Epoch, Position, hash_balances};
+use handoff_node::files::{Config, WitnessFiles};
+use handoff_types::{Epoch, Hash, Position, hash_balances};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::task::{JoinSet, block_in_place};
@@ -108,6 +108,7 @@ struct State {
 pub struct LocalCluster {
     pub network: Arc<Network>,
     pub directory: PathBuf,
+    genesis_hash: Hash,
     spec: NetworkSpec,
     program: Vec<PathBuf>,
     has_shared_cores: bool,
@@ -148,6 +149,7 @@ impl LocalCluster {
         let network = Arc::new(Network::new(genesis, spec.keys)?);
         let program = program.to_owned();
         let cluster = Self {
+            genesis_hash: network.genesis.compute_hash(),
             network,
             directory,
             spec,
@@ -179,7 +181,7 @@ impl LocalCluster {
             seeds.collect(),
             self.has_shared_cores,
         )?;
-        initialize_data_directory(&data_directory)?;
+        self.spec.initialize_node(&self.directory, index, self.genesis_hash)?;
         let directory = get_node_directory(&self.directory, index);
         let convert_path = |path: &Path| {
             path.to_str()
@@ -212,6 +214,14 @@ impl LocalCluster {
         let signer = LocalSigner::create(&local.directory, address, &self.program)?;
         local.node.membership.lock().is_pinned = true;
         Ok(local.signer.get_or_init(|| signer))
+    }
+
+    /// Deletes the witness of a stopped node's first key, as a power loss of its machine would.
+    pub fn remove_witness(&self, local: &LocalNode) -> Result<()> {
+        let config = Config::read(&local.directory.join(CONFIG_FILE))?;
+        let identity = self.spec.keys.derive_online_keys(local.node.index).public.identity_key;
+        let path = WitnessFiles::open(&config, self.genesis_hash)?.get_path(&identity);
+        std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))
     }
 
     /// The nodes that have not retired, in order of index.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use handoff_node::files::{self, Config, KeyFile, OwnerKeyFile, Seed, WriteMode};
 use handoff_types::{
     AccountId, Amount, ChainId, GENESIS_FORMAT_VERSION, Genesis, GenesisSpec, Hash, Parameters,
-    Randomness, Registration, Stake,
+    Randomness, Registration, SafetyRecord, Stake,
 };
 use rayon::prelude::*;
 
@@ -101,6 +101,21 @@ impl NetworkSpec {
         files::write_balances(&directory.join(BALANCES_FILE), balances)?;
         let user = OwnerKeyFile { seed: Seed::from_bytes(self.keys.derive_user_seed()) };
         Ok(user.write(&directory.join(OWNER_KEY_FILE))?)
+    }
+
+    /// Creates the data directory and the witness of a node whose key has never signed on the chain.
+    pub fn initialize_node(
+        &self,
+        directory: &Path,
+        node_index: usize,
+        genesis_hash: Hash,
+    ) -> Result<()> {
+        let config = Config::read(&get_node_directory(directory, node_index).join(CONFIG_FILE))?;
+        files::initialize_data_directory(&config.data_directory)?;
+        let identity = self.keys.derive_online_keys(node_index).public.identity_key;
+        let record = SafetyRecord { covered_keys: Some(vec![identity]), ..SafetyRecord::default() };
+        let error = files::reset_witnesses(&config, genesis_hash, &record)?;
+        error.map_or(Ok(()), |error| Err(anyhow::anyhow!(error)))
     }
 
     /// Writes a node's keys and configuration. Returns its data directory, which is not created.

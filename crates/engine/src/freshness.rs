@@ -78,16 +78,39 @@ pub(crate) fn refuse_missing_key(
             .map(|member| (member.account, member.keys.identity_key))
             .find(|(_, key)| covered_keys.contains(key) && !keyring.has_identity(key))
             .map(|(account, key)| format!("the identity key {key} of validator {account}")),
-        // A record of release 0.3.0 names no keys, but its votes show that one was in the set.
-        None => (record.get_progress() > (state.get_epoch(), Round(0))
-            && !members.any(|member| keyring.has_identity(&member.keys.identity_key)))
-        .then(|| "the key that has voted in the current epoch".to_owned()),
+        // A record of release 0.3.0 names no keys, but its votes show that one was in their set.
+        None => {
+            let (epoch, round) = record.get_progress();
+            let recent_sets =
+                [(epoch, state.get_validators()), (epoch.next(), &state.session.dealers)];
+            let set = recent_sets.into_iter().find(|(epoch, _)| *epoch == state.get_epoch());
+            set.filter(|(_, set)| round > Round(0) && keyring.find_membership(set).is_none())
+                .filter(|_| !members.any(|member| keyring.has_identity(&member.keys.identity_key)))
+                .map(|_| format!("the key that has voted in epoch {epoch}"))
+        }
     };
     missing_key.map_or(Ok(()), |key| {
         Err(EngineError::State(format!(
             "the data directory is a validator's, but the key file lacks {key}. Restore the key file \
              that has it. If that key is lost or runs elsewhere, pass --restored. If this node only \
              follows the chain, set role = \"observer\""
+        )))
+    })
+}
+
+/// Fails if the current or the next epoch's set names a key of an observer.
+pub(crate) fn refuse_observer_membership(
+    keyring: &Keyring,
+    state: &EpochState,
+) -> Result<(), EngineError> {
+    let mut live_states =
+        [state].into_iter().chain(state.get_next_epoch().map(|(next, _)| &**next));
+    let state = live_states.find(|state| keyring.find_membership(state.get_validators()).is_some());
+    state.map_or(Ok(()), |state| {
+        Err(EngineError::State(format!(
+            "role is \"observer\", but the set of epoch {} names a key of this node; set role = \
+             \"validator\", or give the observer a key of its own",
+            state.get_epoch()
         )))
     })
 }

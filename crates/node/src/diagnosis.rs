@@ -27,6 +27,8 @@ const MISSING_STAKE_WARNING_DIVISOR: u128 = 6;
 /// A node that commits and has no warning examines its peers only this often.
 const QUIET_INTERVAL: Duration = Duration::from_millis(500);
 const LOG_INTERVAL: Duration = Duration::from_secs(60);
+/// A warning names at most this many validators.
+const MAX_NAMED_VALIDATORS: usize = 5;
 const MAX_LOGGED_VALIDATORS: usize = 20;
 
 /// [`handoff_api::Status`] documents these fields.
@@ -49,6 +51,8 @@ pub(crate) struct Diagnosis {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum WarningKind {
     StoppedChain,
+    AwaitingConfirmation,
+    NoWitness,
     MissingStake,
     RefusedHandshake,
     LateHandoff,
@@ -127,10 +131,51 @@ fn describe_disk(usage: &DiskUsage) -> String {
 }
 
 impl Diagnosis {
+    fn iter_awaiting_confirmation(&self) -> impl Iterator<Item = &MissingValidator> {
+        let validators = self.missing_validators.iter();
+        validators.filter(|validator| validator.reason == AbsenceReason::AwaitingConfirmation)
+    }
+
+    /// Whether the chain has stopped, a validator awaits a confirmation, and the validators that can
+    /// resume by themselves are no quorum.
+    pub(crate) fn lacks_confirmations(&self) -> bool {
+        let validators = self.missing_validators.iter();
+        let unable = validators.filter(|validator| validator.reason != AbsenceReason::Recovering);
+        self.chain_stopped_for_ms.is_some()
+            && self.iter_awaiting_confirmation().next().is_some()
+            && sum_stake(unable).0 * 3 >= self.total_stake.0
+    }
+
+    fn describe_confirmations(&self) -> Option<String> {
+        let mut validators =
+            self.iter_awaiting_confirmation().filter(|_| self.lacks_confirmations());
+        let mut names: Vec<_> = (validators.by_ref().take(MAX_NAMED_VALIDATORS))
+            .map(|validator| validator.address.clone())
+            .collect();
+        names.extend(
+            Some(validators.count())
+                .filter(|count| *count > 0)
+                .map(|count| format!("{count} more")),
+        );
+        (!names.is_empty()).then(|| {
+            format!(
+                "these validators wait for `handoff confirm-intact`: {}. Each operator runs it on the \
+                 node's machine, unless the data directory may be a restored copy or its key has \
+                 run elsewhere since",
+                names.join(", ")
+            )
+        })
+    }
+
     pub(crate) fn describe_chain_stop(&self) -> Option<String> {
         let duration = format_duration(self.chain_stopped_for_ms?);
         let (restarted, absent): (Vec<_>, Vec<_>) = (self.missing_validators.iter().cloned())
-            .partition(|validator| validator.reason == AbsenceReason::Recovering);
+            .partition(|validator| {
+                matches!(
+                    validator.reason,
+                    AbsenceReason::Recovering | AbsenceReason::AwaitingConfirmation
+                )
+            });
         let (absent_stake, total_stake) = (sum_stake(&absent).0, self.total_stake.0);
         // The validators that this node does not hear may be a quorum by themselves.
         let is_isolated = absent_stake * 3 > total_stake * 2;
@@ -142,6 +187,13 @@ impl Diagnosis {
         if sum_stake(awaiting).0 * 3 >= total_stake {
             text += ". A third or more awaits a nonce, so no restart helps: \
                      see \"Recover a stopped chain\" in the runbook";
+        } else if self.lacks_confirmations() {
+            let percent =
+                100.0 * sum_stake(self.iter_awaiting_confirmation()).0 as f64 / total_stake as f64;
+            text += &format!(
+                ". Validators with {percent:.1}% have restarted without a witness, and wait for \
+                 `handoff confirm-intact`"
+            );
         } else if !restarted.is_empty() && absent_stake * 3 < total_stake {
             let percent = 100.0 * sum_stake(&restarted).0 as f64 / total_stake as f64;
             text += &format!(
@@ -163,6 +215,8 @@ fn list_warnings(diagnosis: &Diagnosis) -> Vec<(WarningKind, String)> {
         let message = format!("{absence}, and the chain stops at a third");
         warnings.push((WarningKind::MissingStake, message));
     }
+    let confirmations = diagnosis.describe_confirmations();
+    warnings.extend(confirmations.map(|message| (WarningKind::AwaitingConfirmation, message)));
     let mut refusals =
         missing_validators.iter().filter_map(|it| Some((&it.address, it.refusal.as_ref()?)));
     if let Some((address, cause)) = refusals.next() {
@@ -196,6 +250,15 @@ fn list_signing_warnings(node: &Node, own_activity: Activity) -> Vec<(WarningKin
              {disabled} signs nothing: stop it"
         );
         warnings.push((WarningKind::DuplicateProcess, message));
+    }
+    if let Some(error) = node.witnesses.get_write_error()
+        && node.get_replica_status().own_index.is_some()
+    {
+        let message = format!(
+            "{error}. After a restart of a stopped chain, this validator needs `handoff \
+             confirm-intact`: set witness_directory to a private directory on a tmpfs"
+        );
+        warnings.push((WarningKind::NoWitness, message));
     }
     if own_activity == Activity::NotVoting {
         let message = "this validator signs no votes: unless it restarted during the leader's \

@@ -22,6 +22,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::clock::Clock;
 use crate::diagnosis::Diagnosis;
+use crate::files::WitnessFiles;
 use crate::health::Findings;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -97,6 +98,9 @@ pub struct Node {
     pub storage: Storage,
     /// Its calls block on the disk.
     pub accounts: AccountIndex,
+    /// A random value that names this run in a confirmation.
+    pub(crate) run_id: handoff_types::Hash,
+    pub(crate) witnesses: Arc<WitnessFiles>,
     pub latest: Latest,
     pub metrics: Metrics,
     pub(crate) clients: Clients,

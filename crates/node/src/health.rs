@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use handoff_api::{AbsenceReason, DiskUsage};
-use handoff_engine::{MemberIdentity, ReplicaStatus};
+use handoff_engine::{Freshness, MemberIdentity, ReplicaInput, ReplicaStatus};
 use handoff_ledger::Ledger;
 use handoff_network::DuplicateProcess;
 use handoff_storage::{StorageError, ValidatorRecord};
@@ -20,7 +20,9 @@ use handoff_types::{AccountId, ClockFault, PublicKey, Transport, Validator, Vali
 use crate::NodeHandle;
 use crate::diagnosis::DiagnosisMonitor;
 use crate::disk_usage::DiskMonitor;
+use crate::files::is_run_confirmed;
 use crate::handle::Node;
+use crate::mailbox::Mailbox;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the replica, the journal or the history may make no progress on its work.
@@ -300,16 +302,27 @@ impl HealthMonitor {
 /// Runs the checks that block on the data directory.
 pub(crate) struct DirectoryMonitor {
     node: NodeHandle,
+    replica: Arc<Mailbox<ReplicaInput>>,
+    data_directory: PathBuf,
     disk: DiskMonitor,
     check_count: Arc<AtomicU64>,
 }
 
 impl DirectoryMonitor {
-    pub(crate) fn new(node: NodeHandle, data_directory: PathBuf) -> Result<Self, StorageError> {
+    pub(crate) fn new(
+        node: NodeHandle,
+        replica: Arc<Mailbox<ReplicaInput>>,
+        data_directory: PathBuf,
+    ) -> Result<Self, StorageError> {
         let record = node.storage.read_validator_record()?;
         node.latest.findings.send_modify(|findings| findings.validator = record);
-        let mut monitor =
-            Self { node, disk: DiskMonitor::new(data_directory), check_count: Arc::default() };
+        let mut monitor = Self {
+            node,
+            replica,
+            disk: DiskMonitor::new(data_directory.clone()),
+            data_directory,
+            check_count: Arc::default(),
+        };
         monitor.update_disk_usage();
         Ok(monitor)
     }
@@ -321,6 +334,7 @@ impl DirectoryMonitor {
             let replica = self.node.latest.replica_status.borrow().clone();
             if let Some(replica) = replica {
                 self.track_account(&replica);
+                self.forward_confirmation(&replica);
             }
             self.check_count.fetch_add(1, Ordering::Relaxed);
             std::thread::sleep(CHECK_INTERVAL);
@@ -334,6 +348,15 @@ impl DirectoryMonitor {
             findings.disk_usage = usage;
             false
         });
+    }
+
+    fn forward_confirmation(&self, replica: &ReplicaStatus) {
+        if replica.freshness == Freshness::Unknown
+            && is_run_confirmed(&self.data_directory, self.node.run_id)
+        {
+            tracing::info!("the operator has confirmed that the data directory is intact");
+            self.replica.push(ReplicaInput::RecordConfirmed);
+        }
     }
 
     /// Stores the validator, so that a node that restarts without its keys knows what it lacks.

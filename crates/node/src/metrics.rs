@@ -186,6 +186,8 @@ impl Metrics {
             ("clock_jump_seconds", "A jump of the system clock that this node has not adopted, or 0", clock.jump_ms as f64 / 1000.0),
             ("chain_time_lead_seconds", "Chain time minus this node's wall time", clock.chain_lead_ms as f64 / 1000.0),
             ("is_recovered", "1 if the recovery after the last start has ended", (status.recovery == RecoveryState::Recovered).into()),
+            ("needs_confirmation", "1 if the stopped chain needs confirmations, and this validator awaits `handoff confirm-intact`", (status.recovery == RecoveryState::AwaitingNonceOrConfirmation && node.latest.diagnosis.borrow().lacks_confirmations()).into()),
+            ("has_witness_error", "1 if this node cannot write its witness", node.witnesses.get_write_error().is_some().into()),
             ("is_validator", "1 if this node is in the set of its epoch", status.own_index.is_some().into()),
             ("validators", "Members of the set of this node's epoch", status.view.get_validators().get_members().len() as f64),
             ("peers", "Other validators of this node's epoch that it reaches", connected_validators.count() as f64),

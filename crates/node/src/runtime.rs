@@ -30,7 +30,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::clock::{Clock, GetClockOffset};
-use crate::files::{Config, FileError, VoteCounterFile, read_application_genesis, read_balances};
+use crate::files::{
+    Config, FileError, Role, VoteCounterFile, WitnessFiles, read_application_genesis, read_balances,
+};
 use crate::handle::{Clients, Latest, Node};
 use crate::health::{DirectoryMonitor, HealthMonitor};
 use crate::host::{Mailboxes, NodeHost};
@@ -140,6 +142,7 @@ pub fn run_application_node<A: Application>(
     let counter_file = signal_runtime.block_on(run_loader(&mut stop_signal, load))?;
     let Some(counter_file) = counter_file else { return Ok(()) };
     let vote_counter = counter_file.get_counter();
+    let signer_progress = signer.as_ref().and_then(|signer| signer.get_status().witnessed_progress);
     let is_cpu_bound = is_cpu_bound_network(config, &genesis);
     let (failures, mut first_failure) = mpsc::unbounded_channel();
     let engine = {
@@ -147,11 +150,11 @@ pub fn run_application_node<A: Application>(
         let load = move || {
             // It yields to the nodes that share its cores.
             process::lower_thread_priority();
-            load_engine::<A>(&config, options, vote_counter, &genesis, &keyring)
+            load_engine::<A>(&config, options, (vote_counter, signer_progress), &genesis, &keyring)
         };
         signal_runtime.block_on(run_loader(&mut stop_signal, load))?
     };
-    let Some(Engine { actors, storage }) = engine else { return Ok(()) };
+    let Some((Engine { actors, storage }, witnesses)) = engine else { return Ok(()) };
     let executor_thread = ExecutorThread::spawn(&failures)?;
 
     let http_runtime = build_runtime()?;
@@ -165,6 +168,8 @@ pub fn run_application_node<A: Application>(
         genesis,
         accounts: AccountIndex::open(&storage, DEFAULT_RUN_LENGTH)?,
         storage,
+        run_id: Hash(Randomness::from_os().sample_bytes()),
+        witnesses,
         latest: Latest::default(),
         metrics: Metrics::default(),
         participation: ParticipationStore::open(&config.data_directory),
@@ -223,7 +228,11 @@ pub fn run_application_node<A: Application>(
         writer_node.participation.run_writer(&writer_node.genesis.spec);
         Ok::<_, Infallible>(())
     })?;
-    let directory_monitor = DirectoryMonitor::new(node.clone(), config.data_directory.clone())?;
+    let directory_monitor = DirectoryMonitor::new(
+        node.clone(),
+        mailboxes.replica.clone(),
+        config.data_directory.clone(),
+    )?;
     let monitor = HealthMonitor::new(node.clone(), &directory_monitor);
     spawn_thread("disk-health".into(), &failures, move || directory_monitor.run_checks())?;
     spawn_thread("health".into(), &failures, move || monitor.run_checks())?;
@@ -340,10 +349,10 @@ fn record_restore(config: &Config, genesis: &Genesis) -> Result<(), StorageError
 fn load_engine<A: Application>(
     config: &Config,
     StartOptions { is_restored, trusted_hash }: StartOptions,
-    vote_counter: (Epoch, Round),
+    (vote_counter, signer_progress): ((Epoch, Round), Option<(Epoch, Round)>),
     genesis: &Genesis,
     keyring: &Keyring,
-) -> Result<Engine, NodeError> {
+) -> Result<(Engine, Arc<WitnessFiles>), NodeError> {
     tracing::info!(data_directory = %config.data_directory.display(), "loading the state");
     let balances_error = Cell::new(None);
     let load_balances = || {
@@ -359,6 +368,7 @@ fn load_engine<A: Application>(
     if let Some(warning) = crate::prune_full_disk::<A>(&disk, config, genesis, keyring)? {
         tracing::warn!("{warning}");
     }
+    let witnesses = Arc::new(WitnessFiles::open(config, genesis.compute_hash())?);
     let result = open_engine::<A>(Setup {
         disk,
         genesis,
@@ -367,10 +377,10 @@ fn load_engine<A: Application>(
         options: Options {
             is_restored,
             vote_counter,
-            witness_store: None,
-            signer_progress: None,
-            max_unwitnessed_downtime_ms: u64::MAX,
-            is_observer: false,
+            witness_store: Some(witnesses.clone()),
+            signer_progress,
+            max_unwitnessed_downtime_ms: config.max_unwitnessed_downtime_ms,
+            is_observer: config.role == Role::Observer,
             trusted_hash,
             has_shared_cores: config.shared_cores,
             // The other actors need about half of the cores at the highest load.
@@ -383,7 +393,9 @@ fn load_engine<A: Application>(
         },
         randomness: Randomness::from_os(),
     });
-    result.map_err(|error| balances_error.take().map_or(error.into(), NodeError::File))
+    let engine =
+        result.map_err(|error| balances_error.take().map_or(error.into(), NodeError::File));
+    Ok((engine?, witnesses))
 }
 
 pub(crate) fn select_archives(config: &Config) -> Archives {

@@ -1,7 +1,7 @@
 //! The files of a node that is not running.
 //!
 //! A plan is applied in this order: its hash, the replaced locks, the lineage, the journal, the
-//! history, the vote counter, then the removal of the nonce. After a crash in between, applying the
+//! history, the vote counter, the witnesses, then the removal of the nonce. After a crash in between, applying the
 //! same plan again completes it. Voting is suspended before the lineage changes, so a node that
 //! starts instead never signs in the new generation with its old record.
 
@@ -15,7 +15,8 @@ use handoff_engine::suspend_voting;
 use handoff_ledger::Ledger;
 use handoff_node::files::{
     Config, FileError, VoteCounterFile, WriteMode, create_directories, is_generated_key,
-    propagate_owner, read_application_genesis, read_balances, read_json, write_json,
+    propagate_owner, read_application_genesis, read_balances, read_json, reset_witnesses,
+    write_json,
 };
 use handoff_node::list_identities;
 use handoff_storage::{JournalRecord, OsDisk, ReadError, Recovered, Storage, StorageError};
@@ -356,6 +357,9 @@ impl StoppedNode {
         if counter_file.get_counter() > record.get_progress() {
             counter_file.write_counter(record.get_progress())?;
         }
+        // The plan's record covers every signature that still counts, so it needs no confirmation.
+        // A node that has no witness directory says so itself.
+        reset_witnesses(&self.config, self.chain.get_genesis_hash(), &record)?;
         let path = self.get_nonce_path();
         Ok(std::fs::remove_file(&path).map_err(|error| FileError::new(&path, error))?)
     }

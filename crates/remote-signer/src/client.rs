@@ -46,6 +46,9 @@ pub struct LinkStatus {
     /// Why the signer is unusable or needs attention.
     pub fault: Option<String>,
     pub refusal_count: u64,
+    /// The progress of the signer's record. It is `None` for a signer on this machine, whose record
+    /// one restore would roll back together with the node's.
+    pub witnessed_progress: Option<(Epoch, handoff_types::Round)>,
     /// When the signer last signed a vote.
     pub signed_at: Option<Instant>,
     /// When a vote last timed out.
@@ -87,6 +90,11 @@ pub struct RemoteSigner {
     link: Arc<Link>,
     keyring: watch::Receiver<Option<Keyring>>,
     _stop: oneshot::Sender<Infallible>,
+}
+
+/// Returns the id of the running kernel, which its containers share. It is `None` outside Linux.
+pub fn read_boot_id() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
 }
 
 fn build_runtime() -> io::Result<Runtime> {

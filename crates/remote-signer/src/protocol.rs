@@ -10,7 +10,7 @@ use handoff_crypto::{ConsensusSignature, PartialSignature, Transcript, hash_part
 use handoff_signer::VoteRequest;
 use handoff_types::{
     Certificate, Checkpoint, Epoch, HandoffStatement, Hash, KeySession, Lineage, MultiSignature,
-    ProtocolVersion, RecoveryProof, SignedHandoff, ValidatorKeys, ValidatorSet, encode,
+    ProtocolVersion, RecoveryProof, Round, SignedHandoff, ValidatorKeys, ValidatorSet, encode,
 };
 use zeroize::ZeroizeOnDrop;
 
@@ -103,6 +103,10 @@ pub struct SignerStatus {
     pub generation_number: u64,
     /// The epochs whose [`EpochStart`] it has, in that generation.
     pub started_epochs: Vec<Epoch>,
+    /// The progress of its safety record.
+    pub progress: (Epoch, Round),
+    /// See [`crate::read_boot_id`].
+    pub boot_id: Option<String>,
 }
 
 /// The one secret that a signer gives to its node. It has no `Debug`.

@@ -90,6 +90,7 @@ pub(crate) struct State {
     removed_keys: BTreeMap<PublicKey, u64>,
     identities: Vec<ExportedIdentity>,
     key_file_error: Option<String>,
+    boot_id: Option<String>,
     /// After a restart, a node sends the lineage and the trusted epochs' starts again.
     pub lineage: Lineage,
     pub started_epochs: BTreeMap<Epoch, EpochStart>,
@@ -117,6 +118,7 @@ impl SigningService {
             removed_keys: BTreeMap::new(),
             identities: Vec::new(),
             key_file_error: None,
+            boot_id: crate::read_boot_id(),
             lineage: Lineage::default(),
             started_epochs: BTreeMap::new(),
         };
@@ -142,6 +144,11 @@ impl SigningService {
         let state = &mut *self.state.lock();
         state.merge_keyring(&keyring);
         (state.identities, state.key_file_error) = (identities, None);
+    }
+
+    /// Replaces the value of [`crate::read_boot_id`], by which nodes recognize their own machine.
+    pub fn set_boot_id(&self, boot_id: String) {
+        self.state.lock().boot_id = Some(boot_id);
     }
 
     /// Reports to the nodes that the key file is unusable, until [`Self::set_seeds`].
@@ -260,6 +267,8 @@ impl State {
             key_file_error: self.key_file_error.clone(),
             trusted_epoch: self.record.newest_epoch.epoch,
             generation_number: self.lineage.get_number(),
+            progress: rules.get_record().get_progress(),
+            boot_id: self.boot_id.clone(),
             started_epochs: self.started_epochs.keys().copied().collect(),
         })))
     }

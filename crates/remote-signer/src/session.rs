@@ -57,11 +57,18 @@ pub(crate) struct Session<'a> {
     state: RefCell<State>,
     /// Tells the writer that a response has made another request necessary.
     has_work: Notify,
+    boot_id: Option<String>,
 }
 
 impl<'a> Session<'a> {
     pub fn new(link: &'a Arc<Link>, keyring: &'a watch::Sender<Option<Keyring>>) -> Self {
-        Self { link, keyring, state: RefCell::default(), has_work: Notify::new() }
+        Self {
+            link,
+            keyring,
+            state: RefCell::default(),
+            has_work: Notify::new(),
+            boot_id: crate::read_boot_id(),
+        }
     }
 
     /// Returns when the connection fails. Every request that it carried then fails too.
@@ -265,6 +272,8 @@ impl<'a> Session<'a> {
                 state.needs_identity_keys = self.keyring.borrow().as_ref().is_none_or(|keyring| {
                     !keyring.0.iter().map(|keys| keys.get_public_keys()).eq(&status.keys)
                 });
+                self.link.status.lock().witnessed_progress =
+                    (status.boot_id != self.boot_id).then_some(status.progress);
                 state.status = Some(status);
                 self.has_work.notify_one();
             }

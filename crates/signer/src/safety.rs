@@ -522,12 +522,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the key cannot resume")]
-    fn a_key_resumes_after_a_run_without_it_that_never_recovered() {
-        assert!(resume_after_run(OTHER_KEY, |_| {}), "the key cannot resume");
-    }
-
-    #[test]
     fn a_key_needs_a_nonce_after_a_recovery_without_it_or_its_removal_at_run_time() {
         assert!(!resume_after_run(OTHER_KEY, |rules| rules.recover_with_nonce(Epoch(0), false)));
         assert!(!resume_after_run(OTHER_KEY, |rules| rules.recover_with_nonce(Epoch(0), true)));

@@ -53,6 +53,14 @@ async fn assert_unhealthy(cluster: &Cluster, reason: &str) -> Result<()> {
     Ok(())
 }
 
+/// Requires that node 0 refuses its key file, and then starts it with `--restored`.
+async fn restart_without_key(cluster: &Cluster) -> Result<Process> {
+    let local = &cluster.nodes[0];
+    crate::command::assert_failure(&local.directory, "node", 1, "the key file lacks").await?;
+    let command = [&local.command[..], &["--restored".into()]].concat();
+    Process::spawn(&command, &local.get_log_path()).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_validator_without_usable_keys_is_neither_ready_nor_retired() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
@@ -68,7 +76,7 @@ async fn a_validator_without_usable_keys_is_neither_ready_nor_retired() -> Resul
     KeyFile { seeds: vec![Seed::generate()] }.write(&path, WriteMode::Replace)?;
     assert_unhealthy(&cluster, "is still in the set").await?;
     local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
-    local.start_process().await?;
+    let _process = restart_without_key(&cluster).await?;
     assert_unhealthy(&cluster, "is still in the set").await?;
 
     keys.write(&path, WriteMode::Replace)?;
@@ -78,29 +86,24 @@ async fn a_validator_without_usable_keys_is_neither_ready_nor_retired() -> Resul
     .await
 }
 
-/// Starts a node with its own key on the data directory of a stopped validator.
-async fn read_status_on_copied_directory() -> Result<Status> {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_on_a_copy_of_a_stopped_validators_directory_is_ready() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
     let config = Config::read(&local.directory.join(CONFIG_FILE))?;
     wait_until(async || config.data_directory.join("journal/validator").exists()).await?;
     local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
     KeyFile { seeds: vec![Seed::generate()] }.write(&config.key_file, WriteMode::Replace)?;
-    let command = [&local.command[..], &["--restored".into()]].concat();
-    let process = Process::spawn(&command, &local.get_log_path()).await?;
+    crate::command::assert_failure(&local.directory, "node", 1, "set role = \"observer\"").await?;
+    let config = Config { role: handoff_node::files::Role::Observer, ..config };
+    config.write(&local.directory.join(CONFIG_FILE), WriteMode::Replace)?;
+    local.start_process().await?;
     let is_settled = |status: &Status| {
         status.is_ready || status.not_ready_reason.iter().any(|it| it.contains("ran validator"))
     };
     let status = wait_for_status(node, is_settled).await?;
-    process.terminate(TIMEOUT).await.map(|_| status)
-}
-
-/// This is an open bug: `journal/bugs/copied-directory-not-ready.md` describes it.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the node reports the source's key as its own")]
-async fn a_node_on_a_copy_of_a_stopped_validators_directory_is_ready() {
-    let status = read_status_on_copied_directory().await.expect("the set-up succeeds");
     assert!(status.is_ready, "the node reports the source's key as its own");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -168,7 +171,11 @@ async fn check_refusal_of_old_key_file(is_record_legacy: bool) -> Result<()> {
     assert_eq!(process.get_exit_status().and_then(|status| status.code()), Some(1));
     let identity_key = new_file.derive_keyring().iter_identities().last().context("no key")?;
     let log = std::fs::read_to_string(local.get_log_path())?;
-    assert!(log.contains(&format!("lacks its current identity key {identity_key}")), "{log}");
+    let expected = match is_record_legacy {
+        true => "lacks the key that has voted".to_owned(),
+        false => format!("lacks the identity key {identity_key}"),
+    };
+    assert!(log.contains(&expected), "{log}");
 
     new_file.write(&path, WriteMode::Replace)?;
     local.start_process().await?;
@@ -278,7 +285,7 @@ async fn a_node_misses_its_keys_although_the_owner_changed_while_it_was_stopped(
 
     let path = Config::read(&local.directory.join(CONFIG_FILE))?.key_file;
     KeyFile { seeds: vec![Seed::generate()] }.write(&path, WriteMode::Replace)?;
-    local.start_process().await?;
+    let _process = restart_without_key(&cluster).await?;
     assert_unhealthy(&cluster, &format!("{owner}, which is still in the set")).await
 }
 

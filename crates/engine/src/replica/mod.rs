@@ -283,17 +283,6 @@ impl Replica {
     }
 }
 
-fn refuse_membership(epochs: &LiveEpochs) -> Result<(), EngineError> {
-    let live = epochs.iter().find(|live| live.consensus.get_own_index().is_some());
-    live.map_or(Ok(()), |live| {
-        Err(EngineError::State(format!(
-            "role is \"observer\", but the set of epoch {} names a key of this node; set role = \
-             \"validator\", or give the observer a key of its own",
-            live.state.get_epoch()
-        )))
-    })
-}
-
 impl Actor for Replica {
     type Input = ReplicaInput;
 
@@ -353,7 +342,7 @@ impl Actor for Replica {
             self.run_tick(now, host);
         }
         if self.options.is_observer {
-            refuse_membership(&self.epochs)?;
+            crate::freshness::refuse_observer_membership(&self.keyring, self.get_state())?;
         }
         self.start_execution(host);
         self.resumption.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.keyring, host);

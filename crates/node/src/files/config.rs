@@ -13,11 +13,29 @@ use super::{
 const CONFIG_FORMAT_VERSION: u32 = 1;
 const MAX_SEEDS: usize = 64;
 
+/// Whether a node may vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// The node votes in each epoch whose set names one of its keys. It does not start without a
+    /// key of a live set that its safety record covers.
+    #[default]
+    Validator,
+    /// The node never votes, and discards what its data directory records about a validator.
+    Observer,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
 /// The content of `config.toml`. Every key is optional.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     pub format_version: u32,
+    #[serde(skip_serializing_if = "is_default")]
+    pub role: Role,
     /// Where peers connect.
     pub listen_address: SocketAddr,
     /// Where the HTTP API listens.
@@ -36,6 +54,15 @@ pub struct Config {
     pub passphrase_file: Option<PathBuf>,
     /// See [`Config::get_vote_counter_file`].
     pub vote_counter_file: Option<PathBuf>,
+    /// A tmpfs directory that only the node's user may write. The default is `/dev/shm/handoff-UID`.
+    pub witness_directory: Option<PathBuf>,
+    /// See [`Config::get_vm_generation_file`].
+    pub vm_generation_file: Option<PathBuf>,
+    /// A validator without a witness resumes by itself if its last block is less than this old, so
+    /// a chain in one building survives a power loss without its operators. It is 0 because a
+    /// quorum of backups of that age then forks: see `journal/decisions/witnesses.md`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub max_unwitnessed_downtime_ms: u64,
     pub data_directory: PathBuf,
     /// Deletes log entries older than this many. Without it the node keeps the whole log.
     pub retained_log_entries: Option<u64>,
@@ -113,6 +140,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             format_version: CONFIG_FORMAT_VERSION,
+            role: Role::default(),
             listen_address: ([0, 0, 0, 0], 7400).into(),
             api_address: ([127, 0, 0, 1], 7480).into(),
             cors_origins: Vec::new(),
@@ -122,6 +150,9 @@ impl Default for Config {
             key_file: "node.key".into(),
             passphrase_file: None,
             vote_counter_file: None,
+            witness_directory: None,
+            vm_generation_file: None,
+            max_unwitnessed_downtime_ms: 0,
             data_directory: "data".into(),
             retained_log_entries: None,
             archives: None,
@@ -156,6 +187,8 @@ impl Config {
             key_file,
             passphrase_file,
             vote_counter_file,
+            witness_directory,
+            vm_generation_file,
             data_directory,
             remote_signer,
             signer,
@@ -169,6 +202,8 @@ impl Config {
             .into_iter()
             .chain(passphrase_file)
             .chain(vote_counter_file)
+            .chain(witness_directory)
+            .chain(vm_generation_file)
             .chain(remote_signer_paths)
             .chain(signer_paths)
         {
@@ -191,6 +226,12 @@ impl Config {
         self.vote_counter_file
             .clone()
             .unwrap_or_else(|| self.key_file.with_added_extension("counter"))
+    }
+
+    /// The file whose content changes when the machine's memory is restored from a snapshot.
+    /// `deploy/handoff-vm-generation.rules` writes the default one. It need not exist.
+    pub fn get_vm_generation_file(&self) -> PathBuf {
+        self.vm_generation_file.clone().unwrap_or_else(|| "/run/handoff-vm-generation".into())
     }
 
     /// Without a `[signer]` table, the signer's files are beside the key file.

@@ -5,12 +5,14 @@
 
 mod balances;
 mod config;
+mod confirmation;
 mod generated_keys;
 mod key_watcher;
 mod keys;
 mod ownership;
 mod passphrase;
 mod vote_counter;
+mod witness;
 
 use std::fs::{File, Permissions};
 use std::io::{self, BufWriter, ErrorKind, Write};
@@ -24,7 +26,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use balances::{read_balances, read_proposed_balances, write_balances};
-pub use config::{Config, Limits, RemoteSignerConfig, SignerConfig};
+pub use config::{Config, Limits, RemoteSignerConfig, Role, SignerConfig};
+pub(crate) use confirmation::is_run_confirmed;
+pub use confirmation::write_confirmation;
 pub(crate) use generated_keys::{get_signer_marker_directory, retain_markers};
 pub use generated_keys::{
     is_generated_key, record_generated_key, record_generated_signer_key, retain_generated_keys,
@@ -35,6 +39,7 @@ pub use keys::{ConnectionKeyFile, KeyFile, OwnerKeyFile, change_encryption};
 pub use ownership::{create_directories, propagate_owner};
 pub use passphrase::{Passphrase, PassphraseSource};
 pub use vote_counter::VoteCounterFile;
+pub use witness::{WitnessFiles, create_unused_witness, reset_witnesses};
 
 /// Who may read a file.
 #[derive(Clone, Copy, PartialEq, Eq)]

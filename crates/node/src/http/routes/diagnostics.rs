@@ -8,8 +8,10 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use handoff_api::{EpochPhase, ErrorCode, Health, LatencySamples, Recovery, Status};
-use handoff_engine::{RecoveryState, ReplicaStatus};
+use handoff_api::{
+    EpochPhase, ErrorCode, Health, LatencySamples, RecordFreshness, Recovery, Status,
+};
+use handoff_engine::{Freshness, RecoveryState, ReplicaStatus};
 use handoff_types::{AccountId, Epoch, Position};
 
 use crate::http::request::Query;
@@ -118,6 +120,12 @@ impl Api {
             not_ready_reason: (!milestones.is_ready).then(|| self.explain_unreadiness(&replica)),
             clock_fault: self.node.clock.get_status().fault.map(|fault| fault.to_string()),
             recovery: milestones.recovery,
+            record_freshness: Some(match replica.freshness {
+                Freshness::Unknown => RecordFreshness::Unknown,
+                Freshness::Confirmed => RecordFreshness::Confirmed,
+                Freshness::Witnessed => RecordFreshness::Witnessed,
+            }),
+            run_id: Some(self.node.run_id),
             warnings: diagnosis.warnings,
             chain_stopped_for_ms: diagnosis.chain_stopped_for_ms,
             missing_validators: diagnosis.missing_validators,
