@@ -95,6 +95,7 @@ def test_each_outcome_of_a_submission_has_its_own_model(devnet: Devnet) -> None:
     assert isinstance(commit, devnet.models.TransactionStatusCommitted)
     assert devnet.call_operation("get_transaction", id=commit.id) == commit
     assert devnet.call_operation("get_entry", position=commit.position).transaction == transfer
+    assert devnet.call_operation("get_log", handoff_generation=0).generation == 0
     assert devnet.call_operation("submit_transaction", body=expired).code == "expired"
 
     batch = devnet.models.Batch([transfer, overdraft, expired])

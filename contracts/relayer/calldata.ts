@@ -5,6 +5,7 @@
  */
 
 import {
+  type PrefixReceipt,
   type Receipt,
   type SignedMessage,
   type TrustedEpoch,
@@ -205,11 +206,6 @@ export function buildReceiptCall(
 /** Like `buildReceiptCall`, but the call reverts unless the entry is a successful transfer. */
 export function buildTransferCall(signer: Signer, receipt: Receipt): ContractCall {
   return { ...buildReceiptCall(signer, receipt), functionName: "verifyTransfer" };
-}
-
-interface PrefixReceipt {
-  leaf: string;
-  prefix: { log_size: number; proof: string[] };
 }
 
 /** `receipt` is the result of `getPrefixReceipt` for a log size whose root the contract has stored. */

@@ -18,6 +18,8 @@ export const TEST_OPTIONS = { timeout: 240_000 };
 export interface DevnetNode {
   api_url: string;
   pid: number;
+  command: string[];
+  data_directory: string;
   account: string;
   peer_address: string;
   owner_key: string;

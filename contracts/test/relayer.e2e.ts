@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { chmodSync, readFileSync } from "node:fs";
+import { dirname } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 
@@ -138,11 +139,10 @@ test(
           address,
           await fetchAdvanceCall(node, signer, receipt.checkpoint, storedLogSize),
         );
-        const path = `/v1/receipts/0?log_size=${await evm.readLogSize(address)}`;
-        return evm.rpc.call({
-          to: address,
-          data: encodeCall(buildReceiptAtCall(await node.requestJson(path))),
-        });
+        const claim = buildReceiptAtCall(
+          await node.getPrefixReceipt(0, await evm.readLogSize(address)),
+        );
+        return evm.rpc.call({ to: address, data: encodeCall(claim) });
       };
       await waitUntil(`a receipt verifies in the ${name} contract`, async () => {
         const { receipt, state } = await light.fetchReceipt(0);
@@ -239,7 +239,9 @@ test(
     const statePath = ageState(1);
     await assert.rejects(evm.deployContract(artifact, "--state", statePath), { code: 7 });
     const runHandoff = (...args: string[]) =>
-      promisify(execFile)(BINARY, [...args, "--node", urls.join(",")]);
+      promisify(execFile)(BINARY, [...args, "--node", urls.join(",")], {
+        cwd: dirname(genesisPath),
+      });
     const trustedHash = (await runHandoff("trusted-hash", "--field", "trusted_hash")).stdout.trim();
     await runHandoff("light-client", "--state", statePath, "--trusted-hash", trustedHash, "--once");
     const replacement = await evm.deployContract(artifact, "--state", statePath);

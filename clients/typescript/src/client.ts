@@ -10,7 +10,7 @@ import { ApiError, UnknownOutcomeError, hasApiErrorCode } from "./errors.js";
 import { NodePool } from "./failover.js";
 import type { Handoff } from "./generation.js";
 import type { Heartbeat } from "./heartbeats.js";
-import type { Commit, LogEntry } from "./log.js";
+import type { Commit, Cursor, LogPage } from "./log.js";
 import type { SignedMessage } from "./statement.js";
 import type { Transaction } from "./transaction.js";
 import type { Receipt } from "./verifier.js";
@@ -33,6 +33,11 @@ export interface ClientOptions {
 export type TransactionStatus =
   | { status: "unknown" | "pending" | "expired"; id: Hex }
   | ({ status: "committed" | "rejected" } & Commit);
+
+/** A receipt that also proves its entry in the log of `prefix.log_size` entries. */
+export interface PrefixReceipt extends Receipt {
+  prefix: { log_size: number; proof: Hex[] };
+}
 
 export interface AccountInfo {
   account: Hex;
@@ -87,12 +92,17 @@ export class NodeClient {
   }
 
   /** Requests any route. A `body` makes the request a POST. The result's type is not checked. */
-  async requestJson<T>(path: string, body?: unknown, waitMs = 0): Promise<T> {
+  async requestJson<T>(path: string, body?: unknown, waitMs = 0, generation = 0): Promise<T> {
     const url = this.url + path;
+    // Without the header the generation is 0, and a browser sends no preflight request.
+    const headers = {
+      ...this.#headers,
+      ...(generation !== 0 && { "handoff-generation": String(generation) }),
+    };
     const post = {
       method: "POST",
       headers: {
-        ...this.#headers,
+        ...headers,
         ...this.chainCheck?.getSubmissionHeaders(),
         "content-type": "application/json",
       },
@@ -102,7 +112,7 @@ export class NodeClient {
     try {
       const signal = AbortSignal.timeout(this.timeoutMs + waitMs);
       const response = await fetch(url, {
-        headers: this.#headers,
+        headers,
         ...(body !== undefined && post),
         signal,
         redirect: "error",
@@ -117,9 +127,13 @@ export class NodeClient {
       this.chainCheck?.checkResponse(this.url, response);
       const value = parseExactJson(text);
       if (response.ok) return value as T;
-      const { code, message, retryable } = value as Partial<ApiError>;
+      const { code, message, retryable, resume_from } = value as Partial<ApiError> & {
+        resume_from?: Cursor;
+      };
       if (code === undefined) throw new Error(`status ${response.status} without an error code`);
-      throw new ApiError(code, `${url}: ${message ?? code}`, retryable === true);
+      throw Object.assign(new ApiError(code, `${url}: ${message ?? code}`, retryable === true), {
+        resumeFrom: resume_from,
+      });
     } catch (error) {
       if (error instanceof ApiError) throw error;
       const cause = (error as Error).cause ?? error;
@@ -167,6 +181,10 @@ export class NodeClient {
   getReceipt(position: number): Promise<Receipt> {
     return this.requestJson(`/v1/receipts/${position}`);
   }
+
+  getPrefixReceipt(position: number, logSize: number): Promise<PrefixReceipt> {
+    return this.requestJson(`/v1/receipts/${position}?log_size=${logSize}`);
+  }
 }
 
 export class Client {
@@ -211,11 +229,12 @@ export class Client {
   }
 
   /** Requests any `GET` route with failover. Throws `chain_mismatch` if only other chains respond. */
-  async getJson<T>(path: string, waitMs = 0): Promise<T> {
+  async getJson<T>(path: string, waitMs = 0, generation = 0): Promise<T> {
     this.#requireChainCheck();
     return this.#pool.runOperation(
-      (node) => node.requestJson<T>(path, undefined, waitMs),
-      (error) => hasApiErrorCode(error, "not_found"),
+      (node) => node.requestJson<T>(path, undefined, waitMs, generation),
+      // After `history_replaced`, only a node of the discarded history could serve the cursor.
+      (error) => hasApiErrorCode(error, "not_found") || hasApiErrorCode(error, "history_replaced"),
       // These describe the request, so an unavailable node would repeat them.
       (error) => hasApiErrorCode(error, "invalid_request") || hasApiErrorCode(error, "too_large"),
     );
@@ -263,23 +282,32 @@ export class Client {
     return this.getJson(`/v1/accounts/${parseAccount(account)}/balance?log_size=${logSize}`);
   }
 
-  /** Returns the entries that `account` sent or received, after waiting up to `waitMs` for one. */
+  /** Like `getLog`, with only the entries that `account` sent or received. */
   async getAccountEntries(
     account: string,
-    from: number,
+    from: Cursor | number,
     limit = 100,
     waitMs = 0,
-  ): Promise<{ entries: LogEntry[]; next_position: number }> {
-    const query = `from=${from}&limit=${limit}&wait_ms=${waitMs}`;
-    return this.getJson(`/v1/accounts/${parseAccount(account)}/entries?${query}`, waitMs);
+  ): Promise<LogPage> {
+    return this.#getPage(`/v1/accounts/${parseAccount(account)}/entries`, from, limit, waitMs);
   }
 
-  /** Returns consecutive entries, after waiting up to `waitMs` for the one at `from`. */
-  getLog(
-    from: number,
-    limit = 100,
-    waitMs = 0,
-  ): Promise<{ entries: LogEntry[]; next_position: number }> {
-    return this.getJson(`/v1/log?from=${from}&limit=${limit}&wait_ms=${waitMs}`, waitMs);
+  /**
+   * Returns consecutive entries, after waiting up to `waitMs` for the first. Continue from
+   * `getNextCursor(page)`, or after the `ApiError` `history_replaced` from its `resumeFrom`. A number
+   * is a position of generation 0.
+   */
+  getLog(from: Cursor | number, limit = 100, waitMs = 0): Promise<LogPage> {
+    return this.#getPage("/v1/log", from, limit, waitMs);
+  }
+
+  #getPage(route: string, from: Cursor | number, limit: number, waitMs: number): Promise<LogPage> {
+    const { position, generation } =
+      typeof from === "object" ? from : { position: from, generation: 0 };
+    return this.getJson(
+      `${route}?from=${position}&limit=${limit}&wait_ms=${waitMs}`,
+      waitMs,
+      generation,
+    );
   }
 }

@@ -1,5 +1,7 @@
 /** The errors that this package throws. */
 
+import type { Cursor } from "./log.js";
+
 /** The error codes of `docs/specification.md`. */
 export type VerificationErrorCode =
   | "malformed"
@@ -41,6 +43,8 @@ export class ApiError extends Error {
   override readonly name = "ApiError";
   /** The code is `unreachable` because the request has timed out. */
   readonly isTimeout: boolean = false;
+  /** With the code `history_replaced`: the cursor from which the entries must be read again. */
+  readonly resumeFrom: Cursor | undefined;
 
   constructor(
     readonly code: string,

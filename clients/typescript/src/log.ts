@@ -50,6 +50,24 @@ export type LogEntry = Commit & {
   fee?: string | null;
 };
 
+/** Where a stream of entries continues. Store both fields. A stream starts with 0 in each. */
+export interface Cursor {
+  position: number;
+  /** The generation in which the entries below `position` were read. */
+  generation: number;
+}
+
+/** Only an empty page means that no entry followed when the request arrived. */
+export interface LogPage {
+  entries: LogEntry[];
+  next_position: number;
+  generation: number;
+}
+
+export function getNextCursor({ next_position, generation }: LogPage): Cursor {
+  return { position: next_position, generation };
+}
+
 function readOutcome(reader: Reader): Outcome {
   switch (reader.readVariant(OUTCOME_TYPES)) {
     case "transferred":

@@ -4,16 +4,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use handoff_client::api::{AccountEntries, Cursor, Entry, ErrorCode, OutcomeKind};
+use handoff_client::api::{AccountEntries, Cursor, Entry, ErrorCode, OutcomeKind, headers};
 use handoff_client::sign_action;
 use handoff_devnet::Signal;
-use handoff_types::{AccountId, Action, Amount, Position, Randomness};
+use handoff_types::{AccountId, Action, Amount, Epoch, Position, Randomness};
 use serde_json::Value;
 
 use crate::cluster::{
-    CHAIN_NAME, Cluster, KEYS, SHORT_EPOCH_MS, get_error_code, retry_request, wait_until,
+    CHAIN_NAME, Cluster, KEYS, LONG_EPOCH_MS, SHORT_EPOCH_MS, get_error_code, retry_request,
+    wait_until,
 };
 use crate::command::build_command;
+use crate::recovery::{
+    back_up_nodes, format_apply_command, plan_recovery, restore_backups, resume_chain,
+};
 
 const EXIT_UNAVAILABLE: i32 = 4;
 const EXIT_REJECTED: i32 = 5;
@@ -197,5 +201,59 @@ async fn deposits_are_credited_and_withdrawals_are_paid_exactly_once() -> Result
     }
     let future = format!("balance {account} --log-size {}", exchange.cursor.position.next());
     assert_eq!(exchange.run_command(&future).await?.1["error"]["code"], "not_found");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_cursor_skips_a_deposit_after_a_recovery_with_a_loss() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let mut exchange = Exchange::create(&cluster).await?;
+    let (account, node) = (exchange.account, cluster.get_node(0));
+    let branch_position = exchange.send_deposit(1, "kept").await?.next();
+    exchange.reconcile_books().await?;
+    back_up_nodes(&cluster).await?;
+    exchange.send_deposit(20, "lost").await?;
+    cluster.commit_transfers(0..10).await?;
+    exchange.reconcile_books().await?;
+    let lost_cursor = exchange.cursor;
+    assert_eq!((exchange.sum_books().0, lost_cursor.generation), (21, 0));
+
+    cluster.local.stop_nodes().await?;
+    restore_backups(&cluster.nodes)?;
+    let plan = plan_recovery(&cluster, &[]).await?;
+    resume_chain(&cluster, &format!("{} --accept-loss", format_apply_command(&plan))).await?;
+    assert_eq!(exchange.send_deposit(300, "new").await?, branch_position);
+    let page =
+        retry_request(async || node.get_log(branch_position, 1, Duration::ZERO).await).await?;
+    let resume_cursor = Cursor { position: branch_position, generation: page.generation };
+    assert!(page.generation > 0);
+    let head = cluster.send_request("GET /health/live", b"").await?.head;
+    assert!(head.contains(&format!("{}: {}\r", headers::GENERATION, page.generation)), "{head}");
+
+    // The request of 0.5.0 has no generation. Its cursor is first beyond the log's end, and then below it.
+    for nonces in [10..11, 11..40] {
+        cluster.commit_transfers(nonces).await?;
+        let command =
+            format!("entries {account} --from {} --wait-seconds 30", lost_cursor.position);
+        let (code, result) = exchange.run_command(&command).await?;
+        assert_eq!(code, EXIT_HISTORY_REPLACED, "{result}");
+        assert_eq!(result["error"]["resume_from"], serde_json::to_value(resume_cursor)?);
+        let error = node.get_log(lost_cursor, 1, Duration::ZERO).await.err();
+        assert_eq!(error.and_then(|error| error.get_resume_cursor()), Some(resume_cursor));
+    }
+
+    cluster
+        .wait_for_epoch(serde_json::from_value::<Epoch>(plan["first_trusted_epoch"].clone())?)
+        .await?;
+    std::fs::remove_file(cluster.directory.path().join("light.json"))?;
+    exchange.reconcile_books().await?;
+    assert_eq!(exchange.sum_books().1, BTreeMap::from([("kept", 1), ("new", 300)]));
+    assert_eq!(exchange.cursor.generation, page.generation);
+
+    // A node must not serve the cursor of a recovery that it does not know.
+    let newer_cursor = Cursor { generation: page.generation + 1, ..exchange.cursor };
+    let error = node.get_account_entries(&account, newer_cursor, 1, Duration::ZERO).await.err();
+    let error = error.context("the node has served a newer generation")?;
+    assert!(error.is_retryable() && error.to_string().contains("has generation"), "{error}");
     Ok(())
 }
