@@ -59,3 +59,8 @@ Handoffs of a four-validator devnet cost at most 238,861 gas, and 239,165 in the
 
 The relayer tells releases apart by the selectors in their bytecode. It refuses those before 0.5.0, with no option to override that: an option would have kept the paths for a
 contract that cannot halt, for one that needs every later statement in a report, and for a conflict that can only be logged.
+
+## On real processes
+
+`contracts/test/relayer-recovery.e2e.ts` recovers four validators from backups. The new contract and that of 0.5.0 follow the handoff whose `transcript_hash` field names the generation, and verify the deposit at the
+reassigned position. A third contract, which had stored the lost root, refuses that deposit and is halted by a new relayer.

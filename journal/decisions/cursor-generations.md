@@ -30,6 +30,8 @@ within as long as the lost history lasted, so the second option would mostly ski
 The SDKs send the generation only with a cursor, and remember none. A client-wide highest number would let one lying node make every honest node `stale` for all requests. `history_replaced` ends the failover, since the
 only node that could serve that cursor is one on the discarded history.
 
+The OpenAPI document first declared the header as a nullable integer. The generated Python client then passed an `int` to `httpx`, which raised a `TypeError`. It is now not nullable, and that client's test sends it.
+
 ## Tests
 
 `no_cursor_skips_a_deposit_after_a_recovery_with_a_loss` in `crates/cli/tests/api/exchange.rs` runs the documented procedure on four processes. `clients/typescript/test/cursors.test.ts` has the failover.

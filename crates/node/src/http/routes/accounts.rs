@@ -102,7 +102,7 @@ impl Api {
     params(
         ("id" = AccountId, Path),
         ("from" = Option<u64>, Query, description = "The first log position. Default 0."),
-        ("handoff-generation" = Option<u64>, Header, description = "That of the previous page. Default 0."),
+        ("handoff-generation" = Option<u64>, Header, nullable = false, description = "That of the previous page. Default 0."),
         ("limit" = Option<u64>, Query, minimum = 1, description = "Default 100, at most 1,000."),
         ("wait_ms" = Option<u64>, Query, description = "How long to wait for the first entry."),
     ),
