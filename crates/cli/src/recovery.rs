@@ -62,6 +62,10 @@ pub enum Command {
         /// The data directory was never lost, restored or rolled back since the node last voted
         #[arg(long)]
         intact: bool,
+        /// Permanently disable the node and its keys on the chain with this genesis, for a lossless
+        /// `handoff export`. This cannot be undone
+        #[arg(long, value_name = "GENESIS_HASH")]
+        seal: Option<Hash>,
         /// The file to create. It contains no secret
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
@@ -84,8 +88,12 @@ pub enum Command {
 impl Command {
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
-            Self::Report { config, intact, output: path } => {
-                let report = StoppedNode::open(config.read_config()?)?.create_report(intact)?;
+            Self::Report { config, intact, seal, output: path } => {
+                let node = StoppedNode::open(config.read_config()?)?;
+                let report = match seal {
+                    Some(genesis_hash) => node.create_sealed_report(intact, genesis_hash)?,
+                    None => node.create_report(intact)?,
+                };
                 write_json(&path, &report, WriteMode::CreateNew)?;
                 let (is_intact, height) =
                     (report.iter_intact_keys().next().is_some(), report.get_height());
@@ -96,7 +104,7 @@ impl Command {
                     ));
                 }
                 output.print_result(
-                    &json!({ "file": path, "is_intact": is_intact, "height": height }),
+                    &json!({ "file": path, "is_intact": is_intact, "is_sealed": seal.is_some(), "height": height }),
                 )
             }
             Self::Plan(reports) => {
@@ -141,7 +149,7 @@ pub struct Export {
     /// Where to create validators.json, parameters.toml and balances.csv
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: PathBuf,
-    /// Reports of `handoff recover report`, which add the last blocks and prove that none is missing
+    /// Reports of `handoff recover report`, which add the last blocks. Sealed ones prove that none is missing
     #[arg(value_name = "REPORT")]
     files: Vec<PathBuf>,
     /// Export a state that may lack acknowledged transactions

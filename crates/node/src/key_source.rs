@@ -7,8 +7,8 @@ use std::time::Duration;
 use handoff_chain::Snapshot;
 use handoff_engine::ReplicaInput;
 use handoff_network::bind_listener;
-use handoff_remote_signer::{Credentials, NodeLink, RemoteSigner, fetch_status};
-use handoff_signer::Keyring;
+use handoff_remote_signer::{Credentials, NodeLink, RemoteSigner, fetch_status, seal_signer};
+use handoff_signer::{Keyring, Seal};
 use handoff_types::{Epoch, EpochSummary, Genesis, Hash, PublicKey};
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::watch;
@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use crate::NodeError;
 use crate::files::{
     Config, ConnectionKeyFile, FileError, KEY_FILE_POLL_INTERVAL, KeyFile, KeyFileWatcher,
-    RemoteSignerConfig,
+    RemoteSignerConfig, VoteCounterFile,
 };
 use crate::handle::{Node, NodeHandle};
 use crate::http::serve_without_keys;
@@ -50,17 +50,36 @@ fn refuse_signer_config(config: &Config) -> Result<(), FileError> {
     }
 }
 
+fn read_keyring(config: &Config) -> Result<Keyring, NodeError> {
+    refuse_signer_config(config)?;
+    Ok(KeyFile::unlock(&config.key_file, &mut config.build_passphrase_source())?.derive_keyring())
+}
+
 /// Returns the identities of the node's keys, oldest first. A remote signer must be running.
 pub fn list_identities(config: &Config, genesis_hash: Hash) -> Result<Vec<PublicKey>, NodeError> {
     let Some(signer) = &config.remote_signer else {
-        refuse_signer_config(config)?;
-        let file = KeyFile::unlock(&config.key_file, &mut config.build_passphrase_source())?;
-        return Ok(file.derive_keyring().iter_identities().collect());
+        return Ok(read_keyring(config)?.iter_identities().collect());
     };
     let status = fetch_status(&signer.address, &read_credentials(config, signer, genesis_hash)?);
     let status =
         status.map_err(|cause| NodeError::Signer { address: signer.address.clone(), cause })?;
     Ok(status.keys.iter().map(|keys| keys.identity_key).collect())
+}
+
+/// Seals the vote counter and a remote signer, and then signs `report_hash` with each key. The caller
+/// has sealed the data directory.
+pub fn seal_keys(
+    config: &Config,
+    genesis_hash: Hash,
+    report_hash: Hash,
+) -> Result<Vec<Seal>, NodeError> {
+    VoteCounterFile::read_for_recovery(&config.get_vote_counter_file(), genesis_hash)?
+        .write_seal()?;
+    let Some(signer) = &config.remote_signer else {
+        return Ok(read_keyring(config)?.sign_seals(&report_hash));
+    };
+    seal_signer(&signer.address, &read_credentials(config, signer, genesis_hash)?, report_hash)
+        .map_err(|cause| NodeError::Signer { address: signer.address.clone(), cause })
 }
 
 async fn wait_for_keyring(receiver: &mut watch::Receiver<Option<Keyring>>) -> io::Result<Keyring> {

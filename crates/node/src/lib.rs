@@ -33,7 +33,7 @@ mod votes;
 pub use clock::GetClockOffset;
 pub use full_disk::prune_full_disk;
 pub use handle::NodeHandle;
-pub use key_source::list_identities;
+pub use key_source::{list_identities, seal_keys};
 pub use preflight::check_start;
 pub use process::{LogGuard, abort_on_panic, init_logging, write_final_output};
 pub use runtime::{Hooks, NodeError, StartOptions, WrapActors, run_application_node, run_node};

@@ -37,6 +37,10 @@ pub enum RecoveryError {
     DiscardedHistory { file: String, other_file: String, generation: u64 },
     #[error("the plan cannot begin a generation: {0}")]
     Lineage(#[from] LineageError),
+    #[error("--seal names genesis {given}, but this node has {configured}; nothing was sealed")]
+    SealOfOtherChain { given: Hash, configured: Hash },
+    #[error("{file} is sealed, so its node cannot apply a plan; omit that report")]
+    SealedReport { file: String },
     #[error("{file} is invalid: {cause}")]
     InvalidReport { file: String, cause: String },
     #[error(
@@ -63,6 +67,6 @@ pub enum RecoveryError {
         "this node is at height {actual}, but a report has height {expected}; export that node"
     )]
     BehindReport { expected: Height, actual: Height },
-    #[error("{}\nSupply newer disks, or pass --accept-loss.", .0.join("\n"))]
+    #[error("{}\nSupply further reports, or pass --accept-loss.", .0.join("\n"))]
     PossibleLoss(Vec<String>),
 }

@@ -1,7 +1,8 @@
 //! The validator sets, the parameters and the balances of a stopped node, as text files.
 //!
 //! A node acknowledges a transaction before its commit record is durable, so the export also executes
-//! the certified blocks that a recovery [`Plan`] would keep.
+//! the certified blocks that a recovery [`Plan`] would keep. Only sealed reports prove that the chain
+//! has no later block, because any other node can run again.
 
 use std::path::Path;
 
@@ -14,13 +15,12 @@ use handoff_storage::has_journal_file;
 use handoff_types::{AccountId, Amount, Epoch, Hash, Height, Parameters, Validator};
 use serde::Serialize;
 
-use crate::{NamedReport, Plan, RecoveryError, Report, StoppedNode};
+use crate::{NamedReport, Plan, RecoveryError, StoppedNode};
 
 const UNPROVEN_EXPORT_WARNING: &str = "Another disk may hold later transactions. To exclude that, \
-    pass the reports of `handoff recover report --intact` from a third or more of the stake.";
+    pass the reports of `handoff recover report --intact --seal GENESIS_HASH` from \
+    a third or more of the stake.";
 const EXPORT_FORMAT_VERSION: u32 = 1;
-/// A run without the exporting node leaves no trace in an export's inputs, so reports expire.
-const MAX_REPORT_AGE_MINUTES: u64 = 60;
 
 /// Identifies the exported state.
 #[derive(Serialize)]
@@ -54,25 +54,6 @@ struct ValidatorsFile<'a> {
     frozen_set: Option<&'a [Validator]>,
     pending_set: Vec<&'a Validator>,
     unbonding: Vec<UnbondingStake>,
-}
-
-/// Returns why the chain may have run since a report was written. Any of the other reports
-/// may then be as old, so that they prove nothing together.
-pub(crate) fn describe_outdated_reports(plan: &Plan, own_report: &Report) -> Option<String> {
-    let max_age_ms = MAX_REPORT_AGE_MINUTES * 60_000;
-    let min_time_ms = own_report.written_at_ms.map(|now_ms| now_ms.saturating_sub(max_age_ms));
-    let is_expired = |report: &Report| report.is_intact && report.written_at_ms < min_time_ms;
-    let cause = if plan.reports.iter().any(is_expired) {
-        format!("An intact report is not from the last {MAX_REPORT_AGE_MINUTES} minutes")
-    } else if plan.reports.iter().any(|report| report.has_state(&own_report.state)) {
-        format!("Validator {} has voted since its report", plan.list_outdated_validators().first()?)
-    } else {
-        "No report matches this node's present state".to_owned()
-    };
-    Some(format!(
-        "{cause}, so the reports may be outdated. Stop every node, and write all reports again, \
-         also that of this node."
-    ))
 }
 
 /// Returns the parameters after every change that has passed, whatever its effective epoch.
@@ -109,21 +90,24 @@ pub fn export_state(
     let (genesis, has_reports) = (read_genesis(&config.genesis_file)?, !reports.is_empty());
     let (node, mut possible_loss) = (StoppedNode::open(config)?, Vec::new());
     let own_report = node.build_anonymous_report()?;
+    let name = path.display().to_string();
     if !has_reports {
-        let (name, reason) = (path.display().to_string(), own_report.state.find_rollback_reason());
+        let reason = own_report.state.find_rollback_reason();
         possible_loss
             .extend(reason.map(|reason| format!("{name} is not intact, because {reason}.")));
-        reports.push((name, own_report.clone()));
     }
-    let mut plan = Plan::merge_reports(&genesis, reports)?;
+    // This node's own files pass the same checks as a report, and may hold further blocks.
+    let is_reported = |(_, report): &NamedReport| {
+        report.has_state(&own_report.state) && report.conflict == own_report.conflict
+    };
+    if !reports.iter().any(is_reported) {
+        reports.push((name, own_report));
+    }
+    let plan = Plan::merge_reports(&genesis, reports)?;
     node.check_reported_heads(&plan)?;
     let mut chain = node.chain;
-    if plan.reports.iter().all(|report| report.conflict.is_none()) {
-        possible_loss.extend(own_report.describe_conflict(&path.display().to_string()));
-    }
     if has_reports {
-        plan.assess_stake();
-        possible_loss.extend(describe_outdated_reports(&plan, &own_report));
+        possible_loss.extend(plan.describe_unsealed_epochs()?);
     }
     let (expected, actual) = (plan.summary.height, chain.get_head().height);
     if actual < expected {

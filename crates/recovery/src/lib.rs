@@ -2,11 +2,10 @@
 //!
 //! Each stopped node writes a [`Report`]. Every operator computes the same [`Plan`] from all of the
 //! reports, and applies it to its own node. The nodes then resume as they do after any full restart.
-//! Nothing here signs a message or uses the network. `docs/safety.md` has the argument.
+//! Nothing here votes or contacts a peer. `docs/safety.md` has the argument.
 
 mod error;
 mod export;
-mod log_samples;
 mod plan;
 mod report;
 mod stopped_node;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::hash_parts;
 use handoff_engine::TuningProfile;
+use handoff_signer::Seal;
 use handoff_types::{
     Block, Certificate, ChainHead, ChainId, Epoch, EpochKey, Generation, Genesis, Hash, Height,
     Lineage, Parameters, ProtocolVersion, PublicKey, Round, SafetyRecord, SignedHandoff, Term,
@@ -13,11 +14,9 @@ use handoff_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::log_samples::LogSample;
-
 pub(crate) const REPORT_FORMAT_VERSION: u32 = 3;
 
-/// The first bytes of a block's hash. Only a difference proves anything.
+/// The first bytes of a block's hash.
 pub(crate) type Fingerprint = [u8; 8];
 
 pub(crate) fn get_fingerprint(hash: Hash) -> Fingerprint {
@@ -34,33 +33,32 @@ pub struct Report {
     pub(crate) identity_keys: Vec<PublicKey>,
     /// The operator states that the data directory has every write that the node ever made.
     pub(crate) is_intact: bool,
-    /// The log positions that the node has verified on its disk. Earlier releases omit them.
-    #[serde(default)]
+    /// The log positions that the node has verified on its disk.
     pub(crate) log_ranges: Vec<Range<u64>>,
     /// Whether the next epoch's transcript has committed, after which the switch is certain.
-    #[serde(default)]
     pub(crate) has_committed_key: bool,
     /// Unix times by the node's clock.
     pub(crate) written_at_ms: Option<u64>,
     pub(crate) last_vote_at_ms: Option<u64>,
-    /// How many terms the epoch's parameters let it have. Earlier releases omit it.
-    pub(crate) epoch_term_count: Option<u64>,
-    /// The root of the log at `state.head`. Earlier releases omit it.
-    pub(crate) log_root: Option<Hash>,
+    /// How many terms the epoch's parameters let it have.
+    pub(crate) epoch_term_count: u64,
+    /// The root of the log at `state.head`.
+    pub(crate) log_root: Hash,
     /// The fingerprints of the newest committed blocks in the journal, from `state.head` downward.
-    #[serde(default, with = "hex_encoded")]
+    #[serde(with = "hex_encoded")]
     pub(crate) block_fingerprints: Vec<Fingerprint>,
-    /// Executed entries of the history, ordered by position.
-    #[serde(default, with = "hex_encoded")]
-    pub(crate) log_samples: Vec<LogSample>,
     /// The locks above `state.head` that earlier plans have replaced by one at least as high. The
     /// blocks up to that one may be on a disk that is lost since, or belong to another fork.
-    #[serde(default, with = "hex_encoded")]
+    #[serde(with = "hex_encoded")]
     pub(crate) replaced_locks: Vec<Certificate>,
     /// The description of the conflict that the data directory records.
     pub(crate) conflict: Option<String>,
     #[serde(with = "hex_encoded")]
     pub(crate) state: DiskState,
+    /// The signatures on [`Report::compute_hash`] of keys that are permanently disabled.
+    #[borsh(skip)]
+    #[serde(with = "hex_encoded")]
+    pub(crate) seals: Vec<Seal>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -220,7 +218,7 @@ impl Report {
         if distance == 0 {
             return self.state.head.block_hash != later.state.head.block_hash;
         }
-        if later.log_samples.iter().any(|sample| self.contradicts_sample(sample)) {
+        if self.state.log_size == later.state.log_size && self.log_root != later.log_root {
             return true;
         }
         let (state, later) = (&self.state, &later.state);
@@ -232,10 +230,11 @@ impl Report {
             || handoffs.any(|(left, right)| left.statement != right.statement)
     }
 
-    /// Whether `sample` contradicts the head, or the newest entry that this report names.
-    fn contradicts_sample(&self, sample: &LogSample) -> bool {
-        sample.contradicts_state(self.state.log_size, self.state.head.timestamp_ms)
-            || self.log_samples.last().is_some_and(|newest| newest.contradicts_sample(sample))
+    /// Whether `later`, of which this report is no fork, proves that its log extends this one.
+    pub(crate) fn is_proven_by(&self, later: &Self) -> bool {
+        let distance = (later.get_height().0 - self.get_height().0) as usize;
+        self.state.log_size == later.state.log_size
+            || self.state.head.round > Round(0) && distance < later.block_fingerprints.len()
     }
 
     /// Whether the head is not the block with `fingerprint`, which has the same height.
@@ -258,6 +257,10 @@ impl Report {
     pub fn iter_intact_keys(&self) -> impl Iterator<Item = &PublicKey> {
         let covered_keys = self.state.record.covered_keys.iter().flatten();
         covered_keys.filter(|key| self.is_intact && self.identity_keys.contains(key))
+    }
+
+    pub(crate) fn has_seal(&self, identity_key: &PublicKey) -> bool {
+        self.seals.iter().any(|seal| seal.identity_key == *identity_key)
     }
 
     /// Returns the latest time at which the node may have voted before it wrote this report.
@@ -366,13 +369,13 @@ mod tests {
             has_committed_key: false,
             written_at_ms: None,
             last_vote_at_ms: None,
-            epoch_term_count: None,
-            log_root: None,
+            epoch_term_count: 0,
+            log_root: Hash::default(),
             block_fingerprints: Vec::new(),
-            log_samples: Vec::new(),
             replaced_locks: Vec::new(),
             conflict: None,
             state: state.clone(),
+            seals: Vec::new(),
         };
         report.state.record.bind_keys(report.identity_keys.clone());
         assert!(report.has_state(&state));

@@ -1,9 +1,9 @@
 //! The files of a node that is not running.
 //!
-//! A plan is applied in this order: its hash, the replaced locks, the lineage, the journal, the
-//! history, the vote counter, the witnesses, then the removal of the nonce. After a crash in between, applying the
-//! same plan again completes it. Voting is suspended before the lineage changes, so a node that
-//! starts instead never signs in the new generation with its old record.
+//! A plan is applied in this order: its hash, the replaced locks, the unproven positions, the lineage,
+//! the journal, the history, the vote counter, the witnesses, then the removal of the nonce. After a
+//! crash in between, applying the same plan again completes it. Voting is suspended before the lineage
+//! changes, so a node that starts instead never signs in the new generation with its old record.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -11,22 +11,21 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use handoff_chain::Chain;
-use handoff_engine::suspend_voting;
+use handoff_engine::{read_lineage, suspend_voting};
 use handoff_ledger::Ledger;
 use handoff_node::files::{
     Config, FileError, VoteCounterFile, WriteMode, create_directories, is_generated_key,
     propagate_owner, read_application_genesis, read_balances, read_json, reset_witnesses,
     write_json,
 };
-use handoff_node::list_identities;
-use handoff_storage::{JournalRecord, OsDisk, ReadError, Recovered, Storage, StorageError};
+use handoff_node::{list_identities, seal_keys};
+use handoff_storage::{JournalRecord, OsDisk, Recovered, Storage, StorageError};
 use handoff_types::{
-    Certificate, ChainHead, Hash, Height, Lineage, Phase, Position, PublicKey, Randomness,
-    SafetyRecord, SignedCheckpoint, decode, hex_encoded,
+    Certificate, ChainHead, Hash, Height, Lineage, Phase, PublicKey, Randomness, SafetyRecord,
+    SignedCheckpoint, decode, hex_encoded,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::log_samples::{LogSample, select_log_samples};
 use crate::report::{
     DiskState, Fingerprint, REPORT_FORMAT_VERSION, compute_epoch_term_count, get_fingerprint,
     list_uncovered_ranges,
@@ -123,7 +122,7 @@ impl StoppedNode {
 
     fn has_other_log(&self, report: &Report) -> Result<bool, StorageError> {
         // After a conflict, the history may differ from this node's own blocks.
-        if report.log_root.is_none() || self.read_conflict()?.is_some() {
+        if self.read_conflict()?.is_some() {
             return Ok(false);
         }
         let root = match report.state.log_size {
@@ -132,7 +131,7 @@ impl StoppedNode {
             }
             size => self.storage.history.compute_root(size)?,
         };
-        Ok(root.is_some() && root != report.log_root)
+        Ok(root.is_some_and(|root| root != report.log_root))
     }
 
     /// Returns `None` if the journal has no intact committed block at `height`.
@@ -149,21 +148,6 @@ impl StoppedNode {
         heights.map_while(|height| self.read_fingerprint(Height(height)).transpose()).collect()
     }
 
-    fn list_log_samples(&self) -> Result<Vec<LogSample>, StorageError> {
-        // After a conflict, the history may differ from this node's own blocks.
-        if self.read_conflict()?.is_some() {
-            return Ok(Vec::new());
-        }
-        let history = &self.storage.history;
-        let ranges = self.limit_to_executed(history.list_present());
-        select_log_samples(&ranges, self.chain.get_head().timestamp_ms, |position| {
-            match history.get_entry(Position(position)) {
-                Err(ReadError::Storage(error)) => Err(error),
-                result => Ok(result.ok().map(|entry| entry.timestamp_ms)),
-            }
-        })
-    }
-
     fn read_conflict(&self) -> Result<Option<String>, StorageError> {
         match self.storage.check_conflict() {
             Err(StorageError::Conflict(description)) => Ok(Some(description)),
@@ -172,11 +156,43 @@ impl StoppedNode {
     }
 
     fn read_counter_file(&self) -> Result<VoteCounterFile, FileError> {
-        VoteCounterFile::read(&self.config.get_vote_counter_file(), self.chain.get_genesis_hash())
+        VoteCounterFile::read_for_recovery(
+            &self.config.get_vote_counter_file(),
+            self.chain.get_genesis_hash(),
+        )
     }
 
     /// `is_intact` is the operator's statement, which is refused if the files contradict it.
     pub fn create_report(&self, is_intact: bool) -> Result<Report, RecoveryError> {
+        self.check_unsealed()?;
+        self.build_report(is_intact)
+    }
+
+    /// Permanently disables the node's keys on the chain with `genesis_hash`, and then signs the
+    /// report. After a failure, the same call completes the seal.
+    pub fn create_sealed_report(
+        &self,
+        is_intact: bool,
+        genesis_hash: Hash,
+    ) -> Result<Report, RecoveryError> {
+        let configured = self.chain.get_genesis_hash();
+        if genesis_hash != configured {
+            return Err(RecoveryError::SealOfOtherChain { given: genesis_hash, configured });
+        }
+        let mut report = self.build_report(is_intact)?;
+        self.storage.write_seal()?;
+        suspend_voting(&self.storage, &mut report.state.record.clone())?;
+        restore_owner(&self.config)?;
+        report.seals = seal_keys(&self.config, genesis_hash, report.compute_hash())?;
+        Ok(report)
+    }
+
+    fn check_unsealed(&self) -> Result<(), RecoveryError> {
+        VoteCounterFile::read(&self.config.get_vote_counter_file(), self.chain.get_genesis_hash())?;
+        Ok(self.storage.check_unsealed()?)
+    }
+
+    fn build_report(&self, is_intact: bool) -> Result<Report, RecoveryError> {
         let nonce = match self.read_nonce()? {
             Some(nonce) => nonce,
             None => {
@@ -186,7 +202,6 @@ impl StoppedNode {
             }
         };
         self.storage.history.verify_entries(0..self.chain.get_log_size())?;
-        let log_samples = self.list_log_samples()?;
         restore_owner(&self.config)?;
         let (identity_keys, log_ranges) = (self.list_identities()?, self.list_log_ranges()?);
         let mut report = Report {
@@ -195,7 +210,6 @@ impl StoppedNode {
             is_intact,
             log_ranges,
             block_fingerprints: self.list_fingerprints()?,
-            log_samples,
             ..self.build_anonymous_report()?
         };
         self.cover_keys(&mut report.state.record, &report.identity_keys);
@@ -237,7 +251,7 @@ impl StoppedNode {
 
     /// Whether `report` describes the present files, apart from what an interrupted `plan` wrote.
     fn is_report_current(&self, report: &Report, plan: &Plan) -> Result<bool, RecoveryError> {
-        let lineage = self.read_lineage()?;
+        let lineage = read_lineage(&self.storage, &self.chain)?;
         let lineage = if lineage == plan.lineage { report.state.lineage.clone() } else { lineage };
         let Report { state: present, conflict, .. } = self.build_report_with_lineage(lineage)?;
         let held = self.list_log_ranges()?;
@@ -249,12 +263,7 @@ impl StoppedNode {
 
     /// Returns a report that counts for no validator. It needs neither a key file nor a signer.
     pub(crate) fn build_anonymous_report(&self) -> Result<Report, RecoveryError> {
-        self.build_report_with_lineage(self.read_lineage()?)
-    }
-
-    fn read_lineage(&self) -> Result<Lineage, StorageError> {
-        let (stored, committed) = (self.storage.read_lineage()?, &self.chain.get_view().lineage);
-        Ok(if stored.get_number() > committed.get_number() { stored } else { committed.clone() })
+        self.build_report_with_lineage(read_lineage(&self.storage, &self.chain)?)
     }
 
     fn build_report_with_lineage(&self, lineage: Lineage) -> Result<Report, RecoveryError> {
@@ -283,10 +292,9 @@ impl StoppedNode {
             written_at_ms,
             // A time in the future is from a wrong clock, and would outdate every report.
             last_vote_at_ms: last_vote_at_ms.filter(|_| last_vote_at_ms <= written_at_ms),
-            epoch_term_count: Some(compute_epoch_term_count(self.chain.get_parameters())),
-            log_root: Some(self.chain.get_frontier().compute_root()),
+            epoch_term_count: compute_epoch_term_count(self.chain.get_parameters()),
+            log_root: self.chain.get_frontier().compute_root(),
             block_fingerprints: Vec::new(),
-            log_samples: Vec::new(),
             replaced_locks: self.read_replaced_locks()?,
             conflict: self.read_conflict()?,
             state: DiskState {
@@ -305,6 +313,7 @@ impl StoppedNode {
                 last_commit: last_commit.map(|(_, proof)| proof.get_commit().0),
                 blocks,
             },
+            seals: Vec::new(),
         };
         report.remove_discarded_certificates(state.session.chain_id);
         Ok(report)
@@ -312,6 +321,7 @@ impl StoppedNode {
 
     /// Replaces the safety record. Fails unless `plan` has a report of this node's present state.
     pub fn apply_plan(self, plan: &Plan) -> Result<(), RecoveryError> {
+        self.check_unsealed()?;
         let identity_keys = self.list_identities()?;
         let report = plan.reports.iter().find(|report| report.identity_keys == identity_keys);
         let report = report.ok_or(RecoveryError::NoMatchingReport)?;
@@ -334,7 +344,11 @@ impl StoppedNode {
             self.check_reported_heads(plan)?;
             write_json(&plan_hash_path, &plan.summary.plan_hash, WriteMode::Replace)?;
             self.write_replaced_locks(report, plan)?;
-            if self.read_lineage()? != plan.lineage {
+            match plan.find_unproven_positions(report) {
+                Some(positions) => self.storage.history.mark_unproven(positions)?,
+                None => self.storage.history.release_unproven()?,
+            }
+            if read_lineage(&self.storage, &self.chain)? != plan.lineage {
                 suspend_voting(&self.storage, &mut report.state.record.clone())?;
                 self.storage.write_lineage(&plan.lineage)?;
             }

@@ -8,8 +8,8 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use handoff_signer::{Keyring, PendingVote, VoteOutcome};
-use handoff_types::{Epoch, EpochState, EpochSummary, Lineage};
+use handoff_signer::{Keyring, PendingVote, Seal, VoteOutcome};
+use handoff_types::{Epoch, EpochState, EpochSummary, Hash, Lineage};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -101,18 +101,39 @@ fn build_runtime() -> io::Result<Runtime> {
     Builder::new_current_thread().enable_all().build()
 }
 
-/// Asks the signer at `address` once. It blocks for a few seconds at most.
-pub fn fetch_status(address: &str, credentials: &Credentials) -> io::Result<SignerStatus> {
+/// Sends one request on a connection of its own. It blocks for a few seconds at most.
+fn send_request(
+    address: &str,
+    credentials: &Credentials,
+    request: ConsensusRequest,
+) -> io::Result<Response> {
     build_runtime()?.block_on(async {
         let mut stream = credentials.connect(address).await?;
-        let request = (0_u64, Request::Consensus(ConsensusRequest::Status));
-        write_frame(&mut stream, &request, MAX_REQUEST_BYTES).await?;
+        write_frame(&mut stream, &(0_u64, Request::Consensus(request)), MAX_REQUEST_BYTES).await?;
         let frame = read_frame::<(u64, Response)>(&mut stream, MAX_RESPONSE_BYTES);
-        match limit_time(ANSWER_TIMEOUT, "answer", frame).await? {
-            ((_, Response::Status(status)), _) => Ok(status),
-            _ => Err(io::Error::other("expected a status as the answer")),
-        }
+        let ((_, response), _) = limit_time(ANSWER_TIMEOUT, "answer", frame).await?;
+        Ok(response)
     })
+}
+
+/// Asks the signer at `address` once. It blocks for a few seconds at most.
+pub fn fetch_status(address: &str, credentials: &Credentials) -> io::Result<SignerStatus> {
+    match send_request(address, credentials, ConsensusRequest::Status)? {
+        Response::Status(status) => Ok(status),
+        _ => Err(io::Error::other("expected a status as the response")),
+    }
+}
+
+/// Permanently disables the signer at `address`, and returns its signatures on `report_hash`.
+pub fn seal_signer(
+    address: &str,
+    credentials: &Credentials,
+    report_hash: Hash,
+) -> io::Result<Vec<Seal>> {
+    match send_request(address, credentials, ConsensusRequest::Seal { report_hash })? {
+        Response::Seals(seals) => Ok(seals),
+        _ => Err(io::Error::other("expected seals as the response")),
+    }
 }
 
 async fn maintain_connection(

@@ -17,7 +17,7 @@ mod service;
 mod session;
 
 pub use channel::Credentials;
-pub use client::{LinkStatus, NodeLink, RemoteSigner, fetch_status, read_boot_id};
+pub use client::{LinkStatus, NodeLink, RemoteSigner, fetch_status, read_boot_id, seal_signer};
 pub use record::{RecordFile, encode_first_record};
 pub use server::serve_nodes;
 pub use service::SigningService;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{ConsensusSignature, PartialSignature, Transcript, hash_parts};
-use handoff_signer::VoteRequest;
+use handoff_signer::{Seal, VoteRequest};
 use handoff_types::{
     Certificate, Checkpoint, Epoch, HandoffStatement, Hash, KeySession, Lineage, MultiSignature,
     ProtocolVersion, RecoveryProof, Round, SignedHandoff, ValidatorKeys, ValidatorSet, encode,
@@ -46,6 +46,10 @@ pub enum ConsensusRequest {
     Vote {
         epoch: Epoch,
         request: Box<VoteRequest>,
+    },
+    /// Makes the record refuse every further signature, and then signs `report_hash`.
+    Seal {
+        report_hash: Hash,
     },
 }
 
@@ -131,4 +135,5 @@ pub enum Response {
     /// A timeout reported a certificate below this lock.
     Locked(Box<Certificate>),
     Refused(String),
+    Seals(Vec<Seal>),
 }

@@ -16,7 +16,8 @@ use handoff_types::{
     Checkpoint, Epoch, Genesis, GenesisError, HandoffStatement, Hash, SafetyRecord, encode,
 };
 
-const RECORD_FORMAT_VERSION: u32 = 1;
+/// Version 2 appends fields, for which the zero padding of version 1 holds the default values.
+const RECORD_FORMAT_VERSION: u32 = 2;
 /// A record with two certificates of the largest set takes under 2 KiB.
 const COPY_BYTES: usize = 4096;
 const CHECKSUM_BYTES: usize = 32;
@@ -59,6 +60,8 @@ pub(crate) struct SignerRecord {
     /// The epoch entered and the hash of the last statement that was endorsed.
     pub last_endorsement: Option<(Epoch, Hash)>,
     pub last_checkpoint: Option<Checkpoint>,
+    /// A sealed signer signs only seals. Nothing clears it.
+    pub is_sealed: bool,
 }
 
 impl SignerRecord {
@@ -88,9 +91,9 @@ fn encode_slot(sequence: u64, record: &SignerRecord) -> Vec<u8> {
 fn decode_copy(copy: &[u8]) -> Option<io::Result<(u64, SignerRecord)>> {
     let (mut body, checksum) = copy.split_last_chunk::<CHECKSUM_BYTES>()?;
     (hash_parts(&[body]).0 == *checksum).then(|| match u32::deserialize(&mut body)? {
-        RECORD_FORMAT_VERSION => BorshDeserialize::deserialize(&mut body),
+        1..=RECORD_FORMAT_VERSION => BorshDeserialize::deserialize(&mut body),
         version => Err(io::Error::other(format!(
-            "the format version is {version}, but this release reads {RECORD_FORMAT_VERSION}"
+            "the format version is {version}, but this release reads at most {RECORD_FORMAT_VERSION}"
         ))),
     })
 }
@@ -113,6 +116,7 @@ pub fn encode_first_record(genesis: &Genesis) -> Result<Vec<u8>, GenesisError> {
         safety: SafetyRecord::default(),
         last_endorsement: None,
         last_checkpoint: None,
+        is_sealed: false,
     };
     Ok([encode_slot(0, &record), encode_slot(1, &record)].concat())
 }

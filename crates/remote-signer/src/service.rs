@@ -42,6 +42,10 @@ pub(crate) enum Refusal {
          signer fails\" in the runbook"
     )]
     OtherHistory(Box<Self>),
+    #[error(
+        "`handoff recover report --seal` has sealed the signer, so it signs nothing on this chain"
+    )]
+    Sealed,
     #[error("the validator set names no key of the signer")]
     NotMember,
     #[error("a request has {count} {name}, expected at most {max_count}")]
@@ -234,7 +238,12 @@ impl State {
         self.record.find_epoch(epoch).ok_or_else(|| self.refuse_epoch(epoch))
     }
 
+    fn check_unsealed(&self) -> Result<(), Refusal> {
+        if self.record.is_sealed { Err(Refusal::Sealed) } else { Ok(()) }
+    }
+
     pub fn find_membership(&self, validators: &ValidatorSet) -> Result<Membership, Refusal> {
+        self.check_unsealed()?;
         self.keyring.find_membership(validators).ok_or(Refusal::NotMember)
     }
 
@@ -252,6 +261,7 @@ impl State {
                 return Ok(Decision::Respond(Response::IdentityKeys(self.identities.clone())));
             }
             ConsensusRequest::Follow { lineage, recovery_proof: _, handoffs, epochs } => {
+                self.check_unsealed()?;
                 check_count("handoffs", handoffs.len(), MAX_HANDOFFS_PER_REQUEST)?;
                 check_count("epochs", epochs.len(), 2)?;
                 self.lineage = lineage;
@@ -259,6 +269,12 @@ impl State {
                 // The newest is first, so that a refusal of the ending epoch does not affect it.
                 epochs.into_iter().rev().try_for_each(|start| self.start_epoch(start))?;
                 self.drop_removed_keys();
+            }
+            ConsensusRequest::Seal { report_hash } => {
+                self.record.is_sealed = true;
+                tracing::warn!("sealed the record, so the signer signs nothing more on this chain");
+                let seals = self.keyring.sign_seals(&report_hash);
+                return Ok(Decision::Respond(Response::Seals(seals)));
             }
             ConsensusRequest::Status => {}
         }
@@ -317,6 +333,7 @@ impl State {
         epoch: Epoch,
         request: VoteRequest,
     ) -> Result<Decision, Refusal> {
+        self.check_unsealed()?;
         let statement_hash = self.get_epoch(epoch)?.statement_hash;
         let EpochStart { ref validators, start_block_hash, protocol_version, .. } =
             *self.started_epochs.get(&epoch).ok_or_else(|| self.refuse_epoch(epoch))?;

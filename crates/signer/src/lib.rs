@@ -7,6 +7,7 @@
 mod keyring;
 mod online_keys;
 mod safety;
+mod seal;
 mod seed;
 mod signer;
 #[cfg(feature = "testing")]
@@ -16,6 +17,7 @@ mod votes;
 pub use keyring::{Keyring, Membership};
 pub use online_keys::OnlineKeys;
 pub use safety::{Anchor, Reservation, SafetyRules, TermProof, Voter};
+pub use seal::Seal;
 pub use seed::Seed;
 pub use signer::{
     ConsensusKeyHolder, EndorsementRequest, IdentityKey, NotSigned, ShareSigner, Signer,

@@ -14,6 +14,11 @@ pub enum StorageError {
     #[error("the data directory already has a journal")]
     AlreadyInitialized,
     #[error(
+        "`handoff recover report --seal` has sealed the data directory, so it never runs again; \
+         only `handoff export` and a further report with --seal can use it"
+    )]
+    Sealed,
+    #[error(
         "journal/bounds is missing, so the journal may be corrupt or lack synced records; move the \
          data directory aside, or use `handoff recover` if the chain has stopped"
     )]

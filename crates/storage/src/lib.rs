@@ -83,6 +83,12 @@ impl Storage {
 
     /// Opens a data directory, which may be empty, and repairs what a crash left incomplete.
     pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Recovered), StorageError> {
+        let (storage, recovered) = Self::open_files(disk)?;
+        storage.check_unsealed()?;
+        Ok((storage, recovered))
+    }
+
+    fn open_files(disk: Arc<dyn Disk>) -> Result<(Self, Recovered), StorageError> {
         let volume = Volume::open(disk)?;
         let (journal, recovered) = Journal::open(volume.clone())?;
         let history = History::open(volume.clone())?;
@@ -94,11 +100,11 @@ impl Storage {
         Ok((Self { journal, history, snapshots, blobs, volume }, recovered))
     }
 
-    /// Like [`Storage::open`], but also accepts a journal without its bounds, whose safety record
-    /// then no longer counts as intact.
+    /// Like [`Storage::open`], but also accepts a sealed directory, and a journal without its bounds,
+    /// whose safety record then no longer counts as intact.
     pub fn open_for_recovery(disk: Arc<dyn Disk>) -> Result<(Self, Recovered), StorageError> {
         Journal::replace_lost_bounds(&Volume::open(disk.clone())?)?;
-        Self::open(disk)
+        Self::open_files(disk)
     }
 
     /// Calls [`Storage::open`] and [`Storage::bind_genesis`], which create files in an older release's

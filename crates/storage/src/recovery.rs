@@ -10,6 +10,7 @@ use crate::{AccountIndex, DEFAULT_RUN_LENGTH, Storage, StorageError, conflict};
 const PATH: &str = "journal/recovery";
 const LINEAGE_PATH: &str = "journal/lineage";
 const UNCONFIRMED_PATH: &str = "history/unconfirmed";
+const SEAL_PATH: &str = "journal/seal";
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryMetadata {
@@ -88,6 +89,16 @@ impl Storage {
 
     pub fn is_history_unconfirmed(&self) -> Result<bool, StorageError> {
         Ok(self.volume.find_file(UNCONFIRMED_PATH)?.is_some())
+    }
+
+    /// Durably makes every later [`Storage::open`] fail.
+    pub fn write_seal(&self) -> Result<(), StorageError> {
+        self.volume.write_value(SEAL_PATH, Format::Recovery, &())
+    }
+
+    /// Fails if the directory is sealed, even if the seal's file is corrupt.
+    pub fn check_unsealed(&self) -> Result<(), StorageError> {
+        self.volume.find_file(SEAL_PATH)?.map_or(Ok(()), |_| Err(StorageError::Sealed))
     }
 
     /// Durably removes the entries from position `log_size` on, their part of the account index and

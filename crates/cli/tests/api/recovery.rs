@@ -134,9 +134,7 @@ pub fn restore_backups(nodes: &[Arc<LocalNode>]) -> Result<()> {
     Ok(())
 }
 
-/// Stops every node, writes the reports and returns the plan.
-pub async fn plan_recovery(cluster: &Cluster, intact_indices: &[usize]) -> Result<Value> {
-    cluster.local.stop_nodes().await?;
+async fn write_reports(cluster: &Cluster, intact_indices: &[usize]) -> Result<()> {
     let mut nodes: Vec<_> = cluster.nodes.iter().enumerate().collect();
     nodes.sort_by_key(|(index, _)| intact_indices.contains(index));
     for (index, local) in nodes {
@@ -145,7 +143,23 @@ pub async fn plan_recovery(cluster: &Cluster, intact_indices: &[usize]) -> Resul
         let arguments = format!("recover report --output ../../{index}.json{flag}");
         run_command(&local.directory, &arguments, 0).await?;
     }
+    Ok(())
+}
+
+/// Stops every node, writes the reports and returns the plan.
+pub async fn plan_recovery(cluster: &Cluster, intact_indices: &[usize]) -> Result<Value> {
+    cluster.local.stop_nodes().await?;
+    write_reports(cluster, intact_indices).await?;
     run_command(&cluster.nodes[0].directory, &format!("recover plan {REPORTS}"), 0).await
+}
+
+fn format_seal_command(cluster: &Cluster, index: usize) -> String {
+    let genesis_hash = cluster.local.network.genesis.compute_hash();
+    format!("recover report --intact --seal {genesis_hash} --output ../../{index}.json")
+}
+
+async fn write_sealed_report(cluster: &Cluster, index: usize) -> Result<Value> {
+    run_command(&cluster.nodes[index].directory, &format_seal_command(cluster, index), 0).await
 }
 
 pub fn format_apply_command(plan: &Value) -> String {
@@ -462,7 +476,7 @@ async fn the_highest_export_after_a_kill_under_load_has_every_acknowledged_trans
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn reports_of_half_the_stake_prove_that_an_export_is_lossless() -> Result<()> {
+async fn sealed_reports_of_half_the_stake_prove_that_an_export_is_lossless() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let (load, nodes) = (Load::start(&cluster), &cluster.nodes);
     load.wait_for_commits(Epoch(0)).await?;
@@ -470,8 +484,7 @@ async fn reports_of_half_the_stake_prove_that_an_export_is_lossless() -> Result<
     kill_nodes(nodes).await?;
     let mut heights = Vec::new();
     for index in [2, 3] {
-        let arguments = format!("recover report --intact --output ../../{index}.json");
-        let report = run_command(&nodes[index].directory, &arguments, 0).await?;
+        let report = write_sealed_report(&cluster, index).await?;
         heights.push(report["height"].as_u64());
     }
     let directory = &nodes[if heights[0] >= heights[1] { 2 } else { 3 }].directory;
@@ -482,6 +495,63 @@ async fn reports_of_half_the_stake_prove_that_an_export_is_lossless() -> Result<
     assert_eq!(summary["is_lossless"], true, "{summary}");
     assert!(summary["log_size"].as_u64() > last_position, "{summary} omits {last_position:?}");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sealed_node_never_runs_again_even_from_a_backup() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let LocalNode { directory, data_directory, .. } = &*cluster.nodes[0];
+    back_up_nodes(&cluster).await?;
+    cluster.local.stop_nodes().await?;
+    let arguments = format!("recover report --seal {} --output wrong.json", "0".repeat(64));
+    assert_failure(directory, &arguments, 3, "nothing was sealed").await?;
+    let apply_arguments = format_apply_command(&plan_recovery(&cluster, &[0, 1, 2, 3]).await?);
+
+    // The output exists, so this fails after the seal. A repetition still yields an intact report.
+    assert_failure(directory, &format_seal_command(&cluster, 0), 3, "already exists").await?;
+    assert_failure(directory, &apply_arguments, 3, "has sealed").await?;
+    std::fs::remove_file(cluster.directory.path().join("0.json"))?;
+    let report = write_sealed_report(&cluster, 0).await?;
+    assert_eq!((&report["is_intact"], &report["is_sealed"]), (&json!(true), &json!(true)));
+    assert_failure(directory, &format!("recover plan {REPORTS}"), 3, "0.json is sealed").await?;
+
+    let (counter_path, moved_path) = (directory.join("node.key.counter"), directory.join("moved"));
+    std::fs::rename(&counter_path, &moved_path)?;
+    assert_failure(directory, "node", 1, "has sealed the data directory").await?;
+    std::fs::rename(moved_path, counter_path)?;
+    restore_backups(&cluster.nodes[..1])?;
+    assert_failure(directory, "node", 3, "has sealed this key").await?;
+    std::fs::remove_dir_all(data_directory)?;
+    assert_failure(directory, "recover report --output empty.json", 3, "has sealed this key").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sealed_remote_signer_signs_its_report_and_refuses_a_new_node() -> Result<()> {
+    let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
+    let (local, signer) = (&cluster.nodes[0], cluster.local.add_signer(&cluster.nodes[0])?);
+    cluster.local.start_nodes(TIMEOUT).await?;
+    let position = cluster.commit_transfers(0..5).await?.iter().map(|commit| commit.position).max();
+    kill_nodes(&cluster.nodes).await?;
+    let mut heights = Vec::new();
+    for index in 0..2 {
+        heights.push(write_sealed_report(&cluster, index).await?["height"].as_u64());
+    }
+    let directory = &cluster.nodes[usize::from(heights[1] > heights[0])].directory;
+    let arguments = format!("{EXPORT_COMMAND} ../../0.json ../../1.json");
+    let summary = run_command(directory, &arguments, 0).await?;
+    assert_eq!(summary["is_lossless"], true, "{summary}");
+    assert_eq!(summary["log_size"].as_u64(), position.map(|position| position.0 + 1));
+
+    let process = signer.take_process().context("the signer is stopped")?;
+    process.send_signal(Signal::KILL)?;
+    process.wait_for_exit().await?;
+    signer.start_process().await?;
+    std::fs::remove_dir_all(&local.data_directory)?;
+    std::fs::remove_file(
+        Config::read(&local.directory.join("config.toml"))?.get_vote_counter_file(),
+    )?;
+    local.start_process().await?;
+    wait_for_log_line(local, "has sealed the signer").await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -608,7 +678,7 @@ async fn an_export_from_the_reports_of_an_earlier_stop_is_refused() -> Result<()
     cluster.local.stop_nodes().await?;
     let (directory, arguments) =
         (&cluster.nodes[0].directory, format!("{EXPORT_COMMAND} {REPORTS}"));
-    assert_failure(directory, &arguments, 3, "the reports may be outdated").await?;
+    assert_failure(directory, &arguments, 3, "Intact, sealed reports hold 0 of 4000").await?;
     let summary = run_command(directory, &format!("{arguments} --accept-loss"), 0).await?;
     assert_eq!(summary["is_lossless"], false);
     Ok(())
@@ -619,8 +689,8 @@ async fn a_plan_names_the_entries_that_no_disk_holds() -> Result<()> {
     let enable_pruning = |config: &mut Config| {
         (config.retained_log_entries, config.limits.snapshot_interval) = (Some(10), 100);
     };
-    let cluster = Cluster::start_with_config(LONG_EPOCH_MS, enable_pruning).await?;
-    cluster.commit_transfers(0..300).await?;
+    let cluster = Cluster::start_with_config(SHORT_EPOCH_MS, enable_pruning).await?;
+    cluster.commit_prunable_transfers(0..300).await?;
     wait_for_status(cluster.get_node(0), |status| status.oldest_position.0 == 290).await?;
     assert_eq!(plan_recovery(&cluster, &[0, 1, 2, 3]).await?["is_lossless"], true);
     cluster.nodes[1..]
@@ -667,7 +737,7 @@ async fn export_after_run_of_other_nodes() -> Result<Value> {
     plan_recovery(&cluster, &[0, 1, 2, 3]).await?;
     // Only a node that has stopped at the highest height can export.
     let (mut nodes, mut exporter_index) = (cluster.nodes.clone(), None);
-    let arguments = format!("export --output-directory first {REPORTS}");
+    let arguments = format!("export --output-directory first {REPORTS} --accept-loss");
     for (index, local) in nodes.iter().enumerate() {
         if build_command(&local.directory, &arguments).output().await?.status.success() {
             exporter_index = Some(index);
@@ -682,7 +752,6 @@ async fn export_after_run_of_other_nodes() -> Result<Value> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "an export without an acknowledged transfer is lossless")]
 async fn an_export_is_not_lossless_after_a_run_without_the_exporting_node() {
     let summary = export_after_run_of_other_nodes().await.expect("the set-up succeeds");
     assert_ne!(
@@ -762,7 +831,7 @@ async fn stop_with_locked_transfer(cluster: &Cluster, nonce: u64) -> Result<Comm
 
 /// Returns stopped nodes with their reports, and the last commit of the fork of node 0. The other
 /// nodes have a higher fork.
-async fn create_reported_forks() -> Result<(Cluster, Commit)> {
+async fn create_reported_forks(intact_indices: &[usize]) -> Result<(Cluster, Commit)> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     cluster.commit_transfers(1..2).await?;
     back_up_nodes(&cluster).await?;
@@ -796,7 +865,7 @@ async fn create_reported_forks() -> Result<(Cluster, Commit)> {
     for node in cluster.client.get_nodes() {
         wait_for_status(&node, |status| status.height.0 > height + 20).await?;
     }
-    plan_recovery(&cluster, &[1]).await?;
+    plan_recovery(&cluster, intact_indices).await?;
     std::fs::write(report_path, report)?;
     std::fs::write(counter_path, counter)?;
     std::fs::rename(lower_node.directory.join("lower-fork"), lower_node.directory.join("backup"))?;
@@ -806,19 +875,11 @@ async fn create_reported_forks() -> Result<(Cluster, Commit)> {
 
 /// Edits the reports of nodes 1 to 3 as if their journals were pruned above the head of node 0.
 fn remove_block_fingerprints(cluster: &Cluster) -> Result<()> {
-    remove_report_field(cluster, "block_fingerprints")
-}
-
-/// Edits the reports of nodes 1 to 3 as if their logs were pruned above the head of node 0.
-fn remove_log_samples(cluster: &Cluster) -> Result<()> {
-    remove_report_field(cluster, "log_samples")
-}
-
-fn remove_report_field(cluster: &Cluster, name: &str) -> Result<()> {
     for index in 1..4 {
         let path = cluster.directory.path().join(format!("{index}.json"));
-        let mut report: serde_json::Map<String, Value> = read_json(&path)?;
-        report.remove(name).with_context(|| format!("the report has no field {name}"))?;
+        let mut report: Value = read_json(&path)?;
+        // This is the encoding of an empty list.
+        report["block_fingerprints"] = json!("00000000");
         write_json(&path, &report, WriteMode::Replace)?;
     }
     Ok(())
@@ -826,13 +887,12 @@ fn remove_report_field(cluster: &Cluster, name: &str) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
-    let (cluster, _) = create_reported_forks().await?;
+    let (cluster, _) = create_reported_forks(&[1]).await?;
     let directory = &cluster.nodes[1].directory;
     assert_failure(directory, &format!("recover plan {REPORTS}"), 7, "have different blocks")
         .await?;
 
     remove_block_fingerprints(&cluster)?;
-    remove_log_samples(&cluster)?;
     let plan = run_command(directory, &format!("recover plan {REPORTS}"), 0).await?;
     for command in [format_apply_command(&plan), format!("{EXPORT_COMMAND} {REPORTS}")] {
         let arguments = format!("{command} --accept-loss");
@@ -841,41 +901,89 @@ async fn a_node_refuses_a_lower_report_of_another_fork() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_lower_node_applies_no_plan_of_a_fork_whose_journals_are_pruned() {
-    let (cluster, _) = create_reported_forks().await.unwrap();
-    remove_block_fingerprints(&cluster).unwrap();
-    assert_lower_node_refuses_plan(&cluster).await;
+/// Applies the plan on node 0, which the reports without fingerprints cannot prove, and starts only it.
+async fn start_unproven_node(cluster: &Cluster) -> Result<Value> {
+    remove_block_fingerprints(cluster)?;
+    let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
+    let plan = run_command(&local.directory, &format!("recover plan {REPORTS}"), 0).await?;
+    let log_size = &plan["reports"][0]["log_size"];
+    assert_eq!(plan["reports"][0]["unproven_positions"], json!({ "start": 0, "end": log_size }));
+    let arguments = format!("{} --accept-loss", format_apply_command(&plan));
+    run_command(&local.directory, &arguments, 0).await?;
+    local.start_process().await?;
+    wait_for_status(node, |status| json!(status.log_size) == *log_size).await?;
+    assert_entries_withheld(cluster, log_size.as_u64().context("no log_size")?).await;
+    Ok(plan)
+}
+
+async fn assert_entries_withheld(cluster: &Cluster, log_size: u64) {
+    for position in (0..log_size).map(Position) {
+        let page = cluster.get_node(0).get_log(position, 1, Duration::ZERO).await;
+        assert!(page.is_err(), "position {position} is served: {page:?}");
+        assert!(cluster.get_node(0).get_receipt(position).await.is_err(), "position {position}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the lower node has applied a plan of another fork")]
-async fn the_lower_node_applies_no_plan_of_a_fork_whose_journals_and_logs_are_pruned() {
-    let (cluster, _) = create_reported_forks().await.unwrap();
-    remove_block_fingerprints(&cluster).unwrap();
-    remove_log_samples(&cluster).unwrap();
-    assert_lower_node_refuses_plan(&cluster).await;
+async fn the_lower_node_of_a_fork_that_no_report_shows_serves_none_of_it_and_stops() -> Result<()> {
+    let (cluster, _) = create_reported_forks(&[1, 2, 3]).await?;
+    // The plan begins no generation, so the higher nodes can resume although they refuse it.
+    assert_eq!(start_unproven_node(&cluster).await?["generation"], Value::Null);
+    start_nodes(&cluster.nodes[1..]).await?;
+    wait_for_log_line(&cluster.nodes[0], "conflicts with the verified chain").await
 }
 
-async fn assert_lower_node_refuses_plan(cluster: &Cluster) {
-    let run_unless_refused = async |arguments: String| {
-        let mut command = build_command(&cluster.nodes[0].directory, &arguments);
-        let output = command.arg("--json").output().await.expect("the command runs");
-        let is_refused = String::from_utf8_lossy(&output.stdout).contains("have different blocks");
-        assert!(output.status.success() || is_refused, "{arguments}: {output:?}");
-        output.status.success().then_some(output.stdout)
-    };
-    let Some(plan) = run_unless_refused(format!("recover plan {REPORTS}")).await else { return };
-    let command = format_apply_command(&serde_json::from_slice(&plan).expect("the plan is JSON"));
-    let output = run_unless_refused(format!("{command} --accept-loss")).await;
-    assert!(output.is_none(), "the lower node has applied a plan of another fork");
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lower_node_serves_its_unproven_entries_once_it_has_caught_up() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let mut commits = cluster.commit_transfers(1..5).await?;
+    wait_for_status(cluster.get_node(0), |status| status.log_size == 4).await?;
+    cluster.nodes[0].take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
+    commits.extend(cluster.commit_transfers(5..9).await?);
+    plan_recovery(&cluster, &[0, 1, 2, 3]).await?;
+    let arguments = format_apply_command(&start_unproven_node(&cluster).await?);
+    for local in &cluster.nodes[1..] {
+        run_command(&local.directory, &arguments, 0).await?;
+    }
+    start_nodes(&cluster.nodes[1..]).await?;
+    assert_commits_kept(&cluster, &commits).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_refuses_a_report_of_a_discarded_history_by_name() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (mut commits, local) = (cluster.commit_transfers(1..3).await?, &cluster.nodes[0]);
+    back_up_nodes(&cluster).await?;
+    cluster.commit_transfers(3..5).await?;
+    wait_for_status(cluster.get_node(0), |status| status.log_size == 4).await?;
+    cluster.local.stop_nodes().await?;
+    let discarded_directory = local.directory.join("discarded");
+    copy_directory(&local.data_directory, &discarded_directory)?;
+    restore_backups(&cluster.nodes)?;
+    let first = plan_recovery(&cluster, &[]).await?;
+    resume_chain(&cluster, &format!("{} --accept-loss", format_apply_command(&first))).await?;
+    commits.extend(cluster.commit_transfers(5..9).await?);
+    cluster.local.stop_nodes().await?;
+
+    std::fs::rename(discarded_directory, local.directory.join("backup"))?;
+    restore_backups(&cluster.nodes[..1])?;
+    write_reports(&cluster, &[]).await?;
+    let number = &first["generation"]["number"];
+    let expected = format!("0.json holds a history that the recovery of generation {number}");
+    assert_failure(&local.directory, &format!("recover plan {REPORTS}"), 3, &expected).await?;
+
+    std::fs::remove_dir_all(&local.data_directory)?;
+    std::fs::remove_file(local.directory.join("node.key.counter"))?;
+    let second = plan_recovery(&cluster, &[]).await?;
+    assert!(second["generation"]["number"].as_u64() > number.as_u64(), "{second}");
+    resume_chain(&cluster, &format!("{} --accept-loss", format_apply_command(&second))).await?;
+    assert_commits_kept(&cluster, &commits).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_plan_of_a_fork_with_pruned_journals_loses_no_transfer_of_the_lower_node() -> Result<()> {
-    let (cluster, commit) = create_reported_forks().await?;
+    let (cluster, commit) = create_reported_forks(&[1]).await?;
     remove_block_fingerprints(&cluster)?;
-    remove_log_samples(&cluster)?;
     let nodes = &cluster.nodes;
     let plan = run_command(&nodes[0].directory, &format!("recover plan {REPORTS}"), 0).await?;
     let arguments = format!("{} --accept-loss", format_apply_command(&plan));

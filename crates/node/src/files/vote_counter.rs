@@ -1,7 +1,8 @@
 //! The vote counter: how far the durable safety record had come, kept outside the data directory.
 //!
 //! The counter is never ahead of a record that was durable, so a record behind it was rolled back.
-//! It may lag, which only hides a rollback of that length.
+//! It may lag, which only hides a rollback of that length. The file also holds the key's seal, which
+//! therefore outlives the data directory.
 
 use std::fs::File;
 use std::io::{self, Seek, Write};
@@ -24,20 +25,35 @@ struct Content {
     genesis_hash: Hash,
     epoch: Epoch,
     round: Round,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_sealed: bool,
 }
 
 pub struct VoteCounterFile {
     path: PathBuf,
     genesis_hash: Hash,
     counter: (Epoch, Round),
+    is_sealed: bool,
     /// The file of the last write, if that succeeded. It has its padded size.
     written_file: Option<File>,
 }
 
 impl VoteCounterFile {
-    /// The counter is zero if the file does not exist or belongs to another genesis.
+    /// The counter is zero if the file does not exist or belongs to another genesis. Fails if the
+    /// file is sealed.
     pub fn read(path: &Path, genesis_hash: Hash) -> Result<Self, FileError> {
-        let mut counter = Default::default();
+        let file = Self::read_for_recovery(path, genesis_hash)?;
+        if file.is_sealed {
+            let cause = "`handoff recover report --seal` has sealed this key, so it never runs on \
+                         this chain again";
+            return Err(FileError::new(path, cause));
+        }
+        Ok(file)
+    }
+
+    /// Like [`VoteCounterFile::read`], but also accepts a sealed file.
+    pub fn read_for_recovery(path: &Path, genesis_hash: Hash) -> Result<Self, FileError> {
+        let (mut counter, mut is_sealed) = Default::default();
         if path.try_exists().map_err(|error| FileError::new(path, error))? {
             let content: Content = read_json(path).map_err(|error| {
                 let advice =
@@ -52,14 +68,20 @@ impl VoteCounterFile {
                 return Err(FileError::new(path, cause));
             }
             if content.genesis_hash == genesis_hash {
-                counter = (content.epoch, content.round);
+                (counter, is_sealed) = ((content.epoch, content.round), content.is_sealed);
             }
         }
-        Ok(Self { path: path.to_owned(), genesis_hash, counter, written_file: None })
+        Ok(Self { path: path.to_owned(), genesis_hash, counter, is_sealed, written_file: None })
     }
 
     pub fn get_counter(&self) -> (Epoch, Round) {
         self.counter
+    }
+
+    /// Durably makes every later [`VoteCounterFile::read`] fail.
+    pub fn write_seal(&mut self) -> Result<(), FileError> {
+        self.is_sealed = true;
+        self.write_counter(self.counter)
     }
 
     /// Writes `counter` durably, unless the file holds one that is at least as high.
@@ -72,9 +94,15 @@ impl VoteCounterFile {
 
     /// Writes `counter` durably. Only a recovery that replaces the safety record may lower it.
     pub fn write_counter(&mut self, counter: (Epoch, Round)) -> Result<(), FileError> {
-        let ((epoch, round), genesis_hash) = (counter, self.genesis_hash);
-        let content =
-            Content { format_version: COUNTER_FORMAT_VERSION, genesis_hash, epoch, round };
+        let ((epoch, round), genesis_hash, is_sealed) =
+            (counter, self.genesis_hash, self.is_sealed);
+        let content = Content {
+            format_version: COUNTER_FORMAT_VERSION,
+            genesis_hash,
+            epoch,
+            round,
+            is_sealed,
+        };
         let write_content = |file: &mut File| {
             let text = format!("{:1$}\n", serde_json::to_string(&content)?, FILE_BYTES - 1);
             file.write_all(text.as_bytes())

@@ -1,12 +1,13 @@
 //! The checks that all reports describe one history of one chain.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use handoff_types::{Block, Hash, Round, VotingRecord};
+use handoff_types::{Block, Hash, Height, Round, VotingRecord};
 
 use super::NamedReport;
-use crate::RecoveryError;
 use crate::report::REPORT_FORMAT_VERSION;
+use crate::{RecoveryError, Report};
 
 /// Checks that the reports are of different nodes of one chain.
 pub(super) fn check_identities(
@@ -43,6 +44,21 @@ pub(super) fn check_heads(reports: &[NamedReport]) -> Result<(), RecoveryError> 
         }
     }
     Ok(())
+}
+
+/// Returns the entries of `report` that no report at the plan's `height` proves to be in its log. Each
+/// handoff signs the log before it, and [`check_heads`] has compared the handoffs.
+pub(super) fn find_unproven_positions<'a>(
+    report: &Report,
+    reports: impl IntoIterator<Item = &'a Report>,
+    height: Height,
+) -> Option<Range<u64>> {
+    let mut highest_reports = reports.into_iter().filter(|other| other.get_height() == height);
+    let last_handoff = report.state.handoffs.last();
+    let signed_size = last_handoff.map_or(0, |handoff| handoff.statement.log_size);
+    Some(signed_size..report.state.log_size).filter(|positions| {
+        !positions.is_empty() && !highest_reports.any(|other| report.is_proven_by(other))
+    })
 }
 
 /// Checks that the lock of `record`, which `blocks` connect to some reported head or to the epoch's

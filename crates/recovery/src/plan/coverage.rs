@@ -1,16 +1,20 @@
 //! How much of the stake and of the log the reports cover, and what may therefore be lost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use handoff_types::{AccountId, Amount, Epoch, Threshold, Validator, ValidatorIndex, ValidatorSet};
+use handoff_types::{Amount, Epoch, Threshold, Validator, ValidatorIndex, ValidatorSet};
 
-use super::Plan;
 use super::summary::StakeSummary;
+use super::{Plan, describe_invalid};
 use crate::report::list_uncovered_ranges;
 use crate::{RecoveryError, Report};
 
 /// How far the clocks of two operators may differ without making a report count as premature.
 const CLOCK_MARGIN_MS: u64 = 1000;
+
+fn intersects_every_quorum(validators: &ValidatorSet, stake: u128) -> bool {
+    validators.get_total_stake() - stake < validators.get_required_stake(Threshold::TwoThirds)
+}
 
 impl Plan {
     /// Returns the members of `validators` that have a report, and the others.
@@ -47,22 +51,19 @@ impl Plan {
     }
 
     /// Sets `is_lossless` if no loss is known, and every quorum contains an intact record.
-    pub(crate) fn assess_stake(&mut self) {
+    pub(super) fn assess_stake(&mut self) {
         for &(epoch, ref validators) in &self.sets {
             let (mut reports, missing) = self.match_reports(validators);
             let missing: Vec<_> = missing.iter().map(|member| member.account).collect();
             let reported = validators.sum_stake(reports.keys().copied());
-            reports.retain(|index, report| {
-                report.iter_intact_keys().any(|key| *key == validators[*index].keys.identity_key)
-                    && !self.has_unrecorded_signature(report, epoch, *index)
-            });
+            reports.retain(|index, report| self.is_intact(report, epoch, validators, *index));
             let claimed_count = reports.len();
             reports.retain(|_, report| !self.is_premature(report));
             let premature_count = claimed_count - reports.len();
             let (total, intact) =
                 (validators.get_total_stake(), validators.sum_stake(reports.into_keys()));
             let summary = &mut self.summary;
-            if total - intact >= validators.get_required_stake(Threshold::TwoThirds) {
+            if !intersects_every_quorum(validators, intact) {
                 summary.possible_loss.push(format!(
                     "Intact disks hold {intact} of {total} stake in epoch {epoch}, so the others \
                      can have committed without them. Transactions from log position {} on, after \
@@ -82,6 +83,49 @@ impl Plan {
             summary.missing_validators.extend(missing);
         }
         self.summary.is_lossless = self.summary.possible_loss.is_empty();
+    }
+
+    /// Lists the live epochs that may have committed, or may still commit, a block that the plan
+    /// lacks. Only a sealed report excludes a later run of its node. Fails if a seal is invalid.
+    pub(crate) fn describe_unsealed_epochs(&self) -> Result<Vec<String>, RecoveryError> {
+        for (file, report) in self.files.iter().zip(&self.reports) {
+            let report_hash = report.compute_hash();
+            for (seal, (_, validators)) in
+                report.seals.iter().flat_map(|seal| self.sets.iter().map(move |set| (seal, set)))
+            {
+                seal.verify(&report_hash, validators)
+                    .map_err(|error| describe_invalid(file, format!("its seal: {error}")))?;
+            }
+        }
+        let descriptions = self.sets.iter().filter_map(|&(epoch, ref validators)| {
+            let (mut reports, _) = self.match_reports(validators);
+            reports.retain(|index, report| {
+                report.has_seal(&validators[*index].keys.identity_key)
+                    && self.is_intact(report, epoch, validators, *index)
+            });
+            let (total, sealed) =
+                (validators.get_total_stake(), validators.sum_stake(reports.into_keys()));
+            (!intersects_every_quorum(validators, sealed)).then(|| {
+                format!(
+                    "Intact, sealed reports hold {sealed} of {total} stake in epoch {epoch}, so the \
+                     others can commit without them. A lossless export needs `handoff recover \
+                     report --intact --seal GENESIS_HASH` from a third or more of the stake."
+                )
+            })
+        });
+        Ok(descriptions.collect())
+    }
+
+    /// Whether `report` holds every signature of the member at `index`, as far as the reports show.
+    fn is_intact(
+        &self,
+        report: &Report,
+        epoch: Epoch,
+        validators: &ValidatorSet,
+        index: ValidatorIndex,
+    ) -> bool {
+        report.iter_intact_keys().any(|key| *key == validators[index].keys.identity_key)
+            && !self.has_unrecorded_signature(report, epoch, index)
     }
 
     /// Whether some node may have voted after `report` was written, so that the node of `report` may
@@ -116,19 +160,6 @@ impl Plan {
             }
             self.summary.possible_loss.push(text);
         }
-    }
-
-    /// Lists the validators that have signed after the record that their reports call intact.
-    pub(crate) fn list_outdated_validators(&self) -> BTreeSet<AccountId> {
-        let mut accounts = BTreeSet::new();
-        for (epoch, validators) in &self.sets {
-            let outdated =
-                self.match_reports(validators).0.into_iter().filter(|(index, report)| {
-                    report.is_intact && self.has_unrecorded_signature(report, *epoch, *index)
-                });
-            accounts.extend(outdated.map(|(index, _)| validators[index].account));
-        }
-        accounts
     }
 
     /// Whether the member at `index` signed a certificate above the record in its `report`, as a key

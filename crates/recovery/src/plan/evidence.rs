@@ -8,7 +8,6 @@ use handoff_types::{
 };
 
 use super::{NamedReport, describe_invalid};
-use crate::report::compute_epoch_term_count;
 use crate::{RecoveryError, Report};
 
 /// A certificate of term t moves a validator to t + 1 at most, and it votes one term beyond that.
@@ -53,8 +52,8 @@ impl<'a> Evidence<'a> {
         }
         // The lowest count applies, so that one false report cannot raise its own limit.
         let newest_reports = reports.iter().filter(|(_, report)| report.state.epoch == epoch);
-        let term_count = (newest_reports.filter_map(|(_, report)| report.epoch_term_count).min())
-            .unwrap_or_else(|| compute_epoch_term_count(&genesis.spec.parameters));
+        let term_count =
+            newest_reports.map(|(_, report)| report.epoch_term_count).fold(u64::MAX, u64::min);
         let max_term_distance = term_count.saturating_add(MAX_EXCESS_TERM_COUNT);
         Ok(Self {
             chain_id: genesis.spec.get_chain_id(),

@@ -11,6 +11,7 @@ mod generation;
 mod summary;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use handoff_crypto::hash_parts;
@@ -20,7 +21,7 @@ use handoff_types::{
 };
 
 use crate::{RecoveryError, Report};
-use consistency::{check_heads, check_identities, check_lock};
+use consistency::{check_heads, check_identities, check_lock, find_unproven_positions};
 use evidence::Evidence;
 use generation::select_lineage;
 pub use summary::PlanSummary;
@@ -51,6 +52,9 @@ pub struct Plan {
 impl Plan {
     /// `reports` must not be empty. Each comes with the path of its file.
     pub fn new(genesis: &Genesis, reports: Vec<NamedReport>) -> Result<Self, RecoveryError> {
+        if let Some((file, _)) = reports.iter().find(|(_, report)| !report.seals.is_empty()) {
+            return Err(RecoveryError::SealedReport { file: file.clone() });
+        }
         let mut plan = Self::merge_reports(genesis, reports)?;
         plan.check_quorums()?;
         plan.assess_stake();
@@ -69,6 +73,10 @@ impl Plan {
             epochs: self.records.clone(),
             covered_keys: Some(report.identity_keys.clone()),
         }
+    }
+
+    pub(crate) fn find_unproven_positions(&self, report: &Report) -> Option<Range<u64>> {
+        find_unproven_positions(report, &self.reports, self.summary.height)
     }
 
     /// Finds the blocks to keep, and the losses that the reports show whatever their stake.
@@ -154,16 +162,15 @@ impl Plan {
                     format!("The vote counter in {file} shows that epoch {counter_epoch} began.");
                 summary.possible_loss.push(text);
             }
-            let (file, height, log_size) = (file.clone(), state.head.height, state.log_size);
-            let (is_intact, epoch) = (report.iter_intact_keys().next().is_some(), state.epoch);
-            let generation = state.lineage.get_number();
+            let all_reports = reports.iter().map(|(_, other)| other);
             summary.reports.push(ReportSummary {
-                file,
-                is_intact,
-                generation,
-                epoch,
-                height,
-                log_size,
+                file: file.clone(),
+                is_intact: report.iter_intact_keys().next().is_some(),
+                generation: state.lineage.get_number(),
+                epoch: state.epoch,
+                height: state.head.height,
+                log_size: state.log_size,
+                unproven_positions: find_unproven_positions(report, all_reports, summary.height),
             });
         }
         check_lock(&records[0], &blocks, named_report, &reports)?;

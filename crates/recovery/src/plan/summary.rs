@@ -1,6 +1,7 @@
 //! The part of a plan that `handoff recover plan` prints.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use handoff_types::{AccountId, Amount, Epoch, Generation, Hash, Height, TransactionId};
 use serde::Serialize;
@@ -47,4 +48,6 @@ pub struct ReportSummary {
     pub epoch: Epoch,
     pub height: Height,
     pub log_size: u64,
+    /// The entries that the node withholds until it has linked them to the plan's log.
+    pub unproven_positions: Option<Range<u64>>,
 }

@@ -1,10 +1,11 @@
 //! The record's file under damage and misuse.
 
-use handoff_remote_signer::RecordFile;
 use handoff_remote_signer::protocol::{ConsensusRequest, Response};
+use handoff_remote_signer::{RecordFile, SigningService};
+use handoff_signer::Seed;
 use handoff_types::{Epoch, Hash};
 
-use crate::fixture::{Fixture, assert_refused, build_round, request_vote};
+use crate::fixture::{Fixture, assert_refused, build_round, request_vote, send_request};
 
 const BLOCK_BYTES: usize = 4096;
 
@@ -70,4 +71,41 @@ fn a_signer_whose_record_is_deleted_or_replaced_releases_no_vote() {
         let error = service.answer_consensus_requests(vec![request]).err().unwrap();
         assert!(error.to_string().contains("deleted, replaced"), "{error}");
     }
+}
+
+#[test]
+fn a_sealed_signer_signs_only_seals_also_after_a_restart() {
+    let (fixture, report_hash) = (Fixture::new(), Hash([1; 32]));
+    let header = fixture.build_header(None, build_round(1, 0), 1);
+    let mut service = fixture.start_service();
+    for _ in 0..2 {
+        let response = send_request(&service, ConsensusRequest::Seal { report_hash });
+        let Response::Seals(seals) = response else { panic!("expected seals") };
+        assert_eq!(seals[0].verify(&report_hash, &fixture.validators), Ok(()));
+        assert!(seals[0].verify(&Hash([2; 32]), &fixture.validators).is_err());
+        let response = request_vote(&service, fixture.build_prepare(&[&header], None));
+        assert_refused(response, "has sealed the signer");
+        drop(service);
+        let seeds = [Seed::from_bytes([0; 32])];
+        service = SigningService::new(fixture.chain_id, fixture.open_record().unwrap(), &seeds);
+        let response = request_vote(&service, fixture.build_prepare(&[&header], None));
+        assert_refused(response, "has sealed the signer");
+    }
+}
+
+#[test]
+fn a_record_of_version_1_keeps_its_votes() {
+    let fixture = Fixture::new();
+    let [first, second] =
+        [1, 2].map(|time_ms| fixture.build_header(None, build_round(1, 0), time_ms));
+    request_vote(&fixture.start_service(), fixture.build_prepare(&[&first], None));
+    let mut bytes = std::fs::read(fixture.get_record_path()).unwrap();
+    for copy in bytes.chunks_mut(4096) {
+        let (body, checksum) = copy.split_at_mut(4096 - 32);
+        body[0] = 1;
+        checksum.copy_from_slice(&handoff_crypto::hash_parts(&[body]).0);
+    }
+    std::fs::write(fixture.get_record_path(), bytes).unwrap();
+    let response = request_vote(&fixture.start_service(), fixture.build_prepare(&[&second], None));
+    assert_refused(response, "the safety rules forbid it");
 }

@@ -1,19 +1,21 @@
 //! Plans from constructed reports, for states that a kill of real nodes produces only by chance.
 
+mod generations;
+
 use handoff_crypto::aggregate_signatures;
 use handoff_ledger::testing::{
     TestChain, build_parameters, build_transfer, derive_account, derive_keys,
 };
-use handoff_signer::Signer;
+use handoff_signer::{Keyring, Signer};
 use handoff_types::{
-    Action, Amount, Block, Certificate, CommitProof, Epoch, Hash, MultiSignature, ParameterChanges,
-    Parameters, Proposal, QuorumCertificate, SafetyRecord, Stake, Term, ValidatorSet, VoteKind,
+    Action, Amount, Block, Certificate, CommitProof, Epoch, Hash, Lineage, MultiSignature,
+    ParameterChanges, Parameters, Proposal, QuorumCertificate, SafetyRecord, Stake, Term,
+    ValidatorSet, VoteKind,
 };
 
-use crate::export::{describe_outdated_reports, get_last_parameters, partition_stake};
-use crate::log_samples::LogSample;
-use crate::report::{DiskState, REPORT_FORMAT_VERSION, compute_epoch_term_count};
-use crate::{Plan, RecoveryError, Report};
+use crate::export::{get_last_parameters, partition_stake};
+use crate::report::{DiskState, REPORT_FORMAT_VERSION, compute_epoch_term_count, get_fingerprint};
+use crate::{NamedReport, Plan, RecoveryError, Report};
 
 /// Four intact disks at genesis, which have voted for two uncommitted blocks with one transfer each.
 struct Fixture {
@@ -45,10 +47,9 @@ impl Fixture {
             has_committed_key: false,
             written_at_ms: None,
             last_vote_at_ms: None,
-            epoch_term_count: None,
-            log_root: None,
+            epoch_term_count: compute_epoch_term_count(&chain.genesis.spec.parameters),
+            log_root: Hash::default(),
             block_fingerprints: Vec::new(),
-            log_samples: Vec::new(),
             replaced_locks: Vec::new(),
             conflict: None,
             state: DiskState {
@@ -70,6 +71,7 @@ impl Fixture {
                 last_commit: None,
                 blocks: Vec::new(),
             },
+            seals: Vec::new(),
         };
         let mut reports: Vec<_> = (0..4).map(build_report).collect();
         let blocks = [0, 1].map(|index| {
@@ -84,11 +86,18 @@ impl Fixture {
 
     /// Signs the block at `index` with the keys of the first `signer_count` validators.
     fn certify_block(&self, index: usize, signer_count: u64) -> Certificate {
+        self.certify_block_in_lineage(index, signer_count, &Lineage::default())
+    }
+
+    fn certify_block_in_lineage(
+        &self,
+        index: usize,
+        signer_count: u64,
+        lineage: &Lineage,
+    ) -> Certificate {
         let (kind, target) = (VoteKind::Prepare, self.blocks[index].header.compute_vote_target());
-        let message = target.encode_message(
-            kind,
-            &self.chain.ledger.get_view().build_vote_domains(&Default::default()),
-        );
+        let message =
+            target.encode_message(kind, &self.chain.ledger.get_view().build_vote_domains(lineage));
         let keys: Vec<_> = (0..signer_count).map(derive_keys).collect();
         let signatures: Vec<_> =
             keys.iter().map(|it| it.expose_consensus_key().sign(&message)).collect();
@@ -106,9 +115,21 @@ impl Fixture {
         self.reports[report_index].state.record.epochs[0].lock = Some(lock);
     }
 
+    fn seal_report(&mut self, index: usize) {
+        let keyring = Keyring::from_iter([derive_keys(index as u64)]);
+        self.reports[index].seals = keyring.sign_seals(&self.reports[index].compute_hash());
+    }
+
+    fn list_named_reports(&self) -> Vec<NamedReport> {
+        (0..).map(|index| format!("{index}.json")).zip(self.reports.clone()).collect()
+    }
+
+    fn merge_reports(&self) -> Result<Plan, RecoveryError> {
+        Plan::merge_reports(&self.chain.genesis, self.list_named_reports())
+    }
+
     fn compute_plan(&self) -> Result<Plan, RecoveryError> {
-        let files = (0..).map(|index| format!("{index}.json"));
-        Plan::new(&self.chain.genesis, files.zip(self.reports.clone()).collect())
+        Plan::new(&self.chain.genesis, self.list_named_reports())
     }
 
     fn assert_refusal(&self, expected_text: &str) {
@@ -262,19 +283,35 @@ fn a_plan_names_the_receipts_before_a_gap_as_a_possible_loss() -> Result<(), Rec
 }
 
 #[test]
-fn an_export_notices_reports_from_before_the_last_run() -> Result<(), RecoveryError> {
+fn an_export_needs_intact_sealed_reports_from_a_third_of_the_stake() -> Result<(), RecoveryError> {
     let mut fixture = Fixture::new();
-    let old_plan = fixture.compute_plan()?;
-    assert_eq!(describe_outdated_reports(&old_plan, &fixture.reports[0]), None);
+    fixture.reports[1].is_intact = false;
+    for (index, expected_stake) in [(0, Some(100)), (1, Some(100)), (2, None)] {
+        fixture.seal_report(index);
+        let losses = fixture.merge_reports()?.describe_unsealed_epochs()?;
+        let expected = expected_stake.map(|stake| format!("hold {stake} of 400 stake"));
+        assert_eq!(losses.len(), expected.iter().count(), "{losses:?}");
+        assert!(expected.is_none_or(|text| losses[0].contains(&text)), "{losses:?}");
+    }
+    fixture.assert_refusal("0.json is sealed");
 
-    fixture.lock_block(0, 1);
-    fixture.reports[0].state.blocks = fixture.blocks.to_vec();
-    let cause = describe_outdated_reports(&old_plan, &fixture.reports[0]);
-    assert!(cause.is_some_and(|cause| cause.contains("No report matches")));
+    // Validator 2 has signed above its sealed record, so its key has run elsewhere.
+    fixture.lock_block(3, 1);
+    fixture.reports[2].state.record.epochs[0].last_voted_round = fixture.blocks[0].header.round;
+    fixture.seal_report(2);
+    assert_eq!(fixture.merge_reports()?.describe_unsealed_epochs()?.len(), 1);
+    Ok(())
+}
 
-    fixture.reports[1].state.record.epochs[0].last_voted_round = fixture.blocks[0].header.round;
-    let cause = describe_outdated_reports(&fixture.compute_plan()?, &fixture.reports[0]);
-    assert!(cause.is_some_and(|cause| cause.contains("has voted since its report")));
+#[test]
+fn the_seal_of_an_edited_report_is_invalid() -> Result<(), RecoveryError> {
+    let mut fixture = Fixture::new();
+    fixture.reports[0].is_intact = false;
+    fixture.seal_report(0);
+    fixture.reports[0].is_intact = true;
+    let error =
+        fixture.merge_reports()?.describe_unsealed_epochs().expect_err("the seal is invalid");
+    assert!(error.to_string().contains("0.json is invalid: its seal"), "{error}");
     Ok(())
 }
 
@@ -329,18 +366,6 @@ fn an_intact_report_must_follow_those_without_a_vote_counter() -> Result<(), Rec
         fixture.reports[3].state.vote_counter =
             (Epoch(0), handoff_types::Round(fixture.blocks[1].header.round.0 + round_offset));
         assert_eq!(fixture.compute_plan()?.summary.is_lossless, expected);
-    }
-    Ok(())
-}
-
-#[test]
-fn an_export_refuses_an_expired_report() -> Result<(), RecoveryError> {
-    let mut fixture = Fixture::new();
-    fixture.reports.iter_mut().for_each(|report| report.written_at_ms = Some(0));
-    for (now_ms, is_expired) in [(3_600_000, false), (3_600_001, true)] {
-        fixture.reports[0].written_at_ms = Some(now_ms);
-        let cause = describe_outdated_reports(&fixture.compute_plan()?, &fixture.reports[0]);
-        assert_eq!(cause.is_some(), is_expired, "{cause:?}");
     }
     Ok(())
 }
@@ -411,11 +436,11 @@ fn the_limit_of_a_term_follows_the_lowest_count_of_the_newest_reports() {
     let term_count = compute_epoch_term_count(&parameters);
     assert_eq!((compute_epoch_term_count(&Parameters::default()), term_count), (720, 288_000));
     let mut fixture = Fixture::new();
-    fixture.reports.iter_mut().for_each(|report| report.epoch_term_count = Some(term_count));
+    fixture.reports.iter_mut().for_each(|report| report.epoch_term_count = term_count);
     fixture.reports[0].state.vote_counter = (Epoch(0), Term(388_000).get_first_round());
     assert!(fixture.compute_plan().is_ok());
     fixture.reports[0].state.vote_counter = (Epoch(0), Term(388_001).get_first_round());
-    fixture.reports[0].epoch_term_count = Some(u64::MAX);
+    fixture.reports[0].epoch_term_count = u64::MAX;
     fixture.assert_refusal("expected at most 388000");
 }
 
@@ -439,31 +464,28 @@ fn a_lower_head_with_a_later_round_time_or_log_is_a_fork() {
 }
 
 #[test]
-fn a_lower_head_that_contradicts_the_time_of_a_higher_reports_entry_is_a_fork() {
+fn only_a_fingerprint_or_an_equal_log_proves_the_entries_of_a_lower_report()
+-> Result<(), RecoveryError> {
     let mut fixture = Fixture::new();
-    for (index, (log_size, timestamp_ms)) in [(10, 2000), (20, 9000)].into_iter().enumerate() {
+    for (index, log_size) in [10, 20].into_iter().enumerate() {
         let state = &mut fixture.reports[index].state;
-        state.head = fixture.chain.history[index].1.head;
-        (state.log_size, state.head.timestamp_ms) = (log_size, timestamp_ms);
+        (state.head, state.log_size) = (fixture.chain.history[index].1.head, log_size);
         fixture.lock_block(index, index);
     }
-    fixture.reports[0].log_samples = vec![LogSample { position: 9, timestamp_ms: 1000 }];
-    for (position, timestamp_ms, is_fork) in [
-        (8, 999, false),
-        (8, 1000, false),
-        (8, 1001, true),
-        (9, 999, true),
-        (9, 1000, false),
-        (9, 1001, true),
-        (10, 1999, true),
-        (10, 2000, false),
-    ] {
-        fixture.reports[1].log_samples = vec![LogSample { position, timestamp_ms }];
-        match is_fork {
-            true => fixture.assert_refusal("0.json and 1.json have different blocks at height 1"),
-            false => assert!(fixture.compute_plan().is_ok(), "{position} at {timestamp_ms}"),
-        }
-    }
+    let list_unproven = |fixture: &Fixture| {
+        let reports = fixture.compute_plan()?.summary.reports.into_iter();
+        Ok::<Vec<_>, RecoveryError>(reports.map(|report| report.unproven_positions).collect())
+    };
+    let hashes = fixture.blocks.iter().rev().map(|block| block.header.compute_hash());
+    fixture.reports[1].block_fingerprints = hashes.map(get_fingerprint).collect();
+    assert_eq!(list_unproven(&fixture)?, [None, None, None, None]);
+    fixture.reports[1].block_fingerprints.pop();
+    assert_eq!(list_unproven(&fixture)?, [Some(0..10), None, None, None]);
+    fixture.reports[0].state.log_size = 20;
+    assert_eq!(list_unproven(&fixture)?, [None, None, None, None]);
+    fixture.reports[0].log_root = Hash([1; 32]);
+    fixture.assert_refusal("0.json and 1.json have different blocks at height 1");
+    Ok(())
 }
 
 #[test]
