@@ -5,8 +5,8 @@ the exporting node after all reports were written, `export` prints `is_lossless:
 
 **Cause.** That run leaves no trace in the reports or on the exporting node's disk, and a report does not prevent a start.
 
-**State.** The bug is open for a run within an hour of the reports. `export` now refuses older intact reports, and those of earlier releases,
-which have no time (`an_export_refuses_an_expired_report`). So operators have an hour to collect them.
+**State.** [Sealed exports](../decisions/sealed-exports.md) fixed it. In 0.5.0 it was open for a run within an hour of the reports: `export` refused older intact reports, and those of earlier releases,
+which have no time (`an_export_refuses_an_expired_report`). So operators had an hour to collect them.
 
 No check in `export` can close the rest: its inputs are the same bytes whether or not the other nodes ran, and it must call the export lossless
 if they did not. Only a report that disables its node would prove it. With a way to withdraw that report, the same sequence is possible
@@ -20,4 +20,4 @@ so every recovery would wait for that hour, or `apply` would end the lease and a
 close this case under correct clocks. It was rejected because `export` would then have to refuse the reports of the released procedure.
 
 **Test.** `an_export_is_not_lossless_after_a_run_without_the_exporting_node` in `crates/cli/tests/api/recovery.rs` asserts the right
-behavior, and is marked `should_panic`.
+behavior.

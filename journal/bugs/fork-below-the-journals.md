@@ -17,7 +17,7 @@ Of a log with at most 16,384 entries, they give the time of every entry.
 `a_lower_head_that_contradicts_the_time_of_a_higher_reports_entry_is_a_fork` and `the_samples_of_a_long_log_contradict_one_discarded_entry`. The two tests of what
 follows a missed fork now also remove the samples from the reports. Of 833 random combinations of backups of one history, also across upgrades from 0.3.0 and 6d5550b, none was refused.
 
-**Open case.** `plan` still misses a fork that the higher nodes have pruned from their logs too, or that lies between two samples.
-`the_lower_node_applies_no_plan_of_a_fork_whose_journals_and_logs_are_pruned` is the expected failure. No report can exclude that. After pruning, only hashes over the
+**Later.** [Generations and withheld entries](../decisions/plans-and-generations.md) replaced the samples and these tests. With the samples, `plan` missed a fork that the higher nodes had pruned from their logs too, or that lay between two samples.
+`the_lower_node_applies_no_plan_of_a_fork_whose_journals_and_logs_are_pruned` was the expected failure. No report can exclude that. After pruning, only hashes over the
 unknown later entries depend on the lower head. Without pruning, a report that is written independently of the others would have to decide every prefix of its log, which
 determines each entry, so its size would grow with the log. Refusing every unproven lower report would refuse the old backups that the runbook allows.
