@@ -4,33 +4,35 @@
 binary=target/release/handoff
 
 # A phase begins when the previous one has ended, so that no cluster competes with a compiler.
-# Within a phase, the stages start in this order, which is the longest first.
+# Within a phase, the stages start in this order. The background stages run at the lowest priority
+# from the end of the builds, and end before the last phase.
 # shellcheck disable=SC2034
 {
-  setup_stages=(packages)
   build_stages=(
-    build-tests build-release planted-bugs install lint-rust
-    build-old:{0.5.0,6d5550b,0.4.0,0.3.0}
-    lint-crate:{fuzz,benchmarks/consensus-comparison,benchmarks/dkg-comparison}
-    python-environment lint-scripts journal-index
+    build-tests build-release install lint-rust build-old:{0.5.0,6d5550b,0.4.0,0.3.0}
+    lint-crate:{benchmarks/consensus-comparison,benchmarks/dkg-comparison,fuzz}
+    build-planted-bugs build-clients packages python-environment lint-python journal-index
   )
+  background_stages=(lint-shell planted-bugs)
   test_stages=(tests)
   network_stages=(
-    clients checker
-    upgrade:0.5.0:{switch,lagging,key_committed,frozen,active}
-    upgrade:0.4.0:{switch,lagging} upgrade:0.3.0:{switch,lagging,key_committed} upgrade:6d5550b:active
-    openapi simd deployment
+    clients:{relayer,unit,cluster,deployment} checker
+    upgrade:0.5.0:{active,frozen,key_committed,switch,lagging}
+    upgrade:0.4.0:{switch,lagging} upgrade:0.3.0:{key_committed,switch,lagging} upgrade:6d5550b:active
+    openapi clients:lint simd
   )
   scale_stages=(scale)
 }
 
-# Prints the stages of earlier phases whose results the stage $1 uses.
+# Prints the build stages whose results the stage $1 uses.
 list_prerequisites() {
   case $1 in
-    lint-scripts) echo packages ;;
+    planted-bugs) echo build-planted-bugs ;;
+    lint-shell) echo packages ;;
     tests | simd) echo build-tests ;;
-    clients | openapi | scale) echo build-release ;;
-    deployment) echo packages build-release ;;
+    clients:deployment) echo build-release build-clients packages ;;
+    clients:*) echo build-release build-clients ;;
+    openapi | scale) echo build-release ;;
     checker) echo build-release python-environment ;;
     upgrade:*) echo build-release python-environment "build-old:$(cut -d : -f 2 <<<"$1")" ;;
   esac
@@ -58,8 +60,17 @@ run_build_old() {
   scripts/build-release.sh "$1"
 }
 
+run_build_clients() {
+  npm ci --ignore-scripts
+  npm run build
+}
+
+run_build_planted_bugs() {
+  crates/simulator/planted_bugs/run.sh --build
+}
+
 run_planted_bugs() {
-  crates/simulator/planted_bugs/run.sh
+  nice -n 19 crates/simulator/planted_bugs/run.sh
 }
 
 run_install() {
@@ -93,9 +104,12 @@ run_python_environment() {
   checker/.venv/bin/pip install --quiet --requirement checker/requirements.txt
 }
 
-# The stages `checker`, `openapi` and `clients` lint their own Python, TypeScript and Solidity.
-run_lint_scripts() {
-  git ls-files -z .ci/run '*.sh' | xargs -0 shellcheck
+run_lint_shell() {
+  git ls-files -z .ci/run '*.sh' | xargs -0 nice -n 19 shellcheck
+}
+
+# The stages `checker` and `openapi` lint their own code.
+run_lint_python() {
   python3 -m venv target/lint-venv
   PATH=$PWD/target/lint-venv/bin:$PATH
   pip install --quiet --requirement checker/requirements.txt --requirement benchmarks/wan/requirements.txt
@@ -120,17 +134,12 @@ run_simd() {
   if grep -q avx512ifma /proc/cpuinfo; then
     scripts/test.sh --test-threads 4 --run-ignored only --filterset "($filter) & kind(lib)"
   else
-    echo "note: this CPU lacks AVX-512 IFMA, so the IFMA backends were not tested"
+    echo "NOTE: this CPU lacks AVX-512 IFMA, so the IFMA backends were not tested"
   fi
 }
 
-# These two stages both replace node_modules/ and dist/.
 run_clients() {
-  flock --close package-lock.json scripts/test-clients.sh "$binary"
-}
-
-run_deployment() {
-  flock --close package-lock.json scripts/test-deployment.sh "$binary"
+  scripts/test-clients.sh "$binary" "$1"
 }
 
 run_openapi() {
@@ -147,7 +156,7 @@ run_upgrade() {
 
 run_scale() {
   if (($(nproc) < 32)); then
-    echo "note: the 150 processes did not run, because they need 32 cores and this machine has $(nproc)"
+    echo "NOTE: the 150 processes did not run, because they need 32 cores and this machine has $(nproc)"
     return
   fi
   target/release/handoff-bench run scenarios/correctness.toml --report target/correctness.json --directory "$TMPDIR"

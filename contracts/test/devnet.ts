@@ -15,6 +15,13 @@ const POLL_INTERVAL_MS = 100;
 const WAIT_TIMEOUT_MS = 120_000;
 export const TEST_OPTIONS = { timeout: 240_000 };
 
+/** The processes' directories, which remain with their logs if a test of this process fails. */
+const directories: string[] = [];
+process.once("exit", (exitCode) => {
+  if (exitCode !== 0) return;
+  for (const directory of directories) rmSync(directory, { recursive: true });
+});
+
 export interface DevnetNode {
   api_url: string;
   pid: number;
@@ -61,8 +68,8 @@ export async function startProcess(
   context.after(async () => {
     child.kill("SIGTERM");
     await exit;
-    rmSync(directory, { recursive: true });
   });
+  directories.push(directory);
   await waitUntil(`${program} writes ${readinessFile}`, () => {
     assert.equal(child.exitCode ?? child.signalCode, null, `${program} exited at its start`);
     return existsSync(join(directory, readinessFile));

@@ -5,21 +5,21 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::LazyLock;
 
-use handoff_devnet::{PortAllocator, Process};
+use handoff_devnet::{PortAllocator, Process, TestDirectory};
 use parking_lot::{Condvar, Mutex};
 use serde_json::Value;
-use tempfile::TempDir;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_handoff-bench");
 const HEADER: &str = "seed = 1\nvalidators = 4\nepoch_seconds = 3\nhandoffs = 1\n";
 
-/// How many more clusters may run at once: one for each core.
+/// How many more clusters `cargo test` may run at once: one for each core. Under cargo-nextest each
+/// test has its own process, and .config/nextest.toml sets the limit.
 static FREE_SLOTS: LazyLock<Mutex<usize>> =
     LazyLock::new(|| Mutex::new(std::thread::available_parallelism().unwrap().get().min(6)));
 static SLOT_RELEASED: Condvar = Condvar::new();
 
 /// A directory, and the right to run one cluster.
-struct Workspace(TempDir);
+struct Workspace(TestDirectory);
 
 impl Drop for Workspace {
     fn drop(&mut self) {
@@ -33,7 +33,7 @@ impl Workspace {
         let mut free_slots = FREE_SLOTS.lock();
         SLOT_RELEASED.wait_while(&mut free_slots, |count| *count == 0);
         *free_slots -= 1;
-        Self(tempfile::tempdir().unwrap())
+        Self(TestDirectory::create().unwrap())
     }
 
     fn get_path(&self, name: &str) -> PathBuf {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use handoff_client::api::{AbsenceReason, ErrorCode, Status};
 use handoff_client::{Client, NodeClient, get_unix_time_ms};
-use handoff_devnet::{CONFIG_FILE, KeySource, LocalCluster, NetworkSpec};
+use handoff_devnet::{CONFIG_FILE, KeySource, LocalCluster, NetworkSpec, TestDirectory};
 use handoff_node::files::Config;
 use handoff_node::{Hooks, StartOptions, run_node};
 use handoff_types::{
@@ -53,7 +53,7 @@ async fn a_short_jump_leaves_chain_time_alone_and_a_lasting_one_is_named() -> Re
         stakes: vec![Stake(1000); 4],
         load_account_count: 2,
     };
-    let directory = tempfile::tempdir()?;
+    let directory = TestDirectory::create()?;
     let program = Path::new(env!("CARGO_BIN_EXE_handoff"));
     let cluster = LocalCluster::create(spec, directory.path(), &[program.into()])?;
     let (nodes, offset_ms) = (cluster.list_nodes(), Arc::new(AtomicI64::new(0)));

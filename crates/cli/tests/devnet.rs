@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use handoff_devnet::TestDirectory;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -64,7 +65,7 @@ fn is_running(node: &Value) -> bool {
 
 #[test]
 fn transfers_commit_through_membership_changes_until_sigterm() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::create().unwrap();
     let (mut devnet, mut lines) = start_devnet(directory.path(), "");
     for expected in ["handoff to epoch 3", "the new group key signed", "transfers committed"] {
         wait_for_line(&mut lines, expected);
@@ -81,7 +82,7 @@ fn transfers_commit_through_membership_changes_until_sigterm() {
 
 #[test]
 fn the_node_whose_url_is_printed_never_leaves() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::create().unwrap();
     let (_devnet, mut lines) = start_devnet(directory.path(), "--rate 0 --churn 4");
     let url_line = lines.next().unwrap().unwrap();
     wait_for_line(&mut lines, "handoff to epoch 4");
@@ -94,7 +95,7 @@ fn the_node_whose_url_is_printed_never_leaves() {
 
 #[test]
 fn stopped_node_is_left_to_its_user_and_no_node_survives_sigkill() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::create().unwrap();
     let (mut devnet, mut lines) = start_devnet(directory.path(), "--rate 0 --churn 0");
     let nodes = read_nodes(directory.path());
     assert!(nodes.len() == 4 && nodes.iter().all(is_running));
@@ -119,7 +120,7 @@ fn stopped_node_is_left_to_its_user_and_no_node_survives_sigkill() {
 
 #[test]
 fn files_of_another_program_are_not_replaced() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::create().unwrap();
     let path = directory.path().join("genesis.json");
     std::fs::write(&path, "original").unwrap();
     let output = build_command(directory.path(), "").output().unwrap();

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use handoff_devnet::TestDirectory;
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::Value;
 
@@ -147,7 +148,7 @@ fn documented_commands_run_a_network_from_ceremony_to_receipt() {
     let manual = read_repository_file("docs/operations.md");
     let mut blocks = list_blocks(&manual);
     blocks.insert(blocks.len() - 1, LIVE_CHECKS);
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::create().unwrap();
     let directory = directory.path();
     run_script(&blocks.concat(), directory);
 
@@ -203,7 +204,7 @@ fn runbook_resolves_a_late_handoff_a_restored_disk_and_a_lost_disk() {
     let blocks = list_blocks(&manual);
     let transfer_index =
         blocks.iter().position(|block| block.contains("handoff transfer")).unwrap();
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::create().unwrap();
     run_script(&(blocks[..=transfer_index].concat() + INCIDENTS), directory.path());
     let read_text = |name: &str| fs::read_to_string(directory.path().join(name)).unwrap();
     assert_eq!(read_text("balance.txt"), "301\n");

@@ -17,6 +17,7 @@ mod ports;
 mod process;
 mod records;
 mod signer;
+mod test_directory;
 mod timeline;
 mod usage;
 
@@ -34,5 +35,6 @@ pub use ports::PortAllocator;
 pub use process::{Process, Signal};
 pub use records::{Acknowledgement, Clock, Submission, SubmissionKind};
 pub use signer::LocalSigner;
+pub use test_directory::TestDirectory;
 pub use timeline::{Event, EventKind, Timeline};
 pub use usage::{Usage, is_process_paused};

@@ -1,21 +1,21 @@
 #!/usr/bin/env bash
 # Enables each bug of bugs.txt in the simulator, and prints a seed that fails only with that bug.
 #
-# It first tries the recorded seeds. A change to the protocol changes what a seed does, so it then
-# searches the seeds of the same parity from the lowest. Exits with 1 if a bug is not detected.
+# It first tries the bug's recorded seeds, newest first. A change to the protocol changes what a seed does,
+# so it then searches the seeds of the same parity from the lowest. Exits with 1 if a bug is not detected.
+# target/planted-bugs/bugs.txt receives the table with the new seeds. Copy it over bugs.txt to record them.
 #
-# Usage: run.sh [--build | --record] [NAME...]     By default it runs every bug that has a seed.
-#   --build    only builds the simulator
-#   --record   writes the seeds that it finds to bugs.txt
+# Usage: run.sh [NAME...]     By default it runs every bug that has a seed.
+#        run.sh --build       Only builds the simulator.
 # Environment: SEED_COUNT (the length of a search, default 20000), THREADS (default: all cores)
 set -euo pipefail
 cd "$(dirname "$0")/../../.."
 
 bugs=crates/simulator/planted_bugs/bugs.txt
+updated_bugs=target/planted-bugs/bugs.txt
 simulator=target/planted-bugs/simulate/handoff-simulate
+MAX_RECORDED_SEEDS=6
 thread_count=${THREADS:-$(nproc)}
-mode=
-[[ ${1:-} != --* ]] || { mode=$1 && shift; }
 names=("$@")
 (($# > 0)) || mapfile -t names < <(awk '$2 != "-" { print $1 }' "$bugs")
 
@@ -23,15 +23,22 @@ list_switches() {
   grep -rhzoP --include='*.rs' 'planted_bug!\(\K[^)]*' crates | tr '\0' '\n' | grep -oP '"\K[a-z-]+(?=")' | sort -u
 }
 
-get_seed() {
-  awk -v name="$1" '$1 == name { print $2 + 0; is_known = 1 } END { exit !is_known }' "$bugs" ||
-    { echo "error: $bugs has no bug named $1" >&2 && return 1; }
+list_seeds() {
+  awk -v name="$1" '$1 == name { gsub(/,/, "\n", $2); sub(/-/, "0", $2); print $2 }' "$bugs"
 }
 
 # Runs the simulator with the bug $1 and the other arguments, and stores the lowest failing seed's line.
 find_failure() {
   { "$simulator" --planted-bug "$@" --max-failures 1 2>/dev/null || true; } |
     sed -n '/^seed /p' | sort -k2n | sed -n 1p >"$results/$1"
+}
+
+try_recorded_seeds() {
+  local seed
+  for seed in $(list_seeds "$1"); do
+    find_failure "$1" --seed "$seed" --threads 1
+    [[ ! -s $results/$1 ]] || return 0
+  done
 }
 
 # Creates $results/$1.detected if the seed that failed with the bug $1 passes without it.
@@ -57,21 +64,21 @@ if ! diff <(cut -d ' ' -f 1 "$bugs" | sort) <(list_switches); then
 fi
 RUSTFLAGS="${RUSTFLAGS:-} --cfg planted_bugs" cargo build --locked --target-dir target/planted-bugs \
   --profile simulate --package handoff-simulator --features memoize
-[[ $mode != --build ]] || exit 0
+[[ ${1:-} != --build ]] || exit 0
 
 results=$(mktemp -d)
 trap 'wait; rm -r "$results"' EXIT
 for name in "${names[@]}"; do
-  seed=$(get_seed "$name")
+  [[ $(list_seeds "$name") ]] || { echo "error: $bugs has no bug named $name" >&2 && exit 2; }
   wait_for_thread
-  find_failure "$name" --seed "$seed" --threads 1 &
+  try_recorded_seeds "$name" &
 done
 wait
 for name in "${names[@]}"; do
   [[ ! -s $results/$name ]] || continue
-  echo "$name: the recorded seed passes, so a search begins; --record stores its result"
-  find_failure "$name" --seed $(($(get_seed "$name") % 2)) --stride 2 --count "${SEED_COUNT:-20000}" \
-    --threads "$thread_count"
+  echo "$name: the recorded seeds pass, so a search begins"
+  find_failure "$name" --seed $(($(list_seeds "$name" | sed -n 1p) % 2)) --stride 2 \
+    --count "${SEED_COUNT:-20000}" --threads "$thread_count"
 done
 for name in "${names[@]}"; do
   wait_for_thread
@@ -80,11 +87,12 @@ done
 wait
 
 status=0
+cp "$bugs" "$updated_bugs"
 for name in "${names[@]}"; do
-  if [[ ! -e $results/$name.detected ]]; then
-    status=1
-  elif [[ $mode == --record ]]; then
-    sed -i -E "s/^$name [^ ]+/$name $(<"$results/$name.detected")/" "$bugs"
-  fi
+  [[ -e $results/$name.detected ]] || { status=1 && continue; }
+  ! list_seeds "$name" | grep -qxFf "$results/$name.detected" || continue
+  seeds=$(list_seeds "$name" | cat "$results/$name.detected" - | sed -n "1,${MAX_RECORDED_SEEDS}p" | paste -sd ,)
+  sed -i -E "s/^$name [^ ]+/$name $seeds/" "$updated_bugs"
 done
+cmp -s "$bugs" "$updated_bugs" || echo "NOTE: the next run needs no search after: cp $updated_bugs $bugs"
 exit "$status"

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use handoff_client::api::{Commit, ErrorCode};
 use handoff_client::{Client, ClientError, NodeClient, get_unix_time_ms};
-use handoff_devnet::{CONFIG_FILE, KeySource, LocalCluster, LocalNode, NetworkSpec, Signal};
+use handoff_devnet::{
+    CONFIG_FILE, KeySource, LocalCluster, LocalNode, NetworkSpec, Signal, TestDirectory,
+};
 use handoff_node::files::{Config, WriteMode};
 use handoff_types::*;
 use serde_json::Value;
@@ -26,7 +28,7 @@ pub struct Cluster {
     pub nodes: Vec<Arc<LocalNode>>,
     /// Fails over between all nodes.
     pub client: Client,
-    pub directory: tempfile::TempDir,
+    pub directory: TestDirectory,
 }
 
 pub struct Response {
@@ -128,7 +130,7 @@ impl Cluster {
             stakes: vec![Stake(1000); 4],
             load_account_count: 2,
         };
-        let directory = tempfile::tempdir()?;
+        let directory = TestDirectory::create()?;
         let program = Path::new(env!("CARGO_BIN_EXE_handoff"));
         let local = LocalCluster::create_with_shared_cores(
             spec,

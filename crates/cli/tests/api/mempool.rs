@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use handoff_client::{Client, get_unix_time_ms};
 use handoff_crypto::SigningKey;
-use handoff_devnet::{LocalCluster, NetworkSpec, NodePool};
+use handoff_devnet::{LocalCluster, NetworkSpec, NodePool, TestDirectory};
 use handoff_types::*;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -33,7 +33,7 @@ async fn start_cluster_with_fee() -> Result<Cluster> {
         stakes: vec![Stake(1000); 4],
         load_account_count: 2,
     };
-    let (directory, program) = (tempfile::tempdir()?, Path::new(env!("CARGO_BIN_EXE_handoff")));
+    let (directory, program) = (TestDirectory::create()?, Path::new(env!("CARGO_BIN_EXE_handoff")));
     let local =
         LocalCluster::create_with_shared_cores(spec, directory.path(), &[program.into()], false)?;
     let nodes = local.list_nodes();

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use handoff_client::api::Recovery;
 use handoff_client::{Client, NodeClient, sign_action};
+use handoff_devnet::TestDirectory;
 use handoff_node::files::{read_balances, read_json, write_balances};
 use handoff_types::{AccountId, Action, Amount, ChainId, Outcome, Randomness, Validator};
 use serde::Deserialize;
@@ -46,7 +47,7 @@ async fn a_new_chain_starts_from_an_export_with_the_same_supply() -> Result<()> 
     retry_request(async || cluster.get_node(0).get_receipt(position).await).await?;
     cluster.local.stop_nodes().await?;
 
-    let directory = tempfile::tempdir()?;
+    let directory = TestDirectory::create()?;
     let path = directory.path();
     let export = format!("export --output-directory {}/export", path.display());
     run_command(&cluster.nodes[0].directory, &export, 0).await?;
