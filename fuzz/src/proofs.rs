@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::sync::LazyLock;
 
 use handoff_types::{BalanceProof, Receipt, SignedHandoff, decode, encode};
-use handoff_verifier::{Evidence, TrustedState};
+use handoff_verifier::{Evidence, HandoffHistory, TrustedState};
 
 use crate::fixtures::{CHAIN, build_receipt, list_entries, list_handoffs};
 use crate::limit_allocation;
@@ -29,6 +29,9 @@ fn check_handoffs(handoffs: &[SignedHandoff]) {
         let summary = CHAIN.ledger.get_epoch_summary(state.get_latest().epoch).unwrap();
         assert_eq!(state.get_latest().group_key, summary.group_key);
     }
+    let mut history = HandoffHistory::default();
+    history.append_handoffs(genesis, &originals);
+    assert!(history.find_fork(latest, handoffs, &[], NonZeroUsize::MIN).is_none());
     for (handoff, original) in handoffs.iter().zip(&originals) {
         if let Some(evidence) = Evidence::from_handoffs(handoff, original) {
             assert!(evidence.verify(genesis, &originals).is_err());

@@ -65,6 +65,9 @@ pub fn list_json() -> Vec<Vec<u8>> {
         encode_json(7, &BalanceProofInfo::from(build_balance_proof())),
         encode_json(8, &AccountEntries { entries: Vec::new(), next_position: entries[1].position, generation: 1 }),
     ];
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../vectors/generations.json")).unwrap();
+    seeds.push(encode_json(1, &vectors["histories"]["recovered"]));
     seeds.extend(entries.iter().take(8).map(|entry| encode_json(0, &entry.transaction)));
     seeds
 }
