@@ -10,7 +10,8 @@ Json = dict[str, Any]
 
 ACTION_TYPES = ["transfer", "join", "leave", "set_stake", "rotate_keys", "set_address"]
 ACTION_TYPES += ["withdraw", "set_owner", "vote", "retract_vote", "accept_ownership"]
-PROPOSAL_TYPES = ["drop", "remove", "admit", "set_parameters", "freeze_now"]
+BOUND_FLAG = 0x80
+PROPOSAL_TYPES = ["drop", "remove", "admit", "set_parameters", "freeze_now", "require_bound_signatures"]
 REJECTION_REASONS = [
     "insufficient_balance",
     "already_validator",
@@ -119,6 +120,8 @@ def encode_proven_keys(keys: Json) -> bytes:
 
 def encode_proposal(proposal: Json) -> bytes:
     data = bytes([PROPOSAL_TYPES.index(proposal["type"])])
+    if proposal["type"] == "require_bound_signatures":
+        return data
     if proposal["type"] == "admit":
         return data + bytes.fromhex(proposal["account"]) + encode_integer(proposal["stake"])
     if proposal["type"] == "set_parameters":
@@ -157,6 +160,15 @@ def encode_body(body: Json) -> bytes:
     if "proposal" in action:
         data += encode_proposal(action["proposal"])
     return data
+
+
+def decode_signature(genesis_hash: bytes, digest: bytes, signature: str) -> tuple[bytes, str]:
+    """Returns the message and the signature that Ed25519 must accept."""
+    data = bytes.fromhex(signature)
+    if data[-1] < BOUND_FLAG:
+        return digest, signature
+    message = sha256(b"handoff/bound-transaction/v1" + genesis_hash + digest).digest()
+    return message, (data[:-1] + bytes([data[-1] - BOUND_FLAG])).hex()
 
 
 def compute_digest(chain_id: bytes, encoded_body: bytes) -> bytes:

@@ -13,6 +13,8 @@ from .encoding import (
     Json,
     compute_chain_id,
     compute_digest,
+    compute_genesis_hash,
+    decode_signature,
     compute_set_hash,
     decode_statement,
     encode_body,
@@ -45,6 +47,7 @@ class Replay:
         """`account_queries` maps a log size to the accounts whose state is kept for that size."""
         self.run, self.findings, self.account_queries = run, findings, account_queries
         self.chain_id = compute_chain_id(run.genesis)
+        self.genesis_hash = compute_genesis_hash(run.genesis)
         self.governance = Governance(run.genesis["spec"]["parameters"])
         # The parameters of the epoch of the entry that is being executed.
         self.parameters = self.governance.get_parameters(0)
@@ -175,7 +178,8 @@ class Replay:
         sender, action, actual = body["sender"], body["action"], get_outcome(entry)
         is_transfer = action["type"] == "transfer"
         if position < FULLY_VERIFIED_ENTRY_COUNT or position % SIGNATURE_SAMPLE_INTERVAL == 0 or not is_transfer:
-            is_valid = verify_ed25519_signature(sender, digest, entry["transaction"]["signature"])
+            message, signature = decode_signature(self.genesis_hash, digest, entry["transaction"]["signature"])
+            is_valid = verify_ed25519_signature(sender, message, signature)
             findings.require("PROOF", is_valid, "invalid transaction signature")
         if not self.charge_fee(entry):
             expected: Outcome = "rejected", "insufficient_balance", None
@@ -293,7 +297,7 @@ class Replay:
         elif proposal["type"] == "remove":
             owners = [self.find_removed_owner(account, entry["epoch"]) for account in proposal["accounts"]]
             self.remove_members(owners, effective_epoch, entry["position"])
-        else:
+        elif proposal["type"] == "set_parameters":
             self.governance.change_parameters(effective_epoch, proposal["changes"])
         return effective_epoch
 

@@ -48,13 +48,14 @@ try {
 
   const parsedGenesis = parseGenesis(readFileSync(genesis, "utf8"));
   const chainId = computeChainId(parsedGenesis.spec.chain_name);
-  const transaction = signTransfer(chainId, readOwnerSeed(key), {
+  const genesisHash = computeGenesisHash(parsedGenesis);
+  const transaction = signTransfer({ chainId, genesisHash }, readOwnerSeed(key), {
     recipient: to,
     amount: BigInt(amount),
     reference,
   });
   console.error(`Submitting transaction ${computeTransactionId(chainId, transaction.body)}`);
-  const client = new Client(api, { genesisHash: computeGenesisHash(parsedGenesis) });
+  const client = new Client(api, { genesisHash });
   const commit = await client.submitTransaction(transaction);
   console.log(JSON.stringify(commit));
   if (commit.outcome === "rejected") process.exitCode = 1;

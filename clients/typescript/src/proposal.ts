@@ -10,7 +10,14 @@ import {
 } from "./encoding.js";
 
 const MAX_PROPOSAL_ACCOUNTS = 32;
-const PROPOSAL_TYPES = ["drop", "remove", "admit", "set_parameters", "freeze_now"] as const;
+const PROPOSAL_TYPES = [
+  "drop",
+  "remove",
+  "admit",
+  "set_parameters",
+  "freeze_now",
+  "require_bound_signatures",
+] as const;
 
 export interface ParameterChanges {
   epoch_duration_ms?: Uint64;
@@ -47,7 +54,8 @@ export type Proposal =
   | { type: "remove"; accounts: Hex[] }
   | { type: "admit"; account: Hex; stake: string }
   | { type: "set_parameters"; changes: ParameterChanges }
-  | { type: "freeze_now"; epoch: Uint64 };
+  | { type: "freeze_now"; epoch: Uint64 }
+  | { type: "require_bound_signatures" };
 
 export function checkProposalForm(proposal: Proposal): void {
   if (!("accounts" in proposal)) return;
@@ -109,6 +117,8 @@ export function encodeProposal(proposal: Proposal): Uint8Array[] {
       return [tag, ...encodeChanges(proposal.changes)];
     case "freeze_now":
       return [tag, encodeInteger("epoch", proposal.epoch, 8)];
+    case "require_bound_signatures":
+      return [tag];
   }
 }
 
@@ -125,5 +135,7 @@ export function readProposal(reader: Reader): Proposal {
       return { type, changes: readChanges(reader) };
     case "freeze_now":
       return { type, epoch: reader.readNumber() };
+    case "require_bound_signatures":
+      return { type };
   }
 }

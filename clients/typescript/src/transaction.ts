@@ -22,6 +22,8 @@ import { type Proposal, checkProposalForm, encodeProposal, readProposal } from "
 export const MAX_REFERENCE_BYTES = 64;
 const DEFAULT_LIFETIME_MS = 60_000;
 const EXPIRY_BYTES = 6;
+/** It is set in the last byte of a bound signature, where Ed25519 leaves it 0. */
+const BOUND_FLAG = 0x80;
 const ACTION_TYPES = [
   "transfer",
   "join",
@@ -67,6 +69,12 @@ export interface Transaction {
   body: TransactionBody;
   signature: Hex;
 }
+
+/**
+ * A chain id alone gives an unbound signature, which is valid on every chain with that id until its
+ * owners vote to refuse those. With `genesisHash`, the signature is bound to one chain.
+ */
+export type SigningDomain = Hex | { chainId: Hex; genesisHash?: Hex };
 
 export interface TransferOptions {
   recipient: Hex;
@@ -209,7 +217,7 @@ export function readTransaction(reader: Reader): Transaction {
   return { body, signature: reader.readHex(64) };
 }
 
-/** Returns the 32 bytes that the sender signs. */
+/** Returns the hash that the id and the signature cover. */
 export function computeDigest(chainId: Hex, body: TransactionBody): Uint8Array {
   return hashTagged(
     "handoff/transaction/v1",
@@ -222,6 +230,21 @@ export function computeTransactionId(chainId: Hex, body: TransactionBody): Hex {
   const expiry = encodeInteger("expires_at_ms", body.expires_at_ms, EXPIRY_BYTES).reverse();
   return bytesToHex(
     concatBytes(expiry, computeDigest(chainId, body).subarray(0, 32 - EXPIRY_BYTES)),
+  );
+}
+
+function expandDomain(domain: SigningDomain): Exclude<SigningDomain, Hex> {
+  return typeof domain === "string" ? { chainId: domain } : domain;
+}
+
+function bindDigest(genesisHash: Hex, digest: Uint8Array): Uint8Array {
+  const hash = decodeHex("genesisHash", genesisHash, 32);
+  return hashTagged("handoff/bound-transaction/v1", hash, digest);
+}
+
+function invertBoundFlag(signature: Uint8Array): Uint8Array {
+  return signature.map((byte, index) =>
+    index === signature.length - 1 ? byte ^ BOUND_FLAG : byte,
   );
 }
 
@@ -246,24 +269,29 @@ function checkForm({ expires_at_ms, action }: TransactionBody): void {
 
 /** Signs `body` with the Ed25519 `seed` of its sender, without I/O. */
 export function signTransaction(
-  chainId: Hex,
+  domain: SigningDomain,
   seed: Uint8Array,
   body: TransactionBody,
 ): Transaction {
+  const { chainId, genesisHash } = expandDomain(domain);
   const digest = computeDigest(chainId, body);
   checkForm(body);
   const account = deriveAccount(seed);
   if (body.sender.toLowerCase() !== account) {
     throw createMalformedError(`sender is ${body.sender}, but seed belongs to ${account}`);
   }
+  const signature =
+    genesisHash === undefined
+      ? ed25519.sign(digest, seed)
+      : invertBoundFlag(ed25519.sign(bindDigest(genesisHash, digest), seed));
   // Decoding gives each integer the one JSON type that a node accepts for it.
-  const encoding = concatBytes(encodeTransactionBody(body), ed25519.sign(digest, seed));
+  const encoding = concatBytes(encodeTransactionBody(body), signature);
   return Reader.decode("the transaction", bytesToHex(encoding), readTransaction);
 }
 
 /** Builds and signs a transfer from the account of `seed`, without I/O. */
 export function signTransfer(
-  chainId: Hex,
+  domain: SigningDomain,
   seed: Uint8Array,
   options: TransferOptions,
 ): Transaction {
@@ -272,7 +300,7 @@ export function signTransfer(
   // A JavaScript caller may pass a `number`, which `String` rounds from 2^53 on.
   encodeInteger("amount", amount, 16);
   encodeInteger("nonce", nonce, 8);
-  return signTransaction(chainId, seed, {
+  return signTransaction(domain, seed, {
     sender: deriveAccount(seed),
     nonce: String(nonce),
     expires_at_ms: options.expiresAtMs ?? Date.now() + DEFAULT_LIFETIME_MS,
@@ -285,11 +313,16 @@ export function signTransfer(
   });
 }
 
-/** Checks the sender's signature under ZIP 215. A receipt does not need this check. */
-export function hasValidSignature(chainId: Hex, { body, signature }: Transaction): boolean {
-  const [signatureBytes, key] = [
-    decodeHex("signature", signature, 64),
-    decodeHex("sender", body.sender, 32),
-  ];
-  return ed25519.verify(signatureBytes, computeDigest(chainId, body), key, { zip215: true });
+/**
+ * Checks the sender's signature under ZIP 215. A bound one is valid only if `domain` has its
+ * `genesisHash`. A receipt does not need this check.
+ */
+export function hasValidSignature(domain: SigningDomain, transaction: Transaction): boolean {
+  const { chainId, genesisHash } = expandDomain(domain);
+  let message = computeDigest(chainId, transaction.body);
+  let signature = decodeHex("signature", transaction.signature, 64);
+  if (genesisHash !== undefined && (signature.at(-1) ?? 0) & BOUND_FLAG)
+    [message, signature] = [bindDigest(genesisHash, message), invertBoundFlag(signature)];
+  const key = decodeHex("sender", transaction.body.sender, 32);
+  return ed25519.verify(signature, message, key, { zip215: true });
 }

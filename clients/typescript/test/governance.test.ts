@@ -45,3 +45,18 @@ test("the genesis hash covers the fee and the join approval", () => {
   genesis.spec.parameters = vectors.parameters;
   assert.equal(handoff.computeGenesisHash(genesis), vectors.genesis_hash);
 });
+
+test("a bound signature has the vector's bytes and id, and is valid only for its genesis", () => {
+  const { chain_id, genesis_hash, id, transaction } = JSON.parse(
+    readVectorFile("bound_signature.json"),
+  ) as { chain_id: string; genesis_hash: string; id: string; transaction: handoff.Transaction };
+  const domain = { chainId: chain_id, genesisHash: genesis_hash };
+  assert.deepEqual(handoff.signTransaction(domain, seed, transaction.body), transaction);
+  assert.equal(handoff.computeTransactionId(chain_id, transaction.body), id);
+  const unbound = handoff.signTransaction(chain_id, seed, transaction.body);
+  const domains = [domain, { ...domain, genesisHash: "00".repeat(32) }, chain_id];
+  const verifyInEachDomain = (signed: handoff.Transaction) =>
+    domains.map((other) => handoff.hasValidSignature(other, signed));
+  assert.deepEqual(verifyInEachDomain(transaction), [true, false, false]);
+  assert.deepEqual(verifyInEachDomain(unbound), [true, true, true]);
+});

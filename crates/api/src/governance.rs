@@ -53,6 +53,9 @@ pub struct GovernanceInfo {
     /// The parameters of `epoch`. Those of genesis may be outdated.
     pub parameters: Parameters,
     pub scheduled_parameters: Vec<ScheduledParameters>,
+    /// The first epoch that requires signatures to cover the genesis hash, once that vote has passed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bound_signature_epoch: Option<Epoch>,
     pub proposals: Vec<OpenProposal>,
     /// The stake whose votes pass a proposal.
     pub required_stake: Amount,

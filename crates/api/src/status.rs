@@ -1,7 +1,9 @@
 //! Diagnostics. They describe one node, which may be behind the chain, and contain no set or key.
 
 pub use handoff_dkg::{DkgPhase, DkgStatus};
-use handoff_types::{AccountId, Amount, ChainId, Epoch, Hash, Height, Position, Round};
+use handoff_types::{
+    AccountId, Amount, ChainId, Epoch, Hash, Height, Position, Round, SigningDomain,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -41,6 +43,10 @@ pub struct Status {
     pub chain_id: ChainId,
     /// It tells apart two chains with the same name. A node of release 0.3.0 omits it.
     pub genesis_hash: Option<Hash>,
+    /// Whether a transaction's signature should cover `genesis_hash`, because another chain may have
+    /// this `chain_id` or the owners have voted to require it.
+    #[serde(default)]
+    pub needs_bound_signatures: bool,
     /// Changes with `local_epoch`, `phase`, `leader`, `checkpoint_epoch`, `recovery`, `is_ready`
     /// and `has_retired`. Pass it as `changed_from` to wait for the next change.
     pub change_token: u32,
@@ -118,6 +124,14 @@ pub struct Status {
     /// The progress of catch-up and backfill.
     #[schema(value_type = Object)]
     pub sync: serde_json::Value,
+}
+
+impl Status {
+    /// Returns the domain in which to sign a transaction for this node's chain.
+    pub fn get_signing_domain(&self) -> SigningDomain {
+        let genesis_hash = self.genesis_hash.filter(|_| self.needs_bound_signatures);
+        SigningDomain { chain_id: self.chain_id, genesis_hash }
+    }
 }
 
 /// The body of a successful health check.

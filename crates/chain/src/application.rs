@@ -46,6 +46,12 @@ pub trait Application: Any + Send + Sync {
         body: &TransactionBody,
     ) -> Result<(), Refusal>;
 
+    /// Returns the first epoch that skips the transactions whose signature does not cover the genesis
+    /// hash. It must be fixed before that epoch begins.
+    fn get_bound_signature_epoch(&self) -> Option<Epoch> {
+        None
+    }
+
     /// Lets a node admit only those transactions of a sender whose fees it can pay together. `None`
     /// sets no limit. The result has no effect on execution.
     fn get_spending(
@@ -144,6 +150,21 @@ pub trait Application: Any + Send + Sync {
         Self: Sized;
 }
 
+/// Decides whether a transaction with a valid signature may get a log entry.
+pub(crate) fn check_transaction(
+    application: &dyn Application,
+    context: &ExecutionContext,
+    transaction: &Transaction,
+) -> Result<(), Refusal> {
+    if let Some(first_epoch) = application.get_bound_signature_epoch()
+        && first_epoch <= context.epoch_state.get_epoch()
+        && !transaction.has_bound_signature()
+    {
+        return Err(Refusal::UnboundSignature { first_epoch });
+    }
+    application.check_transaction(context, &transaction.body)
+}
+
 /// What a transaction that pays a fee may take from its sender's balance.
 #[derive(Clone, Copy, Debug)]
 pub struct Spending {
@@ -170,6 +191,12 @@ pub enum Refusal {
          an amount of at least {min_amount} to create another account"
     )]
     UnknownRecipient { recipient: AccountId, min_amount: Amount },
+    #[error(
+        "the signature covers only the chain id, and since epoch {first_epoch} it must also cover \
+         the genesis hash; sign the same body again with a client of release 0.6.0 or later that \
+         has the genesis hash"
+    )]
+    UnboundSignature { first_epoch: Epoch },
 }
 
 /// The sizes of the parts of an application's state.

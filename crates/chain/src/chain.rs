@@ -12,7 +12,7 @@ use handoff_types::{
 };
 use parking_lot::RwLock;
 
-use crate::application::Restorer;
+use crate::application::{Restorer, check_transaction};
 use crate::replay::{Buckets, ReplayIndex};
 use crate::snapshot::EndedEpochs;
 use crate::{Application, ChainReader, ExecutionContext, Hashed, Snapshot};
@@ -149,7 +149,7 @@ impl Executor<'_> {
         for (id, transaction) in accepted {
             if self.ids[first_index..].contains(&id)
                 || (context.has_feature(Feature::SkippedRefusals)
-                    && self.application.check_transaction(context, &transaction.body).is_err())
+                    && check_transaction(self.application, context, transaction).is_err())
             {
                 continue;
             }

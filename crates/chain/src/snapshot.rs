@@ -10,7 +10,7 @@ use handoff_types::{
     ProtocolVersion, Transaction, Validator,
 };
 
-use crate::application::Restorer;
+use crate::application::{Restorer, check_transaction};
 use crate::replay::Buckets;
 use crate::{
     Application, ApplicationLayout, ExecutionContext, Hashed, MerkleVector, Refusal, Spending,
@@ -103,7 +103,12 @@ impl Snapshot {
 
     /// Decides cheaply whether `transaction` would get a log entry in this state.
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), Refusal> {
-        self.application.check_transaction(&self.get_context(), &transaction.body)
+        check_transaction(&*self.application, &self.get_context(), transaction)
+    }
+
+    /// See [`Application::get_bound_signature_epoch`].
+    pub fn get_bound_signature_epoch(&self) -> Option<Epoch> {
+        self.application.get_bound_signature_epoch()
     }
 
     /// See [`Application::get_spending`].

@@ -87,6 +87,12 @@ pub enum ProposalCommand {
         #[command(flatten)]
         sender: Sender,
     },
+    /// From a handoff on, accept only signatures that cover the genesis hash. It cannot be undone, and
+    /// wallets from before 0.6.0 stop working
+    RequireBoundSignatures {
+        #[command(flatten)]
+        sender: Sender,
+    },
 }
 
 fn read_parameter_changes(path: &Path) -> Result<ParameterChanges> {
@@ -117,6 +123,9 @@ impl ProposalCommand {
                 (Proposal::SetParameters { changes: read_parameter_changes(&parameters)? }, sender)
             }
             Self::FreezeNow { epoch, sender } => (Proposal::FreezeNow { epoch }, sender),
+            Self::RequireBoundSignatures { sender } => {
+                (Proposal::RequireBoundSignatures {}, sender)
+            }
         };
         sender.send_action(build_action(proposal.into()), None, output).await
     }

@@ -41,8 +41,12 @@ impl Nodes {
         self.genesis_hash.get_or_insert_with(|| genesis.compute_hash());
     }
 
+    pub fn get_configured_genesis_hash(&self) -> Option<Hash> {
+        self.genesis_hash
+    }
+
     /// Returns `None` only for a single node, which then names the chain.
-    fn require_genesis_hash(&self) -> Result<Option<Hash>> {
+    pub fn require_genesis_hash(&self) -> Result<Option<Hash>> {
         if self.genesis_hash.is_some() || self.urls.len() == 1 {
             return Ok(self.genesis_hash);
         }

@@ -5,11 +5,12 @@ mod submission;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use handoff_client::api::{format_checksummed_account, parse_account};
+use handoff_client::api::{Status, format_checksummed_account, parse_account};
 use handoff_client::{DEFAULT_EXPIRY, get_unix_time_ms};
 use handoff_node::files::{self, FileError, OwnerKeyFile, WriteMode};
 use handoff_types::{
-    AccountId, Action, Amount, ChainId, Nonce, Randomness, Transaction, TransactionBody,
+    AccountId, Action, Amount, ChainId, Nonce, Randomness, SigningDomain, Transaction,
+    TransactionBody,
 };
 use serde_json::json;
 
@@ -29,7 +30,8 @@ pub struct Sender {
     owner_key: PathBuf,
     #[command(flatten)]
     passphrase: PassphrasePath,
-    /// The chain_name of the genesis file, with its suffix. Without it, the node is asked
+    /// The chain_name of the genesis file, with its suffix. Without it, the node is asked. With it,
+    /// --output needs no network, and --genesis-hash binds the signature to that genesis
     #[arg(long, value_name = "NAME")]
     chain_name: Option<String>,
     /// Write the signed transaction to this file instead of submitting it
@@ -94,12 +96,20 @@ impl Sender {
         if self.dry_run {
             return preview_transaction(&body, &self.nodes, output).await;
         }
-        let (id, transaction) = (body.compute_id(&chain_id), body.sign(&chain_id, &key));
+        // Every chain accepts a bound signature, so one is made unless a node shows that none is needed.
+        let select_domain = |status: Option<&Status>, genesis_hash| {
+            status.map_or(SigningDomain { chain_id, genesis_hash }, Status::get_signing_domain)
+        };
         if let Some(path) = self.output {
+            let domain = select_domain(status.as_ref(), self.nodes.get_configured_genesis_hash());
+            let (id, transaction) = (body.compute_id(&chain_id), body.sign(domain, &key));
             files::write_json(&path, &transaction, WriteMode::CreateNew)?;
-            let expires_at_ms = id.get_expiry_ms();
-            return output
-                .print_result(&json!({ "id": id, "expires_at_ms": expires_at_ms, "file": path }));
+            return output.print_result(&json!({
+                "id": id,
+                "expires_at_ms": id.get_expiry_ms(),
+                "genesis_hash": domain.genesis_hash,
+                "file": path,
+            }));
         }
         let status =
             if status.is_some() { status } else { self.nodes.fetch_optional_status().await? };
@@ -110,6 +120,8 @@ impl Sender {
                 status.chain_name
             )));
         }
+        let domain = select_domain(status.as_ref(), self.nodes.require_genesis_hash()?);
+        let transaction = body.sign(domain, &key);
         self.reachability.check_transaction(&transaction.body, &[], chain_id, &self.nodes).await?;
         let client = self.nodes.create_failover_client(status.as_ref())?;
         submit_transactions(vec![(None, transaction)], &chain_id, &client, output).await
@@ -124,9 +136,10 @@ pub async fn submit_files(
 ) -> Result<()> {
     let transactions: Vec<Transaction> = read_json_files(paths)?;
     let status = nodes.query(async |node| node.get_status().await).await?;
+    let domain = SigningDomain { chain_id: status.chain_id, genesis_hash: status.genesis_hash };
     // A file that is invalid here may be valid on another chain, so it is not reported as rejected.
     for (path, transaction) in paths.iter().zip(&transactions) {
-        transaction.clone().verify(&status.chain_id).map_err(|error| {
+        transaction.clone().verify(domain).map_err(|error| {
             let chain_name = &status.chain_name;
             let cause = format!(
                 "invalid on the node's chain {chain_name:?}, so nothing was submitted: {error}"

@@ -100,11 +100,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     if let Some((_, checkpoint)) = checkpoints.signed {
         archive.add_checkpoint(checkpoint);
     }
-    let verifier = Verifier::new(
-        genesis.spec.get_chain_id(),
-        options.verifier_thread_count,
-        randomness.fork(),
-    );
+    let verifier = Verifier::new(genesis.into(), options.verifier_thread_count, randomness.fork());
     let payload = PayloadActor::new(ledger.clone(), &options, randomness.fork());
     let spec = Arc::new(genesis.spec.clone());
     let block_heights = recovered.blocks.iter().map(|block| block.header.height);

@@ -14,9 +14,9 @@ use handoff_types::limits::{
     MAX_STAKE_CHANGES_PER_BLOCK,
 };
 use handoff_types::{
-    Block, ChainId, Epoch, EpochState, Hash, HashedTransaction, Payload, PublicKey, Randomness,
-    ReconfigurationCommand, TransactionError, TransactionVerifier, VerifiedTransaction,
-    get_encoded_size, planted_bug,
+    Block, Epoch, EpochState, Hash, HashedTransaction, Payload, PublicKey, Randomness,
+    ReconfigurationCommand, SigningDomain, TransactionError, TransactionVerifier,
+    VerifiedTransaction, get_encoded_size, planted_bug,
 };
 
 use crate::{Actor, EngineError, Host, PayloadInput, ReplicaInput, VerifierInput};
@@ -66,9 +66,9 @@ pub(crate) struct Verifier {
 }
 
 impl Verifier {
-    pub fn new(chain_id: ChainId, thread_count: usize, randomness: Randomness) -> Self {
+    pub fn new(domain: SigningDomain, thread_count: usize, randomness: Randomness) -> Self {
         Self {
-            transactions: TransactionVerifier::new(chain_id, thread_count, randomness),
+            transactions: TransactionVerifier::new(domain, thread_count, randomness),
             batch_jobs: Vec::new(),
         }
     }

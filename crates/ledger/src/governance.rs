@@ -226,6 +226,10 @@ impl Ledger {
                 let has_passed = extension.requested_freeze_epoch == Some(*epoch);
                 require(is_active && !has_passed, Rejection::NoEffect).map(|()| Effect::FreezeNow)
             }
+            Proposal::RequireBoundSignatures {} => {
+                let has_passed = self.staking.value.bound_signature_epoch.is_some();
+                require(!has_passed, Rejection::NoEffect).map(|()| Effect::RequireBoundSignatures)
+            }
         }
     }
 
@@ -233,12 +237,14 @@ impl Ledger {
     fn execute_effect(&mut self, context: &ExecutionContext, effect: Effect) -> Epoch {
         let (epoch, effective_epoch) =
             (context.epoch_state.get_epoch(), context.epoch_state.get_effective_epoch());
-        let StakingValue { governance, extension, .. } = Hashed::make_mut(&mut self.staking.value);
+        let StakingValue { governance, extension, bound_signature_epoch, .. } =
+            Hashed::make_mut(&mut self.staking.value);
         match effect {
             Effect::FreezeNow => {
                 extension.requested_freeze_epoch = Some(epoch);
                 epoch.next()
             }
+            Effect::RequireBoundSignatures => *bound_signature_epoch.insert(effective_epoch),
             Effect::Drop(accounts, replacement) => {
                 self.replacement = replacement;
                 self.drop_members(context, accounts);
@@ -269,4 +275,5 @@ enum Effect {
     Admit(AccountId, Stake),
     SetParameters(Parameters),
     FreezeNow,
+    RequireBoundSignatures,
 }

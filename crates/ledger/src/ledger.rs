@@ -77,6 +77,10 @@ impl Application for Ledger {
         self.check_account_creation(context, &body.action)
     }
 
+    fn get_bound_signature_epoch(&self) -> Option<Epoch> {
+        self.staking.value.bound_signature_epoch
+    }
+
     /// Covers only transfers. Other actions may be free, and their number in a block is limited.
     fn get_spending(&self, context: &ExecutionContext, body: &TransactionBody) -> Option<Spending> {
         let (Action::Transfer { amount, .. }, fee @ 1..) =

@@ -30,12 +30,16 @@ impl BorshSerialize for StakingValue {
             paid_entries,
             has_migrated_owners,
             initial_account_count,
+            bound_signature_epoch,
         } = self;
         pending_set.serialize(writer)?;
         let revision_4_fields =
             (pending_changes, paid_entries, *has_migrated_owners, *initial_account_count);
-        if revision_4_fields != (&Default::default(), &Default::default(), false, None) {
-            (governance, owner_lock_ends_ms, extension, revision_4_fields).serialize(writer)
+        let revision_4_value = (governance, owner_lock_ends_ms, extension, revision_4_fields);
+        if bound_signature_epoch.is_some() {
+            (revision_4_value, bound_signature_epoch).serialize(writer)
+        } else if revision_4_fields != (&Default::default(), &Default::default(), false, None) {
+            revision_4_value.serialize(writer)
         } else if *extension != Default::default() {
             (governance, owner_lock_ends_ms, extension).serialize(writer)
         } else if !owner_lock_ends_ms.is_empty() {
@@ -60,6 +64,7 @@ impl BorshDeserialize for StakingValue {
             paid_entries: read_unless_ended(reader)?,
             has_migrated_owners: read_unless_ended(reader)?,
             initial_account_count: read_unless_ended(reader)?,
+            bound_signature_epoch: read_unless_ended(reader)?,
         })
     }
 }

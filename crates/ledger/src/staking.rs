@@ -48,6 +48,8 @@ pub struct StakingValue {
     pub has_migrated_owners: bool,
     /// The number of accounts at the first block of revision 4 since the fee is 0.
     pub initial_account_count: Option<u64>,
+    /// The effective epoch of a passed `require_bound_signatures` proposal.
+    pub bound_signature_epoch: Option<Epoch>,
 }
 
 /// The fields that release 0.4.0 lacks. Its blocks leave them at their defaults.

@@ -54,10 +54,10 @@ pub enum Resolution {
     Expired,
     /// It expires more than `max_expiry_ms` after the chain's time.
     ExpiryTooFar,
-    /// The application refuses it, because its sender is unknown or cannot pay.
+    /// The application refuses it, for example because its sender is unknown or cannot pay.
     Refused(Refusal),
-    /// It was pending when its sender became unable to pay the fee. A proposer may still hold it,
-    /// so it may commit if the sender is credited.
+    /// It was pending when the state began to refuse it. A proposer may still hold it, so it may
+    /// commit if the sender is credited, or with another signature.
     Evicted,
     /// This node's queue is full.
     Overloaded,

@@ -29,6 +29,8 @@ pub enum Proposal {
     SetParameters { changes: ParameterChanges },
     /// Freezes `epoch`, the current one, in the block after the deciding vote.
     FreezeNow { epoch: Epoch },
+    /// From a handoff on, executes only transactions whose signature covers the genesis hash.
+    RequireBoundSignatures {},
 }
 
 impl Proposal {

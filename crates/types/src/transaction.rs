@@ -11,8 +11,8 @@ use crate::limits::{
     MAX_ADDRESS_BYTES, MAX_EXPIRY_TIME_MS, MAX_PROPOSAL_ACCOUNTS, MAX_REFERENCE_BYTES,
 };
 use crate::{
-    Amount, ChainId, Domain, Epoch, Nonce, Position, Proposal, ProvenKeys, Stake, encode,
-    is_valid_address, merkle,
+    Amount, ChainId, Domain, Epoch, Nonce, Position, Proposal, ProvenKeys, SigningDomain, Stake,
+    encode, is_valid_address, merkle,
 };
 
 /// An account is named by its Ed25519 public key.
@@ -140,7 +140,7 @@ pub struct TransactionBody {
 }
 
 impl TransactionBody {
-    /// The 32 bytes that the sender signs.
+    /// The hash that the id and the signature cover.
     pub fn compute_digest(&self, chain_id: &ChainId) -> Hash {
         Domain::Transaction.hash(&(chain_id, self))
     }
@@ -182,9 +182,12 @@ impl TransactionBody {
         }
     }
 
-    /// `key` must be the key of `sender`.
-    pub fn sign(self, chain_id: &ChainId, key: &SigningKey) -> Transaction {
-        Transaction { signature: key.sign(&self.compute_digest(chain_id).0), body: self }
+    /// `key` must be the key of `sender`. A [`Genesis`](crate::Genesis) as `domain` gives a bound
+    /// signature, and a [`ChainId`] an unbound one.
+    pub fn sign(self, domain: impl Into<SigningDomain>, key: &SigningKey) -> Transaction {
+        let domain = domain.into();
+        let signature = domain.sign_digest(&self.compute_digest(&domain.chain_id), key);
+        Transaction { body: self, signature }
     }
 }
 
@@ -199,7 +202,9 @@ pub struct Transaction {
 /// Why a transaction may never enter a block.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum TransactionError {
-    #[error("the signature does not match the sender, the body and the chain id")]
+    #[error(
+        "the signature does not match the sender, the body, the chain id and any bound genesis hash"
+    )]
     Signature,
     #[error("expires_at_ms is {0}, above the limit of {MAX_EXPIRY_TIME_MS}")]
     Expiry(u64),
@@ -218,8 +223,12 @@ pub enum TransactionError {
 }
 
 impl Transaction {
-    pub fn verify(self, chain_id: &ChainId) -> Result<VerifiedTransaction, TransactionError> {
-        HashedTransaction::new(chain_id, self).verify()
+    pub fn verify(
+        self,
+        domain: impl Into<SigningDomain>,
+    ) -> Result<VerifiedTransaction, TransactionError> {
+        let domain = domain.into();
+        HashedTransaction::new(&domain.chain_id, self).verify(domain)
     }
 }
 
@@ -242,10 +251,11 @@ impl HashedTransaction {
         &self.transaction
     }
 
-    fn verify(self) -> Result<VerifiedTransaction, TransactionError> {
-        let Transaction { body, signature } = &self.transaction;
+    fn verify(self, domain: SigningDomain) -> Result<VerifiedTransaction, TransactionError> {
+        let body = &self.transaction.body;
         body.check_form()?;
-        body.sender.verify(&self.digest.0, signature).map_err(|_| TransactionError::Signature)?;
+        let (message, signature) = domain.decode_signature(&self.transaction, &self.digest);
+        body.sender.verify(&message.0, &signature).map_err(|_| TransactionError::Signature)?;
         Ok(self.into_verified())
     }
 
@@ -255,41 +265,45 @@ impl HashedTransaction {
 }
 
 pub(crate) fn verify_with_digests<'a>(
+    domain: SigningDomain,
     items: impl Iterator<Item = (&'a Transaction, &'a Hash)> + Clone,
     randomness: &mut Randomness,
 ) -> Result<(), TransactionError> {
     items.clone().try_for_each(|(transaction, _)| transaction.body.check_form())?;
-    let items = items.map(|(transaction, digest)| {
-        (&transaction.body.sender, &digest.0[..], &transaction.signature)
-    });
+    let decoded = Vec::from_iter(items.map(|(transaction, digest)| {
+        (&transaction.body.sender, domain.decode_signature(transaction, digest))
+    }));
+    let items =
+        decoded.iter().map(|(sender, (message, signature))| (*sender, &message.0[..], signature));
     if verify_batch(items, randomness) { Ok(()) } else { Err(TransactionError::Signature) }
 }
 
 /// Returns one result for each transaction: one batch if all are valid, and bisection otherwise.
 pub fn verify_each_transaction(
-    chain_id: &ChainId,
+    domain: SigningDomain,
     transactions: Vec<Transaction>,
     randomness: &mut Randomness,
 ) -> Vec<Result<VerifiedTransaction, TransactionError>> {
-    let hashed = transactions.into_iter().map(|t| HashedTransaction::new(chain_id, t));
-    verify_hashed_transactions(hashed.collect(), randomness)
+    let hashed = transactions.into_iter().map(|raw| HashedTransaction::new(&domain.chain_id, raw));
+    verify_hashed_transactions(domain, hashed.collect(), randomness)
 }
 
 /// Like [`verify_each_transaction`], for a caller that needed the ids first.
 pub fn verify_hashed_transactions(
+    domain: SigningDomain,
     mut transactions: Vec<HashedTransaction>,
     randomness: &mut Randomness,
 ) -> Vec<Result<VerifiedTransaction, TransactionError>> {
     if transactions.len() <= 1 {
-        return transactions.into_iter().map(HashedTransaction::verify).collect();
+        return transactions.into_iter().map(|hashed| hashed.verify(domain)).collect();
     }
     let items = transactions.iter().map(|hashed| (&hashed.transaction, &hashed.digest));
-    if verify_with_digests(items, randomness).is_ok() {
+    if verify_with_digests(domain, items, randomness).is_ok() {
         return transactions.into_iter().map(|hashed| Ok(hashed.into_verified())).collect();
     }
     let second_half = transactions.split_off(transactions.len() / 2);
-    let mut results = verify_hashed_transactions(transactions, randomness);
-    results.extend(verify_hashed_transactions(second_half, randomness));
+    let mut results = verify_hashed_transactions(domain, transactions, randomness);
+    results.extend(verify_hashed_transactions(domain, second_half, randomness));
     results
 }
 

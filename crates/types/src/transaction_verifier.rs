@@ -6,7 +6,8 @@ use handoff_crypto::{Hash, hash_parts};
 
 use crate::transaction::verify_with_digests;
 use crate::{
-    ChainId, HashedTransaction, Randomness, Transaction, TransactionError, VerifiedTransaction,
+    HashedTransaction, Randomness, SigningDomain, Transaction, TransactionError,
+    VerifiedTransaction,
 };
 
 /// A generation of the cache takes 2 MiB, and covers half a second at 100,000 transfers/s.
@@ -15,7 +16,7 @@ const GENERATION_LENGTH: usize = 50_000;
 const MIN_ITEMS_PER_THREAD: usize = 2048;
 
 pub struct TransactionVerifier {
-    chain_id: ChainId,
+    domain: SigningDomain,
     randomness: Randomness,
     thread_count: usize,
     /// The hashes of the digests and signatures that were valid, newest generation first.
@@ -28,8 +29,8 @@ fn compute_cache_key(transaction: &Transaction, digest: &Hash) -> Hash {
 
 impl TransactionVerifier {
     /// A large batch is split over up to `thread_count` threads, including the caller's.
-    pub fn new(chain_id: ChainId, thread_count: usize, randomness: Randomness) -> Self {
-        Self { chain_id, randomness, thread_count, generations: Default::default() }
+    pub fn new(domain: SigningDomain, thread_count: usize, randomness: Randomness) -> Self {
+        Self { domain, randomness, thread_count, generations: Default::default() }
     }
 
     fn is_cached(&self, key: &Hash) -> bool {
@@ -39,7 +40,8 @@ impl TransactionVerifier {
     /// Checks the form and the signature of all `transactions` of a block.
     pub fn verify_block(&mut self, transactions: &[Transaction]) -> Result<(), TransactionError> {
         let bodies = transactions.iter().map(|transaction| &transaction.body);
-        let digests: Vec<_> = bodies.map(|body| body.compute_digest(&self.chain_id)).collect();
+        let digests: Vec<_> =
+            bodies.map(|body| body.compute_digest(&self.domain.chain_id)).collect();
         let mut items: Vec<_> = transactions.iter().zip(&digests).collect();
         if !items.is_empty() && self.generations.iter().any(|keys| !keys.is_empty()) {
             items.retain(|(transaction, digest)| {
@@ -94,8 +96,8 @@ impl TransactionVerifier {
     ) -> Result<(), TransactionError> {
         let part_count = (items.len() / MIN_ITEMS_PER_THREAD).min(self.thread_count).max(1);
         let mut tasks = items.chunks(items.len().div_ceil(part_count).max(1)).map(|part| {
-            let mut randomness = self.randomness.fork();
-            move || verify_with_digests(part.iter().copied(), &mut randomness)
+            let (domain, mut randomness) = (self.domain, self.randomness.fork());
+            move || verify_with_digests(domain, part.iter().copied(), &mut randomness)
         });
         let Some(mut own_task) = tasks.next() else { return Ok(()) };
         std::thread::scope(|scope| {
@@ -135,7 +137,7 @@ mod tests {
     use handoff_crypto::SigningKey;
 
     use super::*;
-    use crate::{Action, Nonce, TransactionBody};
+    use crate::{Action, ChainId, Nonce, TransactionBody};
 
     fn sign_leave(key: &SigningKey, chain_id: &ChainId) -> Transaction {
         let (sender, action) = (key.get_public_key(), Action::Leave {});
@@ -146,7 +148,8 @@ mod tests {
     fn an_invalid_signature_is_found_in_the_part_of_any_thread() {
         let (key, chain_id) = (SigningKey::from_seed(&[1; 32]), ChainId::from_name("test"));
         let valid = vec![sign_leave(&key, &chain_id); 3 * MIN_ITEMS_PER_THREAD + 1];
-        let mut verifier = TransactionVerifier::new(chain_id, 3, Randomness::from_seed(1));
+        let mut verifier =
+            TransactionVerifier::new((&chain_id).into(), 3, Randomness::from_seed(1));
         assert_eq!(verifier.verify_block(&valid), Ok(()));
         for index in [0, valid.len() / 2, valid.len() - 1] {
             let mut transactions = valid.clone();
@@ -163,7 +166,8 @@ mod tests {
         other_signature.signature = key.sign(b"another message");
         other_body.body.nonce = Nonce(1);
         let transactions = [valid, other_signature, other_body];
-        let mut verifier = TransactionVerifier::new(chain_id, 1, Randomness::from_seed(1));
+        let mut verifier =
+            TransactionVerifier::new((&chain_id).into(), 1, Randomness::from_seed(1));
         for _ in 0..2 {
             let groups =
                 transactions.clone().map(|raw| vec![HashedTransaction::new(&chain_id, raw)]);

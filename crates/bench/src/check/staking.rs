@@ -413,6 +413,7 @@ impl<'a> StakingChecker<'a> {
                 (epoch == entry.epoch && self.frozen_members.is_none()).then_some(())?;
                 self.governance.freeze_request = Some((epoch, entry.timestamp_ms));
             }
+            Proposal::RequireBoundSignatures {} => {}
             Proposal::Admit { account, stake } => {
                 self.governance.admissions.insert(account, stake);
                 return Some(entry.epoch);

@@ -1,5 +1,7 @@
 //! The exits from a stalled handoff and the other votes, through the command line.
 
+mod bound_signatures;
+
 use anyhow::{Context, Result};
 use handoff_devnet::{OWNER_KEY_FILE, Signal};
 use handoff_types::{

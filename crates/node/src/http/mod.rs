@@ -29,6 +29,7 @@ use std::time::Duration;
 use axum::http::HeaderValue;
 use axum::{Router, middleware};
 use handoff_api::ErrorCode;
+use handoff_types::SigningDomain;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
@@ -85,6 +86,9 @@ struct Api {
     node: NodeHandle,
     started_at: Instant,
     chain_id_header: HeaderValue,
+    signing_domain: SigningDomain,
+    /// Whether the chain's name lacks the hash suffix, so that another chain may have the same id.
+    has_shared_chain_id: bool,
     signatures: SignatureQueue,
     activity: ActivityFeed,
     latencies: LatencyWindow,
@@ -159,9 +163,12 @@ pub async fn serve(
     node: NodeHandle,
     cors_origins: &[String],
 ) -> std::io::Result<()> {
+    let signing_domain = (&node.genesis).into();
     let api = Arc::new(Api {
         chain_id_header: node.chain_id.to_string().try_into().map_err(std::io::Error::other)?,
-        signatures: SignatureQueue::start(node.chain_id),
+        has_shared_chain_id: node.genesis.spec.find_unique_chain_id().is_none(),
+        signatures: SignatureQueue::start(signing_domain),
+        signing_domain,
         node,
         started_at: Instant::now(),
         activity: ActivityFeed::default(),

@@ -4,7 +4,7 @@
 
 use handoff_api::ErrorCode;
 use handoff_types::{
-    ChainId, Randomness, Transaction, TransactionError, VerifiedTransaction,
+    Randomness, SigningDomain, Transaction, TransactionError, VerifiedTransaction,
     verify_each_transaction,
 };
 use tokio::sync::{mpsc, oneshot};
@@ -27,25 +27,25 @@ impl From<TransactionError> for Error {
 
 pub(super) struct SignatureQueue(mpsc::Sender<Job>);
 
-fn verify_jobs(chain_id: &ChainId, jobs: Vec<Job>, randomness: &mut Randomness) {
+fn verify_jobs(domain: SigningDomain, jobs: Vec<Job>, randomness: &mut Randomness) {
     let (transactions, senders): (Vec<_>, Vec<_>) = jobs.into_iter().unzip();
-    let verdicts = verify_each_transaction(chain_id, transactions, randomness);
+    let verdicts = verify_each_transaction(domain, transactions, randomness);
     for (sender, verdict) in senders.into_iter().zip(verdicts) {
         sender.send(verdict).ok();
     }
 }
 
 impl SignatureQueue {
-    pub fn start(chain_id: ChainId) -> Self {
+    pub fn start(domain: SigningDomain) -> Self {
         let (sender, mut receiver) = mpsc::channel(MAX_QUEUE_LENGTH);
         tokio::spawn(async move {
             let (mut randomness, mut jobs) = (Randomness::from_os(), Vec::new());
             while receiver.recv_many(&mut jobs, MAX_BATCH_SIZE).await > 0 {
                 let (jobs, mut randomness) = (std::mem::take(&mut jobs), randomness.fork());
                 if jobs.len() <= MAX_INLINE_BATCH_SIZE {
-                    verify_jobs(&chain_id, jobs, &mut randomness);
+                    verify_jobs(domain, jobs, &mut randomness);
                 } else {
-                    let verify = move || verify_jobs(&chain_id, jobs, &mut randomness);
+                    let verify = move || verify_jobs(domain, jobs, &mut randomness);
                     tokio::task::spawn_blocking(verify).await.ok();
                 }
             }

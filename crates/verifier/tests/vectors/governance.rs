@@ -7,7 +7,7 @@ use handoff_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::chain::{CREATED_AT_MS, create_body, derive_account, sign_body};
+use crate::chain::{CREATED_AT_MS, SENDER_SEED, create_body, derive_account, sign_body};
 use crate::encodings::EntryVector;
 use crate::read_vectors;
 
@@ -84,4 +84,19 @@ fn governance_encodings_are_unchanged_and_survive_their_json() {
     for EntryVector { entry, leaf_hash, .. } in stored.entries {
         assert_eq!(LogEntry::from(entry).compute_leaf_hash(), leaf_hash);
     }
+}
+
+#[test]
+fn the_bound_signature_is_unchanged() {
+    let genesis: Genesis = read_vectors("genesis.json");
+    let proposal = Proposal::RequireBoundSignatures {}.into();
+    let body = create_body(0, Action::Vote { proposal });
+    let chain_id = genesis.spec.get_chain_id();
+    let expected = serde_json::json!({
+        "chain_id": chain_id,
+        "genesis_hash": genesis.compute_hash(),
+        "id": body.compute_id(&chain_id),
+        "transaction": body.sign(&genesis, &handoff_crypto::SigningKey::from_seed(&SENDER_SEED)),
+    });
+    assert_eq!(read_vectors::<serde_json::Value>("bound_signature.json"), expected);
 }

@@ -115,6 +115,8 @@ impl Api {
             chain_name: spec.chain_name.clone(),
             chain_id: self.node.chain_id,
             genesis_hash: Some(self.node.genesis_hash),
+            needs_bound_signatures: self.has_shared_chain_id
+                || replica.head_state.get_bound_signature_epoch().is_some(),
             change_token: milestones.compute_token(),
             is_ready: milestones.is_ready,
             not_ready_reason: (!milestones.is_ready).then(|| self.explain_unreadiness(&replica)),

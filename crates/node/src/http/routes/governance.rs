@@ -24,6 +24,7 @@ fn describe_governance(state: &Snapshot) -> GovernanceInfo {
         scheduled_parameters: (summary.scheduled_parameters.into_iter())
             .map(|(epoch, parameters)| ScheduledParameters { epoch, parameters })
             .collect(),
+        bound_signature_epoch: state.get_bound_signature_epoch(),
         proposals: summary.proposals.into_iter().map(convert_proposal).collect(),
         required_stake: Amount(view.get_validators().get_required_stake(Threshold::TwoThirds)),
         admissions: (summary.admissions.into_iter())

@@ -11,6 +11,7 @@ use handoff_api::{
     Batch, BatchItem, BatchResults, COMMIT_TIMEOUT_MS, Commit, ErrorCode, MAX_BATCH_SIZE,
     MAX_BODY_BYTES, TransactionStatus,
 };
+use handoff_chain::Refusal;
 use handoff_engine::Resolution;
 use handoff_types::{
     HashedTransaction, Randomness, Transaction, TransactionError, TransactionId,
@@ -104,9 +105,7 @@ impl Api {
                     ),
                     // The payload actor has taken a barrier, after which the transaction was neither
                     // expired nor in the log.
-                    Resolution::Refused(refusal) => {
-                        Some(Err(Error::new(ErrorCode::UnknownAccount, refusal.to_string())))
-                    }
+                    Resolution::Refused(refusal) => Some(Err(describe_refusal(refusal))),
                     Resolution::Evicted => Some(Err(describe_eviction(id))),
                     Resolution::SenderOverloaded => Some(Err(describe_full_share())),
                     Resolution::Overloaded => Some(Err(describe_full_queue())),
@@ -209,10 +208,19 @@ impl Api {
     }
 }
 
+fn describe_refusal(refusal: Refusal) -> Error {
+    let code = match refusal {
+        // No later state accepts this signature.
+        Refusal::UnboundSignature { .. } => ErrorCode::InvalidTransaction,
+        _ => ErrorCode::UnknownAccount,
+    };
+    Error::new(code, refusal.to_string())
+}
+
 fn describe_eviction(id: TransactionId) -> Error {
     let message = format!(
-        "the sender of transaction {id} can no longer pay the fee, so this node has dropped it; it \
-         may still commit if the sender is credited"
+        "this node has dropped transaction {id}, because its sender can no longer pay the fee or the \
+         chain no longer accepts its signature; it may still commit, so submit it again"
     );
     Error::new(ErrorCode::CommitTimeout, message)
 }
@@ -333,7 +341,8 @@ fn start_batch(api: &Api, body: &[u8]) -> Result<(BatchPart, IndexedTransactions
 fn submit_part(api: &Api, transactions: IndexedTransactions) -> Result<BatchPart> {
     let permit = api.requests.acquire_permits(transactions.len())?;
     let (indices, transactions): (Vec<_>, Vec<_>) = transactions.into_iter().unzip();
-    let verdicts = verify_hashed_transactions(transactions, &mut Randomness::from_os());
+    let domain = api.signing_domain;
+    let verdicts = verify_hashed_transactions(domain, transactions, &mut Randomness::from_os());
     let errors = verdicts.iter().map(|verdict| verdict.as_ref().err().cloned());
     let errors = indices.into_iter().zip(errors).collect();
     let submission = api.node.submit_transactions(verdicts.into_iter().flatten().collect());
