@@ -13,7 +13,7 @@ from the genesis file or the status keeps working. Registrations precede the spe
 since a signature that depends only on the chosen name is the same on both chains. The testers' harnesses now read the name from the
 specification. A specification cannot be edited after `genesis spec`. Existing chains keep their id, and so their exposure.
 
-**Still open.** A chain from before 0.5.0 cannot refuse another one's transfers. A released client signs the hash of the name and the body, so
+**Older chains.** Their transfers now have [bound signatures](../decisions/bound-signatures.md). The rest of this entry is the state at 0.5.0. A chain from before 0.5.0 cannot refuse another one's transfers. A released client signs the hash of the name and the body, so
 for two chains with one name it produces the same bytes. Each chain must accept those bytes for its own clients, and nothing in them
 shows which chain the signer meant. A new id would invalidate every released signer, light client and deployed contract. The exposure of a
 transfer lasts until it expires, and needs one account key on both chains.
