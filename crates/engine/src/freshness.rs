@@ -114,3 +114,18 @@ pub(crate) fn refuse_observer_membership(
         )))
     })
 }
+
+impl Options {
+    /// Fails if a node in `state` would exit, because `keyring` does not fit its role.
+    pub fn check_role(
+        &self,
+        record: &SafetyRecord,
+        keyring: &Keyring,
+        state: &EpochState,
+    ) -> Result<(), EngineError> {
+        match self.is_observer {
+            true => refuse_observer_membership(keyring, state),
+            false => refuse_missing_key(record, keyring, state),
+        }
+    }
+}

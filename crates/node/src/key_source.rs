@@ -50,7 +50,7 @@ fn refuse_signer_config(config: &Config) -> Result<(), FileError> {
     }
 }
 
-fn read_keyring(config: &Config) -> Result<Keyring, NodeError> {
+pub(crate) fn read_keyring(config: &Config) -> Result<Keyring, NodeError> {
     refuse_signer_config(config)?;
     Ok(KeyFile::unlock(&config.key_file, &mut config.build_passphrase_source())?.derive_keyring())
 }

@@ -5,17 +5,18 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use handoff_chain::Chain;
-use handoff_engine::{EngineError, read_chain};
+use handoff_engine::{EngineError, Options, read_chain};
 use handoff_ledger::{Ledger, list_pending_owners};
+use handoff_signer::Keyring;
 use handoff_storage::{
-    FORMAT_VERSION, Recovered, Storage, count_conversion_bytes, read_available_bytes,
-    read_format_version,
+    FORMAT_VERSION, Storage, count_conversion_bytes, read_available_bytes, read_format_version,
 };
-use handoff_types::{Genesis, Randomness};
+use handoff_types::{Epoch, Genesis, Randomness, SafetyRecord};
 
-use crate::files::{Config, FileError, read_application_genesis, read_balances};
+use crate::NodeError;
+use crate::files::{Config, FileError, Role, read_application_genesis, read_balances};
+use crate::key_source::read_keyring;
 use crate::preflight::check_local_files;
-use crate::{NodeError, list_identities};
 
 /// The format version of release 0.4.0, whose state does not record changes of owners.
 const UNRECORDED_OWNERS_VERSION: u32 = 3;
@@ -23,7 +24,7 @@ const UNRECORDED_OWNERS_VERSION: u32 = 3;
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{name}: {problem}; {remedy}")]
 pub struct UnmetPrecondition {
-    /// `configuration`, `stored_state`, `free_space` or `owner_change`.
+    /// `configuration`, `stored_state`, `keys`, `free_space`, `owner_change` or `recovery`.
     pub name: &'static str,
     pub problem: String,
     pub remedy: String,
@@ -73,44 +74,85 @@ fn check_free_space(config: &Config, available_bytes: u64) -> Result<(), UnmetPr
     ))
 }
 
-/// A remote signer still runs the earlier release, whose protocol may differ, so its keys are unchecked.
-fn check_configuration(config: &Config, genesis: &Genesis) -> Result<(), NodeError> {
-    if config.remote_signer.is_none() {
-        list_identities(config, genesis.compute_hash())?;
-    }
-    check_local_files(config, genesis).map(drop)
+/// Returns the keys, unless they are in a remote signer. That still runs the earlier release, whose
+/// protocol may differ.
+fn check_configuration(config: &Config, genesis: &Genesis) -> Result<Option<Keyring>, NodeError> {
+    check_local_files(config, genesis)?;
+    config.remote_signer.is_none().then(|| read_keyring(config)).transpose()
 }
 
-/// Loads the state as a start would.
-fn read_state(config: &Config, genesis: &Genesis) -> Result<(Chain, Recovered), EngineError> {
-    let (storage, recovered) = Storage::open_read_only(&config.data_directory)?;
-    storage.check_conflict()?;
-    let load_balances = || read_balances(&config.balances_file).map_err(|error| error.to_string());
-    let chain =
-        read_chain::<Ledger>(&storage, genesis, &load_balances, &mut Randomness::from_os())?;
-    Ok((chain, recovered))
+/// What a start would load.
+struct StoredState {
+    version: u32,
+    chain: Chain,
+    record: SafetyRecord,
+    /// The epoch up to which an earlier release's recovery plan requested handoffs.
+    first_trusted_epoch: Epoch,
 }
 
-fn check_owners(chain: &Chain) -> Result<(), UnmetPrecondition> {
-    let owners: Vec<_> = list_pending_owners(chain).iter().map(ToString::to_string).collect();
-    if owners.is_empty() {
-        return Ok(());
+impl StoredState {
+    fn read(config: &Config, genesis: &Genesis, version: u32) -> Result<Self, EngineError> {
+        let (storage, recovered) = Storage::open_read_only(&config.data_directory)?;
+        storage.check_conflict()?;
+        let load_balances =
+            || read_balances(&config.balances_file).map_err(|error| error.to_string());
+        Ok(Self {
+            version,
+            chain: read_chain::<Ledger>(
+                &storage,
+                genesis,
+                &load_balances,
+                &mut Randomness::from_os(),
+            )?,
+            record: recovered.safety.unwrap_or_default(),
+            first_trusted_epoch: storage.read_recovery_metadata()?.first_trusted_epoch,
+        })
     }
-    let view = chain.get_view();
-    Err(UnmetPrecondition::new(
-        "owner_change",
-        format!(
-            "in epoch {}, a change of owner to {} may be pending, and release 0.4.0 does not record \
+
+    fn check_keys(&self, role: Role, keyring: &Keyring) -> Result<(), UnmetPrecondition> {
+        let options = Options { is_observer: role == Role::Observer, ..Options::default() };
+        (options.check_role(&self.record, keyring, self.chain.get_view()))
+            .map_err(|error| UnmetPrecondition::new("keys", error, "otherwise a start exits"))
+    }
+
+    /// This release requests those handoffs only through a generation, which such a plan lacks.
+    fn check_recovery(&self) -> Result<(), UnmetPrecondition> {
+        let (epoch, expected) = (self.chain.get_view().get_epoch(), self.first_trusted_epoch);
+        if self.version == FORMAT_VERSION || epoch >= expected {
+            return Ok(());
+        }
+        Err(UnmetPrecondition::new(
+            "recovery",
+            format!("an earlier release's recovery has not replaced the key of epoch {epoch} yet"),
+            format!(
+                "run that release until epoch {expected} has begun, or repeat `handoff recover` with \
+                 this one; if other nodes are already upgraded, move data_directory aside"
+            ),
+        ))
+    }
+
+    fn check_owners(&self) -> Result<(), UnmetPrecondition> {
+        let owners: Vec<_> =
+            list_pending_owners(&self.chain).iter().map(ToString::to_string).collect();
+        if self.version != UNRECORDED_OWNERS_VERSION || owners.is_empty() {
+            return Ok(());
+        }
+        let view = self.chain.get_view();
+        Err(UnmetPrecondition::new(
+            "owner_change",
+            format!(
+                "in epoch {}, a change of owner to {} may be pending, and release 0.4.0 does not record \
              whose vote it moves",
-            view.get_epoch(),
-            owners.join(", ")
-        ),
-        format!(
-            "run release 0.4.0 until epoch {} has begun; if other nodes are already upgraded, pass \
+                view.get_epoch(),
+                owners.join(", ")
+            ),
+            format!(
+                "run release 0.4.0 until epoch {} has begun; if other nodes are already upgraded, pass \
              --allow-pending-owner-change to `handoff node`",
-            view.get_effective_epoch()
-        ),
-    ))
+                view.get_effective_epoch()
+            ),
+        ))
+    }
 }
 
 /// Lists the files `.tmp??????` beside the key file. A running node's exists for a moment.
@@ -129,9 +171,10 @@ pub fn check_upgrade(config: &Config) -> Result<UpgradeReport, FileError> {
     let genesis = read_application_genesis::<Ledger>(&config.genesis_file)?;
     let version = read_format_version(&config.data_directory);
     let stored_format_version = version.as_ref().ok().copied().flatten();
-    let mut results = vec![check_configuration(config, &genesis).map_err(|error| {
+    let keyring = check_configuration(config, &genesis).map_err(|error| {
         UnmetPrecondition::new("configuration", error, "correct that file or setting")
-    })];
+    });
+    let mut results = vec![keyring.clone().map(drop)];
     match version {
         Err(error) => results.push(Err(report_state_error(error))),
         Ok(None) => results.push(Err(UnmetPrecondition::new(
@@ -141,12 +184,13 @@ pub fn check_upgrade(config: &Config) -> Result<UpgradeReport, FileError> {
         ))),
         Ok(Some(version)) => {
             results.push(check_free_space(config, measure_free_space(config)));
-            match read_state(config, &genesis) {
+            match StoredState::read(config, &genesis, version) {
                 Err(error) => results.push(Err(report_state_error(error))),
-                Ok((chain, _)) if version == UNRECORDED_OWNERS_VERSION => {
-                    results.push(check_owners(&chain))
+                Ok(state) => {
+                    let keyring = keyring.ok().flatten();
+                    results.extend(keyring.map(|keyring| state.check_keys(config.role, &keyring)));
+                    results.extend([state.check_owners(), state.check_recovery()]);
                 }
-                Ok(_) => {}
             }
         }
     }
@@ -159,19 +203,23 @@ pub fn check_upgrade(config: &Config) -> Result<UpgradeReport, FileError> {
 }
 
 /// Fails if a start must not convert the data directory. Call it before [`crate::run_node`], which
-/// checks the other preconditions itself. Only a directory of release 0.4.0 is loaded.
+/// checks the other preconditions itself. A directory that is already converted is not loaded.
 pub fn check_conversion(config: &Config, allows_owner_change: bool) -> Result<(), FileError> {
     // The start reports an unreadable journal.
-    let Ok(Some(version)) = read_format_version(&config.data_directory) else { return Ok(()) };
+    let Ok(Some(version @ ..FORMAT_VERSION)) = read_format_version(&config.data_directory) else {
+        return Ok(());
+    };
     let describe =
         |unmet| FileError::new(&config.data_directory, format!("was not converted: {unmet}"));
     check_free_space(config, measure_free_space(config)).map_err(describe)?;
-    if version == UNRECORDED_OWNERS_VERSION && !allows_owner_change {
-        let genesis = read_application_genesis::<Ledger>(&config.genesis_file)?;
-        let state = read_state(config, &genesis).map_err(report_state_error);
-        state.and_then(|(chain, _)| check_owners(&chain)).map_err(describe)?;
-    }
-    Ok(())
+    let genesis = read_application_genesis::<Ledger>(&config.genesis_file)?;
+    let state = StoredState::read(config, &genesis, version)
+        .map_err(report_state_error)
+        .map_err(describe)?;
+    state.check_recovery().map_err(describe)?;
+    state
+        .check_owners()
+        .or_else(|unmet| if allows_owner_change { Ok(()) } else { Err(describe(unmet)) })
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use super::{Disk, DiskFile, MemoryDisk};
 use crate::error::WithPath;
-use crate::journal::{bounds, segment};
+use crate::journal::segment;
 use crate::{StorageError, conflict, snapshots};
 
 pub struct FrozenDisk {
@@ -33,12 +33,21 @@ fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+fn list_paths(root: &Path, directory: &str) -> io::Result<Vec<String>> {
+    let entries = ignore_absence(root.join(directory).read_dir())?.into_iter().flatten();
+    entries.map(|entry| Ok(format!("{directory}/{}", entry?.file_name().display()))).collect()
+}
+
 impl FrozenDisk {
     /// Takes the bounds before the segments, and those before the snapshot, so that each is no newer
     /// than what it refers to.
     pub fn open(root: &Path) -> Result<Self, StorageError> {
         let mut disk = Self { open_files: BTreeMap::new(), memory: MemoryDisk::new() };
-        for path in [bounds::PATH, conflict::PATH] {
+        let journal_paths = list_paths(root, segment::DIRECTORY).with_path(segment::DIRECTORY)?;
+        // The journal's small files are those without an extension.
+        let small_paths =
+            journal_paths.iter().map(String::as_str).filter(|path| !path.contains('.'));
+        for path in small_paths.chain([conflict::PATH]) {
             disk.copy_file(root, path).with_path(path)?;
         }
         for (directory, extension) in
@@ -55,12 +64,11 @@ impl FrozenDisk {
     }
 
     fn open_files(&mut self, root: &Path, directory: &str, extension: &str) -> io::Result<()> {
-        for entry in ignore_absence(root.join(directory).read_dir())?.into_iter().flatten() {
-            let entry = entry?;
-            if entry.path().extension() == Some(extension.as_ref()) {
-                let (path, file) = (entry.file_name(), File::open(entry.path())?);
+        for path in list_paths(root, directory)? {
+            if Path::new(&path).extension() == Some(extension.as_ref()) {
+                let file = File::open(root.join(&path))?;
                 let file = FrozenFile { length: file.metadata()?.len(), file };
-                self.open_files.insert(format!("{directory}/{}", path.display()), Arc::new(file));
+                self.open_files.insert(path, Arc::new(file));
             }
         }
         Ok(())

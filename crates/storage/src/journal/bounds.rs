@@ -14,7 +14,7 @@ use crate::StorageError;
 use crate::frame::Format;
 use crate::volume::{File, Volume};
 
-pub(crate) const PATH: &str = "journal/bounds";
+const PATH: &str = "journal/bounds";
 /// The first format version whose release maintains this file.
 pub(crate) const FIRST_VERSION: u32 = 5;
 
