@@ -80,7 +80,7 @@ pub fn run_signer(config: &Config) -> Result<(), NodeError> {
     let source = watcher.get_passphrase_source();
     let key = ConnectionKeyFile::unlock(&signer.connection_key_file, source)?.derive_signing_key();
     let credentials = Credentials::new(key, genesis.compute_hash())?;
-    let service = Arc::new(SigningService::new(genesis.spec.get_chain_id(), record, &keys.seeds));
+    let service = Arc::new(SigningService::new(&genesis.spec, record, &keys.seeds));
     let marker_directory = get_signer_marker_directory(config);
     load_seeds(&service, &keys.seeds, &marker_directory);
     drop(keys);

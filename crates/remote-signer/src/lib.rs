@@ -9,9 +9,11 @@
 mod channel;
 mod client;
 mod dkg_rules;
+mod generations;
 pub mod protocol;
 mod record;
 mod remote_keys;
+mod retired_epochs;
 mod server;
 mod service;
 mod session;

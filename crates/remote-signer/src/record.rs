@@ -17,6 +17,8 @@ use handoff_types::{
 };
 
 /// Version 2 appends fields, for which the zero padding of version 1 holds the default values.
+use crate::retired_epochs::RetiredEpochs;
+
 const RECORD_FORMAT_VERSION: u32 = 2;
 /// A record with two certificates of the largest set takes under 2 KiB.
 const COPY_BYTES: usize = 4096;
@@ -62,6 +64,9 @@ pub(crate) struct SignerRecord {
     pub last_checkpoint: Option<Checkpoint>,
     /// A sealed signer signs only seals. Nothing clears it.
     pub is_sealed: bool,
+    /// The signer signs for no other generation. The padding of an earlier format reads as generation 0.
+    pub generation_number: u64,
+    pub generation_id: Hash,
 }
 
 impl SignerRecord {
@@ -116,6 +121,8 @@ pub fn encode_first_record(genesis: &Genesis) -> Result<Vec<u8>, GenesisError> {
         safety: SafetyRecord::default(),
         last_endorsement: None,
         last_checkpoint: None,
+        generation_number: 0,
+        generation_id: Hash::default(),
         is_sealed: false,
     };
     Ok([encode_slot(0, &record), encode_slot(1, &record)].concat())
@@ -127,6 +134,7 @@ pub struct RecordFile {
     path: PathBuf,
     sequence: u64,
     durable_record: SignerRecord,
+    pub(crate) retired_epochs: RetiredEpochs,
 }
 
 impl RecordFile {
@@ -154,7 +162,13 @@ impl RecordFile {
         }
         // A killed signer may have left the newest slot in the page cache.
         file.sync_data()?;
-        Ok(Self { file, path: path.to_owned(), sequence, durable_record: record })
+        Ok(Self {
+            file,
+            path: path.to_owned(),
+            sequence,
+            durable_record: record,
+            retired_epochs: RetiredEpochs::open(path)?,
+        })
     }
 
     pub(crate) fn get_record(&self) -> &SignerRecord {

@@ -14,8 +14,8 @@ use handoff_signer::{
 };
 use handoff_types::limits::MAX_KEYRING_KEYS;
 use handoff_types::{
-    Certificate, CertificateError, ChainId, Epoch, EpochKey, Hash, Lineage, PublicKey, Round,
-    SafetyRecord, SignedHandoff, Term, ValidatorSet, VoteDomains,
+    Certificate, CertificateError, ChainId, Epoch, EpochKey, GenesisSpec, Hash, Lineage, PublicKey,
+    Round, SafetyRecord, SignedHandoff, Term, ValidatorSet, VoteDomains,
 };
 use parking_lot::Mutex;
 
@@ -26,6 +26,7 @@ use crate::protocol::{
     SignerStatus,
 };
 use crate::record::{SignerRecord, TrustedEpoch};
+use crate::retired_epochs::RetiredEpoch;
 
 /// A pending key is in the set after at most two epoch starts, and the signer may be one behind.
 const REMOVED_KEY_EPOCH_COUNT: u64 = 3;
@@ -34,11 +35,13 @@ const REMOVED_KEY_EPOCH_COUNT: u64 = 3;
 pub(crate) enum Refusal {
     #[error("the request is for epoch {actual}, and the signer is in epoch {trusted}")]
     Epoch { trusted: Epoch, actual: Epoch },
+    #[error("the node is in generation {actual}, and the signer in generation {trusted}")]
+    Generation { trusted: u64, actual: u64 },
     #[error("the {name} is {actual}, expected {expected}")]
     Mismatch { name: &'static str, expected: Hash, actual: Hash },
     #[error(
-        "{0}, so the node's chain contradicts the signer's record. If `recover apply` has dropped a \
-         handoff, replace signer.record; otherwise the node may be compromised. See \"A remote \
+        "{0}, so the node's chain contradicts the signer's record. If this node has applied a \
+         recovery plan with a loss, replace signer.record; otherwise the node may be compromised. See \"A remote \
          signer fails\" in the runbook"
     )]
     OtherHistory(Box<Self>),
@@ -89,6 +92,7 @@ fn check_count(name: &'static str, count: usize, max_count: usize) -> Result<(),
 pub(crate) struct State {
     pub record: SignerRecord,
     pub file: RecordFile,
+    pub trusting_period_ms: u64,
     keyring: Keyring,
     /// The keys of `keyring` that have left the key file, each with the epochs started since.
     removed_keys: BTreeMap<PublicKey, u64>,
@@ -114,10 +118,11 @@ enum Decision {
 }
 
 impl SigningService {
-    pub fn new(chain_id: ChainId, file: RecordFile, seeds: &[Seed]) -> Self {
+    pub fn new(spec: &GenesisSpec, file: RecordFile, seeds: &[Seed]) -> Self {
         let state = State {
             record: file.get_record().clone(),
             file,
+            trusting_period_ms: spec.parameters.trusting_period_ms,
             keyring: Keyring(Vec::new()),
             removed_keys: BTreeMap::new(),
             identities: Vec::new(),
@@ -126,7 +131,11 @@ impl SigningService {
             lineage: Lineage::default(),
             started_epochs: BTreeMap::new(),
         };
-        let service = Self { chain_id, state: Mutex::new(state), transcripts: Mutex::default() };
+        let service = Self {
+            chain_id: spec.get_chain_id(),
+            state: Mutex::new(state),
+            transcripts: Mutex::default(),
+        };
         service.set_seeds(seeds);
         service
     }
@@ -166,10 +175,7 @@ impl SigningService {
         requests: Vec<ConsensusRequest>,
     ) -> io::Result<Vec<Response>> {
         let state = &mut *self.state.lock();
-        let identities: Vec<_> = state.keyring.iter_identities().collect();
-        // The record is never replaced by an older one, so it covers every key without a recovery.
-        let mut rules = SafetyRules::new(state.record.safety.clone(), &identities);
-        rules.resume_from_record();
+        let mut rules = state.build_rules();
         let decide = |request| {
             let decision = state.decide_request(self.chain_id, &mut rules, request);
             decision.unwrap_or_else(|refusal| Decision::Respond(refusal.into()))
@@ -191,6 +197,14 @@ impl SigningService {
 }
 
 impl State {
+    /// The record is never replaced by an older one, so it covers every key without a recovery.
+    fn build_rules(&self) -> SafetyRules {
+        let identities: Vec<_> = self.keyring.iter_identities().collect();
+        let mut rules = SafetyRules::new(self.record.safety.clone(), &identities);
+        rules.resume_from_record();
+        rules
+    }
+
     /// Adds the keys of `loaded`, and marks the others as removed.
     fn merge_keyring(&mut self, loaded: &Keyring) {
         let identities: Vec<_> = self.keyring.iter_identities().collect();
@@ -260,11 +274,15 @@ impl State {
             ConsensusRequest::IdentityKeys => {
                 return Ok(Decision::Respond(Response::IdentityKeys(self.identities.clone())));
             }
-            ConsensusRequest::Follow { lineage, recovery_proof: _, handoffs, epochs } => {
+            ConsensusRequest::Follow { lineage, recovery_proof, handoffs, epochs } => {
                 self.check_unsealed()?;
                 check_count("handoffs", handoffs.len(), MAX_HANDOFFS_PER_REQUEST)?;
                 check_count("epochs", epochs.len(), 2)?;
-                self.lineage = lineage;
+                self.record.safety =
+                    SafetyRecord { covered_keys: None, ..rules.get_record().clone() };
+                if self.follow_lineage(chain_id, lineage, recovery_proof.as_ref(), &epochs)? {
+                    *rules = self.build_rules();
+                }
                 handoffs.iter().try_for_each(|handoff| self.follow_handoff(chain_id, handoff))?;
                 // The newest is first, so that a refusal of the ending epoch does not affect it.
                 epochs.into_iter().rev().try_for_each(|start| self.start_epoch(start))?;
@@ -282,7 +300,7 @@ impl State {
             keys: self.identities.iter().map(|identity| identity.keys.clone()).collect(),
             key_file_error: self.key_file_error.clone(),
             trusted_epoch: self.record.newest_epoch.epoch,
-            generation_number: self.lineage.get_number(),
+            generation_number: self.record.generation_number,
             progress: rules.get_record().get_progress(),
             boot_id: self.boot_id.clone(),
             started_epochs: self.started_epochs.keys().copied().collect(),
@@ -307,7 +325,11 @@ impl State {
         check_recorded_hash("previous statement", statement_hash, statement.previous_hash)?;
         EpochKey { chain_id, epoch, group_key }.verify(&statement.encode_message(), signature)?;
         let previous = std::mem::replace(&mut self.record.newest_epoch, statement.into());
-        self.record.previous_epoch = Some(previous);
+        let retired = RetiredEpoch { trusted: previous, retired_at_ms: statement.timestamp_ms };
+        if let Err(error) = self.file.retired_epochs.write_epoch(&retired) {
+            tracing::warn!(%epoch, %error, "cannot store the key of a retired epoch");
+        }
+        self.record.previous_epoch = Some(retired.trusted);
         self.started_epochs.retain(|started, _| *started >= epoch);
         tracing::info!(epoch = %statement.epoch, "verified a handoff");
         Ok(())

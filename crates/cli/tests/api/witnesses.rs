@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use handoff_client::api::{AbsenceReason, RecordFreshness, Recovery, Status};
 use handoff_devnet::{CONFIG_FILE, LocalNode, LocalSigner, Signal};
-use handoff_node::files::{Config, ConnectionKeyFile, KeyFile, Role, WriteMode};
+use handoff_node::files::{Config, ConnectionKeyFile, KeyFile, Role, WriteMode, read_genesis};
 use handoff_remote_signer::{Credentials, RecordFile, SigningService, serve_nodes};
 use tokio::task::JoinHandle;
 
@@ -235,7 +235,7 @@ fn spawn_distant_signer(cluster: &Cluster, signer: &LocalSigner) -> Result<JoinH
     let (files, genesis_hash) = (config.get_signer_config(), cluster.get_genesis_hash());
     let record = RecordFile::open(&files.record_file, genesis_hash)?;
     let seeds = KeyFile::read(&config.key_file)?.seeds;
-    let service = SigningService::new(cluster.local.network.chain_id, record, &seeds);
+    let service = SigningService::new(&read_genesis(&config.genesis_file)?.spec, record, &seeds);
     service.set_boot_id("another machine".into());
     let key = ConnectionKeyFile::unlock(
         &files.connection_key_file,

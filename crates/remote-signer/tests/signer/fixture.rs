@@ -114,7 +114,7 @@ impl Fixture {
     /// Starts the signer on its record, and describes epoch 0 to it.
     pub fn start_service(&self) -> SigningService {
         let seeds = [Seed::from_bytes([0; 32])];
-        let service = SigningService::new(self.chain_id, self.open_record().unwrap(), &seeds);
+        let service = SigningService::new(&self.genesis.spec, self.open_record().unwrap(), &seeds);
         let epochs = vec![self.build_start(0, self.genesis.compute_hash())];
         send_request(&service, build_follow(Vec::new(), epochs));
         service

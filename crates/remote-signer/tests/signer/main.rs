@@ -4,6 +4,7 @@
 
 mod connections;
 mod fixture;
+mod generations;
 mod keys;
 mod record;
 mod votes;

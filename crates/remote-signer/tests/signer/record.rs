@@ -87,7 +87,8 @@ fn a_sealed_signer_signs_only_seals_also_after_a_restart() {
         assert_refused(response, "has sealed the signer");
         drop(service);
         let seeds = [Seed::from_bytes([0; 32])];
-        service = SigningService::new(fixture.chain_id, fixture.open_record().unwrap(), &seeds);
+        service =
+            SigningService::new(&fixture.genesis.spec, fixture.open_record().unwrap(), &seeds);
         let response = request_vote(&service, fixture.build_prepare(&[&header], None));
         assert_refused(response, "has sealed the signer");
     }

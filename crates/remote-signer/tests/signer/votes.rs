@@ -187,7 +187,8 @@ fn a_timeout_needs_a_valid_certificate_that_its_term_has_begun() {
 fn a_key_that_is_removed_before_its_first_epoch_signs_in_that_epoch() {
     let fixture = Fixture::new();
     let seeds = [9, 0].map(|byte| Seed::from_bytes([byte; 32]));
-    let service = SigningService::new(fixture.chain_id, fixture.open_record().unwrap(), &seeds);
+    let service =
+        SigningService::new(&fixture.genesis.spec, fixture.open_record().unwrap(), &seeds);
     // The second reload must not drop what the first has kept.
     service.set_seeds(&seeds[..1]);
     service.set_seeds(&seeds[..1]);
@@ -221,7 +222,8 @@ fn an_older_key_that_is_removed_during_a_rotation_back_to_it_signs_in_the_next_e
     let [has_signed_with_key, has_signed_after_removal] = [0, 1].map(|removed_count| {
         let fixture = Fixture::new();
         let seeds = [9, 0].map(|byte| Seed::from_bytes([byte; 32]));
-        let service = SigningService::new(fixture.chain_id, fixture.open_record().unwrap(), &seeds);
+        let service =
+            SigningService::new(&fixture.genesis.spec, fixture.open_record().unwrap(), &seeds);
         let epochs = vec![fixture.build_start(0, fixture.genesis.compute_hash())];
         send_request(&service, build_follow(Vec::new(), epochs));
         service.set_seeds(&seeds[removed_count..]);
@@ -233,39 +235,4 @@ fn an_older_key_that_is_removed_during_a_rotation_back_to_it_signs_in_the_next_e
     });
     assert!(has_signed_with_key);
     assert!(has_signed_after_removal, "the signer has dropped the pending key");
-}
-
-/// Returns the signer's answer to two handoffs that replace one in its record.
-fn follow_recovered_chain() -> Response {
-    let fixture = Fixture::new();
-    let service = fixture.start_service();
-    let response = request_timeout_after_handoff(&fixture, &service, fixture.validators.clone());
-    assert!(matches!(response, Response::Signature(_)));
-    let keys = [1, 2].map(|epoch| fixture.create_key(epoch, fixture.validators.clone(), epoch + 1));
-    let first = fixture.build_statement(&keys[0], fixture.genesis.compute_hash());
-    let second = fixture.build_statement(&keys[1], first.compute_hash());
-    let handoffs = vec![
-        fixture.sign_handoff(&fixture.genesis_key, first),
-        fixture.sign_handoff(&keys[0], second),
-    ];
-    let epochs = vec![fixture.build_start(2, Hash([2; 32]))];
-    send_request(&service, build_follow(handoffs, epochs))
-}
-
-#[test]
-#[should_panic(expected = "the signer refuses the recovered chain")]
-fn a_signer_with_a_lost_handoff_follows_the_recovered_chain() {
-    let is_refused = matches!(follow_recovered_chain(), Response::Refused(_));
-    assert!(!is_refused, "the signer refuses the recovered chain");
-}
-
-/// The signer cannot tell a recovery from a fork, so it may refuse, but must then name the remedy.
-#[test]
-fn a_signer_with_a_lost_handoff_follows_the_recovered_chain_or_names_its_record() {
-    if let Response::Refused(cause) = follow_recovered_chain() {
-        assert!(
-            cause.contains("record"),
-            "the refusal after a lost handoff does not name the record: {cause}"
-        );
-    }
 }
