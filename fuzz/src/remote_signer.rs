@@ -5,7 +5,10 @@ use std::sync::LazyLock;
 
 use handoff_remote_signer::protocol::{ConsensusRequest, DkgRequest, Request, Response};
 use handoff_signer::{PrepareRequest, VoteRequest};
-use handoff_types::{Certificate, Checkpoint, Epoch, Hash, Header, Height, Term, decode, encode};
+use handoff_types::{
+    Certificate, Checkpoint, Epoch, Generation, Hash, Header, Height, RecoveryProof, Round, Term,
+    decode, encode,
+};
 
 use crate::limit_allocation;
 use crate::signer_fixture::{Fixture, Key, QUORUM, build_round, request_vote};
@@ -111,8 +114,23 @@ pub fn list_messages() -> Vec<Vec<u8>> {
         VoteRequest::Timeout { term: Term(1), highest: certificate.clone(), previous: None },
     ];
     let statement = fixture.build_statement(next_key, fixture.genesis.compute_hash());
+    let handoffs = vec![fixture.sign_handoff(&fixture.genesis_key, statement.clone())];
+    let generation = Generation {
+        number: 1,
+        parent_id: Hash::default(),
+        plan_hash: Hash::default(),
+        branch_epoch: Epoch(0),
+        branch_rounds: [voted.round, Round(0)],
+        log_size: 0,
+        first_trusted_epoch: Epoch(1),
+    };
     let follow = ConsensusRequest::Follow {
-        handoffs: vec![fixture.sign_handoff(&fixture.genesis_key, statement.clone())],
+        lineage: vec![generation].try_into().unwrap(),
+        recovery_proof: Some(RecoveryProof {
+            handoffs: handoffs.clone(),
+            transcript_hash: statement.transcript_hash,
+        }),
+        handoffs,
         epochs: vec![fixture.build_start(1, Hash([1; 32]))],
     };
     let consensus = votes.map(|it| ConsensusRequest::Vote { epoch: Epoch(0), request: it.into() });

@@ -63,7 +63,14 @@ pub fn list_json() -> Vec<Vec<u8>> {
         encode_json(5, &Evidence::from_handoffs(&handoffs[0], &conflicting)),
         encode_json(6, &FutureSet::new(view.get_epoch(), view.get_validators())),
         encode_json(7, &BalanceProofInfo::from(build_balance_proof())),
-        encode_json(8, &AccountEntries { entries: Vec::new(), next_position: entries[1].position, generation: 1 }),
+        encode_json(
+            8,
+            &AccountEntries {
+                entries: Vec::new(),
+                next_position: entries[1].position,
+                generation: 1,
+            },
+        ),
     ];
     let vectors: serde_json::Value =
         serde_json::from_str(include_str!("../../vectors/generations.json")).unwrap();

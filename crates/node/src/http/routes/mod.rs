@@ -14,11 +14,13 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{MatchedPath, Query, Request, State};
-use axum::middleware::map_request_with_state;
+use axum::middleware::{map_request_with_state, map_response_with_state};
+use axum::response::Response;
 use axum::routing::get;
 use handoff_api::ApiError;
 use handoff_chain::Snapshot;
 use handoff_ledger::Ledger;
+use handoff_types::Height;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::{Content, Paths, Ref, RefOr, ResponseBuilder};
 use utoipa::{OpenApi, PartialSchema, ToSchema};
@@ -87,17 +89,19 @@ async fn check_query_names(
     }
 }
 
-/// Refuses a request about the chain while this node's copy of it may be a discarded history.
+/// Replaces a response about the chain while this node's copy of it may be a discarded history. The
+/// check follows the handler, since a long poll can outlast the installation of a snapshot.
 async fn require_confirmed_history(
     State(api): State<Arc<Api>>,
-    request: Request,
-) -> Result<Request> {
-    let status = api.node.latest.replica_status.borrow();
-    let is_unconfirmed = status.as_ref().is_some_and(|status| status.is_history_unconfirmed);
-    drop(status);
+    response: Response,
+) -> Result<Response> {
+    let is_unconfirmed = (api.node.latest.replica_status.borrow().as_ref())
+        .is_some_and(|status| status.is_history_unconfirmed && status.head.height > Height(0));
     match is_unconfirmed {
-        true => Err(api.describe_stale("this node began with an empty data directory, and serves nothing before its nonce commits")),
-        false => Ok(request),
+        true => Err(api.describe_stale(
+            "this node began with an empty data directory, and its nonce has not committed yet",
+        )),
+        false => Ok(response),
     }
 }
 
@@ -133,7 +137,7 @@ pub(super) fn build_router(api: &Arc<Api>, state: &Snapshot) -> Router<Arc<Api>>
         .routes(routes!(epochs::get_next_validators))
         .routes(routes!(epochs::get_handoffs))
         .merge(build_application_router(state))
-        .route_layer(map_request_with_state(api.clone(), require_confirmed_history))
+        .route_layer(map_response_with_state(api.clone(), require_confirmed_history))
         .routes(routes!(epochs::get_genesis))
         .routes(routes!(diagnostics::get_status))
         .routes(routes!(diagnostics::get_latency))
