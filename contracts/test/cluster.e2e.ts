@@ -28,10 +28,12 @@ async function runScript<T>(name: string, ...args: string[]): Promise<T> {
 async function startChain(context: TestContext) {
   const devnet = await startDevnet(context, "--epoch-seconds 2 --rate 50");
   const genesis = handoff.parseGenesis(readFileSync(devnet.genesisPath, "utf8"));
+  const genesisHash = handoff.computeGenesisHash(genesis);
   return {
     ...devnet,
+    genesisHash,
     anchor: handoff.createTrustedState(genesis),
-    client: new handoff.Client(devnet.urls),
+    client: new handoff.Client(devnet.urls, { genesisHash }),
   };
 }
 
@@ -39,7 +41,7 @@ test(
   "a transfer verifies two epochs later in TypeScript and in the EVM",
   TEST_OPTIONS,
   async (context) => {
-    const { directory, genesisPath, urls, anchor, client } = await startChain(context);
+    const { directory, genesisPath, genesisHash, urls, anchor, client } = await startChain(context);
     const apiOptions = urls.flatMap((url) => ["--api", url]);
     const chainOptions = [...apiOptions, "--genesis", genesisPath];
 
@@ -107,7 +109,9 @@ test(
     }
     assert.deepEqual((await client.getLog(commit.position, 1)).entries, [early.entry]);
     assert.deepEqual(
-      await new handoff.Client(urls.toReversed()).submitTransaction(early.entry.transaction),
+      await new handoff.Client(urls.toReversed(), { genesisHash }).submitTransaction(
+        early.entry.transaction,
+      ),
       commit,
     );
     assert.equal((await light.fetchReceipt(rejection.position)).entry.outcome, "rejected");
