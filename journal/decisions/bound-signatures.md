@@ -40,3 +40,7 @@ its own wallets' and refuse the other chain's. The key-value example has no vote
 
 **Test.** `crates/ledger/tests/ledger/chain_id.rs` covers the boundary, the tail, the snapshot and both signatures of one body. `crates/cli/tests/api/governance/bound_signatures.rs` runs
 two chains with one id as processes, with a node that is killed after the vote. Rust and TypeScript share `vectors/bound_signature.json`.
+
+A model also upgraded a four-validator devnet of release 0.5.0, voted, and killed one node. Both releases' wallets worked before the boundary, and the old one then got the refusal.
+A committed body that was signed again returned its first position. The `verify` and `light-client` of 0.5.0 accepted the chain and a bound transfer's receipt, and a node
+that caught up from an empty directory refused an unbound transfer.
