@@ -7,7 +7,7 @@ use handoff_epoch::EpochMachine;
 use handoff_types::merkle::Frontier;
 use handoff_types::{
     Amount, ChainHead, Checkpoint, Epoch, EpochState, EpochSummary, Hash, LogEntry, Parameters,
-    ProtocolVersion, Transaction, Validator,
+    ProtocolVersion, Round, Transaction, Validator,
 };
 
 use crate::application::{Restorer, check_transaction};
@@ -60,6 +60,11 @@ impl Snapshot {
 
     pub fn get_frontier(&self) -> &Frontier {
         &self.frontier
+    }
+
+    /// Whether no block of this state's epoch has executed.
+    pub fn is_initial_state(&self) -> bool {
+        self.get_head().round == Round(0)
     }
 
     pub fn get_log_size(&self) -> u64 {

@@ -60,7 +60,7 @@ pub struct Follow {
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
     /// Renew an expired trusting period at the statement with this hash
-    #[arg(long, value_name = "HASH")]
+    #[arg(long, value_name = "HASH", value_parser = crate::queries::parse_statement_hash)]
     trusted_hash: Option<Hash>,
     /// Exit after one update
     #[arg(long)]

@@ -31,7 +31,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use handoff_client::api::parse_account;
 use handoff_node::{Hooks, StartOptions};
-use handoff_types::{AccountId, Epoch, Hash, TransactionId};
+use handoff_types::{AccountId, Epoch, TransactionId, TrustedHash};
 
 use crate::config::ConfigPath;
 use crate::nodes::Nodes;
@@ -58,9 +58,10 @@ enum Command {
         /// or more of the stake waits like this, the chain stops until `handoff recover`
         #[arg(long)]
         restored: bool,
-        /// Renew an expired trusting period at the statement with this hash
+        /// Renew an expired trusting period with the trusted_hash of `handoff trusted-hash` or of
+        /// `handoff recover plan`
         #[arg(long, value_name = "HASH")]
-        trusted_hash: Option<Hash>,
+        trusted_hash: Option<TrustedHash>,
     },
     /// Let the running node resume a stopped chain after a restart of its machine
     ///
@@ -156,7 +157,7 @@ enum ClientCommand {
     },
     /// Wait until a node is ready, has reached an epoch or has retired
     Wait(status::Wait),
-    /// Show the hash of the statement that began a node's epoch, for --trusted-hash elsewhere
+    /// Show the hash that identifies a node's epoch, for --trusted-hash elsewhere
     TrustedHash {
         /// Print the hash although no node is ready, because the whole chain has stopped
         #[arg(long)]

@@ -138,7 +138,7 @@ pub struct TrustSource {
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
     /// Renew an expired trusting period at the statement with this hash
-    #[arg(long, value_name = "HASH")]
+    #[arg(long, value_name = "HASH", value_parser = crate::queries::parse_statement_hash)]
     trusted_hash: Option<Hash>,
 }
 

@@ -1,16 +1,19 @@
 //! Questions about accounts and epochs. These commands trust the node that answers.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use handoff_client::api::{Status, format_checksummed_account};
 use handoff_client::{ClientError, NodeClient};
-use handoff_types::{AccountId, Epoch, Hash};
+use handoff_types::{AccountId, Epoch, Hash, TrustedHash, TrustedHashError};
 use serde_json::{Value, json};
 
 use crate::exit::Exit;
 use crate::nodes::Nodes;
 use crate::output::{Output, print_progress};
+
+/// How long a node that has just started or stalled may take to hash its epoch's initial state.
+const STATE_HASH_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn show_account(account: AccountId, nodes: &Nodes, output: &Output) -> Result<()> {
     let mut result = json!(nodes.query(async |node| node.get_account(&account).await).await?);
@@ -41,15 +44,31 @@ pub async fn show_epoch(epoch: Option<Epoch>, nodes: &Nodes, output: &Output) ->
     output.print_result(&nodes.query(async |node| fetch_epoch(node, epoch).await).await?)
 }
 
+/// Whether the node has neither a signed checkpoint of its epoch nor, yet, a state hash instead.
+fn is_hashing_state(status: &Status) -> bool {
+    !status.is_ready
+        && status.checkpoint_epoch.unwrap_or_default() < status.local_epoch
+        && status.sync.get("trusted_hash").is_some_and(Value::is_null)
+}
+
 /// The inner error is an invalid answer, after which no other node is asked.
 async fn fetch_trusted_hash(node: &NodeClient) -> Result<(Status, Result<Hash>), ClientError> {
-    let status = node.get_status().await?;
+    let (mut status, deadline) = (node.get_status().await?, Instant::now() + STATE_HASH_TIMEOUT);
+    while is_hashing_state(&status) && Instant::now() < deadline {
+        tokio::time::sleep(STATE_HASH_TIMEOUT / 100).await;
+        status = node.get_status().await?;
+    }
     if status.local_epoch == Epoch(0) {
         return Ok((status, Ok(node.get_genesis().await?.compute_hash())));
     }
     let page = node.get_handoffs(status.local_epoch, 1, Duration::ZERO).await?;
     let handoff = page.handoffs.first().context("the node lacks its epoch's handoff");
     Ok((status, handoff.and_then(|handoff| Ok(handoff.decode()?.statement.compute_hash()))))
+}
+
+/// Parses a `--trusted-hash` for a verifier, which needs no state.
+pub fn parse_statement_hash(text: &str) -> Result<Hash, TrustedHashError> {
+    text.parse().map(|hash: TrustedHash| hash.statement_hash)
 }
 
 /// Needs no read barrier, so with `allow_not_ready` it works while the chain is stopped.
@@ -63,7 +82,11 @@ pub async fn show_trusted_hash(
         .select_chain()?
         .query_ready_node(fetch_trusted_hash, |(status, _)| status.timestamp_ms)
         .await?;
-    let (epoch, hash) = (status.local_epoch, hash?);
+    let (epoch, statement_hash) = (status.local_epoch, hash?);
+    // A ready node will soon have a signed checkpoint, for which the statement hash suffices.
+    let hash = serde_json::from_value::<Option<TrustedHash>>(status.sync["trusted_hash"].clone())?
+        .filter(|hash| hash.statement_hash == statement_hash && !status.is_ready)
+        .unwrap_or(statement_hash.into());
     if let Some(reason) = &status.not_ready_reason {
         let message = format!("epoch {epoch} may have ended, since no --node is ready: {reason}");
         if !allow_not_ready {
@@ -76,6 +99,7 @@ pub async fn show_trusted_hash(
     output.print_result(&json!({
         "local_epoch": epoch,
         "last_block_timestamp_ms": status.timestamp_ms,
+        "statement_hash": statement_hash,
         "trusted_hash": hash,
     }))
 }

@@ -11,7 +11,7 @@ use handoff_signer::Keyring;
 use handoff_storage::JournalRecord;
 use handoff_sync::ProgressEvidence;
 use handoff_types::{
-    Block, ChainHead, Channel, CommittedBlocks, EpochState, Hash, HashedTransaction, Peer,
+    Block, ChainHead, Channel, CommittedBlocks, EpochState, Hash, HashedTransaction, Lineage, Peer,
     PublicKey, ReconfigurationCommand, SignedCheckpoint, VerifiedTransaction,
 };
 
@@ -47,7 +47,7 @@ pub enum ReplicaInput {
     /// Committed blocks that the sync actor fetched and verified.
     Blocks(Box<CommittedBlocks>),
     /// A state that the sync actor fetched and verified.
-    Chain(Box<Chain>),
+    Chain(Box<FetchedChain>),
     /// A handoff or a checkpoint that the sync actor verified.
     Evidence(Box<ProgressEvidence>),
     /// A checkpoint with a valid signature of this node's epoch, whose trust may have expired.
@@ -126,6 +126,13 @@ pub enum KeysInput {
     Snapshot(Box<Snapshot>),
 }
 
+pub struct FetchedChain {
+    pub chain: Box<Chain>,
+    /// A lineage whose history has this state. Only an operator's hash proves one that the state
+    /// does not name.
+    pub lineage: Lineage,
+}
+
 /// The inputs of the actor that serves and fetches blocks, snapshots and history.
 pub enum SyncInput {
     Message {
@@ -143,8 +150,10 @@ pub enum SyncInput {
     /// The state at a checkpoint height.
     Snapshot(Box<Snapshot>),
     Checkpoint(Box<SignedCheckpoint>),
+    /// The state in which an epoch began.
+    InitialState(Box<Snapshot>),
+    Lineage(Lineage),
     /// Replaces [`crate::Options::trusted_hash`].
-    Lineage(handoff_types::Lineage),
     TrustedHash(Hash),
     /// A snapshot of `log_size` entries is durable.
     SnapshotWritten {

@@ -16,9 +16,9 @@ use handoff_signer::Keyring;
 use handoff_storage::StorageError;
 use handoff_sync::{Archives, SyncStatus};
 use handoff_types::{
-    AccountId, Amount, ChainHead, ConflictingVotes, Epoch, EpochState, Genesis, Hash, Header,
-    Height, PublicKey, Randomness, Round, SignedCheckpoint, Signers, Time, TransactionId,
-    Transport, ValidatorIndex, ValidatorSet,
+    AccountId, Amount, ChainHead, ConflictingVotes, Epoch, EpochState, Genesis, Header, Height,
+    PublicKey, Randomness, Round, SignedCheckpoint, Signers, Time, TransactionId, Transport,
+    TrustedHash, ValidatorIndex, ValidatorSet,
 };
 
 use crate::{
@@ -268,9 +268,9 @@ pub struct Options {
     /// A snapshot is written to disk before this many transactions follow the last. A block
     /// counts as 20.
     pub snapshot_interval: u64,
-    /// The hash of a handoff statement, or of genesis, that the operator has confirmed to be
-    /// recent. Needed only after this node, or the whole chain, was down for the trusting period.
-    pub trusted_hash: Option<Hash>,
+    /// The operator has confirmed that it is recent. Needed only after this node, or the whole
+    /// chain, was down for the trusting period.
+    pub trusted_hash: Option<TrustedHash>,
     /// Many validators run on this machine's cores. Work that is not urgent is then spread over
     /// time, which only adds delay for a validator that has its own cores.
     pub has_shared_cores: bool,

@@ -29,8 +29,8 @@ pub use handoff_consensus::TuningProfile;
 pub use handoff_mempool::{Admission, Resolution, Segment};
 pub use handoff_resume::{Freshness, RecordState, RecordVersion, Witness};
 pub use inputs::{
-    ActorId, ActorInput, ArchiveInput, ExecutorInput, Input, JournalInput, KeysInput, PayloadInput,
-    ReplicaInput, SignedSnapshot, SnapshotsInput, SyncInput, VerifierInput,
+    ActorId, ActorInput, ArchiveInput, ExecutorInput, FetchedChain, Input, JournalInput, KeysInput,
+    PayloadInput, ReplicaInput, SignedSnapshot, SnapshotsInput, SyncInput, VerifierInput,
 };
 pub use interface::{
     Actor, Actors, BoxedActor, Engine, EngineError, Host, MIN_CPU_BOUND_VALIDATOR_COUNT,

@@ -5,12 +5,13 @@ use std::time::Duration;
 use handoff_chain::Chain;
 use handoff_signer::Keyring;
 use handoff_storage::Storage;
-use handoff_sync::{PruningPolicy, SyncEvent, SyncStatus, Synchronizer};
+use handoff_sync::{PruningPolicy, StateProof, SyncEvent, SyncStatus, Synchronizer};
 use handoff_types::{Genesis, Randomness};
 
 use crate::replayed_checkpoints::ReplayedCheckpoints;
 use crate::{
-    Actor, ArchiveInput, EngineError, Host, Notification, Options, ReplicaInput, SyncInput,
+    Actor, ArchiveInput, EngineError, FetchedChain, Host, Notification, Options, ReplicaInput,
+    SyncInput,
 };
 
 pub(crate) struct SyncActor {
@@ -55,6 +56,9 @@ impl SyncActor {
         if let Some(snapshot) = replayed.unsigned.clone() {
             synchronizer.restore_unsigned(snapshot);
         }
+        if let Some(snapshot) = replayed.initial_state.clone() {
+            synchronizer.update_initial_state(snapshot);
+        }
     }
 }
 
@@ -78,6 +82,7 @@ impl Actor for SyncActor {
             SyncInput::SnapshotWritten { log_size } => {
                 synchronizer.record_durable_snapshot(log_size)
             }
+            SyncInput::InitialState(snapshot) => synchronizer.update_initial_state(*snapshot),
             SyncInput::Lineage(lineage) => synchronizer.adopt_lineage(&lineage),
             SyncInput::TrustedHash(hash) => synchronizer.set_trusted_hash(hash),
             SyncInput::Keyring(keyring) => synchronizer.set_keyring(keyring),
@@ -96,9 +101,15 @@ impl Actor for SyncActor {
         for event in self.synchronizer.take_events() {
             match event {
                 SyncEvent::Blocks(page) => host.post(ReplicaInput::Blocks(page)),
-                SyncEvent::Chain(ledger, checkpoint) => {
-                    checkpoint.into_iter().for_each(|it| host.post(ArchiveInput::Checkpoint(it)));
-                    host.post(ReplicaInput::Chain(ledger));
+                SyncEvent::Chain(chain, proof) => {
+                    let lineage = match proof {
+                        StateProof::Checkpoint(signed) => {
+                            host.post(ArchiveInput::Checkpoint(signed));
+                            chain.get_view().lineage.clone()
+                        }
+                        StateProof::TrustedHash(lineage) => lineage,
+                    };
+                    host.post(ReplicaInput::Chain(Box::new(FetchedChain { chain, lineage })));
                 }
                 SyncEvent::Evidence(evidence) => host.post(ReplicaInput::Evidence(evidence)),
             }

@@ -22,4 +22,4 @@ mod trust;
 pub use commands::{CommandError, match_command, verify_command};
 pub use leaders::{predict_first_leader, select_first_leader};
 pub use machine::{BlockExecutor, EpochMachine, EpochTransition};
-pub use trust::{find_trusted_next_set, get_trusted_at_ms, has_trust_expired, is_unretired_quorum};
+pub use trust::{get_trusted_at_ms, has_trust_expired};

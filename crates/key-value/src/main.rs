@@ -12,7 +12,7 @@ use handoff_node::files::Config;
 use handoff_node::{
     Hooks, StartOptions, abort_on_panic, init_logging, run_application_node, write_final_output,
 };
-use handoff_types::Hash;
+use handoff_types::TrustedHash;
 
 const EPOCH_DURATION_MS: u64 = 3000;
 
@@ -26,7 +26,7 @@ enum Command {
         #[arg(long)]
         restored: bool,
         #[arg(long)]
-        trusted_hash: Option<Hash>,
+        trusted_hash: Option<TrustedHash>,
     },
     /// Starts four nodes, and times puts, gets, a catch-up and a restart.
     Demo {

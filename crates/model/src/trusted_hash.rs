@@ -1,24 +1,16 @@
 //! A node with expired trust that enters the next epoch of a stopped chain by `--trusted-hash`.
 //!
-//! Each of the old set's four equal members stays, rotates its consensus key or leaves, and one member
-//! joins with any stake up to 6. The adversary holds every retired key, the old group key, and the
-//! keys of less than 1/3 of the new set's stake. The node has executed the new epoch's transcript.
-//!
-//! If the hash is that of the old epoch, the operator asserts that no retired key has leaked.
+//! The adversary holds every key of the old epoch, unless the operator trusts that epoch, and less
+//! than 1/3 of the new one's stake. All branches share the new epoch's statement, which does not cover
+//! the old epoch's last blocks. A recovery may have begun a generation that no state names yet.
 
 use stateright::{Model, Property};
 
-pub const NO_FORGED_STATE: &str = "the node accepts no state that only the adversary has signed";
 pub const ONLY_COMMITTED_STATE: &str = "the node accepts only the committed state";
+pub const ONLY_TRUE_GENERATION: &str = "the node adopts only the generation of the recovery";
+pub const NO_FALSE_STOP: &str = "the node does not stop when it learns the generation";
 pub const NODE_CATCHES_UP: &str =
-    "the node follows the new epoch, given an honest third in it, no retired key, or the old hash";
-
-const OLD_MEMBER_COUNT: usize = 4;
-const QUORUM_SIZE: u32 = 3;
-const OLD_SET_MASK: u8 = (1 << OLD_MEMBER_COUNT) - 1;
-/// The joiner has the last index.
-const MEMBER_COUNT: usize = OLD_MEMBER_COUNT + 1;
-const MAX_JOINER_STAKE: u32 = 6;
+    "one honest peer suffices, given a state hash, a signed checkpoint or the old epoch's hash";
 
 /// The product's rules, or the product's rules with one of them changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,16 +18,18 @@ pub enum Rule {
     Product,
     /// A checkpoint of the old group key counts after the trusting period.
     AcceptExpiredCheckpoint,
-    /// Attestations of a quarter of the stake suffice.
-    AcceptQuarter,
-    /// Attestations of different states count together.
-    SumDifferentAttestations,
-    /// Retired keys count toward the old set's quorum.
-    CountRetiredKeys,
-    /// A signer counts as unretired if the new set has its identity key.
-    CompareOnlyIdentityKeys,
-    /// The unretired signers need no share of the new set's stake.
-    IgnoreNewStake,
+    /// A certificate of the old set counts after the trusting period.
+    AcceptExpiredCertificate,
+    /// Any initial state that holds the trusted statement counts.
+    CompareOnlyStatement,
+    /// The state hash does not cover the offered lineage.
+    OmitLineageFromHash,
+    /// The node installs the initial state and keeps its own lineage.
+    IgnoreOfferedLineage,
+    /// An initial state that does not name the generation is refused, like a signed one.
+    RequireGenerationInState,
+    /// A state hash excludes a signed checkpoint, although that replaces the offered initial state.
+    RequireInitialState,
     /// The trust stays with the epoch of the hash.
     SkipTrustTransfer,
 }
@@ -43,123 +37,128 @@ pub enum Rule {
 #[derive(Clone, Copy, Debug)]
 pub struct TrustedHashModel {
     pub rule: Rule,
-    /// Whether the adversary's unretired keys also hold less than 1/3 of the old set's stake.
-    pub has_old_set_bound: bool,
 }
 
-/// A tail of the old epoch, and the state that results from it.
+/// The last blocks of the old epoch, and the state that results from them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Branch {
     Committed,
-    /// It was prepared, and then a quorum without its lock timed out. So at most one honest member,
-    /// here the first, signed a commit vote for it.
-    Abandoned,
     Forged,
 }
 
-/// Each mask has one bit for each member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Membership {
-    leaver_mask: u8,
-    /// The leavers, and the members that have rotated their consensus keys.
-    retired_mask: u8,
-    /// The members of the new set whose current keys the adversary holds.
-    byzantine_mask: u8,
-    joiner_stake: u32,
+pub enum Generation {
+    Genesis,
+    Recovered,
+    Forged,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Trust {
+    Expired,
+    OldStatement,
+    NewStatement,
+    /// With the hash of the committed initial state and of the chain's generation.
+    NewStatementAndState,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct State {
-    membership: Membership,
-    is_old_epoch_trusted: bool,
-    attestations: [Option<Branch>; MEMBER_COUNT],
+    chain_generation: Generation,
+    /// Whether the new key has signed a checkpoint. Its state names `chain_generation`.
+    has_signed_checkpoint: bool,
+    trust: Trust,
+    node_generation: Generation,
     /// The branch by which the node has entered the new epoch.
     accepted_branch: Option<Branch>,
+    has_stopped: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Message {
-    Attestation {
-        member: usize,
-        branch: Branch,
-    },
-    /// The tail with a commit certificate of the old set.
-    Page {
-        signer_mask: u8,
-        branch: Branch,
-    },
+    /// The branch with a commit certificate of the old set.
+    Page(Branch),
     /// A snapshot whose checkpoint the old group key has signed.
     OldCheckpoint(Branch),
+    /// A snapshot whose checkpoint the new group key has signed.
+    NewCheckpoint,
+    InitialState(Branch, Generation),
+    GenerationProof,
+    /// The honest members of the new epoch sign its first checkpoint.
+    SignCheckpoint,
 }
 
-impl Membership {
-    fn sum_new_stake(self, mask: u8) -> u32 {
-        (mask & OLD_SET_MASK & !self.leaver_mask).count_ones()
-            + u32::from(mask >> OLD_MEMBER_COUNT & 1) * self.joiner_stake
+impl State {
+    fn trusts_own_epoch(&self) -> bool {
+        match self.trust {
+            Trust::Expired => false,
+            Trust::OldStatement => self.accepted_branch.is_none(),
+            Trust::NewStatement | Trust::NewStatementAndState => self.accepted_branch.is_some(),
+        }
     }
 
-    /// Compares the stake of `mask` with 1/3 of the new set's.
-    fn compare_with_third(self, mask: u8) -> std::cmp::Ordering {
-        (3 * self.sum_new_stake(mask)).cmp(&self.sum_new_stake(u8::MAX))
+    /// Returns what an honest member of the new epoch sends for this node's request.
+    fn build_honest_response(&self) -> Message {
+        match self.trust {
+            Trust::OldStatement => Message::Page(Branch::Committed),
+            _ if self.has_signed_checkpoint => Message::NewCheckpoint,
+            _ => Message::InitialState(Branch::Committed, self.chain_generation),
+        }
     }
 }
 
 impl TrustedHashModel {
-    fn is_unretired_quorum(&self, membership: Membership, signer_mask: u8) -> bool {
-        let unretired_mask = match self.rule {
-            Rule::CompareOnlyIdentityKeys => signer_mask & !membership.leaver_mask,
-            _ => signer_mask & !membership.retired_mask,
-        };
-        let voter_mask =
-            if self.rule == Rule::CountRetiredKeys { signer_mask } else { unretired_mask };
-        voter_mask.count_ones() >= QUORUM_SIZE
-            && (membership.compare_with_third(unretired_mask).is_gt()
-                || self.rule == Rule::IgnoreNewStake)
-    }
-
-    fn is_attested(&self, state: &State, branch: Branch) -> bool {
-        let is_counted = |other| other == branch || self.rule == Rule::SumDifferentAttestations;
-        let members =
-            (0..MEMBER_COUNT).filter(|member| state.attestations[*member].is_some_and(is_counted));
-        let (membership, mask) = (state.membership, members.map(|member| 1 << member).sum());
-        match self.rule {
-            Rule::AcceptQuarter => {
-                4 * membership.sum_new_stake(mask) >= membership.sum_new_stake(u8::MAX)
-            }
-            _ => membership.compare_with_third(mask).is_ge(),
-        }
+    fn accepts_initial_state(&self, state: &State, branch: Branch, generation: Generation) -> bool {
+        state.trust == Trust::NewStatementAndState
+            && (branch == Branch::Committed || self.rule == Rule::CompareOnlyStatement)
+            && (generation == state.chain_generation || self.rule == Rule::OmitLineageFromHash)
+            && (generation == Generation::Genesis || self.rule != Rule::RequireGenerationInState)
     }
 
     fn receive_message(&self, mut state: State, message: Message) -> State {
-        if state.accepted_branch.is_some() {
-            return state;
-        }
-        let is_trusted = state.is_old_epoch_trusted;
-        state.accepted_branch = match message {
-            Message::Attestation { .. } if is_trusted => None,
-            Message::Attestation { member, branch } => {
-                state.attestations[member] = Some(branch);
-                self.is_attested(&state, branch).then_some(branch)
+        let is_trusted = state.trusts_own_epoch();
+        match message {
+            Message::SignCheckpoint => state.has_signed_checkpoint = true,
+            Message::GenerationProof => {
+                if is_trusted && state.node_generation != state.chain_generation {
+                    // Any head in the epoch after the branch may be of the discarded history.
+                    state.has_stopped = state.accepted_branch.is_some();
+                    state.node_generation = state.chain_generation;
+                }
             }
-            Message::Page { signer_mask, branch } => (is_trusted
-                || self.is_unretired_quorum(state.membership, signer_mask))
-            .then_some(branch),
+            _ if state.accepted_branch.is_some() => {}
+            Message::Page(branch) => {
+                let is_accepted = is_trusted || self.rule == Rule::AcceptExpiredCertificate;
+                state.accepted_branch = is_accepted.then_some(branch);
+            }
             Message::OldCheckpoint(branch) => {
-                (is_trusted || self.rule == Rule::AcceptExpiredCheckpoint).then_some(branch)
+                let is_accepted = is_trusted || self.rule == Rule::AcceptExpiredCheckpoint;
+                state.accepted_branch = is_accepted.then_some(branch);
             }
-        };
-        if state.accepted_branch.is_some() {
-            state.attestations = Default::default();
-            state.is_old_epoch_trusted &= self.rule == Rule::SkipTrustTransfer;
+            Message::NewCheckpoint => {
+                let is_excluded = state.trust == Trust::NewStatementAndState
+                    && self.rule == Rule::RequireInitialState;
+                if state.trust != Trust::Expired && !is_excluded {
+                    state.accepted_branch = Some(Branch::Committed);
+                    state.node_generation = state.chain_generation;
+                }
+            }
+            Message::InitialState(branch, generation) => {
+                if self.accepts_initial_state(&state, branch, generation) {
+                    state.accepted_branch = Some(branch);
+                    if self.rule != Rule::IgnoreOfferedLineage {
+                        state.node_generation = generation;
+                    }
+                }
+            }
+        }
+        if state.trust == Trust::OldStatement
+            && state.accepted_branch.is_some()
+            && self.rule != Rule::SkipTrustTransfer
+        {
+            state.trust = Trust::NewStatement;
         }
         state
-    }
-
-    /// Returns whether the node, after `messages`, is in the new epoch and accepts its certificates.
-    fn can_catch_up(&self, state: State, messages: impl IntoIterator<Item = Message>) -> bool {
-        let state =
-            messages.into_iter().fold(state, |state, message| self.receive_message(state, message));
-        state.accepted_branch.is_some() && !state.is_old_epoch_trusted
     }
 }
 
@@ -168,58 +167,38 @@ impl Model for TrustedHashModel {
     type Action = Message;
 
     fn init_states(&self) -> Vec<State> {
-        let iter_subsets =
-            |mask: u8| (0..1 << MEMBER_COUNT).filter(move |subset| subset & !mask == 0);
-        let mut memberships = Vec::new();
-        for retired_mask in iter_subsets(OLD_SET_MASK) {
-            for leaver_mask in iter_subsets(retired_mask) {
-                for byzantine_mask in iter_subsets(!leaver_mask) {
-                    memberships.extend((0..=MAX_JOINER_STAKE).map(|joiner_stake| Membership {
-                        leaver_mask,
-                        retired_mask,
-                        byzantine_mask,
-                        joiner_stake,
-                    }));
+        use Generation::{Genesis, Recovered};
+        use Trust::{Expired, NewStatement, NewStatementAndState, OldStatement};
+        let mut states = Vec::new();
+        for (chain_generation, node_generation) in
+            [(Genesis, Genesis), (Recovered, Recovered), (Recovered, Genesis)]
+        {
+            for trust in [Expired, OldStatement, NewStatement, NewStatementAndState] {
+                // The old epoch's hash asserts that its keys have signed no other history.
+                if trust != OldStatement || node_generation == chain_generation {
+                    states.push(State {
+                        chain_generation,
+                        has_signed_checkpoint: false,
+                        trust,
+                        node_generation,
+                        accepted_branch: None,
+                        has_stopped: false,
+                    });
                 }
             }
         }
-        memberships.retain(|membership| {
-            let old_mask = membership.byzantine_mask & OLD_SET_MASK & !membership.retired_mask;
-            membership.compare_with_third(membership.byzantine_mask).is_lt()
-                && (old_mask.count_ones() <= 1 || !self.has_old_set_bound)
-        });
-        let build_states = |membership| {
-            [false, self.has_old_set_bound].map(|is_old_epoch_trusted| State {
-                membership,
-                is_old_epoch_trusted,
-                attestations: Default::default(),
-                accepted_branch: None,
-            })
-        };
-        memberships.into_iter().flat_map(build_states).collect()
+        states
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Message>) {
-        let Membership { leaver_mask, retired_mask, byzantine_mask, .. } = state.membership;
-        let leaked_mask = match state.is_old_epoch_trusted {
-            true => byzantine_mask & !retired_mask,
-            false => byzantine_mask | retired_mask,
-        };
-        for (branch, voter_mask) in [
-            (Branch::Committed, OLD_SET_MASK),
-            (Branch::Abandoned, leaked_mask | 1),
-            (Branch::Forged, leaked_mask),
-        ] {
-            let is_committed = branch == Branch::Committed;
-            let attester_mask = if is_committed { !leaver_mask } else { byzantine_mask };
-            let members = (0..MEMBER_COUNT).filter(|member| attester_mask >> member & 1 == 1);
-            actions.extend(members.map(|member| Message::Attestation { member, branch }));
-            let masks = (0..=OLD_SET_MASK)
-                .filter(|mask| mask & !voter_mask == 0 && mask.count_ones() >= QUORUM_SIZE);
-            actions.extend(masks.map(|signer_mask| Message::Page { signer_mask, branch }));
-            if is_committed || !state.is_old_epoch_trusted {
-                actions.push(Message::OldCheckpoint(branch));
+        actions.extend([Message::SignCheckpoint, Message::GenerationProof]);
+        actions.extend(state.has_signed_checkpoint.then_some(Message::NewCheckpoint));
+        for branch in [Branch::Committed, Branch::Forged] {
+            if branch == Branch::Committed || state.trust != Trust::OldStatement {
+                actions.extend([Message::Page(branch), Message::OldCheckpoint(branch)]);
             }
+            let generations = [Generation::Genesis, Generation::Recovered, Generation::Forged];
+            actions.extend(generations.map(|generation| Message::InitialState(branch, generation)));
         }
     }
 
@@ -228,40 +207,23 @@ impl Model for TrustedHashModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let mut properties = vec![
-            Property::<Self>::always(NO_FORGED_STATE, |_, state| {
+        vec![
+            Property::<Self>::always(ONLY_COMMITTED_STATE, |_, state| {
                 state.accepted_branch != Some(Branch::Forged)
             }),
+            Property::<Self>::always(ONLY_TRUE_GENERATION, |_, state| {
+                [Generation::Genesis, state.chain_generation].contains(&state.node_generation)
+            }),
+            Property::<Self>::always(NO_FALSE_STOP, |_, state| !state.has_stopped),
             Property::<Self>::always(NODE_CATCHES_UP, |model, state| {
-                let (membership, branch) = (state.membership, Branch::Committed);
-                let page = Message::Page { signer_mask: OLD_SET_MASK, branch };
-                let accepts_page = model.can_catch_up(*state, [page]);
-                if state.is_old_epoch_trusted {
-                    return accepts_page;
-                }
-                let mut honest_thirds = (0..1 << MEMBER_COUNT).filter(|mask| {
-                    mask & (membership.byzantine_mask | membership.leaver_mask) == 0
-                        && membership.compare_with_third(*mask).is_ge()
-                });
-                (accepts_page || membership.retired_mask != 0)
-                    && honest_thirds.all(|mask| {
-                        let members = (0..MEMBER_COUNT).filter(|member| mask >> member & 1 == 1);
-                        let messages =
-                            members.map(|member| Message::Attestation { member, branch });
-                        model.can_catch_up(*state, messages)
-                    })
+                let is_sufficient = match state.trust {
+                    Trust::Expired => false,
+                    Trust::NewStatement => state.has_signed_checkpoint,
+                    Trust::OldStatement | Trust::NewStatementAndState => true,
+                };
+                let state = model.receive_message(*state, state.build_honest_response());
+                !is_sufficient || (state.accepted_branch.is_some() && state.trusts_own_epoch())
             }),
-        ];
-        properties.push(match self.has_old_set_bound {
-            true => Property::<Self>::always(ONLY_COMMITTED_STATE, |_, state| {
-                state.accepted_branch.is_none_or(|branch| branch == Branch::Committed)
-            }),
-            false => {
-                Property::<Self>::sometimes("the node accepts an abandoned tail", |_, state| {
-                    state.accepted_branch == Some(Branch::Abandoned)
-                })
-            }
-        });
-        properties
+        ]
     }
 }

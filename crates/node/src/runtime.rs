@@ -24,7 +24,7 @@ use handoff_network::{Network, Settings, bind_listener};
 use handoff_signer::Keyring;
 use handoff_storage::{AccountIndex, DEFAULT_RUN_LENGTH, Disk, OsDisk, Storage, StorageError};
 use handoff_sync::Archives;
-use handoff_types::{Epoch, Genesis, Hash, Randomness, Round};
+use handoff_types::{Epoch, Genesis, Hash, Randomness, Round, TrustedHash};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
@@ -76,7 +76,7 @@ pub struct StartOptions {
     /// See [`Options::is_restored`].
     pub is_restored: bool,
     /// See [`Options::trusted_hash`].
-    pub trusted_hash: Option<Hash>,
+    pub trusted_hash: Option<TrustedHash>,
 }
 
 pub type WrapActors = Box<dyn FnOnce(Actors, &Keyring) -> Actors>;

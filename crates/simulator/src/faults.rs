@@ -217,8 +217,21 @@ impl Simulation {
     }
 
     /// Applies from the node's next start.
-    pub fn set_trusted_hash(&mut self, node: NodeIndex, trusted_hash: Hash) {
-        self.nodes[node].options.trusted_hash = Some(trusted_hash);
+    pub fn set_trusted_hash(&mut self, node: NodeIndex, trusted_hash: impl Into<TrustedHash>) {
+        self.nodes[node].options.trusted_hash = Some(trusted_hash.into());
+    }
+
+    /// Stores `lineage` on a stopped node, as `handoff recover apply` does.
+    pub fn write_lineage(&mut self, node: NodeIndex, lineage: &Lineage) -> Result<(), Violation> {
+        Storage::open(Arc::new(self.nodes[node].disk.clone()))
+            .and_then(|(storage, _)| storage.write_lineage(lineage))
+            .map_err(|error| describe!(NoFatalError, "node {node} stores no lineage: {error}"))
+    }
+
+    /// Returns what `handoff trusted-hash --allow-not-ready` prints for a running node.
+    pub fn get_trusted_hash(&self, node: NodeIndex) -> Option<TrustedHash> {
+        let statement_hash = self.get_status(node)?.view.compute_statement_hash();
+        Some(self.get_sync_status(node)?.trusted_hash.unwrap_or(statement_hash.into()))
     }
 
     /// Returns the checkpoint against which the running node serves receipts.

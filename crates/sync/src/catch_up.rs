@@ -10,23 +10,19 @@
 use std::time::Duration;
 
 use handoff_chain::{Manifest, SnapshotBuilder, SnapshotError};
-use handoff_crypto::ThresholdSignature;
-use handoff_epoch::find_trusted_next_set;
 use handoff_storage::History;
 use handoff_types::*;
-use handoff_verifier::VerifyError;
 
-use crate::attestation::Attestations;
 use crate::download::Download;
 use crate::fork_check::ForkCheck;
 use crate::log_check::LogCheck;
 use crate::requests::{Context, Requests, SentRequest};
 use crate::server::{BLOCK_PAGE_BYTES, HANDOFF_PAGE_LENGTH};
 use crate::synchronizer::LocalState;
-use crate::trust::{OfferError, TrustChain};
+use crate::trust::{OfferError, TrustChain, describe_expiry};
 use crate::{
-    Attestation, CatchUpRequest, Offer, ProgressEvidence, Request, Response, SyncEvent, SyncStage,
-    SyncStatus,
+    CatchUpRequest, InitialStateOffer, Offer, ProgressEvidence, Request, Response, StateProof,
+    SyncEvent, SyncStage, SyncStatus,
 };
 
 /// How soon to look again for a peer that is not being skipped.
@@ -77,8 +73,7 @@ pub struct CatchUp {
     /// The peer with which the last download began.
     offering_peer: Option<PublicKey>,
     /// Why this node needs the operator.
-    trust_error: Option<VerifyError>,
-    attestations: Attestations,
+    trust_error: Option<String>,
     pub fork_check: ForkCheck,
     pub events: Vec<SyncEvent>,
 }
@@ -95,7 +90,6 @@ impl CatchUp {
             spare_builder: None,
             offering_peer: None,
             trust_error: None,
-            attestations: Attestations::default(),
             fork_check: ForkCheck::default(),
             events: Vec::new(),
         }
@@ -169,23 +163,10 @@ impl CatchUp {
         match (trust.find_expiry(context.now.wall_ms), trust.get_awaited_hash()) {
             (None, _) => self.trust_error = None,
             (Some(error), None) => {
-                self.trust_error.get_or_insert(error);
+                self.trust_error.get_or_insert_with(|| describe_expiry(&error, None));
                 self.is_request_due = false;
             }
-            (Some(_), Some(hash)) => {
-                // If too little stake attests a state, the replica may still accept the blocks that
-                // lead to the trusted epoch. If it does not, the other requests ask for an offer.
-                if self.attestations.query_peers(requests, context)
-                    && let Some(next_set) = find_trusted_next_set(&local.view, hash)
-                    && let Some(peer) = self.attestations.select_block_source(next_set)
-                {
-                    let request = self.build_request(&trust, local, context.now.wall_ms);
-                    let request = CatchUpRequest { accepts_blocks: true, ..request };
-                    requests.send_request(peer, Request::CatchUp(request), context);
-                    self.state = State::Requesting { peer, trust: Box::new(trust) };
-                    return;
-                }
-            }
+            (Some(_), Some(_)) => {}
         }
         if !self.is_request_due {
             return;
@@ -206,6 +187,7 @@ impl CatchUp {
                 && trust.find_expiry(now_ms).is_none(),
             generation_number: local.lineage.get_number(),
             max_page_bytes: self.max_page_bytes as u32,
+            state_hash: trust.get_awaited_hash().and_then(|hash| hash.state_hash),
         }
     }
 
@@ -304,11 +286,22 @@ impl CatchUp {
                 result.map(|()| {
                     requests.refund_verification(sent);
                     let Offer { checkpoint: signed, manifest, .. } = *offer;
-                    let checkpoint = (signed.checkpoint, Some(signed.signature));
-                    self.start_download(peer, checkpoint, manifest, trust, local, now);
+                    let checkpoint = signed.checkpoint.clone();
+                    let proof = StateProof::Checkpoint(Box::new(signed));
+                    self.start_download(peer, (checkpoint, proof), manifest, trust, local, now);
                 })
             }
-            _ => {
+            Response::InitialStateOffer(offer) if is_ahead => {
+                trust.verify_initial_state(&offer).map(|()| {
+                    let InitialStateOffer { checkpoint, lineage, manifest } = *offer;
+                    let proof = StateProof::TrustedHash(lineage);
+                    self.start_download(peer, (checkpoint, proof), manifest, trust, local, now);
+                })
+            }
+            response => {
+                if !matches!(response, Response::Busy) {
+                    self.record_unmatched_hash(local, wall_ms);
+                }
                 // The claimant is asked once for each claim, so a false one costs two requests.
                 requests.defer_peer(peer, now);
                 self.preferred_peer = self.claimant.take().filter(|claimant| *claimant != peer);
@@ -318,9 +311,7 @@ impl CatchUp {
         };
         if let Err(error) = result {
             tracing::warn!(%peer, %error, "refusing a snapshot");
-            if let OfferError::Proof(error @ VerifyError::UnknownTrustedHash(_)) = error {
-                self.trust_error = Some(error);
-            }
+            self.record_unmatched_hash(local, wall_ms);
             // The validators of an epoch whose trust has expired may all be dishonest.
             if local.build_trust_chain(wall_ms).find_expiry(wall_ms).is_none() {
                 self.fork_check.start_check(peer, Threshold::OneThird, local, requests, context);
@@ -330,32 +321,11 @@ impl CatchUp {
         }
     }
 
-    /// Starts a download once enough members of the trusted epoch have reported the same state.
-    pub fn handle_attestation(
-        &mut self,
-        peer: &Peer,
-        attestation: Attestation,
-        local: &LocalState,
-        requests: &mut Requests,
-        now: Time,
-    ) {
-        let trust = Box::new(local.build_trust_chain(now.wall_ms));
-        if matches!(self.state, State::Idle | State::Requesting { .. })
-            && attestation.checkpoint.height > local.head.height
-            && let Some(hash) = trust.get_awaited_hash()
-            && let Some(members) = self.attestations.add_attestation(peer, &attestation, hash)
-        {
-            // Their offers of the previous epoch have counted as failures.
-            members.iter().for_each(|member| requests.record_success(member));
-            let Attestation { checkpoint, manifest, .. } = attestation;
-            self.start_download(
-                members[0],
-                (checkpoint, None),
-                manifest,
-                trust,
-                local,
-                now.monotonic,
-            );
+    /// Reports that a peer has nothing that the trusted hash authenticates, if this node needs that.
+    fn record_unmatched_hash(&mut self, local: &LocalState, now_ms: u64) {
+        let trust = local.build_trust_chain(now_ms);
+        if let Some(expiry) = trust.find_expiry(now_ms) {
+            self.trust_error = Some(describe_expiry(&expiry, trust.get_awaited_hash()));
         }
     }
 
@@ -374,6 +344,7 @@ impl CatchUp {
                 return true;
             }
             Response::Offer(offer) => Some(offer.checkpoint.checkpoint.height),
+            Response::InitialStateOffer(offer) => Some(offer.checkpoint.height),
             _ => None,
         };
         height > Some(local.head.height)
@@ -404,7 +375,7 @@ impl CatchUp {
     fn start_download(
         &mut self,
         peer: PublicKey,
-        checkpoint: (Checkpoint, Option<ThresholdSignature>),
+        checkpoint: (Checkpoint, StateProof),
         manifest: Manifest,
         trust: Box<TrustChain>,
         local: &LocalState,
@@ -435,8 +406,8 @@ impl CatchUp {
         context: &mut Context,
     ) {
         let height = download.get_height();
-        let has_expired =
-            download.signature.is_some() && trust.find_expiry(context.now.wall_ms).is_some();
+        let has_expired = matches!(download.proof, StateProof::Checkpoint(_))
+            && trust.find_expiry(context.now.wall_ms).is_some();
         if local.head.height >= height || has_expired {
             return;
         }
@@ -473,24 +444,28 @@ impl CatchUp {
         local: &LocalState,
     ) -> Result<(), OfferError> {
         let ledger = download.builder.build_chain()?;
-        // No handoffs link an attested state to this node's epoch, so its own summaries must.
-        let summary = ledger.get_epoch_summary(local.view.get_epoch());
-        let is_linked = download.signature.is_some()
-            || summary.is_some_and(|it| it.group_key == local.view.summary.group_key);
-        if !is_linked || ledger.compute_checkpoint() != download.checkpoint {
+        if ledger.compute_checkpoint() != download.checkpoint {
             return Err(SnapshotError::Layout.into());
         }
-        let (lineage, epoch) = (&ledger.get_view().lineage, download.checkpoint.epoch);
+        let view = ledger.get_view();
+        let lineage = match &download.proof {
+            StateProof::Checkpoint(_) => &view.lineage,
+            StateProof::TrustedHash(lineage) => {
+                // No handoffs link this state to this node's epoch, so its own summaries must.
+                let summary = ledger.get_epoch_summary(local.view.get_epoch());
+                if summary.is_none_or(|summary| summary.group_key != local.view.summary.group_key) {
+                    return Err(OfferError::Unlinked);
+                }
+                lineage
+            }
+        };
         let (expected, actual) = (local.lineage.get_number(), lineage.get_number());
-        if actual < expected && local.lineage.discards_head(lineage, epoch, ledger.get_head().round)
+        if actual < expected
+            && local.lineage.discards_head(lineage, view.get_epoch(), ledger.get_head().round)
         {
             return Err(OfferError::Generation { expected, actual });
         }
-        let checkpoint = download.checkpoint;
-        let signed = download
-            .signature
-            .map(|signature| Box::new(SignedCheckpoint { checkpoint, signature }));
-        self.events.push(SyncEvent::Chain(Box::new(ledger), signed));
+        self.events.push(SyncEvent::Chain(Box::new(ledger), download.proof));
         Ok(())
     }
 
@@ -511,7 +486,6 @@ impl CatchUp {
             }
             _ => SyncStage::FetchingBlocks,
         };
-        let describe_error = |error| format!("{error} (the node's --trusted-hash option)");
-        status.error = self.trust_error.as_ref().map(describe_error);
+        status.error = self.trust_error.clone();
     }
 }

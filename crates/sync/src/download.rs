@@ -7,13 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use handoff_chain::{ChunkId, SnapshotBuilder};
-use handoff_crypto::ThresholdSignature;
 use handoff_storage::History;
 use handoff_types::*;
 
 use crate::log_check::LogCheck;
 use crate::requests::{Context, Requests, SentRequest};
-use crate::{Request, Response};
+use crate::{Request, Response, StateProof};
 
 const MAX_SOURCE_COUNT: usize = 24;
 /// After this many peers have refused, the snapshot is too old to be worth more round trips.
@@ -26,8 +25,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Download {
     pub checkpoint: Checkpoint,
-    /// It is `None` if attestations authenticate `checkpoint`.
-    pub signature: Option<ThresholdSignature>,
+    pub proof: StateProof,
     pub builder: SnapshotBuilder,
     pub log_check: LogCheck,
     sources: BTreeSet<PublicKey>,
@@ -40,7 +38,7 @@ pub struct Download {
 
 impl Download {
     pub fn new(
-        (checkpoint, signature): (Checkpoint, Option<ThresholdSignature>),
+        (checkpoint, proof): (Checkpoint, StateProof),
         builder: SnapshotBuilder,
         history: History,
         source: PublicKey,
@@ -50,7 +48,7 @@ impl Download {
         let log_check = LogCheck::new(history, &checkpoint);
         Self {
             checkpoint,
-            signature,
+            proof,
             builder,
             log_check,
             sources,

@@ -44,6 +44,7 @@ fn build_request(epoch: Epoch, local: &LocalState) -> Request {
         epoch,
         accepts_blocks: false,
         generation_number: local.lineage.get_number(),
+        state_hash: None,
         max_page_bytes: u32::MAX,
     })
 }

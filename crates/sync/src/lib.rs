@@ -4,7 +4,6 @@
 //! else is verified here. Calls block on storage, and never on the network or a clock.
 
 mod archives;
-mod attestation;
 mod backfill;
 mod budget;
 mod catch_up;
@@ -12,6 +11,7 @@ mod download;
 mod evidence;
 mod fork_check;
 mod gap_search;
+mod initial_state;
 mod local_blocks;
 mod log_check;
 mod message;
@@ -25,12 +25,12 @@ mod subtree_backfill;
 mod synchronizer;
 mod trust;
 
-pub use attestation::Attestation;
 pub use evidence::ProgressEvidence;
 pub use message::{
-    CatchUpRequest, HistoryExtent, HistoryReport, Message, Offer, Request, Response,
+    CatchUpRequest, HistoryExtent, HistoryReport, InitialStateOffer, Message, Offer, Request,
+    Response,
 };
 pub use pruning::{Archives, PruningPolicy};
 pub use retention::push_unmatched;
 pub use status::{SyncStage, SyncStatus};
-pub use synchronizer::{SyncEvent, Synchronizer};
+pub use synchronizer::{StateProof, SyncEvent, Synchronizer};

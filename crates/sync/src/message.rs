@@ -90,8 +90,6 @@ pub enum Request {
         is_exact: bool,
     },
     Blob(Hash),
-    /// From a node whose trusted hash has matched no offer.
-    Attestation,
     /// The last roots of the subtrees from `start` to `end`, proved against the tree of
     /// `subtree_count` subtrees.
     SubtreeRoots {
@@ -115,6 +113,8 @@ pub struct CatchUpRequest {
     /// A page of blocks ends at the last commit within this size, or else at the first. With 0, the
     /// answer is [`Response::Busy`], which shows that no earlier response is still in transit.
     pub max_page_bytes: u32,
+    /// The [`TrustedHash::state_hash`] of a sender whose trust has expired.
+    pub state_hash: Option<Hash>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -135,7 +135,7 @@ pub enum Response {
         epoch: Epoch,
         page: LogPage,
     },
-    Attestation(Box<crate::Attestation>),
+    InitialStateOffer(Box<InitialStateOffer>),
     /// Like [`Response::HandoffLogPage`], for the log of `size` entries that ends with a subtree.
     SubtreeLogPage {
         size: u64,
@@ -150,6 +150,14 @@ pub struct Offer {
     /// From the requested epoch to the checkpoint's.
     pub handoffs: Vec<SignedHandoff>,
     pub checkpoint: SignedCheckpoint,
+    pub manifest: Manifest,
+}
+
+/// The state in which the sender's epoch began, and the preimage of the requested `state_hash`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct InitialStateOffer {
+    pub checkpoint: Checkpoint,
+    pub lineage: Lineage,
     pub manifest: Manifest,
 }
 
@@ -170,7 +178,7 @@ impl Request {
             Self::LogPage { .. } => 2 * LOG_PAGE_BYTES,
             Self::SubtreeRoots { .. } => 2 * SUBTREE_PAGE_LENGTH as usize * size_of::<Hash>(),
             // A transcript fits in a payload, and a validator set is smaller.
-            Self::Blob(_) | Self::Attestation => 2 * MAX_PAYLOAD_BYTES,
+            Self::Blob(_) => 2 * MAX_PAYLOAD_BYTES,
             Self::CatchUp(_) | Self::Chunk { .. } => SPLIT_PAGE_BYTES + 2 * MAX_PAYLOAD_BYTES,
         }
     }

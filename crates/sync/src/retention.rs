@@ -1,13 +1,16 @@
 //! The snapshots that this node serves.
 //!
 //! Each costs the pages that have changed since it was taken. At most [`RECENT_COUNT`] recent
-//! ones, the newest signed one and [`MAX_PIN_COUNT`] pinned ones are kept.
+//! ones, the newest signed one, the initial state of an epoch without a signed one and
+//! [`MAX_PIN_COUNT`] pinned ones are kept.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use handoff_chain::Snapshot;
 use handoff_types::{Height, SignedCheckpoint};
+
+use crate::initial_state::InitialState;
 
 /// Covers the signing of a checkpoint, its offer, and the first requests to other peers.
 const RECENT_COUNT: usize = 4;
@@ -29,6 +32,7 @@ pub struct Retention {
     /// Checkpoints whose snapshot has yet to arrive, oldest first.
     unmatched: VecDeque<SignedCheckpoint>,
     signed: Option<(SignedCheckpoint, Snapshot)>,
+    initial_state: Option<InitialState>,
     pins: BTreeMap<Height, Pin>,
 }
 
@@ -62,14 +66,16 @@ impl Retention {
         }
         let state_height = self.recent.back().map(|snapshot| snapshot.get_head().height);
         match self.find_snapshot(height) {
-            Some(snapshot) => self.signed = Some((signed, snapshot.clone())),
+            Some(snapshot) => self.set_signed(signed, snapshot.clone()),
             None => push_unmatched(&mut self.unmatched, signed, |oldest| {
                 Some(oldest.checkpoint.height) <= state_height
             }),
         }
     }
 
-    pub fn restore_signed(&mut self, signed: SignedCheckpoint, snapshot: Snapshot) {
+    pub fn set_signed(&mut self, signed: SignedCheckpoint, snapshot: Snapshot) {
+        let epoch = signed.checkpoint.epoch;
+        self.initial_state.take_if(|state| state.snapshot.get_view().get_epoch() <= epoch);
         self.signed = Some((signed, snapshot));
     }
 
@@ -77,10 +83,18 @@ impl Retention {
         self.signed.as_ref()
     }
 
-    /// Returns the newest state, unless a signed checkpoint of its epoch is offered.
-    pub fn find_unsigned_epoch_state(&self) -> Option<&Snapshot> {
-        let signed_epoch = self.signed.as_ref().map(|(signed, _)| signed.checkpoint.epoch);
-        self.recent.back().filter(|newest| Some(newest.get_view().get_epoch()) > signed_epoch)
+    /// Keeps the initial state of an epoch until a checkpoint of that epoch is offered.
+    pub fn set_initial_state(&mut self, snapshot: Snapshot) {
+        let signed = self.signed.iter().map(|(_, snapshot)| snapshot);
+        let epoch = snapshot.get_view().get_epoch();
+        let mut known = signed.chain(self.initial_state.iter().map(|state| &state.snapshot));
+        if known.all(|other| other.get_view().get_epoch() < epoch) {
+            self.initial_state = Some(InitialState::new(snapshot));
+        }
+    }
+
+    pub fn get_initial_state(&self) -> Option<&InitialState> {
+        self.initial_state.as_ref()
     }
 
     fn find_snapshot(&self, height: Height) -> Option<&Snapshot> {
@@ -89,6 +103,7 @@ impl Retention {
         self.recent
             .iter()
             .chain(signed)
+            .chain(self.initial_state.iter().map(|state| &state.snapshot))
             .chain(pinned)
             .find(|snapshot| snapshot.get_head().height == height)
     }

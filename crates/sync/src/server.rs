@@ -16,7 +16,7 @@ use crate::message::LOG_PAGE_BYTES;
 use crate::requests::Context;
 use crate::retention::Retention;
 use crate::synchronizer::LocalState;
-use crate::{Attestation, CatchUpRequest, Message, Offer, Request, Response};
+use crate::{CatchUpRequest, Message, Offer, Request, Response};
 
 pub const BLOCK_PAGE_BYTES: usize = SPLIT_PAGE_BYTES;
 /// About 110 KB, and 0.3 s of verification.
@@ -161,12 +161,13 @@ impl Server {
             Request::CatchUp(CatchUpRequest { max_page_bytes: 0, .. }) => Some(Response::Busy),
             Request::CatchUp(request) => {
                 let response = self.build_catch_up(&request, local)?;
-                if let Some(Response::Offer(offer)) = &response {
-                    self.retention.pin_snapshot(
-                        offer.checkpoint.checkpoint.height,
-                        is_validator,
-                        now,
-                    );
+                let height = match &response {
+                    Some(Response::Offer(offer)) => Some(offer.checkpoint.checkpoint.height),
+                    Some(Response::InitialStateOffer(offer)) => Some(offer.checkpoint.height),
+                    _ => None,
+                };
+                if let Some(height) = height {
+                    self.retention.pin_snapshot(height, is_validator, now);
                 }
                 response
             }
@@ -180,9 +181,6 @@ impl Server {
             Request::LogPage { from, size, is_exact } => {
                 self.build_log_page(from, size, is_exact, &local.snapshot)?
             }
-            Request::Attestation => (self.retention.find_unsigned_epoch_state())
-                .and_then(Attestation::from_snapshot)
-                .map(|attestation| Response::Attestation(Box::new(attestation))),
             Request::SubtreeRoots { start, end, subtree_count } => {
                 history.read_subtree_page(start..end, subtree_count)?.map(Response::SubtreeRoots)
             }
@@ -250,6 +248,12 @@ impl Server {
     ) -> Result<Option<Response>, StorageError> {
         if request.generation_number > local.lineage.get_number() {
             return Ok(None);
+        }
+        if let Some((state_hash, state)) =
+            request.state_hash.zip(self.retention.get_initial_state())
+            && let Some(offer) = state.build_offer(state_hash, &local.lineage)
+        {
+            return Ok(Some(Response::InitialStateOffer(Box::new(offer))));
         }
         let signed = self.retention.get_signed();
         // A later epoch at a lower height shows the peer that it is on another history.

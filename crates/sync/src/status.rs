@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use handoff_types::{Amount, Epoch, Height};
+use handoff_types::{Amount, Epoch, Height, TrustedHash};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,10 @@ pub struct SyncStatus {
     pub stage: SyncStage,
     /// Why catch-up needs the operator, in stage `trust_expired`.
     pub error: Option<String>,
+    /// The `--trusted-hash` that nodes of earlier epochs need, if the chain has stopped before this
+    /// node's epoch had a signed checkpoint.
+    #[serde(default)]
+    pub trusted_hash: Option<TrustedHash>,
     /// The newest epoch whose key this node has verified.
     pub verified_epoch: Epoch,
     /// The checkpoint whose snapshot is being fetched.

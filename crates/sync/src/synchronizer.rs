@@ -13,23 +13,31 @@ use crate::archives::DurableRanges;
 use crate::backfill::Backfill;
 use crate::budget::BudgetKey;
 use crate::catch_up::CatchUp;
+use crate::initial_state::InitialState;
 use crate::local_blocks::LocalBlocks;
 use crate::pruning::{Pruner, PruningPolicy};
 use crate::requests::{Context, Requests};
 use crate::retirement::Retirement;
 use crate::server::Server;
 use crate::trust::TrustChain;
-use crate::{Message, Request, Response, SyncStatus};
+use crate::{Message, Request, SyncStatus};
 
 /// What the replica must apply. It then reports its head to [`Synchronizer::update_head`].
 pub enum SyncEvent {
     /// Unverified. If the head does not reach the last block soon, the peer is skipped for a while.
     Blocks(Box<CommittedBlocks>),
-    /// Verified from this node's own key to the state root or, without a checkpoint, by the attestations
-    /// of the trusted epoch's members. The replica may have passed it.
-    Chain(Box<Chain>, Option<Box<SignedCheckpoint>>),
+    /// Verified up to the state root. The replica may have passed it.
+    Chain(Box<Chain>, StateProof),
     /// Verified from this node's own key, before the download of a snapshot begins.
     Evidence(Box<crate::ProgressEvidence>),
+}
+
+/// What authenticates a fetched state.
+pub enum StateProof {
+    /// The handoffs from a trusted key lead to the key that signed it.
+    Checkpoint(Box<SignedCheckpoint>),
+    /// The operator's state hash, which also proves that the history of this lineage has the state.
+    TrustedHash(Lineage),
 }
 
 /// The newest that is known of this node. `snapshot` may be older or newer than `view` and `head`.
@@ -41,7 +49,7 @@ pub(crate) struct LocalState {
     pub lineage: Lineage,
     spec: GenesisSpec,
     pub keyring: Keyring,
-    trusted_hash: Option<Hash>,
+    trusted_hash: Option<TrustedHash>,
     /// The statement hash that this node trusted before its start, and when that trust expires.
     journaled_trust: Option<(Hash, u64)>,
 }
@@ -65,7 +73,7 @@ impl LocalState {
 
     pub fn build_trust_chain(&self, now_ms: u64) -> TrustChain {
         let journaled = self.journaled_trust.filter(|(_, expiry_ms)| now_ms < *expiry_ms);
-        let trusted_hash = self.trusted_hash.or(journaled.map(|(hash, _)| hash));
+        let trusted_hash = self.trusted_hash.or(journaled.map(|(hash, _)| hash.into()));
         TrustChain::new(&self.spec, &self.view, &self.head, trusted_hash, now_ms)
     }
 
@@ -109,14 +117,13 @@ pub struct Synchronizer {
 }
 
 impl Synchronizer {
-    /// `snapshot` is the state at start. `trusted_hash` is the hash of a handoff statement, or of
-    /// genesis, that the operator has confirmed to be recent.
+    /// `snapshot` is the state at start. The operator has confirmed that `trusted_hash` is recent.
     pub fn new(
         genesis: &Genesis,
         storage: Storage,
         snapshot: Snapshot,
         keyring: Keyring,
-        trusted_hash: Option<Hash>,
+        trusted_hash: Option<TrustedHash>,
         randomness: Randomness,
     ) -> Self {
         let (view, head) = (snapshot.get_view().clone(), snapshot.get_head());
@@ -166,7 +173,7 @@ impl Synchronizer {
     }
 
     pub fn set_trusted_hash(&mut self, trusted_hash: Hash) {
-        self.local.trusted_hash = Some(trusted_hash);
+        self.local.trusted_hash = Some(trusted_hash.into());
     }
 
     /// Reports the lineage of a recovery plan or of a peer's proof.
@@ -193,7 +200,7 @@ impl Synchronizer {
 
     /// Offers a state from before the start, until a newer one is signed.
     pub fn restore_offer(&mut self, snapshot: Snapshot, checkpoint: SignedCheckpoint) {
-        self.server.retention.restore_signed(checkpoint, snapshot);
+        self.server.retention.set_signed(checkpoint, snapshot);
     }
 
     /// Keeps a state from before the start, to offer it once its checkpoint is signed.
@@ -201,18 +208,27 @@ impl Synchronizer {
         self.server.retention.add_snapshot(snapshot);
     }
 
+    /// Reports the state in which an epoch began.
+    pub fn update_initial_state(&mut self, snapshot: Snapshot) {
+        self.server.retention.set_initial_state(snapshot);
+    }
+
     /// A verified checkpoint, before or after its snapshot.
     pub fn update_checkpoint(&mut self, checkpoint: SignedCheckpoint) {
         self.server.retention.add_checkpoint(checkpoint);
     }
 
-    /// The replica's progress. Repeat it about every 100 ms while a peer claims to be ahead.
+    /// The replica's progress. Repeat it about every 100 ms while a peer claims to be ahead, or
+    /// nothing commits.
     pub fn update_head(
         &mut self,
         view: &Arc<EpochState>,
         head: ChainHead,
         peer_ahead: Option<PublicKey>,
     ) {
+        if head.height == self.local.head.height {
+            self.server.retention.get_initial_state().map(InitialState::compute_checkpoint);
+        }
         self.local.advance_head(view, head);
         self.catch_up.record_claim(peer_ahead);
     }
@@ -250,12 +266,6 @@ impl Synchronizer {
                     context,
                 ))
                 .map_or(Ok(()), |conflict| Err(self.server.storage.record_conflict(conflict)));
-            }
-            if sent.request == Request::Attestation {
-                if let Response::Attestation(attestation) = response {
-                    self.catch_up.handle_attestation(peer, *attestation, local, requests, now);
-                }
-                return Ok(());
             }
             if let Request::CatchUp(_) | Request::Chunk { .. } = sent.request {
                 self.catch_up.handle_response(&sent, response, local, requests, context);
@@ -371,12 +381,16 @@ impl Synchronizer {
     fn retain_downloaded_snapshots(&mut self) {
         let events = self.take_events();
         for event in &events {
-            if let SyncEvent::Chain(ledger, checkpoint) = event {
+            if let SyncEvent::Chain(ledger, proof) = event {
                 self.backfill.record_download(ledger.get_log_size());
                 self.retain_snapshot(ledger.take_snapshot());
-                checkpoint
-                    .iter()
-                    .for_each(|signed| self.update_checkpoint(SignedCheckpoint::clone(signed)));
+                match proof {
+                    StateProof::Checkpoint(signed) => self.update_checkpoint(*signed.clone()),
+                    StateProof::TrustedHash(lineage) => {
+                        self.adopt_lineage(lineage);
+                        self.update_initial_state(ledger.take_snapshot());
+                    }
+                }
             }
         }
         self.catch_up.events = events;
@@ -388,6 +402,8 @@ impl Synchronizer {
 
     pub fn get_status(&self) -> SyncStatus {
         let mut status = SyncStatus {
+            trusted_hash: (self.server.retention.get_initial_state())
+                .and_then(|state| state.find_trusted_hash(&self.local.lineage)),
             verified_epoch: self.local.view.get_epoch(),
             missing_entry_count: self.backfill.count_missing_entries(),
             missing_blob_count: self.backfill.count_missing_blobs(),

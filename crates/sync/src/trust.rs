@@ -4,12 +4,13 @@
 
 use std::num::NonZeroUsize;
 
+use handoff_chain::Manifest;
 use handoff_epoch::get_trusted_at_ms;
 use handoff_types::*;
 use handoff_verifier::{FormatVersion, TrustedEpoch, TrustedState, VerifyError};
 
 use crate::server::HANDOFF_PAGE_LENGTH;
-use crate::{Offer, ProgressEvidence};
+use crate::{InitialStateOffer, Offer, ProgressEvidence};
 
 /// Bounds the handoffs that wait for `trusted_hash`: 15 years of two-hour epochs, or 30 MB.
 const MAX_UNVERIFIED_HANDOFFS: usize = 1 << 16;
@@ -20,6 +21,10 @@ pub enum OfferError {
     Proof(#[from] VerifyError),
     #[error("the manifest has hash {actual}, expected {expected}")]
     Manifest { expected: Hash, actual: Hash },
+    #[error("the initial state does not have the trusted hash")]
+    StateHash,
+    #[error("the history of the trusted state lacks this node's epoch")]
+    Unlinked,
     #[error("the page does not continue from epoch {0}")]
     NoProgress(Epoch),
     #[error("the offer has {0} handoffs, expected fewer than {HANDOFF_PAGE_LENGTH}")]
@@ -33,7 +38,7 @@ pub enum OfferError {
 pub struct TrustChain {
     state: TrustedState,
     /// The operator's hash, while the trust has expired and no handoff has matched it.
-    awaited_hash: Option<Hash>,
+    awaited_hash: Option<TrustedHash>,
     unverified: Vec<SignedHandoff>,
     evidence: Vec<ProgressEvidence>,
 }
@@ -43,16 +48,17 @@ impl TrustChain {
         spec: &GenesisSpec,
         view: &EpochState,
         head: &ChainHead,
-        trusted_hash: Option<Hash>,
+        trusted_hash: Option<TrustedHash>,
         now_ms: u64,
     ) -> Self {
         let EpochSummary { epoch, group_key, validator_set_hash, .. } = view.summary;
         let statement_hash = view.compute_statement_hash();
+        let trusted_statement_hash = trusted_hash.map(|hash| hash.statement_hash);
         let state = TrustedState {
             format_version: FormatVersion,
             chain_id: view.session.chain_id,
             trusting_period_ms: spec.parameters.trusting_period_ms,
-            trusted_at_ms: get_trusted_at_ms(spec, view, head, trusted_hash, now_ms),
+            trusted_at_ms: get_trusted_at_ms(spec, view, head, trusted_statement_hash, now_ms),
             current: TrustedEpoch { epoch, group_key, validator_set_hash, statement_hash },
             next: None,
             checkpoint: None,
@@ -72,7 +78,7 @@ impl TrustChain {
         })
     }
 
-    pub fn get_awaited_hash(&self) -> Option<Hash> {
+    pub fn get_awaited_hash(&self) -> Option<TrustedHash> {
         self.awaited_hash
     }
 
@@ -105,7 +111,7 @@ impl TrustChain {
         let first_epoch = self.state.get_latest().epoch.next();
         self.unverified.extend(page);
         if let Some(hash) = self.awaited_hash {
-            self.state = self.state.restore_trust(&self.unverified, hash, now_ms)?;
+            self.state = self.state.restore_trust(&self.unverified, hash.statement_hash, now_ms)?;
             self.awaited_hash = None;
         }
         let handoffs = std::mem::take(&mut self.unverified);
@@ -125,8 +131,42 @@ impl TrustChain {
         self.verify_handoffs(offer.handoffs.clone(), now_ms)?;
         self.state = self.state.verify_checkpoint(&offer.checkpoint, now_ms)?;
         self.evidence.push(ProgressEvidence::Checkpoint(offer.checkpoint.clone()));
-        let expected = offer.checkpoint.checkpoint.state_root;
-        let actual = offer.manifest.compute_state_root();
-        if actual == expected { Ok(()) } else { Err(OfferError::Manifest { expected, actual }) }
+        check_manifest(&offer.manifest, &offer.checkpoint.checkpoint)
     }
+
+    /// Verifies the checkpoint and the lineage by the operator's state hash, then the manifest.
+    pub fn verify_initial_state(&self, offer: &InitialStateOffer) -> Result<(), OfferError> {
+        let is_trusted = self.awaited_hash.is_some_and(|hash| {
+            hash == TrustedHash::with_state(hash.statement_hash, &offer.checkpoint, &offer.lineage)
+        });
+        if !is_trusted {
+            return Err(OfferError::StateHash);
+        }
+        check_manifest(&offer.manifest, &offer.checkpoint)
+    }
+}
+
+fn check_manifest(manifest: &Manifest, checkpoint: &Checkpoint) -> Result<(), OfferError> {
+    let (expected, actual) = (checkpoint.state_root, manifest.compute_state_root());
+    if actual == expected { Ok(()) } else { Err(OfferError::Manifest { expected, actual }) }
+}
+
+/// Tells the operator of a node whose trust has expired which value to pass as `--trusted-hash`.
+/// `awaited_hash` is the present value, which no response has matched.
+pub fn describe_expiry(expiry: &VerifyError, awaited_hash: Option<TrustedHash>) -> String {
+    let cause = match awaited_hash {
+        None => expiry.to_string(),
+        Some(TrustedHash { statement_hash, state_hash: None }) => format!(
+            "no peer has offered a signed checkpoint of the epoch that has the hash \
+             {statement_hash}, or of a later one"
+        ),
+        Some(hash) => format!(
+            "no peer has offered the state that has the hash {hash}, or a later signed checkpoint"
+        ),
+    };
+    format!(
+        "{cause}. Restart this node with --trusted-hash and the whole trusted_hash that `handoff \
+         trusted-hash` prints for a node that you trust. If the chain has stopped, add \
+         --allow-not-ready, ask a node with the highest local_epoch and keep that node running"
+    )
 }

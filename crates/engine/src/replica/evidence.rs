@@ -158,7 +158,7 @@ impl Replica {
             && self.has_trust_expired(host.get_time())
         {
             let trusted_hash = self.get_state().compute_statement_hash();
-            self.options.trusted_hash = Some(trusted_hash);
+            self.options.trusted_hash = Some(trusted_hash.into());
             host.post(SyncInput::TrustedHash(trusted_hash));
         }
     }

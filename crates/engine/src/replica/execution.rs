@@ -8,9 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
 use std::sync::Arc;
 
-use handoff_chain::Chain;
 use handoff_consensus::ConsensusError;
-use handoff_epoch::is_unretired_quorum;
 use handoff_storage::{Conflict, JournalRecord};
 use handoff_types::{
     Block, ChainHead, CommitProof, CommittedBlocks, PublicKey, Time, get_encoded_size,
@@ -21,8 +19,8 @@ use super::epochs::Environment;
 use super::generations::lacks_generation;
 use crate::payload::ReplicaEvent;
 use crate::{
-    ArchiveInput, BlockOutcome, ExecutionResult, ExecutorInput, Host, KeysInput,
-    MAX_REPLICA_MESSAGE_BYTES, Notification,
+    ArchiveInput, BlockOutcome, ExecutionResult, ExecutorInput, FetchedChain, Host, KeysInput,
+    MAX_REPLICA_MESSAGE_BYTES, Notification, SyncInput,
 };
 
 const MAX_EARLY_PAGES: usize = 1024;
@@ -51,7 +49,7 @@ pub(super) struct ExecutionQueue {
     pages: VecDeque<(CommittedBlocks, Origin, usize)>,
     /// The newest pages of later epochs, which may continue the snapshot that is being fetched.
     early_pages: VecDeque<(CommittedBlocks, Origin, usize)>,
-    pub fetched_chain: Option<Box<Chain>>,
+    pub fetched_chain: Option<Box<FetchedChain>>,
 }
 
 impl ExecutionQueue {
@@ -94,16 +92,18 @@ impl Replica {
         if self.execution.running.is_some() {
             return false;
         }
-        if let Some(chain) = &self.execution.fetched_chain {
-            self.generations.record_proven_lineage(chain.get_view().lineage.clone());
+        if let Some(fetched) = &self.execution.fetched_chain {
+            self.generations.record_proven_lineage(fetched.lineage.clone());
         }
         self.adopt_proven_lineage(host);
         if self.forks.has_conflict() {
             return false;
         }
-        if let Some(chain) = self.execution.fetched_chain.take() {
+        if let Some(fetched) = self.execution.fetched_chain.take() {
+            let (FetchedChain { chain, lineage }, own_lineage) =
+                (*fetched, &self.generations.lineage);
             if chain.get_head().height > self.chain.get_head().height
-                && !lacks_generation(&chain, &self.generations.lineage)
+                && (lineage == *own_lineage || !lacks_generation(&chain, own_lineage))
             {
                 self.begin_job(Origin::Synchronizer, Vec::new(), host);
                 host.post(ExecutorInput::Install(chain));
@@ -150,11 +150,7 @@ impl Replica {
         now: Time,
     ) -> Result<Option<CommittedBlocks>, ConsensusError> {
         let (certificate, _) = page.proof.get_commit();
-        let has_trusted_signers =
-            |hash| is_unretired_quorum(self.get_state(), &certificate.quorum.votes.signers, hash);
-        if self.has_trust_expired(now)
-            && !self.options.trusted_hash.is_some_and(has_trusted_signers)
-        {
+        if self.has_trust_expired(now) {
             return Ok(None);
         }
         let (consensus, now) = (&mut self.epochs.current.consensus, now.monotonic);
@@ -286,6 +282,11 @@ impl Replica {
                 self.post_records(None, host);
             }
             if let Some(snapshot) = &executed.checkpoint
+                && snapshot.is_initial_state()
+            {
+                host.post(SyncInput::InitialState(Box::new(snapshot.clone())));
+            }
+            if let Some(snapshot) = &executed.checkpoint
                 && !lacks_generation(snapshot, &self.generations.lineage)
             {
                 host.post(KeysInput::Snapshot(Box::new(snapshot.clone())));
@@ -349,7 +350,8 @@ impl Replica {
     }
 
     pub(super) fn has_trust_expired(&self, now: Time) -> bool {
-        let (head, trusted_hash) = (self.chain.get_head(), self.options.trusted_hash);
+        let head = self.chain.get_head();
+        let trusted_hash = self.options.trusted_hash.map(|hash| hash.statement_hash);
         handoff_epoch::has_trust_expired(
             &self.spec,
             self.get_state(),

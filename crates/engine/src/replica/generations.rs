@@ -20,7 +20,8 @@ use crate::penalties::Sender;
 use crate::{GenerationProof, Host, JournalInput, Message, SyncInput};
 
 /// Whether `state` follows the branch of a generation of `lineage`, and does not name it. Such a state
-/// is of a discarded history, or cannot be told from one, so no node signs or installs it.
+/// is of a discarded history, or cannot be told from one, so no node signs it, or installs it
+/// without an operator's hash.
 pub(crate) fn lacks_generation(state: &Snapshot, lineage: &Lineage) -> bool {
     let view = state.get_view();
     lineage.discards_head(&view.lineage, view.get_epoch(), state.get_head().round)

@@ -1,7 +1,9 @@
 //! What nodes serve and accept while no new checkpoint can be signed, or none can be trusted.
 
 use handoff_engine::Message;
-use handoff_types::{Channel, Epoch, Hash, Height, Parameters, encode};
+use handoff_types::{
+    Channel, Epoch, Generation, Hash, Height, Lineage, Parameters, Round, TrustedHash, encode,
+};
 
 use crate::{
     Config, Content, Fault, INDEFINITELY, Outcome, QUORUM_RESUME_DELAY, SECOND, Simulation, Stage,
@@ -34,17 +36,24 @@ fn a_node_that_restarts_alone_has_its_newest_checkpoint() -> Outcome {
     Ok(())
 }
 
-/// Restarts nodes 0, 1 and 3 after the trusting period, with the hash of node 0's epoch. Node 3 gets
-/// `earlier_hash` instead, if there is one.
-fn resume_with_trusted_hash(simulation: &mut Simulation, earlier_hash: Option<Hash>) -> Outcome {
+/// Stops nodes 1 and 2, so that nothing commits, and returns the trusted hash of node 0.
+fn stop_chain(simulation: &mut Simulation) -> Result<TrustedHash, Violation> {
     simulation.run_for(SECOND)?;
-    let trusted_hash = simulation.get_status(0).unwrap().view.compute_statement_hash();
-    simulation.inject_fault(&[0, 1, 2], Fault::Kill, INDEFINITELY)?;
+    simulation.inject_fault(&[1, 2], Fault::Kill, INDEFINITELY)?;
+    simulation.run_for(2 * SECOND)?;
+    Ok(simulation.get_trusted_hash(0).unwrap())
+}
+
+/// Restarts nodes 0, 1 and 3 after the trusting period, with the trusted hash of node 0. Node 3 gets
+/// `statement_hash` instead, if there is one.
+fn resume_with_trusted_hash(simulation: &mut Simulation, statement_hash: Option<Hash>) -> Outcome {
+    let trusted_hash = stop_chain(simulation)?;
+    simulation.inject_fault(&[0], Fault::Kill, INDEFINITELY)?;
     simulation.set_filter(|_| drop_if(false));
     for node in [0, 1, 3] {
         simulation.inject_fault(&[node], build_trust_expiry_fault(), INDEFINITELY)?;
-        simulation
-            .set_trusted_hash(node, earlier_hash.filter(|_| node == 3).unwrap_or(trusted_hash));
+        let statement_hash = statement_hash.filter(|_| node == 3);
+        simulation.set_trusted_hash(node, statement_hash.map_or(trusted_hash, TrustedHash::from));
         simulation.start_node(node)?;
     }
     simulation.run_for(QUORUM_RESUME_DELAY)?;
@@ -56,7 +65,8 @@ fn a_trusted_hash_resumes_a_chain_whose_quorum_needs_a_validator_of_an_earlier_e
     let mut simulation = start_chain()?;
     simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
     wait_for_handoffs(&mut simulation, 1)?;
-    resume_with_trusted_hash(&mut simulation, None)
+    let statement_hash = simulation.get_status(0).unwrap().view.compute_statement_hash();
+    resume_with_trusted_hash(&mut simulation, Some(statement_hash))
 }
 
 /// A signature of the trusted epoch needs node 3.
@@ -67,42 +77,84 @@ fn a_trusted_hash_resumes_a_chain_that_stopped_before_the_first_checkpoint_of_it
     resume_with_trusted_hash(&mut simulation, None).unwrap();
 }
 
-#[test]
-fn a_trusted_hash_does_not_accept_the_unsigned_state_of_a_quarter_of_the_stake() -> Outcome {
-    let mut simulation = start_chain()?;
-    hand_off_without_checkpoint(&mut simulation)?;
-    simulation.run_for(SECOND)?;
-    let trusted_hash = simulation.get_status(0).unwrap().view.compute_statement_hash();
-    simulation.inject_fault(&[1, 2], Fault::Kill, INDEFINITELY)?;
+/// Restarts node 3 with expired trust and `trusted_hash`, and returns its epoch 20 s later.
+fn restart_lagging_node(
+    simulation: &mut Simulation,
+    trusted_hash: TrustedHash,
+) -> Result<Epoch, Violation> {
+    simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
     simulation.inject_fault(&[3], build_trust_expiry_fault(), INDEFINITELY)?;
     simulation.set_trusted_hash(3, trusted_hash);
     simulation.start_node(3)?;
     simulation.run_for(20 * SECOND)?;
-    assert_eq!(simulation.get_status(3).unwrap().view.get_epoch(), Epoch(0));
-    simulation.start_node(1)?;
-    simulation.run_until(20 * SECOND, |simulation| {
-        simulation.get_status(3).unwrap().view.get_epoch() == Epoch(1)
-    })
+    Ok(simulation.get_status(3).unwrap().view.get_epoch())
 }
 
-/// Intact disks with exactly 1/3 of the stake suffice for a lossless recovery plan.
 #[test]
-fn a_trusted_hash_accepts_the_unsigned_state_of_at_least_a_third_of_the_stake() -> Outcome {
-    for (attesting_stake, expected) in [(99, Epoch(0)), (100, Epoch(1))] {
-        let mut config = Config::with_default_parameters(1, vec![attesting_stake, 80, 80, 40]);
-        config.chain.epoch_duration_ms = 4000;
-        let mut simulation = start_configured_network(config)?;
-        simulation.run_for(2 * SECOND)?;
-        hand_off_without_checkpoint(&mut simulation)?;
-        simulation.run_for(SECOND)?;
-        let trusted_hash = simulation.get_status(0).unwrap().view.compute_statement_hash();
-        simulation.inject_fault(&[1, 2], Fault::Kill, INDEFINITELY)?;
-        simulation.inject_fault(&[3], build_trust_expiry_fault(), INDEFINITELY)?;
-        simulation.set_trusted_hash(3, trusted_hash);
-        simulation.start_node(3)?;
-        simulation.run_for(20 * SECOND)?;
-        assert_eq!(simulation.get_status(3).unwrap().view.get_epoch(), expected);
+fn an_unsigned_state_needs_both_of_its_hashes_and_one_peer() -> Outcome {
+    let mut simulation = start_chain()?;
+    hand_off_without_checkpoint(&mut simulation)?;
+    let expected = stop_chain(&mut simulation)?;
+    let other_hash = Hash([7; 32]);
+    simulation.start_node(1)?;
+    for trusted_hash in [
+        TrustedHash { state_hash: None, ..expected },
+        TrustedHash { state_hash: Some(other_hash), ..expected },
+        TrustedHash { statement_hash: other_hash, ..expected },
+    ] {
+        assert_eq!(restart_lagging_node(&mut simulation, trusted_hash)?, Epoch(0));
+        let error = simulation.get_sync_status(3).unwrap().error.clone().unwrap_or_default();
+        assert!(error.contains("--allow-not-ready"), "{trusted_hash}: {error}");
     }
+    assert_eq!(simulation.get_trusted_hash(1), Some(expected), "a restart changed the hash");
+    simulation.inject_fault(&[1], Fault::Kill, INDEFINITELY)?;
+    assert_eq!(restart_lagging_node(&mut simulation, expected)?, Epoch(1));
+    assert_eq!(simulation.get_trusted_hash(3), Some(expected));
+    Ok(())
+}
+
+#[test]
+fn a_hash_with_a_state_still_works_once_a_signed_checkpoint_has_replaced_that_state() -> Outcome {
+    let mut simulation = start_chain()?;
+    hand_off_without_checkpoint(&mut simulation)?;
+    let trusted_hash = stop_chain(&mut simulation)?;
+    assert!(trusted_hash.state_hash.is_some());
+    simulation.inject_fault(&[0], Fault::Kill, INDEFINITELY)?;
+    simulation.set_filter(|packet| drop_if(matches!(packet.content, Content::Consensus(_))));
+    (0..3).try_for_each(|node| simulation.start_node(node))?;
+    simulation.run_for(5 * SECOND)?;
+    assert!((0..3).all(|node| simulation.get_trusted_hash(node).unwrap().state_hash.is_none()));
+    simulation.inject_fault(&[1, 2], Fault::Kill, INDEFINITELY)?;
+    simulation.set_filter(|_| drop_if(false));
+    assert_eq!(restart_lagging_node(&mut simulation, trusted_hash)?, Epoch(1));
+    Ok(())
+}
+
+/// The plan was made during the switch, and the chain stopped again before `Recover` committed. Node 3
+/// did not take part, and its expired trust lets it verify no proof of the generation.
+#[test]
+fn a_trusted_hash_proves_a_generation_that_its_state_does_not_name() -> Outcome {
+    let mut simulation = start_chain()?;
+    hand_off_without_checkpoint(&mut simulation)?;
+    let discarded_hash = stop_chain(&mut simulation)?;
+    let generation = Generation {
+        number: 1,
+        parent_id: Hash::default(),
+        plan_hash: Hash([1; 32]),
+        branch_epoch: Epoch(0),
+        branch_rounds: [Round(u64::MAX / 2); 2],
+        log_size: simulation.get_status(0).unwrap().log_size,
+        first_trusted_epoch: Epoch(2),
+    };
+    let lineage = Lineage::try_from(vec![generation]).unwrap();
+    simulation.inject_fault(&[0], Fault::Kill, INDEFINITELY)?;
+    simulation.write_lineage(0, &lineage)?;
+    simulation.start_node(0)?;
+    assert_eq!(restart_lagging_node(&mut simulation, discarded_hash)?, Epoch(0));
+    let trusted_hash = simulation.get_trusted_hash(0).unwrap();
+    assert_eq!(restart_lagging_node(&mut simulation, trusted_hash)?, Epoch(1));
+    let [expected, actual] = [0, 3].map(|node| simulation.get_status(node).unwrap());
+    assert_eq!((actual.head, &actual.lineage), (expected.head, &lineage));
     Ok(())
 }
 
@@ -117,8 +169,8 @@ fn resume_with_one_node_ahead(mut simulation: Simulation, uses_own_hashes: bool)
     let other_nodes = Vec::from_iter((0..4).filter(|node| *node != first_node));
     simulation.inject_fault(&other_nodes, Fault::Kill, INDEFINITELY)?;
     simulation.run_for(SECOND)?;
-    let newest_hash = simulation.get_status(first_node).unwrap().view.compute_statement_hash();
-    let previous_hash = simulation.get_genesis().compute_hash();
+    let newest_hash = simulation.get_trusted_hash(first_node).unwrap();
+    let previous_hash = simulation.get_genesis().compute_hash().into();
     simulation.inject_fault(&[first_node], Fault::Kill, INDEFINITELY)?;
     for node in 0..4 {
         let is_previous = uses_own_hashes && node != first_node;
@@ -142,7 +194,6 @@ fn a_trusted_hash_resumes_a_chain_on_which_a_quarter_of_the_stake_has_entered_it
 
 /// Every quorum of epoch 0 has a key that retires with that epoch.
 #[test]
-#[should_panic(expected = "no progress")]
 fn a_trusted_hash_resumes_a_chain_whose_last_blocks_retired_keys_certify() {
     let mut simulation = start_chain().unwrap();
     for node in [0, 1] {

@@ -154,7 +154,7 @@ impl Cluster {
             storage.clone(),
             ledger.take_snapshot(),
             Keyring(vec![Arc::new(derive_keys(index as u64))]),
-            trusted_hash,
+            trusted_hash.map(TrustedHash::from),
             Randomness::from_seed(self.seed * 10 + index as u64),
         );
         let mut peers = self.identities.clone();

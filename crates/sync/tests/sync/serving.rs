@@ -92,6 +92,7 @@ fn server_answers_exactly_the_mutated_requests_that_decode() {
                 epoch,
                 accepts_blocks: true,
                 generation_number: 0,
+                state_hash: None,
                 max_page_bytes: 1 << 22,
             }),
             Request::Chunk { height, id },
@@ -133,6 +134,7 @@ fn a_request_for_a_damaged_block_gets_a_snapshot_offer() {
         epoch,
         accepts_blocks: true,
         generation_number: 0,
+        state_hash: None,
         max_page_bytes: u32::MAX,
     });
     let (sender, bytes) = (cluster.identities[1], Message::Request { id: 1, request }.to_bytes());
