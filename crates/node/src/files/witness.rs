@@ -7,6 +7,7 @@
 //! A missing witness costs an operator's confirmation, while an outdated one could hide a rollback.
 //! So a failed write removes the file, and the node stops only if that fails too.
 
+use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
@@ -49,6 +50,8 @@ pub struct WitnessFiles {
     vm_generation_file: PathBuf,
     /// The content of `vm_generation_file` when this value was created.
     vm_generation: Hash,
+    /// The files of the last write. Each vote waits for that write, so it resolves no path.
+    open_files: Mutex<BTreeMap<PublicKey, File>>,
     /// Why the last write has left a key without its witness.
     write_error: Mutex<Option<String>>,
 }
@@ -93,7 +96,7 @@ fn remove_file(directory: &File, name: &str) -> io::Result<()> {
 }
 
 impl WitnessFiles {
-    /// The data directory must exist. The witness directory is checked at each use.
+    /// The data directory must exist. The witness directory is checked when a file is opened.
     pub fn open(config: &Config, genesis_hash: Hash) -> Result<Self, FileError> {
         let describe = |error| FileError::new(&config.data_directory, error);
         let inherited_owner = find_inherited_owner(&config.data_directory).map_err(describe)?;
@@ -107,6 +110,7 @@ impl WitnessFiles {
             vm_generation: read_vm_generation(&vm_generation_file)
                 .map_err(|error| FileError::new(&vm_generation_file, error))?,
             vm_generation_file,
+            open_files: Mutex::default(),
             write_error: Mutex::default(),
         })
     }
@@ -174,23 +178,32 @@ impl WitnessFiles {
         Some(content.filter(|content: &Content| content.format_version == WITNESS_FORMAT_VERSION))
     }
 
-    fn write_file(
-        &self,
-        directory: &File,
-        name: &str,
-        (version, is_current): (RecordVersion, bool),
-    ) -> io::Result<()> {
+    fn create_file(&self, directory: &File, name: &str, content: &[u8]) -> io::Result<File> {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let file = File::from(openat(directory, name, flags, Mode::RUSR | Mode::WUSR)?);
         self.inherit_owner(&file)?;
+        file.write_all_at(content, 0)?;
+        file.set_len(content.len() as u64).map(|()| file)
+    }
+
+    fn encode_content(&self, version: RecordVersion, is_current: bool) -> Vec<u8> {
         let Self { vm_generation, directory_id, .. } = *self;
         let format_version = WITNESS_FORMAT_VERSION;
-        let content = Content { format_version, vm_generation, directory_id, is_current, version };
-        file.write_all_at(&encode(&content), 0)
+        encode(&Content { format_version, vm_generation, directory_id, is_current, version })
     }
 
     /// The outer error means that an outdated witness remains, and the inner one that none does.
     fn replace_witnesses(&self, update: &WitnessUpdate) -> io::Result<io::Result<()>> {
+        let content = self.encode_content(update.version, update.is_current);
+        let mut open_files = self.open_files.lock();
+        let overwrite_file = |file: &File| {
+            file.write_all_at(&content, 0).is_ok()
+                && file.metadata().is_ok_and(|metadata| metadata.nlink() > 0)
+        };
+        if update.identities.iter().all(|key| open_files.get(key).is_some_and(overwrite_file)) {
+            return Ok(Ok(()));
+        }
+        open_files.clear();
         let directory = match self.open_directory() {
             Ok(directory) => directory,
             // A witness that this node has written may become readable again.
@@ -206,12 +219,14 @@ impl WitnessFiles {
         let mut result = Ok(());
         for identity in &update.identities {
             let name = self.get_file_name(identity);
-            let write = self.write_file(&directory, &name, (update.version, update.is_current));
-            if write.is_err() {
-                remove_file(&directory, &name)?;
+            match self.create_file(&directory, &name, &content) {
+                Ok(file) => _ = open_files.insert(*identity, file),
+                Err(error) => {
+                    remove_file(&directory, &name)?;
+                    result = Err(error);
+                }
             }
             remove_file(&directory, &self.get_unused_file_name(identity))?;
-            result = result.and(write);
         }
         Ok(result)
     }
@@ -271,9 +286,9 @@ pub fn create_unused_witness(config: &Config, identity: &PublicKey) -> Result<()
     let files = WitnessFiles::open(config, Hash::default())?;
     let write = |directory| {
         let name = files.get_unused_file_name(identity);
-        files.write_file(&directory, &name, (RecordVersion::default(), true))
+        files.create_file(&directory, &name, &files.encode_content(RecordVersion::default(), true))
     };
-    files.open_directory().and_then(write).map_err(|error| files.describe_error(error))
+    files.open_directory().and_then(write).map(drop).map_err(|error| files.describe_error(error))
 }
 
 /// Replaces the witnesses of the keys that `record` covers, even by lower ones. The caller must have
@@ -357,7 +372,9 @@ mod tests {
         let (files, update) = (open_files(&config), build_update(1));
         files.write_witnesses(&update).unwrap();
         let bytes = std::fs::read(files.get_path(&KEY)).unwrap();
-        for damaged in [&[][..], &bytes[..40], &[[2].as_slice(), &bytes[1..]].concat()] {
+        for damaged in
+            [&[][..], &bytes[..40], &bytes.repeat(2), &[[2].as_slice(), &bytes[1..]].concat()]
+        {
             std::fs::write(files.get_path(&KEY), damaged).unwrap();
             assert_eq!(files.read_witness(&KEY), None);
         }
@@ -374,6 +391,7 @@ mod tests {
         let set_mode =
             |mode| std::fs::set_permissions(&files.path, PermissionsExt::from_mode(mode));
         set_mode(0o777).unwrap();
+        let files = open_files(&config);
         assert_eq!(files.read_witness(&KEY), None);
         files.write_witnesses(&build_update(2)).unwrap();
         assert!(files.get_write_error().unwrap().contains("mode 777"));
