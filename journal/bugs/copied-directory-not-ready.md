@@ -20,3 +20,7 @@ That validator and an API node on a copy have the same files, flags and peers, a
 such as the deletion of the file.
 
 **Test.** `a_node_on_a_copy_of_a_stopped_validators_directory_is_ready` in `crates/cli/tests/api/health.rs` is marked `should_panic`.
+
+## Closed after 0.5.0
+
+`role = "observer"` is [that statement](../decisions/roles.md), and the test passes with it.

@@ -23,3 +23,7 @@ their originals, so they see no proof and keep their entries until their operato
 
 `all_evidence_contradicts_a_chain_that_continued_from_an_earlier_state` shows the detection.
 `no_validator_resumes_after_a_rollback_that_no_running_node_witnessed` shows what remains, and is expected to fail.
+
+## Closed after 0.5.0
+
+A copy has no [witness](../decisions/witnesses.md), so it now waits for a confirmation, and the test passes.

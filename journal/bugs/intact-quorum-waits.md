@@ -13,3 +13,7 @@ the wait and 30 s. The same holds for one restored validator beside a Byzantine 
 **Test.** `an_intact_quorum_resumes_within_seconds_of_its_restart` and
 `an_intact_validator_that_the_quorum_needs_resumes_within_seconds_of_its_restart` in `crates/simulator/tests/scenarios/restart.rs` assert
 the right behavior, and are marked `should_panic`.
+
+## Closed after 0.5.0
+
+"No fix is possible" assumed that the node has only its files. With a [witness](../decisions/witnesses.md) it skips the wait, and both tests pass.

@@ -27,3 +27,7 @@ and to 30 s by a false report of a later epoch.
 In `rollback_evidence.rs` of the simulator, `no_validator_resumes_before_a_running_observer_has_dialed_again` and
 `no_validator_resumes_while_the_proof_of_a_later_epoch_is_delayed` fork without the fix.
 `no_validator_resumes_after_a_rollback_that_no_running_node_witnessed` is expected to fail.
+
+## Closed after 0.5.0
+
+A validator now resumes only with [a witness or a confirmation](../decisions/witnesses.md), and the test passes.

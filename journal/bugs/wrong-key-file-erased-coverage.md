@@ -22,3 +22,7 @@ such a run no longer revealed that the record was old, and the key could resume 
 
 **Tests.** `a_key_file_from_before_a_rotation_is_refused_and_the_current_one_resumes` in `crates/cli/tests/api/health.rs` shows the fix, and the next test shows it for a record of 0.3.0.
 `a_key_resumes_after_a_run_without_it_that_never_recovered` in `handoff-signer` is marked `should_panic`.
+
+## Closed after 0.5.0
+
+A [validator](../decisions/roles.md) now refuses every such key file. `a_validator_resumes_a_stopped_chain_after_a_start_with_another_key_file` in `crates/cli/tests/api/witnesses.rs` replaces the unit test, since no run with that file begins.
