@@ -37,7 +37,7 @@ pub use interface::{
     MemberIdentity, Notification, Options, RecoveryState, ReplicaStatus, Setup,
 };
 pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, hash_proposal};
-pub use open::{load_snapshot, open_engine, read_chain, read_lineage, suspend_voting};
+pub use open::{load_snapshot, open_engine, read_chain, read_lineage, read_states, suspend_voting};
 pub use overflow::{MAX_BACKLOG_BYTES, OverflowPolicy, QueuedInput};
 pub use relay_plan::RelayPlan;
 pub use verifier::{PayloadError, VerificationJob, VerificationResult, VerifiedBatches};

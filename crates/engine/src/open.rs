@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use handoff_chain::{Application, Chain, ExecutedBlock, SnapshotError};
+use handoff_chain::{Application, Chain, ExecutedBlock, Snapshot, SnapshotError};
 use handoff_dkg::Participant;
 use handoff_resume::WitnessVerdict;
 use handoff_storage::{JournalRecord, Storage, StorageError};
 use handoff_sync::Archives;
 use handoff_types::{
-    AccountId, Amount, Genesis, Height, Lineage, Position, Randomness, SafetyRecord,
+    AccountId, Amount, Genesis, Hash, Height, Lineage, Position, Randomness, SafetyRecord,
     SignedCheckpoint, decode, planted_bug,
 };
 
@@ -167,12 +167,39 @@ pub fn read_chain<A: Application>(
     load_balances: LoadBalances,
     randomness: &mut Randomness,
 ) -> Result<Chain, EngineError> {
-    let mut chain = match load_snapshot::<A>(storage, genesis)? {
-        Some((chain, _)) => chain,
-        None => load_genesis::<A>(genesis, load_balances, randomness)?,
-    };
+    let mut chain = load_stored_state::<A>(storage, genesis, load_balances, randomness)?;
     replay_journal(storage, &mut chain, |_| Ok(()))?;
     Ok(chain)
+}
+
+/// Like [`read_chain`], but also returns the state in which the last epoch began, unless the node
+/// would offer a signed checkpoint of that epoch. `journaled` is the journal's checkpoint record.
+pub fn read_states<A: Application>(
+    storage: &Storage,
+    genesis: &Genesis,
+    load_balances: LoadBalances,
+    journaled: Option<(SignedCheckpoint, Hash)>,
+    randomness: &mut Randomness,
+) -> Result<(Chain, Option<Snapshot>), EngineError> {
+    let mut chain = load_stored_state::<A>(storage, genesis, load_balances, randomness)?;
+    let mut checkpoints = ReplayedCheckpoints::new(None, journaled);
+    replay_journal(storage, &mut chain, |executed| {
+        checkpoints.record_block(executed);
+        Ok(())
+    })?;
+    Ok((chain, checkpoints.initial_state))
+}
+
+fn load_stored_state<A: Application>(
+    storage: &Storage,
+    genesis: &Genesis,
+    load_balances: LoadBalances,
+    randomness: &mut Randomness,
+) -> Result<Chain, EngineError> {
+    match load_snapshot::<A>(storage, genesis)? {
+        Some((chain, _)) => Ok(chain),
+        None => load_genesis::<A>(genesis, load_balances, randomness),
+    }
 }
 
 fn require_nonce(storage: &Storage, record: &mut SafetyRecord) -> Result<(), StorageError> {
