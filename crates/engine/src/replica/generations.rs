@@ -30,7 +30,7 @@ pub(crate) fn lacks_generation(state: &Snapshot, lineage: &Lineage) -> bool {
 /// A connected peer's claim to be in a newer generation.
 #[derive(Default)]
 struct Claim {
-    /// Only a requested proof is verified, so the requests limit that work.
+    /// Only a requested proof is verified.
     is_proof_requested: bool,
     /// The id of the lineage in the peer's last proof.
     lineage_id: Option<Hash>,
@@ -75,23 +75,27 @@ impl Generations {
         }
     }
 
-    /// Informs the new peers, and asks the next claimant in turn for its proof. Call it once a tick.
-    pub fn send_messages(&mut self, host: &mut dyn Host) {
-        let mut recipients = Vec::new();
+    /// Tells the peers that have connected since the last call the number of a generation after 0.
+    pub fn inform_peers(&mut self, host: &mut dyn Host) {
         if self.lineage.get_number() > 0 {
             let peers = BTreeSet::from_iter(host.list_peers());
-            recipients.extend(peers.difference(&self.informed_peers));
+            let recipients = Vec::from_iter(peers.difference(&self.informed_peers).copied());
+            Message::Generation(self.lineage.get_number()).send(&recipients, host);
             self.informed_peers = peers;
         }
+    }
+
+    /// Asks the next claimant in turn for its proof. Claims are free, so the rate of these calls
+    /// limits what false ones cost.
+    pub fn request_proof(&mut self, host: &mut dyn Host) {
         self.claims.retain(|peer, _| host.is_connected(peer));
         let later =
             self.claims.range((Bound::Excluded(self.last_requested_peer), Bound::Unbounded));
         if let Some((&peer, _)) = later.chain(&self.claims).next() {
             self.claims.entry(peer).or_default().is_proof_requested = true;
             self.last_requested_peer = peer;
-            recipients.push(peer);
+            Message::Generation(self.lineage.get_number()).send(&[peer], host);
         }
-        Message::Generation(self.lineage.get_number()).send(&recipients, host);
     }
 
     /// Returns whether the proof of `peer` was requested.

@@ -255,7 +255,10 @@ impl Replica {
         self.update_sync_status(host);
         self.probe_disk(now);
         self.resumption.detect_stall(&self.epochs.current, now);
-        self.generations.send_messages(host);
+        self.generations.inform_peers(host);
+        if !self.progress.is_current || now >= self.next_measurement_at {
+            self.generations.request_proof(host);
+        }
         self.probe_peers(host);
         self.renew_subscription(host);
         self.clock_check.query_validators(self.epochs.current.state.get_validators(), host);
