@@ -11,14 +11,15 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use handoff_chain::Chain;
-use handoff_engine::{read_lineage, suspend_voting};
+use handoff_engine::{WitnessStore, read_lineage, suspend_voting};
 use handoff_ledger::Ledger;
 use handoff_node::files::{
-    Config, FileError, VoteCounterFile, WriteMode, create_directories, is_generated_key,
-    propagate_owner, read_application_genesis, read_balances, read_json, reset_witnesses,
-    write_json,
+    Config, FileError, VoteCounterFile, WitnessFiles, WriteMode, create_directories,
+    is_generated_key, propagate_owner, read_application_genesis, read_balances, read_json,
+    reset_witnesses, write_json,
 };
 use handoff_node::{list_identities, seal_keys};
+use handoff_resume::{WitnessVerdict, compare_witnesses};
 use handoff_storage::{JournalRecord, OsDisk, Recovered, Storage, StorageError};
 use handoff_types::{
     Certificate, ChainHead, Hash, Height, Lineage, Phase, PublicKey, Randomness, SafetyRecord,
@@ -213,10 +214,23 @@ impl StoppedNode {
             ..self.build_anonymous_report()?
         };
         self.cover_keys(&mut report.state.record, &report.identity_keys);
-        match report.state.find_rollback_reason().filter(|_| is_intact) {
-            Some(reason) => Err(RecoveryError::NotIntact { reason }),
-            None => Ok(report),
+        if is_intact {
+            self.check_intact(&report)?;
         }
+        Ok(report)
+    }
+
+    /// Fails if the vote counter or a witness shows that the data directory lacks a write.
+    fn check_intact(&self, report: &Report) -> Result<(), RecoveryError> {
+        let files = WitnessFiles::open(&self.config, report.genesis_hash)?;
+        let witnesses: Vec<_> =
+            report.iter_intact_keys().filter_map(|key| files.read_witness(key)).collect();
+        let record = self.recovered.safety.clone().unwrap_or_default();
+        let is_rolled_back =
+            compare_witnesses((&record).into(), &witnesses) == WitnessVerdict::RolledBack;
+        let reason = (report.state.find_rollback_reason())
+            .or(is_rolled_back.then_some("the key's witness shows a rollback"));
+        reason.map_or(Ok(()), |reason| Err(RecoveryError::NotIntact { reason }))
     }
 
     /// Makes `record` cover those of `identities` that it would cover after a start.

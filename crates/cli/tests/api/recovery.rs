@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use handoff_client::api::{Commit, Cursor, Recovery};
 use handoff_devnet::{GENESIS_FILE, LocalNode, NodePool, Process, Signal};
+use handoff_engine::suspend_voting;
 use handoff_node::files::{Config, WriteMode, read_balances, read_json, write_json};
 use handoff_storage::{JournalRecord, OsDisk, Storage};
 use handoff_types::{Amount, CommittedBlocks, Epoch, Height, Parameters, Position};
@@ -571,6 +572,41 @@ async fn the_export_of_an_old_or_empty_data_directory_is_refused() -> Result<()>
         run_command(&local.directory, &format!("{EXPORT_COMMAND} --accept-loss"), 0).await?;
     assert_eq!((&summary["is_lossless"], &summary["log_size"]), (&json!(false), &json!(0)));
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_witness_refutes_an_intact_report_of_a_backup_without_the_vote_counter() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let directory = &cluster.nodes[0].directory;
+    back_up_nodes(&cluster).await?;
+    kill_nodes(&cluster.nodes[3..]).await?;
+    cluster.commit_transfers(0..1).await?;
+    cluster.local.stop_nodes().await?;
+    restore_backups(&cluster.nodes[..1])?;
+    std::fs::remove_file(directory.join("node.key.counter"))?;
+    assert_failure(directory, &format_seal_command(&cluster, 0), 3, "witness shows a rollback")
+        .await?;
+    run_command(directory, "recover report --output unsealed.json", 0).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_apply_that_was_interrupted_after_it_stored_the_lineage_can_be_repeated() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let (commits, nodes) = (cluster.commit_transfers(1..4).await?, &cluster.nodes);
+    let plan = plan_recovery(&cluster, &[]).await?;
+    let arguments = format!("{} --accept-loss", format_apply_command(&plan));
+    run_command(&nodes[0].directory, &arguments, 0).await?;
+    let open_storage =
+        |local: &LocalNode| Storage::open(Arc::new(OsDisk::open(&local.data_directory)?));
+    let lineage = open_storage(&nodes[0])?.0.read_lineage()?;
+    assert_eq!(plan["generation"], json!(lineage.get_generations()[0]));
+    for local in &nodes[1..] {
+        let (storage, recovered) = open_storage(local)?;
+        suspend_voting(&storage, &mut recovered.safety.context("no safety record")?)?;
+        storage.write_lineage(&lineage)?;
+    }
+    resume_chain(&cluster, &arguments).await?;
+    assert_commits_kept(&cluster, &commits).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
