@@ -42,7 +42,10 @@ impl RecoveryMetadata {
         if record.get_progress() != self.suspended_progress {
             return;
         }
-        record.covered_keys.iter_mut().for_each(|keys| keys.extend(&self.suspended_keys));
+        // After a crash between the writes of this metadata and of the record, it still has its keys.
+        if let Some(keys) = record.covered_keys.as_mut().filter(|keys| keys.is_empty()) {
+            keys.extend(&self.suspended_keys);
+        }
         // The default progress also stands for a directory in which nothing was suspended.
         if self.suspended_progress != Default::default() {
             record.covered_keys.take_if(|keys| keys.is_empty());
@@ -140,8 +143,10 @@ mod tests {
             metadata.suspend_keys(&mut record);
             assert!(!metadata.suspend_keys(&mut record));
             assert_eq!(record.covered_keys, Some(Vec::new()));
-            metadata.restore_keys(&mut record);
-            assert_eq!(record, expected);
+            for mut record in [record, expected.clone()] {
+                metadata.restore_keys(&mut record);
+                assert_eq!(record, expected);
+            }
         }
     }
 }

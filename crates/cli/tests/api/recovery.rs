@@ -645,7 +645,6 @@ async fn a_lossy_recovery_retires_the_key_and_light_clients_refuse_the_other_log
     run_command(root, &format!("receipt {position} --output lost.json --node {url}"), 0).await?;
     run_command(root, &format_update("old.json"), 0).await?;
     let node = cluster.get_node(0);
-    let lost_height = retry_request(async || node.get_checkpoint().await).await?.height;
     cluster.local.stop_nodes().await?;
     restore_backups(&cluster.nodes)?;
 
@@ -653,17 +652,12 @@ async fn a_lossy_recovery_retires_the_key_and_light_clients_refuse_the_other_log
     resume_chain(&cluster, &format!("{} --accept-loss", format_apply_command(&plan))).await?;
     let position = cluster.commit_transfers(30..35).await?[4].position;
     run_command(root, &format!("receipt {position} --output kept.json --node {url}"), 0).await?;
-    // Up to `lost_height`, the two checkpoints conflict even without a consistency proof.
+    assert_eq!(plan["first_trusted_epoch"], 1, "{plan}");
     wait_until(async || {
-        node.get_checkpoint().await.is_ok_and(|checkpoint| checkpoint.height > lost_height)
+        node.get_checkpoint().await.is_ok_and(|checkpoint| checkpoint.epoch == Epoch(1))
     })
     .await?;
-    assert_failure(root, &format_update("old.json"), 7, "does not extend").await?;
-
-    assert_eq!(plan["first_trusted_epoch"], 1, "{plan}");
-    cluster.wait_for_epoch(Epoch(1)).await?;
-    std::fs::remove_file(root.join("old.json.evidence.json"))?;
-    assert_failure(root, &format_update("old.json"), 7, "does not extend").await?;
+    assert_failure(root, &format_update("old.json"), 9, "from position 3 on").await?;
     run_command(root, &format_update("new.json"), 0).await?;
     assert_failure(root, "verify lost.json --state new.json", 7, "is retired").await?;
 
@@ -677,18 +671,17 @@ async fn a_lossy_recovery_retires_the_key_and_light_clients_refuse_the_other_log
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_launch_that_waits_for_one_validator_calls_only_that_one_missing() -> Result<()> {
+async fn a_launch_that_waits_for_two_validators_calls_only_those_missing() -> Result<()> {
     let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
     let (nodes, node) = (&cluster.nodes, cluster.get_node(0));
-    start_nodes(&nodes[..3]).await?;
-    let expected = "1 validator is missing, with 25.0% of the stake (1000 of 4000). \
-                    The validators that have restarted hold 75.0%";
+    start_nodes(&nodes[..2]).await?;
+    let expected = "2 validators are missing, with 50.0% of the stake (2000 of 4000)";
     wait_until(async || {
         node.check_readiness().await.is_err_and(|error| error.to_string().contains(expected))
     })
     .await?;
 
-    nodes[3].start_process().await?;
+    start_nodes(&nodes[2..]).await?;
     let deadline = Instant::now() + TIMEOUT;
     let mut status = node.get_status().await?;
     while !status.is_ready && Instant::now() < deadline {
@@ -862,6 +855,8 @@ async fn stop_with_locked_transfer(cluster: &Cluster, nonce: u64) -> Result<Comm
     let height = cluster.get_node(1).get_status().await?.height;
     wait_for_status(cluster.get_node(1), |status| status.height.0 > height.0 + 20).await?;
     cluster.local.stop_nodes().await?;
+    // The rewritten record may have a lower lock than the witness, which a power loss removes too.
+    cluster.local.remove_witness(&cluster.nodes[0])?;
     remove_commit_records(&cluster.nodes[0], commit.position).map(|()| commit)
 }
 
@@ -888,7 +883,17 @@ async fn create_reported_forks(intact_indices: &[usize]) -> Result<(Cluster, Com
     for local in &cluster.nodes {
         std::fs::remove_file(local.directory.join("node.key.counter"))?;
     }
-    cluster.local.start_nodes(TIMEOUT).await?;
+    // Only a false confirmation lets the restored quorum fork. Node 0 has no witness already.
+    cluster.nodes[1..].iter().try_for_each(|local| cluster.local.remove_witness(local))?;
+    start_nodes(&cluster.nodes).await?;
+    for local in &cluster.nodes {
+        wait_until(async || {
+            let output = build_command(&local.directory, "confirm-intact").output().await;
+            output.is_ok_and(|output| output.status.success())
+                || local.node.client.check_readiness().await.is_ok()
+        })
+        .await?;
+    }
     cluster.commit_transfers(6..20).await?;
     // A lower term would reveal the fork by itself. Each restart begins a new one.
     loop {
