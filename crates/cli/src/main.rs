@@ -22,6 +22,7 @@ mod signer;
 mod state_file;
 mod status;
 mod transactions;
+mod upgrade;
 mod validator;
 
 use std::path::PathBuf;
@@ -62,6 +63,10 @@ enum Command {
         /// `handoff recover plan`
         #[arg(long, value_name = "HASH")]
         trusted_hash: Option<TrustedHash>,
+        /// Convert a data directory of release 0.4.0 although a change of owner may be pending. Until
+        /// that takes effect, the old owner key may keep its vote, or neither key may have it
+        #[arg(long)]
+        allow_pending_owner_change: bool,
     },
     /// Let the running node resume a stopped chain after a restart of its machine
     ///
@@ -72,6 +77,9 @@ enum Command {
     /// Write or check a node's configuration
     #[command(subcommand)]
     Config(config::Command),
+    /// Check the preconditions of an upgrade to this release
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// Generate, show, prove, encrypt and remove keys
     #[command(subcommand)]
     Keys(keys::Command),
@@ -224,17 +232,20 @@ fn run_future(future: impl Future<Output = Result<()>>) -> Result<()> {
 fn run_command(command: Command, output: &Output) -> Result<()> {
     handoff_crypto::SimdLimit::read_environment()?;
     match command {
-        Command::Node { config, restored, trusted_hash } => {
+        Command::Node { config, restored, trusted_hash, allow_pending_owner_change } => {
             let _log_guard = handoff_node::init_logging();
             handoff_node::abort_on_panic();
             let options = StartOptions { is_restored: restored, trusted_hash };
-            Ok(handoff_node::run_node(&config.read_config()?, options, Hooks::default())?)
+            let config = config.read_config()?;
+            handoff_node::check_conversion(&config, allow_pending_owner_change)?;
+            Ok(handoff_node::run_node(&config, options, Hooks::default())?)
         }
         Command::Devnet(arguments) => handoff_devnet::run_devnet(arguments),
         Command::ConfirmIntact(config) => {
             run_future(confirmation::confirm_record(&config.read_config()?, output))
         }
         Command::Config(command) => command.run_command(output),
+        Command::Upgrade(command) => command.run_command(output),
         Command::Keys(command) => run_future(command.run_command(output)),
         Command::Signer(command) => command.run_command(output),
         Command::Genesis(command) => command.run_command(output),
