@@ -208,7 +208,7 @@ async fn connection_limit_exempts_health_checks_and_its_refusal_has_the_headers(
             false
         })
         .await?;
-        assert_eq!(refusal_head.matches("\r\nhandoff-").count(), 6, "{refusal_head}");
+        assert_eq!(refusal_head.matches("\r\nhandoff-").count(), 7, "{refusal_head}");
     }
     process.terminate(TIMEOUT).await.map(drop)
 }
@@ -250,7 +250,7 @@ async fn unread_preflight_responses_count_against_the_memory_budget() -> Result<
             > Some(0.0)
     })
     .await?;
-    assert_eq!(head.matches("\r\nhandoff-").count(), 6, "{head}");
+    assert_eq!(head.matches("\r\nhandoff-").count(), 7, "{head}");
     Ok(())
 }
 
