@@ -14,7 +14,7 @@ use handoff_types::{
 
 use crate::archive::Archive;
 use crate::executor::Executor;
-use crate::freshness::{check_record, refuse_missing_key};
+use crate::freshness::{check_record, refuse_missing_key, refuse_observer_membership};
 use crate::journal::JournalWriter;
 use crate::keys::KeyManager;
 use crate::payload::PayloadActor;
@@ -38,10 +38,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
 
     let is_record_lost = setup.options.is_restored || recovered.safety.is_none();
     let mut record = recovered.safety.unwrap_or_default();
-    if setup.options.is_observer {
-        suspend_voting(&storage, &mut record)?;
-        storage.write_validator_record(None)?;
-    } else if is_record_lost {
+    if is_record_lost && !setup.options.is_observer {
         require_nonce(&storage, &mut record)?;
     }
 
@@ -72,6 +69,11 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         Ok(())
     })?;
     tracing::info!(height = %ledger.get_head().height, "replayed the journal");
+    if setup.options.is_observer {
+        refuse_observer_membership(&setup.keyring, ledger.get_view())?;
+        suspend_voting(&storage, &mut record)?;
+        storage.write_validator_record(None)?;
+    }
     refuse_missing_key(&record, &setup.keyring, ledger.get_view())?;
     let verdict = (!is_record_lost && !setup.options.is_observer)
         .then(|| check_record(&record, &setup.keyring, &setup.options));

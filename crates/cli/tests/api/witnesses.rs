@@ -226,7 +226,10 @@ async fn an_observer_does_not_run_with_the_key_of_a_validator() -> Result<()> {
     kill_nodes(&cluster, &ALL_NODES).await?;
     let local = &cluster.nodes[0];
     edit_config(local, |config| config.role = Role::Observer)?;
-    assert_failure(&local.directory, "node", 1, "role is \"observer\"").await
+    assert_failure(&local.directory, "node", 1, "role is \"observer\"").await?;
+    edit_config(local, |config| config.role = Role::Validator)?;
+    start_nodes(&cluster, &QUORUM).await?;
+    cluster.commit_transfers(0..1).await.map(drop)
 }
 
 /// Runs the signer of node 0 in this process, with the boot id of another machine.
