@@ -59,8 +59,22 @@ impl Executor {
                 .record_conflict(Conflict::ShorterLog { executed_size, checkpoint }));
         }
         self.storage.history.compare_frontier(chain.get_frontier())?;
+        if chain.get_view().lineage.get_number() > 0 && log_size > self.initial_history_size {
+            self.mark_unexecuted_entries()?;
+        }
         self.chain = chain;
         Ok(())
+    }
+
+    /// Marks as unproven what an earlier run has stored above the executed log. A recovery may have
+    /// discarded those entries, and a frontier beyond them does not show that.
+    fn mark_unexecuted_entries(&self) -> Result<(), StorageError> {
+        let (history, executed_size) = (&self.storage.history, self.chain.get_log_size());
+        let stored = history.list_stored().into_iter().find(|range| range.end > executed_size);
+        stored
+            .map(|range| range.start.max(executed_size)..self.initial_history_size)
+            .filter(|positions| !positions.is_empty())
+            .map_or(Ok(()), |positions| history.mark_unproven(positions))
     }
 }
 

@@ -71,7 +71,7 @@ impl Load {
 }
 
 /// Kills the nodes at the same time, as a power loss would.
-async fn kill_nodes(nodes: &[Arc<LocalNode>]) -> Result<()> {
+pub async fn kill_nodes(nodes: &[Arc<LocalNode>]) -> Result<()> {
     let processes: Vec<_> = nodes.iter().filter_map(|local| local.take_process()).collect();
     processes.iter().try_for_each(|process| process.send_signal(Signal::KILL))?;
     for process in processes {
@@ -80,7 +80,7 @@ async fn kill_nodes(nodes: &[Arc<LocalNode>]) -> Result<()> {
     Ok(())
 }
 
-async fn start_nodes(nodes: &[Arc<LocalNode>]) -> Result<()> {
+pub async fn start_nodes(nodes: &[Arc<LocalNode>]) -> Result<()> {
     for local in nodes {
         local.start_process().await?;
     }
@@ -112,7 +112,7 @@ async fn wait_for_log_line(local: &LocalNode, text: &str) -> Result<()> {
     wait_until(async || std::fs::read_to_string(&path).is_ok_and(|log| log.contains(text))).await
 }
 
-fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     let status = std::process::Command::new("cp").arg("-r").args([source, destination]).status()?;
     ensure!(status.success(), "cp exited with {status}");
     Ok(())

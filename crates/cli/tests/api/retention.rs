@@ -19,7 +19,7 @@ use crate::cluster::{
 use crate::command::{assert_failure, run_command};
 use crate::health::{commit_action, has_warning, wait_for_status};
 
-fn enable_pruning(local: &LocalNode, archives: Option<Vec<String>>) -> Result<()> {
+pub fn enable_pruning(local: &LocalNode, archives: Option<Vec<String>>) -> Result<()> {
     let path = local.directory.join(CONFIG_FILE);
     let mut config = Config::read(&path)?;
     (config.retained_log_entries, config.archives) = (Some(10), archives);

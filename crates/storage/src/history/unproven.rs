@@ -1,4 +1,4 @@
-//! Entries that a recovery plan could not prove to belong to its history.
+//! Entries that a recovery plan, or a snapshot after one, could not prove to belong to its history.
 //!
 //! They stay on disk, because they may be the only copy, but every read treats them as a gap. They are
 //! served again once the history continues from them, without a gap, to a later entry that the node
@@ -28,7 +28,7 @@ impl History {
         self.0.state.read().unproven_positions.clone()
     }
 
-    /// Durably adds `positions`, which end at the size of the node's executed log.
+    /// Durably adds `positions`, after which the node has verified no entry.
     pub fn mark_unproven(&self, mut positions: Range<u64>) -> Result<(), StorageError> {
         if let Some(earlier) = self.get_unproven_positions() {
             positions.start = positions.start.min(earlier.start);
