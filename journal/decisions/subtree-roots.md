@@ -42,3 +42,6 @@ The roots make none of the earlier mechanisms unnecessary, although that was the
 
 `crates/storage/tests/storage/subtrees.rs` cuts the power at each operation of pruning, fetching and a recovery. `entries_between_a_handoff_and_a_gap_of_the_only_archive_are_copied` now has 70,000 entries after the handoff, of
 which the first 65,496 are copied. Its former input, with 25 entries, asserts the remainder.
+
+On real processes, a model killed the only archive at position 81,115 of epoch 0, and four validators then pruned to 236,337, the start of epoch 1. After its restart by snapshot, the archive obtained the roots. A new node
+copied positions 0 to 65,535 from it, and its receipt for the last of them verified from genesis. No handoff precedes those entries.

@@ -33,3 +33,14 @@ segment's header, which lies in one sector. It does so after the bounds are dura
 
 `crates/cli/tests/api/upgrade_check.rs`, `crates/storage/tests/storage/inspection.rs`, and the tests named `a_checked_upgrade_*` in `crates/ledger/tests/ledger/revision_4.rs`, which have the inputs of the former expected failures. The
 storage of commit `ceff588` wrote `crates/storage/tests/version_5`.
+
+A model also ran the command on real processes:
+
+| Node | Result |
+| --- | --- |
+| A running 0.4.0, before a change of owner, during it and after the handoff | 0, 3 and 0. A start on a copy from that epoch refused |
+| 0.4.0 on a full tmpfs | The check and the start refused, and no file changed. Both passed after space was freed |
+| A running 0.5.0 at 2,000 transfers/s | 100 of 100 checks passed. After the conversion, 0.5.0 refused the directory |
+| 0.4.0 with 13 validators and churn in epochs of 2 s | None of 44 checks reported a change of owner |
+
+The start that converts a directory loads the state twice, once for these checks.
