@@ -22,7 +22,13 @@ impl GenerationProof {
         peer_number: u64,
     ) -> Self {
         let find_summary = |epoch| state.get_epoch_summary(epoch).cloned();
-        let recovery_proof = RecoveryProof::build(lineage, peer_number, find_summary);
+        let mut recovery_proof = RecoveryProof::build(lineage, peer_number, find_summary);
+        // The branch of a generation that `lineage` lacks is unknown.
+        if let Some(proof) = &mut recovery_proof
+            && !lineage.has_generation(peer_number)
+        {
+            proof.prepend_handoffs(find_summary);
+        }
         Self { lineage: lineage.clone(), certificate, recovery_proof }
     }
 
@@ -44,7 +50,12 @@ impl GenerationProof {
     }
 
     fn verify_handoffs(&self, state: &Snapshot, now_ms: u64) -> Option<Lineage> {
-        let proof = self.recovery_proof.as_ref()?;
+        let proof = self.recovery_proof.as_ref()?.skip_known_handoffs(|handoff| {
+            let summary = state.get_epoch_summary(handoff.statement.epoch);
+            summary
+                .and_then(|own| own.handoff.as_ref())
+                .is_some_and(|own| own.statement == handoff.statement)
+        });
         let epoch = proof.find_signing_epoch()?;
         let group_key = state.get_epoch_summary(epoch)?.group_key;
         let retired_at_ms =

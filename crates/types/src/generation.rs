@@ -139,8 +139,12 @@ impl Lineage {
     pub fn find_shared_log_size(&self, number: u64) -> Option<u64> {
         let later = self.0.iter().filter(|generation| generation.number > number);
         let log_size = later.map(|generation| generation.log_size).min()?;
-        let is_ancestor = number == 0 || self.0.iter().any(|known| known.number == number);
-        Some(if is_ancestor { log_size } else { 0 })
+        Some(if self.has_generation(number) { log_size } else { 0 })
+    }
+
+    /// Whether generation `number` is the newest one or its ancestor.
+    pub fn has_generation(&self, number: u64) -> bool {
+        number == 0 || self.0.iter().any(|known| known.number == number)
     }
 
     /// Returns the `transcript_hash` field of a statement that this history creates.

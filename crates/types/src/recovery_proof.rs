@@ -7,7 +7,9 @@ use crate::{Epoch, EpochKey, EpochSummary, Hash, Lineage, SignedHandoff};
 
 /// A plan keeps at most the transcripts of its two live epochs, so the third statement after its
 /// branch names its generation or a later one.
-const MAX_HANDOFF_COUNT: usize = 3;
+const MAX_BRANCH_HANDOFF_COUNT: usize = 3;
+/// With the default parameters, this many handoffs span more than a trusting period.
+const MAX_HANDOFF_COUNT: usize = 256;
 
 /// The key that signs the first handoff precedes the branch, so both histories have it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -31,7 +33,7 @@ impl RecoveryProof {
             lineage.get_generations().iter().filter(|newer| newer.number > recipient_number);
         let mut epoch = newer.map(|generation| generation.branch_epoch).min()?;
         let mut handoffs = Vec::new();
-        while handoffs.len() < MAX_HANDOFF_COUNT {
+        while handoffs.len() < MAX_BRANCH_HANDOFF_COUNT {
             epoch = epoch.next();
             let summary = find_summary(epoch)?;
             let preimage = summary.find_preimage(lineage);
@@ -41,6 +43,21 @@ impl RecoveryProof {
             }
         }
         None
+    }
+
+    /// Prepends as many earlier handoffs as fit, for a recipient that may have left this history
+    /// before the branch.
+    pub fn prepend_handoffs(&mut self, find_summary: impl Fn(Epoch) -> Option<EpochSummary>) {
+        let Some(Epoch(last_epoch)) = self.find_signing_epoch() else { return };
+        let epochs = (1..=last_epoch).rev().take(MAX_HANDOFF_COUNT - self.handoffs.len());
+        let earlier = Vec::from_iter(epochs.map_while(|epoch| find_summary(Epoch(epoch))?.handoff));
+        self.handoffs.splice(..0, earlier.into_iter().rev());
+    }
+
+    /// Returns the proof from the first handoff for which `is_known` is false.
+    pub fn skip_known_handoffs(&self, is_known: impl Fn(&SignedHandoff) -> bool) -> Self {
+        let handoffs = self.handoffs.iter().skip_while(|handoff| is_known(handoff));
+        Self { handoffs: handoffs.cloned().collect(), transcript_hash: self.transcript_hash }
     }
 
     /// Returns the epoch whose key signs the first handoff.

@@ -96,6 +96,8 @@ fn build_recovered_chain(handoff_count: usize) -> TestChain {
 /// Builds the history with a second transfer, which the recovery discards.
 fn build_discarded_chain(handoff_count: usize) -> TestChain {
     let mut chain = build_chain(&[1, 2]);
+    // The two histories share only the group key of epoch 0.
+    chain.dkg_seed = 2;
     (0..handoff_count).for_each(|_| chain.finish_epoch());
     chain
 }
@@ -120,6 +122,45 @@ fn a_node_on_a_discarded_history_stops_beside_one_honest_peer() {
         assert_eq!(node.engine.storage.history.get_stored_size(), 2, "a proof deletes nothing");
         assert_stopped(Err(error), &discarded, &node.disk);
     }
+}
+
+/// The node has never seen the key of the second recovery's branch.
+#[test]
+fn a_node_of_an_earlier_recovery_stops_beside_one_peer_of_a_recovery_from_later_backups() {
+    let mut chain = build_discarded_chain(2);
+    chain.commit_generation(9);
+    chain.finish_epoch();
+    chain.commit_block(Vec::new(), None);
+    let (lineage, certificate) =
+        (&chain.ledger.get_view().lineage, certify_last_block(&chain, 3).proof.get_commit().0);
+    let [short_proof, proof] = [0, 5]
+        .map(|number| GenerationProof::new(lineage, &chain.ledger, certificate.clone(), number));
+    for handoff_count in [0, 1, 4] {
+        let mut node = Node::start(&build_recovered_chain(handoff_count));
+        node.deliver_proof(OBSERVER, &short_proof).unwrap();
+        let error = node.deliver_proof(OBSERVER, &proof).unwrap_err();
+        assert!(error.to_string().contains("generation 9"), "{error}");
+    }
+}
+
+/// Both recoveries branch after the first handoff, and the key of epoch 0 has expired.
+#[test]
+fn only_the_key_of_the_first_differing_handoff_must_be_trusted() {
+    let [own, other] = [5, 9].map(|number| {
+        let mut chain = build_discarded_chain(1);
+        chain.time_ms += chain.ledger.get_parameters().trusting_period_ms;
+        chain.commit_generation(number);
+        chain.dkg_seed = number;
+        (0..number / 4).for_each(|_| chain.finish_epoch());
+        chain.commit_block(Vec::new(), None);
+        chain
+    });
+    let certificate = certify_last_block(&other, 3).proof.get_commit().0;
+    let proof =
+        GenerationProof::new(&other.ledger.get_view().lineage, &other.ledger, certificate, 5);
+    assert_eq!(proof.recovery_proof.as_ref().unwrap().find_signing_epoch(), Some(Epoch(0)));
+    let lineage = proof.verify_lineage(&own.ledger, own.time_ms);
+    assert_eq!(lineage.map(|lineage| lineage.get_number()), Some(9));
 }
 
 #[test]
