@@ -14,9 +14,10 @@ binary=target/release/handoff
     build-planted-bugs build-clients packages python-environment lint-python journal-index
   )
   background_stages=(lint-shell planted-bugs)
-  test_stages=(tests)
+  # The relayer's tests take as long as the Rust tests, and mostly wait.
+  test_stages=(tests clients:relayer)
   network_stages=(
-    clients:{relayer,unit,cluster,deployment} checker
+    clients:{deployment,unit,cluster} checker
     upgrade:0.5.0:{active,frozen,key_committed,switch,lagging}
     upgrade:0.4.0:{switch,lagging} upgrade:0.3.0:{key_committed,switch,lagging} upgrade:6d5550b:active
     openapi clients:lint simd
