@@ -2,7 +2,8 @@
 # Enables each bug of bugs.txt in the simulator, and prints a seed that fails only with that bug.
 #
 # It first tries the bug's recorded seeds, newest first. A change to the protocol changes what a seed does,
-# so it then searches the seeds of the same parity from the lowest. Exits with 1 if a bug is not detected.
+# so it then searches the seeds of the same parity from the lowest. Exits with 1 if a bug is not detected,
+# or if a seed also fails without its bug.
 # target/planted-bugs/bugs.txt receives the table with the new seeds. Copy it over bugs.txt to record them.
 #
 # Usage: run.sh [NAME...]     By default it runs every bug that has a seed.
@@ -33,25 +34,34 @@ find_failure() {
     sed -n '/^seed /p' | sort -k2n | sed -n 1p >"$results/$1"
 }
 
+get_failed_seed() {
+  sed -E 's/^seed ([0-9]+).*/\1/' "$results/$1"
+}
+
+# Whether a seed has failed with the bug $1, and passes without it.
+is_detected() {
+  [[ -s $results/$1 ]] || return 1
+  ! "$simulator" --seed "$(get_failed_seed "$1")" --threads 1 >/dev/null || return 0
+  echo "error: this seed also fails without $1: $(<"$results/$1")" | tee -a "$results/errors"
+  return 1
+}
+
 try_recorded_seeds() {
   local seed
   for seed in $(list_seeds "$1"); do
     find_failure "$1" --seed "$seed" --threads 1
-    [[ ! -s $results/$1 ]] || return 0
+    ! is_detected "$1" || return 0
   done
+  : >"$results/$1"
 }
 
-# Creates $results/$1.detected if the seed that failed with the bug $1 passes without it.
-confirm_failure() {
-  local failure
-  failure=$(<"$results/$1")
-  echo "$1: ${failure:-not detected}"
-  [[ $failure =~ ^seed\ ([0-9]+) ]] || return 0
-  if "$simulator" --seed "${BASH_REMATCH[1]}" --threads 1 >/dev/null; then
-    echo "${BASH_REMATCH[1]}" >"$results/$1.detected"
-  else
-    echo "$1: seed ${BASH_REMATCH[1]} also fails without the planted bug"
-  fi
+search_seeds() {
+  local seed=$(($(list_seeds "$1" | sed -n 1p) % 2)) end_seed=$((2 * ${SEED_COUNT:-20000}))
+  while true; do
+    find_failure "$1" --seed "$seed" --stride 2 --count $(((end_seed - seed + 1) / 2)) --threads "$thread_count"
+    [[ -s $results/$1 ]] && ! is_detected "$1" || return 0
+    seed=$(($(get_failed_seed "$1") + 2))
+  done
 }
 
 wait_for_thread() {
@@ -77,21 +87,17 @@ wait
 for name in "${names[@]}"; do
   [[ ! -s $results/$name ]] || continue
   echo "$name: the recorded seeds pass, so a search begins"
-  find_failure "$name" --seed $(($(list_seeds "$name" | sed -n 1p) % 2)) --stride 2 \
-    --count "${SEED_COUNT:-20000}" --threads "$thread_count"
+  search_seeds "$name"
 done
-for name in "${names[@]}"; do
-  wait_for_thread
-  confirm_failure "$name" &
-done
-wait
 
 status=0
+[[ ! -e $results/errors ]] || status=1
 cp "$bugs" "$updated_bugs"
 for name in "${names[@]}"; do
-  [[ -e $results/$name.detected ]] || { status=1 && continue; }
-  ! list_seeds "$name" | grep -qxFf "$results/$name.detected" || continue
-  seeds=$(list_seeds "$name" | cat "$results/$name.detected" - | sed -n "1,${MAX_RECORDED_SEEDS}p" | paste -sd ,)
+  [[ -s $results/$name ]] || { echo "error: no seed detects $name" && status=1 && continue; }
+  echo "$name: $(<"$results/$name")"
+  ! grep -qxF "$(get_failed_seed "$name")" <(list_seeds "$name") || continue
+  seeds=$({ get_failed_seed "$name" && list_seeds "$name"; } | sed -n "1,${MAX_RECORDED_SEEDS}p" | paste -sd ,)
   sed -i -E "s/^$name [^ ]+/$name $seeds/" "$updated_bugs"
 done
 cmp -s "$bugs" "$updated_bugs" || echo "NOTE: the next run needs no search after: cp $updated_bugs $bugs"
