@@ -8,9 +8,9 @@ use handoff_crypto::hash_parts;
 use handoff_engine::TuningProfile;
 use handoff_signer::Seal;
 use handoff_types::{
-    Block, Certificate, ChainHead, ChainId, Epoch, EpochKey, Generation, Genesis, Hash, Height,
-    Lineage, Parameters, ProtocolVersion, PublicKey, Round, SafetyRecord, SignedHandoff, Term,
-    ValidatorSet, VoteDomains, encode, hex_encoded,
+    Block, Certificate, ChainHead, ChainId, Checkpoint, Epoch, EpochKey, Generation, Genesis, Hash,
+    Height, Lineage, Parameters, ProtocolVersion, PublicKey, Round, SafetyRecord, SignedHandoff,
+    Term, ValidatorSet, VoteDomains, encode, hex_encoded,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,9 @@ pub struct Report {
     /// blocks up to that one may be on a disk that is lost since, or belong to another fork.
     #[serde(with = "hex_encoded")]
     pub(crate) replaced_locks: Vec<Certificate>,
+    /// The state in which `state.epoch` began, unless the node has a signed checkpoint of that epoch.
+    #[serde(with = "hex_encoded")]
+    pub(crate) initial_checkpoint: Option<Checkpoint>,
     /// The description of the conflict that the data directory records.
     pub(crate) conflict: Option<String>,
     #[serde(with = "hex_encoded")]
@@ -154,6 +157,14 @@ impl Report {
         self.state.iter_certificates().chain(&self.replaced_locks)
     }
 
+    /// Returns the hash of the statement that began `epoch`, or of genesis.
+    pub(crate) fn find_statement_hash(&self, epoch: Epoch) -> Option<Hash> {
+        match epoch.0.checked_sub(1) {
+            Some(index) => Some(self.state.handoffs.get(index as usize)?.statement.compute_hash()),
+            None => Some(self.genesis_hash),
+        }
+    }
+
     /// Returns what verifies the certificates of `epoch` under `lineage`, if the report has the
     /// statement of that live epoch.
     pub(crate) fn find_signers(
@@ -166,10 +177,7 @@ impl Report {
         let offset = usize::try_from(epoch.0.checked_sub(state.epoch.0)?).ok()?;
         let validators =
             [&state.validators].into_iter().chain(&state.next_validators).nth(offset)?;
-        let statement_hash = match epoch.0.checked_sub(1) {
-            Some(index) => state.handoffs.get(index as usize)?.statement.compute_hash(),
-            None => self.genesis_hash,
-        };
+        let statement_hash = self.find_statement_hash(epoch)?;
         let version = *state.protocol_versions.get(offset)?;
         Some((VoteDomains::new(chain_id, epoch, statement_hash, version, lineage), validators))
     }
@@ -373,6 +381,7 @@ mod tests {
             log_root: Hash::default(),
             block_fingerprints: Vec::new(),
             replaced_locks: Vec::new(),
+            initial_checkpoint: None,
             conflict: None,
             state: state.clone(),
             seals: Vec::new(),

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use handoff_chain::Chain;
-use handoff_engine::{WitnessStore, read_lineage, suspend_voting};
+use handoff_engine::{WitnessStore, read_lineage, read_states, suspend_voting};
 use handoff_ledger::Ledger;
 use handoff_node::files::{
     Config, FileError, VoteCounterFile, WitnessFiles, WriteMode, create_directories,
@@ -22,8 +22,8 @@ use handoff_node::{list_identities, seal_keys};
 use handoff_resume::{WitnessVerdict, compare_witnesses};
 use handoff_storage::{JournalRecord, OsDisk, Recovered, Storage, StorageError};
 use handoff_types::{
-    Certificate, ChainHead, Hash, Height, Lineage, Phase, PublicKey, Randomness, SafetyRecord,
-    SignedCheckpoint, decode, hex_encoded,
+    Certificate, ChainHead, Checkpoint, Hash, Height, Lineage, Phase, PublicKey, Randomness,
+    SafetyRecord, SignedCheckpoint, decode, hex_encoded,
 };
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,7 @@ pub struct StoppedNode {
     storage: Storage,
     recovered: Recovered,
     pub(crate) chain: Chain,
+    initial_checkpoint: Option<Checkpoint>,
 }
 
 impl StoppedNode {
@@ -66,9 +67,11 @@ impl StoppedNode {
         restore_owner(&config)?;
         let load_balances = || read_balances(&config.balances_file).map_err(|it| it.to_string());
         let randomness = &mut Randomness::from_os();
-        let chain =
-            handoff_engine::read_chain::<Ledger>(&storage, &genesis, &load_balances, randomness)?;
-        Ok(Self { config, storage, recovered, chain })
+        let journaled = recovered.checkpoint.clone();
+        let (chain, initial_state) =
+            read_states::<Ledger>(&storage, &genesis, &load_balances, journaled, randomness)?;
+        let initial_checkpoint = initial_state.map(|state| state.compute_checkpoint());
+        Ok(Self { config, storage, recovered, chain, initial_checkpoint })
     }
 
     fn get_nonce_path(&self) -> PathBuf {
@@ -310,6 +313,7 @@ impl StoppedNode {
             log_root: self.chain.get_frontier().compute_root(),
             block_fingerprints: Vec::new(),
             replaced_locks: self.read_replaced_locks()?,
+            initial_checkpoint: self.initial_checkpoint.clone(),
             conflict: self.read_conflict()?,
             state: DiskState {
                 epoch: state.get_epoch(),

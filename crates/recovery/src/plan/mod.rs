@@ -9,6 +9,7 @@ mod coverage;
 mod evidence;
 mod generation;
 mod summary;
+mod trust;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -63,6 +64,7 @@ impl Plan {
         }
         // A lost entry keeps its position and its effect, so it retires no key.
         plan.assess_log();
+        plan.summary.trusted_hash = plan.compute_trusted_hash()?;
         Ok(plan)
     }
 
@@ -113,12 +115,15 @@ impl Plan {
         };
 
         let hashes: Vec<_> = reports.iter().map(|(_, report)| report.compute_hash()).collect();
+        let statement_hash = (newest_report.find_statement_hash(epoch))
+            .expect("the handoffs up to the epoch are verified");
         let mut summary = PlanSummary {
             plan_hash: hash_parts(&hashes.iter().map(|hash| &hash.0[..]).collect::<Vec<_>>()),
             is_lossless: false,
             possible_loss: Vec::new(),
             first_trusted_epoch: None,
             generation: None,
+            trusted_hash: statement_hash.into(),
             epoch,
             height: newest.head.height,
             log_size: newest.log_size,

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use handoff_types::{AccountId, Amount, Epoch, Generation, Hash, Height, TransactionId};
+use handoff_types::{
+    AccountId, Amount, Epoch, Generation, Hash, Height, TransactionId, TrustedHash,
+};
 use serde::Serialize;
 
 /// What the operators read before they apply a plan.
@@ -17,6 +19,8 @@ pub struct PlanSummary {
     pub first_trusted_epoch: Option<Epoch>,
     /// The history that the plan begins, if it has a `first_trusted_epoch`.
     pub generation: Option<Generation>,
+    /// For the nodes whose state is older than the trusting period.
+    pub trusted_hash: TrustedHash,
     pub epoch: Epoch,
     /// The newest committed state on any disk.
     pub height: Height,

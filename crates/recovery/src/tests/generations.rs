@@ -1,9 +1,9 @@
 //! The generation that a plan continues, and the one that it begins.
 
-use handoff_types::{Epoch, Hash, Lineage, Round};
+use handoff_types::{Checkpoint, Epoch, Hash, Lineage, Round, TrustedHash};
 
 use super::Fixture;
-use crate::{Plan, RecoveryError};
+use crate::{Plan, RecoveryError, Report};
 
 /// Returns reports without an intact disk, whose plan locks the first of the two blocks.
 fn build_lossy_fixture() -> Fixture {
@@ -107,5 +107,29 @@ fn two_started_generations_with_one_number_are_a_fork() -> Result<(), RecoveryEr
     fixture.reports[3].state.lineage = Lineage::try_from(vec![sibling])?;
     fixture.reports.iter_mut().for_each(|report| report.state.committed_generation = 1);
     fixture.assert_refusal("have different blocks");
+    Ok(())
+}
+
+#[test]
+fn the_trusted_hash_names_a_state_only_if_every_report_of_the_epoch_has_the_same()
+-> Result<(), RecoveryError> {
+    let mut fixture = build_lossy_fixture();
+    let statement_hash = fixture.chain.genesis.compute_hash();
+    let checkpoint = fixture.chain.ledger.compute_checkpoint();
+    let set_checkpoint = |report: &mut Report| report.initial_checkpoint = Some(checkpoint.clone());
+    fixture.reports[1..].iter_mut().for_each(set_checkpoint);
+    assert_eq!(fixture.compute_plan()?.summary.trusted_hash, statement_hash.into());
+
+    set_checkpoint(&mut fixture.reports[0]);
+    let Plan { summary, lineage, .. } = fixture.compute_plan()?;
+    assert_eq!(lineage.get_generations().len(), 1);
+    assert_eq!(
+        summary.trusted_hash,
+        TrustedHash::with_state(statement_hash, &checkpoint, &lineage)
+    );
+
+    fixture.reports[0].initial_checkpoint =
+        Some(Checkpoint { state_root: Hash::default(), ..checkpoint });
+    assert!(matches!(fixture.compute_plan(), Err(RecoveryError::Fork { .. })));
     Ok(())
 }

@@ -51,6 +51,7 @@ impl Fixture {
             log_root: Hash::default(),
             block_fingerprints: Vec::new(),
             replaced_locks: Vec::new(),
+            initial_checkpoint: None,
             conflict: None,
             state: DiskState {
                 epoch: Epoch(0),
