@@ -36,7 +36,7 @@ Renewing the whole trust in the old epoch was rejected on paper: leaked keys cou
 If the certificate needs the key of a leaver, or a rotated key, the operators still need the previous epoch's hash. Suppose that the keys of more than 1/3 of the stake retire and leak. Their holder can
 complete a commit certificate for a tail that the others abandoned, or, with more than 2/3, for any tail. The trusted statement is the same in both cases, and the only witnesses may be faulty, so no
 message tells them apart. With fewer retired keys, the remaining validators could in principle certify the tail again, which has not been built. A model tester saw one leaver of four block the resume.
-`a_trusted_hash_resumes_a_chain_whose_last_blocks_retired_keys_certify` is expected to fail.
+`a_trusted_hash_resumes_a_chain_whose_last_blocks_retired_keys_certify` was expected to fail. A [state hash](../decisions/trusted-state-hash.md) has since fixed it, and replaced both proofs above.
 
 ## Tests
 

@@ -29,6 +29,11 @@ name the generation, so no node signs or installs it. A node with expired trust 
 a validator that had not taken part then entered the epoch in generation 0, learned the generation, and stopped, since its head was after the branch. So the state hash covers the
 lineage's id, and the offer carries the lineage, which the replica adopts first. The model has this as `IgnoreOfferedLineage`.
 
+## A wrong first half
+
+The first state hash did not cover the statement hash, which was compared after the download. A new test passed a wrong statement hash with the right state hash: the node installed nothing, but
+its status had no error, since each new download cleared it. The state hash now covers the statement hash, so the offer is refused.
+
 ## What is trusted now
 
 The attestations needed 1/3 of the stake to agree, and the state hash needs only the operator's source. That source could already name a forged statement, so nobody new is trusted.
@@ -44,3 +49,4 @@ state from each handoff to the next signed checkpoint, and a start copies the pa
 The model has eight changed rules, each with a counterexample. In `stopped_chain.rs`, the operator now passes what the node's status prints. The two tests of the attestations' threshold
 lost their subject. `an_unsigned_state_needs_both_of_its_hashes_and_one_peer` replaces them: half of the stake cannot prove a state by the statement alone, or with either hash wrong.
 `expired_trust.rs` runs a lossy plan from one disk on real processes, with a kill after the installation.
+Seven earlier reproductions of expired trust pass on real processes, and the simulator's 300 new seeds from 910,000 had no failure.

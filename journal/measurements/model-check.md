@@ -151,6 +151,7 @@ with those known. It omits the time limits, the limit of 4,096 statements, lost 
 
 `trusted_hash.rs` has every combination of leaves, rotations and Byzantine members of four validators, and a joiner. Its two checks have 63,714 and 73,495 states, and seven changed rules have
 counterexamples. It omits clocks, the journaled statement, hashes that are several epochs ahead, and the light client.
+With the [state hash](../decisions/trusted-state-hash.md), stake no longer matters. That model has 30 states, and eight changed rules have counterexamples.
 
 The model showed that the rule for blocks needs the old set's bound too. If Byzantine members hold half of the old set and under 1/3 of the new one, one honest commit vote completes a certificate
 for an abandoned tail. That is outside the fault model, and `docs/safety.md` now states the assumption.
