@@ -119,6 +119,8 @@ async fn the_second_validator_of_one_node_is_missing() -> Result<()> {
     let [path, second_path] = [0, 3].map(|index| cluster.nodes[index].directory.join("node.key"));
     let seeds = [KeyFile::read(&path)?.seeds, KeyFile::read(&second_path)?.seeds].concat();
     KeyFile { seeds }.write(&path, WriteMode::Replace)?;
+    // That witness names the data directory of node 3, so node 0 would need a confirmation.
+    cluster.local.remove_witness(&cluster.nodes[3])?;
     for local in &cluster.nodes[..3] {
         local.start_process().await?;
     }
