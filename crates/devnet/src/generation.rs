@@ -114,7 +114,7 @@ impl NetworkSpec {
         files::initialize_data_directory(&config.data_directory)?;
         let identity = self.keys.derive_online_keys(node_index).public.identity_key;
         let record = SafetyRecord { covered_keys: Some(vec![identity]), ..SafetyRecord::default() };
-        let error = files::reset_witnesses(&config, genesis_hash, &record)?;
+        let error = files::reset_witnesses(&config, genesis_hash, &record, 0)?;
         error.map_or(Ok(()), |error| Err(anyhow::anyhow!(error)))
     }
 

@@ -5,7 +5,7 @@ use std::io;
 
 use handoff_resume::{RecordVersion, Witness, WitnessVerdict, compare_witnesses};
 use handoff_signer::Keyring;
-use handoff_types::{EpochState, PublicKey, Round, SafetyRecord};
+use handoff_types::{EpochState, Lineage, PublicKey, Round, SafetyRecord};
 
 use crate::{EngineError, Options};
 
@@ -31,6 +31,7 @@ pub struct WitnessUpdate {
 /// Compares `record` with the vote counter, the witnesses and the remote signer.
 pub(crate) fn check_record(
     record: &SafetyRecord,
+    lineage: &Lineage,
     keyring: &Keyring,
     options: &Options,
 ) -> WitnessVerdict {
@@ -48,7 +49,7 @@ pub(crate) fn check_record(
         .filter(|key| record.covered_keys.as_ref().is_none_or(|keys| keys.contains(key)))
         .filter_map(|key| options.witness_store.as_ref()?.read_witness(&key))
         .collect();
-    match compare_witnesses(record.into(), &witnesses) {
+    match compare_witnesses(RecordVersion::new(record, lineage.get_number()), &witnesses) {
         WitnessVerdict::RolledBack => {
             tracing::warn!(
                 %record_epoch, %record_round, ?witnesses,

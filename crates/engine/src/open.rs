@@ -75,13 +75,13 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         storage.write_validator_record(None)?;
     }
     refuse_missing_key(&record, &setup.keyring, ledger.get_view())?;
+    let lineage = read_lineage(&storage, &ledger)?;
     let verdict = (!is_record_lost && !setup.options.is_observer)
-        .then(|| check_record(&record, &setup.keyring, &setup.options));
+        .then(|| check_record(&record, &lineage, &setup.keyring, &setup.options));
     if verdict == Some(WitnessVerdict::RolledBack) {
         require_nonce(&storage, &mut record)?;
     }
     archive.skip_to_state(ledger.take_snapshot())?;
-    let lineage = read_lineage(&storage, &ledger)?;
     checkpoints.unsigned.take_if(|snapshot| lacks_generation(snapshot, &lineage));
     // A balance proof needs the state of a checkpoint, and a stopped chain has no further one.
     let signed_state = checkpoints.signed.as_ref().map(|(snapshot, _)| snapshot);

@@ -65,7 +65,7 @@ impl Record {
         let mut record = SafetyRecord::default();
         record.epochs[0].last_voted_round = Round(self.has_lock.into());
         record.epochs[0].abandoned_term = Term(self.has_abandoned_term.into());
-        (&record).into()
+        RecordVersion::new(&record, 0)
     }
 }
 

@@ -19,7 +19,7 @@ use handoff_node::files::{
     reset_witnesses, write_json,
 };
 use handoff_node::{list_identities, seal_keys};
-use handoff_resume::{WitnessVerdict, compare_witnesses};
+use handoff_resume::{RecordVersion, WitnessVerdict, compare_witnesses};
 use handoff_storage::{JournalRecord, OsDisk, Recovered, Storage, StorageError};
 use handoff_types::{
     Certificate, ChainHead, Checkpoint, Hash, Height, Lineage, Phase, PublicKey, Randomness,
@@ -229,8 +229,8 @@ impl StoppedNode {
         let witnesses: Vec<_> =
             report.iter_intact_keys().filter_map(|key| files.read_witness(key)).collect();
         let record = self.recovered.safety.clone().unwrap_or_default();
-        let is_rolled_back =
-            compare_witnesses((&record).into(), &witnesses) == WitnessVerdict::RolledBack;
+        let version = RecordVersion::new(&record, report.state.lineage.get_number());
+        let is_rolled_back = compare_witnesses(version, &witnesses) == WitnessVerdict::RolledBack;
         let reason = (report.state.find_rollback_reason())
             .or(is_rolled_back.then_some("the key's witness shows a rollback"));
         reason.map_or(Ok(()), |reason| Err(RecoveryError::NotIntact { reason }))
@@ -391,7 +391,8 @@ impl StoppedNode {
         }
         // The plan's record covers every signature that still counts, so it needs no confirmation.
         // A node that has no witness directory says so itself.
-        reset_witnesses(&self.config, self.chain.get_genesis_hash(), &record)?;
+        let genesis_hash = self.chain.get_genesis_hash();
+        reset_witnesses(&self.config, genesis_hash, &record, plan.lineage.get_number())?;
         let path = self.get_nonce_path();
         Ok(std::fs::remove_file(&path).map_err(|error| FileError::new(&path, error))?)
     }

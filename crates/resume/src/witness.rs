@@ -17,22 +17,23 @@ struct VotingVersion {
 /// Orders the states of one safety record. The default is that of a key that has never signed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RecordVersion {
+    /// A discarded history can have higher epochs and rounds than the generation that replaced it.
+    generation_number: u64,
     first_epoch: Epoch,
     epochs: [VotingVersion; 2],
 }
 
-impl From<&SafetyRecord> for RecordVersion {
-    fn from(record: &SafetyRecord) -> Self {
+impl RecordVersion {
+    /// `generation_number` is that of the lineage in the record's data directory.
+    pub fn new(record: &SafetyRecord, generation_number: u64) -> Self {
         let epochs = record.epochs.each_ref().map(|voting| VotingVersion {
             last_voted_round: voting.last_voted_round,
             abandoned_term: voting.abandoned_term,
             lock_round: voting.get_lock_round(),
         });
-        Self { first_epoch: record.first_epoch, epochs }
+        Self { generation_number, first_epoch: record.first_epoch, epochs }
     }
-}
 
-impl RecordVersion {
     /// Whether this record keeps every promise of `other`. It signs nothing below its first epoch.
     fn includes_version(&self, other: &Self) -> bool {
         let Some(offset) = self.first_epoch.0.checked_sub(other.first_epoch.0) else {
@@ -40,11 +41,12 @@ impl RecordVersion {
         };
         let shared_epochs =
             self.epochs.iter().zip(other.epochs.iter().skip(offset.min(2) as usize));
-        shared_epochs.into_iter().all(|(own, other)| {
-            own.last_voted_round >= other.last_voted_round
-                && own.abandoned_term >= other.abandoned_term
-                && own.lock_round >= other.lock_round
-        })
+        self.generation_number >= other.generation_number
+            && shared_epochs.into_iter().all(|(own, other)| {
+                own.last_voted_round >= other.last_voted_round
+                    && own.abandoned_term >= other.abandoned_term
+                    && own.lock_round >= other.lock_round
+            })
     }
 }
 
@@ -99,7 +101,7 @@ mod tests {
             abandoned_term: Term(abandoned),
             lock_round: Round(lock),
         });
-        RecordVersion { first_epoch: Epoch(first_epoch), epochs }
+        RecordVersion { generation_number: 0, first_epoch: Epoch(first_epoch), epochs }
     }
 
     #[test]
@@ -119,6 +121,16 @@ mod tests {
         ] {
             let version = build_version(first_epoch, epochs);
             assert_eq!(compare_witnesses(version, &[witness]), expected, "{version:?}");
+        }
+    }
+
+    #[test]
+    fn a_record_of_an_older_generation_is_rolled_back_in_any_epoch() {
+        let known = RecordVersion { generation_number: 5, ..build_version(4, [(9, 2, 8); 2]) };
+        for first_epoch in 3..8 {
+            let version = build_version(first_epoch, [(99, 9, 99); 2]);
+            let verdict = compare_witnesses(version, &[Witness::Current(known)]);
+            assert_eq!(verdict, WitnessVerdict::RolledBack, "epoch {first_epoch}");
         }
     }
 

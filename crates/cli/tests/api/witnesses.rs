@@ -10,10 +10,14 @@ use handoff_client::api::{AbsenceReason, RecordFreshness, Recovery, Status};
 use handoff_devnet::{CONFIG_FILE, LocalNode, LocalSigner, Signal};
 use handoff_node::files::{Config, ConnectionKeyFile, KeyFile, Role, WriteMode, read_genesis};
 use handoff_remote_signer::{Credentials, RecordFile, SigningService, serve_nodes};
+use handoff_types::Epoch;
 use tokio::task::JoinHandle;
 
 use crate::cluster::{Cluster, LONG_EPOCH_MS, TIMEOUT, wait_until};
 use crate::command::{assert_failure, run_command};
+use crate::recovery::{
+    back_up_nodes, format_apply_command, plan_recovery, restore_backups, resume_chain,
+};
 
 const QUORUM: [usize; 3] = [0, 1, 2];
 const ALL_NODES: [usize; 4] = [0, 1, 2, 3];
@@ -156,6 +160,25 @@ async fn after_a_power_loss_the_chain_names_the_missing_confirmations_and_resume
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_confirmed_quorum_that_waits_for_one_validator_calls_only_that_one_missing() -> Result<()>
+{
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    kill_nodes(&cluster, &ALL_NODES).await?;
+    cluster.nodes.iter().try_for_each(|local| cluster.local.remove_witness(local))?;
+    start_nodes(&cluster, &QUORUM).await?;
+    for index in QUORUM {
+        confirm_node(&cluster.nodes[index]).await?;
+    }
+    let expected = "1 validator is missing, with 25.0% of the stake (1000 of 4000). \
+        The validators that have restarted hold 75.0%";
+    let node = cluster.get_node(0);
+    wait_until(async || {
+        node.check_readiness().await.is_err_and(|error| error.to_string().contains(expected))
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_quorum_of_restored_machines_does_not_resume_by_itself() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     roll_back_quorum(&cluster).await?;
@@ -172,6 +195,41 @@ async fn a_record_behind_its_witness_cannot_be_confirmed() -> Result<()> {
     assert_failure(&cluster.nodes[0].directory, "confirm-intact", 5, "only a committed nonce")
         .await?;
     assert_nodes_wait(&cluster, &QUORUM, Recovery::AwaitingNonce).await
+}
+
+/// The copies are in a later epoch than the recovered chain, so only their generation is lower.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quorum_on_copies_of_a_discarded_history_does_not_resume() -> Result<()> {
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    // Each recovery with a loss causes one handoff.
+    let recover_until = async |epoch, nonce| {
+        let plan = plan_recovery(&cluster, &[]).await?;
+        resume_chain(&cluster, &format!("{} --accept-loss", format_apply_command(&plan))).await?;
+        cluster.wait_for_epoch(epoch).await?;
+        cluster.commit_transfers(nonce..nonce + 1).await?;
+        cluster.local.stop_nodes().await
+    };
+    back_up_nodes(&cluster).await?;
+    recover_until(Epoch(1), 0).await?;
+    recover_until(Epoch(2), 1).await?;
+    for local in &cluster.nodes {
+        copy_directory(&local.data_directory, &get_backup_path(local))?;
+    }
+    restore_backups(&cluster.nodes)?;
+    recover_until(Epoch(1), 2).await?;
+
+    // Like `rsync --delete`, this keeps the directory that the witness names.
+    for local in &cluster.nodes {
+        for entry in std::fs::read_dir(&local.data_directory)? {
+            let path = entry?.path();
+            std::fs::remove_dir_all(&path).or_else(|_| std::fs::remove_file(&path))?;
+        }
+        copy_directory(&get_backup_path(local), &local.data_directory)?;
+    }
+    start_nodes(&cluster, &QUORUM).await?;
+    assert_nodes_wait(&cluster, &QUORUM, Recovery::AwaitingNonce).await?;
+    let arguments = "recover report --intact --output report.json";
+    assert_failure(&cluster.nodes[3].directory, arguments, 3, "witness shows a rollback").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -186,7 +186,8 @@ impl Replica {
             }
             self.apply_effects(host);
             if let Some((record, sync_id)) = self.safety.take_sync_request() {
-                self.unposted_witness = self.resumption.build_witness_update(&self.safety);
+                self.unposted_witness =
+                    self.resumption.build_witness_update(&self.safety, &self.generations.lineage);
                 self.unposted_records.push(JournalRecord::Safety(record));
                 self.post_records(Some(sync_id), host);
             }

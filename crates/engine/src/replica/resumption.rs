@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use handoff_consensus::Consensus;
 use handoff_resume::{
-    Answer, Freshness, Input, LocalView, Output, RecordState, ResumeMachine, WaitReason,
+    Answer, Freshness, Input, LocalView, Output, RecordState, RecordVersion, ResumeMachine,
+    WaitReason,
 };
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_types::{
-    Barrier, Block, ChainHead, EpochState, GenesisSpec, Height, Peer, PublicKey, Randomness,
-    ResumeFloor, Round, Time, ValidatorIndex,
+    Barrier, Block, ChainHead, EpochState, GenesisSpec, Height, Lineage, Peer, PublicKey,
+    Randomness, ResumeFloor, Round, Time, ValidatorIndex,
 };
 
 use super::epochs::{LiveEpoch, LiveEpochs};
@@ -140,11 +141,15 @@ impl Resumption {
     }
 
     /// Returns `None` while no key may sign, so that a start cannot witness its own unproven record.
-    pub fn build_witness_update(&self, safety: &SafetyRules) -> Option<WitnessUpdate> {
+    pub fn build_witness_update(
+        &self,
+        safety: &SafetyRules,
+        lineage: &Lineage,
+    ) -> Option<WitnessUpdate> {
         let identities: Vec<_> = safety.iter_signing_keys().collect();
         (!identities.is_empty()).then(|| WitnessUpdate {
             identities,
-            version: safety.get_record().into(),
+            version: RecordVersion::new(safety.get_record(), lineage.get_number()),
             is_current: self.get_freshness() == Freshness::Witnessed,
         })
     }

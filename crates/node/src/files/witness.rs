@@ -298,10 +298,12 @@ pub fn reset_witnesses(
     config: &Config,
     genesis_hash: Hash,
     record: &SafetyRecord,
+    generation_number: u64,
 ) -> Result<Option<String>, FileError> {
     let files = WitnessFiles::open(config, genesis_hash)?;
     let identities = record.covered_keys.clone().unwrap_or_default();
-    let update = WitnessUpdate { identities, version: record.into(), is_current: true };
+    let version = RecordVersion::new(record, generation_number);
+    let update = WitnessUpdate { identities, version, is_current: true };
     files.write_witnesses(&update).map_err(|error| files.describe_error(error))?;
     Ok(files.get_write_error())
 }
@@ -333,7 +335,11 @@ mod tests {
 
     fn build_update(epoch: u64) -> WitnessUpdate {
         let record = SafetyRecord { first_epoch: Epoch(epoch), ..SafetyRecord::default() };
-        WitnessUpdate { identities: vec![KEY], version: (&record).into(), is_current: true }
+        WitnessUpdate {
+            identities: vec![KEY],
+            version: RecordVersion::new(&record, 0),
+            is_current: true,
+        }
     }
 
     fn open_files(config: &Config) -> WitnessFiles {
