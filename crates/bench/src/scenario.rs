@@ -105,6 +105,7 @@ pub struct Fault {
     pub duration_ms: Option<u64>,
     pub duration_epochs: Option<u64>,
     pub delay_ms: Option<u64>,
+    pub jitter_ms: Option<u64>,
     pub skew_ms: Option<i64>,
 }
 
@@ -143,7 +144,9 @@ impl Fault {
             },
             FaultAction::Censor => Effect::Censor,
             FaultAction::WithholdingAggregator => Effect::WithholdingAggregator,
-            FaultAction::Regions => Effect::Regions { delay_ms },
+            FaultAction::Regions => {
+                Effect::Regions { delay_ms, jitter_ms: self.jitter_ms.unwrap_or_default() }
+            }
             FaultAction::SlowSync => Effect::SlowSync { delay_ms },
             FaultAction::Kill
             | FaultAction::Pause
@@ -208,9 +211,17 @@ impl Fault {
             self.skew_ms.is_some() == (self.action == FaultAction::ClockSkew),
             "skew_ms is required by the action clock_skew, and invalid with any other"
         );
+        ensure!(
+            self.jitter_ms.is_none() || self.action == FaultAction::Regions,
+            "jitter_ms is valid only with the action regions"
+        );
         let skew_ms = self.skew_ms.map(i64::unsigned_abs);
-        let values =
-            [("delay_ms", self.delay_ms), ("skew_ms", skew_ms), ("duration_ms", self.duration_ms)];
+        let values = [
+            ("delay_ms", self.delay_ms),
+            ("jitter_ms", self.jitter_ms),
+            ("skew_ms", skew_ms),
+            ("duration_ms", self.duration_ms),
+        ];
         for (name, value) in values {
             let value = value.unwrap_or_default();
             ensure!(value <= MAX_DURATION_MS, "{name} is {value}, above {MAX_DURATION_MS}");
@@ -334,9 +345,27 @@ mod tests {
     }
 
     #[test]
+    fn the_jitter_of_regions_defaults_to_zero() {
+        let fault = "[[fault]]\nepoch = 0\nat = 'freeze'\nselect = 'all'\naction = 'regions'";
+        for (line, jitter_ms) in [("", 0), ("jitter_ms = 10", 10)] {
+            let text = format!("{HEADER}{fault}\ndelay_ms = 20\n{line}");
+            let scenario = Scenario::parse_text(&text).unwrap();
+            let effect = scenario.faults[0].build_effect(KeySource { seed: 1 }, []);
+            assert_eq!(effect, Some(Effect::Regions { delay_ms: 20, jitter_ms }));
+        }
+    }
+
+    #[test]
     fn invalid_scenarios_get_an_error_that_names_the_key() {
         let fault = "[[fault]]\nepoch = 0\nselect = 'all'\n";
+        let regions = format!("{fault}at = 'freeze'\naction = 'regions'\ndelay_ms = 1\n");
         let cases = [
+            (format!("{regions}jitter_ms = -1"), "jitter_ms"),
+            (format!("{regions}jitter_ms = 2592000001"), "jitter_ms is 2592000001"),
+            (
+                format!("{regions}jitter_ms = 1").replace("regions", "slow"),
+                "jitter_ms is valid only",
+            ),
             ("validator = 3".to_owned(), "unknown field `validator`"),
             ("[load]\nrates = 1".into(), "unknown field `rates`"),
             ("[load]\nrate = -1".into(), "load.rate"),

@@ -63,16 +63,27 @@ impl State {
         self.find_matching(|effect| effect == expected)
     }
 
-    /// Returns the number of the fault that divides the nodes into regions, and its one-way delay.
-    fn find_region_delay(&self) -> Option<(usize, Duration)> {
+    /// Returns the number of the fault that divides the nodes into regions, its one-way delay and its
+    /// largest jitter.
+    fn find_region_delay(&self) -> Option<(usize, [Duration; 2])> {
         self.injections.iter().find_map(|(number, effect)| match effect {
-            Effect::Regions { delay_ms } => Some((*number, Duration::from_millis(*delay_ms))),
+            Effect::Regions { delay_ms, jitter_ms } => {
+                Some((*number, [*delay_ms, *jitter_ms].map(Duration::from_millis)))
+            }
             _ => None,
         })
     }
 
     fn is_far(&self, peer: &PublicKey) -> bool {
         Some(get_region(peer)) != self.own_region
+    }
+
+    fn queue_message(&mut self, channel: Channel, outgoing: Outgoing, due_time: Duration) {
+        if self.delayed_bytes < MAX_DELAYED_BYTES {
+            self.delayed_bytes += outgoing.1.len();
+            self.next_sequence_number += 1;
+            self.delayed.insert((due_time, self.next_sequence_number), (channel, outgoing));
+        }
     }
 
     /// Whether a fault drops `message`, which the replica has sent.
@@ -154,7 +165,21 @@ impl FaultyHost<'_> {
             delay += Duration::from_millis(*delay_ms);
             state.control.count_effect(*number);
         }
-        if let Some((number, region_delay)) = state.find_region_delay() {
+        if let Some((number, [region_delay, max_jitter])) = state.find_region_delay() {
+            if !max_jitter.is_zero() {
+                state.control.count_effect(number);
+                let now = self.inner.get_time().monotonic;
+                for peer in outgoing.0 {
+                    let arrival = now + region_delay * u32::from(state.is_far(&peer));
+                    let due_time = state.control.jitter.sample_due_time(peer, arrival, max_jitter);
+                    state.queue_message(
+                        channel,
+                        (vec![peer], outgoing.1.clone()),
+                        due_time + delay,
+                    );
+                }
+                return;
+            }
             let far_peers: Vec<_> = outgoing.0.extract_if(.., |peer| state.is_far(peer)).collect();
             if !far_peers.is_empty() {
                 state.control.count_effect(number);
@@ -165,14 +190,10 @@ impl FaultyHost<'_> {
     }
 
     fn send_after(&mut self, channel: Channel, outgoing: Outgoing, delay: Duration) {
-        let state = &mut *self.state;
         if delay.is_zero() {
             self.send_now(channel, outgoing);
-        } else if state.delayed_bytes < MAX_DELAYED_BYTES {
-            state.delayed_bytes += outgoing.1.len();
-            state.next_sequence_number += 1;
-            let key = (self.inner.get_time().monotonic + delay, state.next_sequence_number);
-            state.delayed.insert(key, (channel, outgoing));
+        } else {
+            self.state.queue_message(channel, outgoing, self.inner.get_time().monotonic + delay);
         }
     }
 
@@ -224,8 +245,12 @@ impl Transport for FaultyHost<'_> {
         let state = &*self.state;
         let round_trip =
             self.inner.get_round_trip(peer).filter(|_| state.find_partition(peer).is_none())?;
-        let region_delay = state.find_region_delay().filter(|_| state.is_far(peer));
-        Some(round_trip + region_delay.map_or(Duration::ZERO, |(_, delay)| 2 * delay))
+        let Some((_, [delay, max_jitter])) = state.find_region_delay() else {
+            return Some(round_trip);
+        };
+        let now = self.inner.get_time().monotonic;
+        let increase = state.control.jitter.compute_round_trip_increase(peer, max_jitter, now);
+        Some(round_trip + 2 * delay * u32::from(state.is_far(peer)) + increase)
     }
 
     fn list_peers(&self) -> Vec<PublicKey> {

@@ -7,6 +7,7 @@
 
 mod actor;
 mod byzantine;
+mod jitter;
 mod journal;
 mod leader;
 
@@ -60,6 +61,9 @@ pub enum Effect {
     /// Delays messages to other regions, and adds twice that to their round trips.
     Regions {
         delay_ms: u64,
+        /// The largest random delay that is added to each message, also within a region.
+        #[serde(default)]
+        jitter_ms: u64,
     },
     /// The process stops itself, once, when it leads between a switch block and the boundary.
     PauseInOverlap,
@@ -69,7 +73,8 @@ impl Effect {
     pub fn may_prevent_serving(&self) -> bool {
         match self {
             Self::Partition { .. } => true,
-            Self::Slow { delay_ms } | Self::Regions { delay_ms } => *delay_ms > TOLERATED_OFFSET_MS,
+            Self::Slow { delay_ms } => *delay_ms > TOLERATED_OFFSET_MS,
+            Self::Regions { delay_ms, jitter_ms } => delay_ms + jitter_ms > TOLERATED_OFFSET_MS,
             Self::ClockSkew { skew_ms } => skew_ms.unsigned_abs() > TOLERATED_OFFSET_MS,
             Self::SlowDealer { .. }
             | Self::SlowSync { .. }
@@ -124,6 +129,7 @@ struct Control {
     /// Orders the reloads, so that an older content of the file never replaces a newer one.
     reload_lock: Mutex<()>,
     unwritten_counts: Mutex<BTreeMap<usize, u64>>,
+    jitter: jitter::Jitter,
 }
 
 fn sum_clock_skews_ms(injections: &Injections) -> i64 {
