@@ -32,6 +32,7 @@ mod prolonged_faults;
 mod regions;
 mod relay;
 mod resources;
+mod round_trips;
 mod sampler;
 mod scripted_leader;
 mod sharder;

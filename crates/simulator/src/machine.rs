@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use handoff_crypto::{VerificationWork, get_thread_work};
 use handoff_engine::{ActorId, Input, ReplicaInput};
-use handoff_types::Channel;
+use handoff_types::{Channel, Randomness};
 
 use crate::process::Output;
 use crate::processor::{Processor, ThreadId};
@@ -25,6 +25,9 @@ pub struct Hardware {
     /// The cores of each node, possibly a fraction.
     #[arg(long, default_value_t = Self::default().cores, value_parser = parse_positive_number)]
     pub cores: f64,
+    /// Multiplies the CPU costs of each node by a seeded factor, uniform from 1 to this value.
+    #[arg(long, default_value_t = Self::default().host_speed_spread, value_parser = parse_speed_spread)]
+    pub host_speed_spread: f64,
     /// The bandwidth of each node in each direction.
     #[arg(long, default_value_t = Self::default().link_mbit_s, value_parser = parse_positive_number)]
     pub link_mbit_s: f64,
@@ -49,6 +52,7 @@ impl Default for Hardware {
     fn default() -> Self {
         Self {
             cores: 2.0,
+            host_speed_spread: 1.0,
             link_mbit_s: 1000.0,
             packet_us: 150,
             sync_ms: 1,
@@ -68,6 +72,17 @@ impl Hardware {
 pub(crate) fn parse_positive_number(text: &str) -> Result<f64, String> {
     let number = text.parse().ok().filter(|number| (1e-3..=1e6).contains(number));
     number.ok_or_else(|| "expected a number from 0.001 to 1000000".into())
+}
+
+fn parse_speed_spread(text: &str) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| (1.0..=1000.0).contains(number));
+    number.ok_or_else(|| "expected a number from 1 to 1000".into())
+}
+
+/// Returns a number from 0, for the fastest possible host, to 1. It has its own generator, so it changes
+/// no other random value of the seed.
+fn sample_cost_quantile(seed: u64, node: NodeIndex) -> f64 {
+    Randomness::from_seed(!seed ^ (node as u64) << 48).sample_u64() as f64 / u64::MAX as f64
 }
 
 /// What one node has used. Messages and bytes count in both directions.
@@ -140,6 +155,8 @@ impl Link {
 pub(crate) struct Machine {
     pub hardware: Hardware,
     pub load: MachineLoad,
+    /// The position of this host's CPU costs within [`Hardware::host_speed_spread`].
+    cost_quantile: f64,
     /// The generation of the process to which the jobs belong.
     generation: u32,
     processor: Processor<Job>,
@@ -150,9 +167,14 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
-    fn new(hardware: Hardware, load: MachineLoad, generation: u32) -> Self {
+    fn new(hardware: Hardware, load: MachineLoad, cost_quantile: f64, generation: u32) -> Self {
         let (wake_at, uplink, downlink) = Default::default();
-        Self { hardware, load, generation, processor: Processor::new(), wake_at, uplink, downlink }
+        let processor = Processor::new();
+        Self { hardware, load, cost_quantile, generation, processor, wake_at, uplink, downlink }
+    }
+
+    fn scale_cost(&self, cost: Duration) -> Duration {
+        cost + cost.mul_f64((self.hardware.host_speed_spread - 1.0) * self.cost_quantile)
     }
 }
 
@@ -175,11 +197,13 @@ impl Simulation {
     fn get_machine(&mut self, node: NodeIndex) -> &mut Machine {
         while self.machines.len() <= node {
             let hardware = self.config.hardware.expect("the configuration has hardware");
-            self.machines.push(Machine::new(hardware, MachineLoad::default(), 0));
+            let cost_quantile = sample_cost_quantile(self.config.seed, self.machines.len());
+            self.machines.push(Machine::new(hardware, MachineLoad::default(), cost_quantile, 0));
         }
         let (machine, generation) = (&mut self.machines[node], self.nodes[node].generation);
         if machine.generation != generation {
-            *machine = Machine::new(machine.hardware, machine.load, generation);
+            *machine =
+                Machine::new(machine.hardware, machine.load, machine.cost_quantile, generation);
         }
         machine
     }
@@ -191,6 +215,7 @@ impl Simulation {
 
     fn push_job(&mut self, node: NodeIndex, thread_id: ThreadId, cost: Duration, job: Job) {
         let (now, machine) = (self.now, self.get_machine(node));
+        let cost = machine.scale_cost(cost);
         machine.load.cpu_time += cost;
         if machine.processor.push_job(thread_id, cost, job, now) {
             self.schedule_next_job(node);
@@ -336,5 +361,39 @@ impl Simulation {
         let arrival = network.order_arrival((sender, recipient), channel, now + delay);
         let event = MachineEvent::Arrival(message);
         self.schedule_machine_event(recipient, arrival - now + extra_delay, event);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the time in ms that each of 150 hosts needs for a job of 100 ms.
+    fn list_costs_ms(seed: u64, host_speed_spread: f64) -> Vec<u128> {
+        let hardware = Hardware { host_speed_spread, ..Hardware::default() };
+        let compute_cost_ms = |node| {
+            let quantile = sample_cost_quantile(seed, node);
+            let machine = Machine::new(hardware, MachineLoad::default(), quantile, 0);
+            machine.scale_cost(Duration::from_millis(100)).as_millis()
+        };
+        (0..150).map(compute_cost_ms).collect()
+    }
+
+    #[test]
+    fn cost_factors_depend_on_the_seed_and_cover_the_host_speed_spread() {
+        assert_eq!(list_costs_ms(1, 1.0), [100; 150]);
+        let costs_ms = list_costs_ms(1, 2.0);
+        assert!((100..110).contains(costs_ms.iter().min().unwrap()), "{costs_ms:?}");
+        assert!((190..=200).contains(costs_ms.iter().max().unwrap()), "{costs_ms:?}");
+        assert_eq!(costs_ms, list_costs_ms(1, 2.0));
+        assert_ne!(costs_ms, list_costs_ms(2, 2.0));
+    }
+
+    #[test]
+    fn a_host_speed_spread_is_a_number_from_1_to_1000() {
+        assert_eq!(parse_speed_spread("1.5"), Ok(1.5));
+        for text in ["0.9", "-2", "1001", "NaN", "inf", ""] {
+            assert!(parse_speed_spread(text).is_err(), "{text:?}");
+        }
     }
 }

@@ -14,6 +14,7 @@ use handoff_types::{
     Channel, Epoch, Header, Peer, PublicKey, Randomness, Round, VoteKind, VoteTarget, decode,
 };
 
+use crate::round_trips::RoundTripJitter;
 use crate::sampler::Sampler;
 use crate::{NodeIndex, Regions};
 
@@ -195,6 +196,7 @@ pub(crate) struct Network {
     pub partitions: BTreeMap<u64, Partition>,
     pub conditions: Conditions,
     pub regions: Option<Regions>,
+    pub round_trip_jitter: RoundTripJitter,
     /// With `regions`, the arrival time of the last message on each link and channel.
     last_arrivals: BTreeMap<(NodeIndex, NodeIndex, u8), Duration>,
 }
@@ -243,6 +245,11 @@ impl Network {
             Some(regions) => regions.get_latency(from, to),
             None => self.endpoints[from].latency + self.endpoints[to].latency,
         }
+    }
+
+    /// Returns the round trip that the transport of `from` reports.
+    pub fn measure_round_trip(&self, from: NodeIndex, to: NodeIndex, now: Duration) -> Duration {
+        2 * self.get_latency(from, to) + self.round_trip_jitter.compute_increase(from, to, now)
     }
 
     pub fn get_retransmission_delay(&self, from: NodeIndex, to: NodeIndex) -> Duration {

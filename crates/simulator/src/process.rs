@@ -173,7 +173,7 @@ impl Transport for StepHost<'_> {
 
     fn get_round_trip(&self, peer: &PublicKey) -> Option<Duration> {
         match self.network.iter_connected(self.node, peer, self.now).next() {
-            Some(remote) => Some(2 * self.network.get_latency(self.node, remote)),
+            Some(remote) => Some(self.network.measure_round_trip(self.node, remote, self.now)),
             None => self.router.get_round_trip(peer),
         }
     }

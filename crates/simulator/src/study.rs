@@ -1,17 +1,21 @@
 //! The reference run in simulation: one handoff with churn, load and a fault, across several regions,
 //! on nodes with limited [`Hardware`].
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_engine::ReplicaStatus;
-use handoff_types::{Epoch, ReconfigurationCommand};
+use handoff_engine::{Message, ReplicaStatus};
+use handoff_types::{Epoch, PublicKey, ReconfigurationCommand};
+use parking_lot::Mutex;
 
 use crate::machine::parse_positive_number;
+use crate::round_trips::RoundTripJitter;
 use crate::study_report::{Phase, StudyReport, Timeline};
 use crate::violation::require;
 use crate::{
-    Conditions, Config, Fault, Hardware, NodeIndex, Regions, Report, Simulation, Stage,
-    StakeChange, Violation,
+    Conditions, Config, Content, Fault, Hardware, NodeIndex, Regions, Report, Simulation, Stage,
+    StakeChange, Verdict, Violation,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -80,13 +84,23 @@ pub struct Study {
     /// The cores of each node during the fault `cpu-shortage`.
     #[arg(long, default_value_t = Self::default().shortage_cores, value_parser = parse_positive_number)]
     pub shortage_cores: f64,
+    /// Adds --jitter-ms to the round trips that nodes measure: each is the lowest of this many pings
+    /// in 20 s. A real node with 150 peers has about 3. With 0, round trips have no jitter.
+    #[arg(long, default_value_t = Self::default().round_trip_samples)]
+    pub round_trip_samples: u8,
     #[command(flatten)]
     pub hardware: Hardware,
 }
 
 impl Default for Study {
     fn default() -> Self {
-        Self { rate: 400.0, fault_seconds: 6, shortage_cores: 0.15, hardware: Hardware::default() }
+        Self {
+            rate: 400.0,
+            fault_seconds: 6,
+            shortage_cores: 0.15,
+            round_trip_samples: 0,
+            hardware: Hardware::default(),
+        }
     }
 }
 
@@ -110,6 +124,12 @@ pub fn run_study(
     config.chain.name = Some(format!("study-{seed}"));
     (config.regions, config.hardware) = (Some(regions.clone()), Some(study.hardware));
     let mut simulation = Simulation::new(config)?;
+    simulation.network.round_trip_jitter = RoundTripJitter {
+        seed,
+        max_jitter: Duration::from_millis(study.hardware.jitter_ms.into()),
+        sample_count: study.round_trip_samples,
+    };
+    let anchors = simulation.track_anchors();
     simulation.submit_churn()?;
     simulation.run_for(WARM_UP)?;
     let nodes = Vec::from_iter(0..simulation.get_node_count());
@@ -123,7 +143,7 @@ pub fn run_study(
     run.finish_phase("warm-up", Duration::ZERO);
     run.run_until(|run| run.timeline.freeze.is_some())?;
     let steady_phase = run.finish_phase("steady", run.timeline.start);
-    let frozen_at = run.simulation.now;
+    let (frozen_at, locality_sizes) = (run.simulation.now, list_locality_sizes(&anchors.lock()));
     run.run_fault(fault)?;
     run.run_until(|run| run.timeline.gate_end.is_some())?;
     run.run_for(COOL_DOWN)?;
@@ -139,6 +159,7 @@ pub fn run_study(
         summary,
         timeout_count,
         takeover_count,
+        locality_sizes,
         transfers: std::mem::take(&mut simulation.probes.answered_transfers),
         timeline,
         phases,
@@ -146,7 +167,29 @@ pub fn run_study(
     Ok((report, simulation.get_report()))
 }
 
+/// Returns the number of nodes with each anchor, in descending order.
+fn list_locality_sizes(anchors: &BTreeMap<NodeIndex, PublicKey>) -> Vec<usize> {
+    let mut sizes = BTreeMap::<_, usize>::new();
+    anchors.values().for_each(|anchor| *sizes.entry(anchor).or_default() += 1);
+    let mut sizes = Vec::from_iter(sizes.into_values());
+    sizes.sort_unstable_by(|left, right| right.cmp(left));
+    sizes
+}
+
 impl Simulation {
+    /// Sets a filter that records the last anchor that each node has announced.
+    fn track_anchors(&mut self) -> Arc<Mutex<BTreeMap<NodeIndex, PublicKey>>> {
+        let anchors = Arc::new(Mutex::new(BTreeMap::new()));
+        let filter_anchors = anchors.clone();
+        self.set_filter(move |packet| {
+            if let Content::Consensus(Message::Locality(anchor)) = packet.content {
+                filter_anchors.lock().insert(packet.sender, *anchor);
+            }
+            Verdict::Deliver
+        });
+        anchors
+    }
+
     fn sample_validators(&mut self, count: usize) -> Vec<NodeIndex> {
         let mut nodes = Vec::from_iter(0..self.config.chain.stakes.len());
         (0..count).map(|_| nodes.swap_remove(self.randomness.sample_index(nodes.len()))).collect()

@@ -62,6 +62,8 @@ pub struct StudyReport {
     /// The number of terms that timed out under load.
     pub timeout_count: u64,
     pub takeover_count: u64,
+    /// The number of nodes in each locality at the freeze, in descending order.
+    pub locality_sizes: Vec<usize>,
     /// From the submission to the answer of each transfer, in the order of the answers.
     pub(crate) transfers: Vec<Range<Duration>>,
     pub(crate) timeline: Timeline,
@@ -119,7 +121,7 @@ impl StudyReport {
 impl fmt::Display for StudyReport {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Self { fault, summary, timeout_count, takeover_count, timeline, .. } = self;
-        let [steady, handoff] = &self.phases;
+        let ([steady, handoff], locality_sizes) = (&self.phases, &self.locality_sizes);
         let (frozen_at, gap) = (self.get_freeze_time(), self.find_longest_gap());
         let get_offset_ms = |time: Duration| time.as_millis() as i64 - frozen_at.as_millis() as i64;
         let Percentiles { p50, p99, .. } = self.summarize_steady_state();
@@ -149,6 +151,7 @@ impl fmt::Display for StudyReport {
              ms after the freeze: transcript {transcript}, switch {switch}, boundary {boundary}, \
              gap {gap_start}; leaders {leaders}\n  \
              p99 of each {SERIES_STEP:?} from 1 s before the freeze: {series:?}\n  \
+             nodes in each locality at the freeze: {locality_sizes:?}\n  \
              {steady}\n  {handoff}"
         )
     }

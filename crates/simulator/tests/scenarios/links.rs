@@ -49,6 +49,41 @@ fn a_transfer_between_regions_takes_at_least_a_round_trip_to_a_quorum() -> Outco
 }
 
 #[test]
+fn jitter_delays_transfers_and_reaches_localities_only_through_round_trip_samples() -> Outcome {
+    let regions: Regions = "region,a,b\na,2,100\nb,100,2".parse().unwrap();
+    let run_with_jitter = |jitter_ms, round_trip_samples| {
+        let hardware = Hardware { jitter_ms, ..Hardware::default() };
+        let study = Study { rate: 50.0, round_trip_samples, hardware, ..Study::default() };
+        run_study(1, 8, &regions, StudyFault::None, &study).map(|(report, _)| report)
+    };
+    let (baseline, delayed) = (run_with_jitter(0, 0)?, run_with_jitter(40, 0)?);
+    assert!(delayed.summary.transfers.p50 > baseline.summary.transfers.p50, "{delayed}");
+    assert_eq!(baseline.locality_sizes, [4, 4]);
+    assert_eq!(delayed.locality_sizes, [4, 4]);
+    // Most local round trips then exceed the limit of a locality, but none between regions is below it.
+    let sampled = run_with_jitter(40, 1)?;
+    assert!(sampled.locality_sizes.len() > 2, "{sampled}");
+    Ok(())
+}
+
+#[test]
+fn a_host_speed_spread_multiplies_the_cpu_time_of_each_node_by_its_own_factor() -> Outcome {
+    let measure_cpu_times = |host_speed_spread| {
+        let mut config = Config::with_default_parameters(1, vec![1; 4]);
+        config.hardware = Some(Hardware { host_speed_spread, ..Hardware::default() });
+        let mut simulation = start_configured_network(config)?;
+        simulation.run_for(2 * SECOND)?;
+        Ok([0, 1, 2, 3].map(|node| simulation.take_machine_load(node).cpu_time))
+    };
+    let (equal_times, unequal_times) = (measure_cpu_times(1.0)?, measure_cpu_times(4.0)?);
+    let mut factors =
+        [0, 1, 2, 3].map(|node| unequal_times[node].div_duration_f64(equal_times[node]));
+    factors.sort_by(f64::total_cmp);
+    assert!(factors[0] > 0.9 && factors[3] < 4.4 && factors[3] > 1.2 * factors[0], "{factors:?}");
+    Ok(())
+}
+
+#[test]
 fn honest_leaders_keep_their_terms_while_every_node_lacks_cpu_time() -> Outcome {
     let (regions, study) = (Regions::load_benchmark(), Study::default());
     let (report, _) = run_study(1, 20, &regions, StudyFault::CpuShortage, &study)?;
