@@ -2,15 +2,17 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::Snapshot;
-use handoff_types::{Certificate, EpochKey, Lineage, RecoveryProof};
+use handoff_types::{Certificate, Epoch, EpochKey, HandoffStatement, Hash, Lineage, RecoveryProof};
 
-/// Either kind of signature proves one generation, and through its id every earlier one.
+/// Each part proves one generation, and through its id every earlier one.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GenerationProof {
     pub lineage: Lineage,
     /// The sender's highest certificate, for a recipient in the same epoch.
     pub certificate: Certificate,
     pub recovery_proof: Option<RecoveryProof>,
+    /// The statement that the recipient's operator trusts, and the hash of its transcript.
+    pub trusted_statement: Option<(HandoffStatement, Hash)>,
 }
 
 impl GenerationProof {
@@ -29,7 +31,34 @@ impl GenerationProof {
         {
             proof.prepend_handoffs(find_summary);
         }
-        Self { lineage: lineage.clone(), certificate, recovery_proof }
+        Self { lineage: lineage.clone(), certificate, recovery_proof, trusted_statement: None }
+    }
+
+    /// Adds the statement with `trusted_hash`, if its epoch has lasted into the trusting period.
+    pub fn add_trusted_statement(&mut self, state: &Snapshot, trusted_hash: Hash) {
+        let min_start_ms =
+            state.get_head().timestamp_ms.saturating_sub(state.get_parameters().trusting_period_ms);
+        let mut statement_hash = state.get_view().compute_statement_hash();
+        for epoch in (1..=state.get_view().get_epoch().0).rev() {
+            let Some(summary) = state.get_epoch_summary(Epoch(epoch)) else { return };
+            let Some(handoff) = &summary.handoff else { return };
+            if statement_hash == trusted_hash {
+                self.trusted_statement = Some((handoff.statement.clone(), summary.transcript_hash));
+            }
+            if statement_hash == trusted_hash || summary.start_timestamp_ms < min_start_ms {
+                return;
+            }
+            statement_hash = handoff.statement.previous_hash;
+        }
+    }
+
+    /// Returns the part of `lineage` that the statement with `trusted_hash` names. That needs no key,
+    /// and so holds after the node's trust has expired.
+    pub fn verify_trusted_statement(&self, trusted_hash: Hash) -> Option<Lineage> {
+        let (statement, transcript_hash) = self.trusted_statement.as_ref()?;
+        let preimage = self.lineage.find_preimage(statement, *transcript_hash)?;
+        (statement.compute_hash() == trusted_hash)
+            .then(|| self.lineage.truncate_to(preimage.generation.number))
     }
 
     /// Returns the longest part of `lineage` that the signatures prove to a node with `state`, whose

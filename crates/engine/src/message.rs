@@ -39,7 +39,11 @@ pub enum Message {
     /// What the leader has left out. The receiver forwards it too, and complains if it stays out.
     Appeal(Segment),
     /// The number of the sender's generation. A receiver of a newer one answers with its proof.
-    Generation(u64),
+    Generation {
+        number: u64,
+        /// The hash of the statement that the sender's operator trusts.
+        trusted_hash: Option<Hash>,
+    },
     GenerationProof(Box<GenerationProof>),
     Proposal {
         proposal: Box<Proposal>,

@@ -2,7 +2,7 @@
 //!
 //! A node after generation 0 tells each new peer its number. A peer that hears a higher number asks
 //! for the [`GenerationProof`]. The generation is proven by that proof's signatures, by a verified
-//! snapshot, or by validators with more than 1/3 of the stake, one of which is honest.
+//! snapshot, by the operator's trusted hash, or by validators with more than 1/3 of the stake, one of which is honest.
 //!
 //! A node whose head the generation may have discarded stops, and deletes nothing. Any other stores
 //! its safety record without the discarded locks, then the lineage, and votes again after its nonce.
@@ -17,7 +17,7 @@ use handoff_types::{Hash, Lineage, Peer, PublicKey, Threshold, ValidatorSet};
 use super::Replica;
 use super::epochs::{Environment, LiveEpochs};
 use crate::penalties::Sender;
-use crate::{GenerationProof, Host, JournalInput, Message, SyncInput};
+use crate::{GenerationProof, Host, JournalInput, Message, Options, SyncInput};
 
 /// Whether `state` follows the branch of a generation of `lineage`, and does not name it. Such a state
 /// is of a discarded history, or cannot be told from one, so no node signs it, or installs it
@@ -45,17 +45,23 @@ pub(super) struct Generations {
     informed_peers: BTreeSet<PublicKey>,
     claims: BTreeMap<PublicKey, Claim>,
     last_requested_peer: PublicKey,
+    trusted_hash: Option<Hash>,
 }
 
 impl Generations {
-    pub fn new(lineage: Lineage) -> Self {
+    pub fn new(lineage: Lineage, options: &Options) -> Self {
         Self {
             lineage,
             proven_lineage: None,
             informed_peers: BTreeSet::new(),
             claims: BTreeMap::new(),
             last_requested_peer: PublicKey::default(),
+            trusted_hash: options.trusted_hash.map(|hash| hash.statement_hash),
         }
+    }
+
+    fn build_message(&self) -> Message {
+        Message::Generation { number: self.lineage.get_number(), trusted_hash: self.trusted_hash }
     }
 
     pub fn record_claim(&mut self, peer: PublicKey, number: u64) {
@@ -80,7 +86,7 @@ impl Generations {
         if self.lineage.get_number() > 0 {
             let peers = BTreeSet::from_iter(host.list_peers());
             let recipients = Vec::from_iter(peers.difference(&self.informed_peers).copied());
-            Message::Generation(self.lineage.get_number()).send(&recipients, host);
+            self.build_message().send(&recipients, host);
             self.informed_peers = peers;
         }
     }
@@ -94,7 +100,7 @@ impl Generations {
         if let Some((&peer, _)) = later.chain(&self.claims).next() {
             self.claims.entry(peer).or_default().is_proof_requested = true;
             self.last_requested_peer = peer;
-            Message::Generation(self.lineage.get_number()).send(&[peer], host);
+            self.build_message().send(&[peer], host);
         }
     }
 
@@ -119,13 +125,17 @@ impl Replica {
         &mut self,
         sender: &Sender,
         number: u64,
+        trusted_hash: Option<Hash>,
         host: &mut dyn Host,
     ) {
         self.generations.record_claim(sender.identity, number);
         let lineage = &self.generations.lineage;
         if number < lineage.get_number() {
             let certificate = self.epochs.current.consensus.core.get_certificates().highest.clone();
-            let proof = GenerationProof::new(lineage, &self.chain, certificate, number);
+            let mut proof = GenerationProof::new(lineage, &self.chain, certificate, number);
+            trusted_hash
+                .into_iter()
+                .for_each(|hash| proof.add_trusted_statement(&self.chain, hash));
             self.limits.record_answer(sender.source, handoff_types::get_encoded_size(&proof));
             Message::GenerationProof(Box::new(proof)).send(&[sender.identity], host);
         }
@@ -138,9 +148,15 @@ impl Replica {
         host: &dyn Host,
     ) {
         let (now, validators) = (host.get_time(), self.epochs.current.state.get_validators());
-        if !self.generations.record_proof(&sender.identity, &proof.lineage)
-            || self.has_trust_expired(now)
+        if !self.generations.record_proof(&sender.identity, &proof.lineage) {
+            return;
+        }
+        if let Some(lineage) =
+            self.generations.trusted_hash.and_then(|hash| proof.verify_trusted_statement(hash))
         {
+            self.generations.record_proven_lineage(lineage);
+        }
+        if self.has_trust_expired(now) {
             return;
         }
         let lineage =
@@ -179,7 +195,7 @@ impl Replica {
             Environment { keyring: &self.keyring, lineage: &lineage, safety: &self.safety, now };
         let has_shared_cores = self.options.has_shared_cores;
         self.epochs = LiveEpochs::new(&self.chain, Vec::new(), has_shared_cores, environment);
-        self.generations = Generations::new(lineage);
+        self.generations = Generations::new(lineage, &self.options);
         self.penalties = Default::default();
         self.follow_branch();
         self.update_sync_status(host);

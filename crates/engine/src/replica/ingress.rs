@@ -119,7 +119,7 @@ impl Replica {
             Message::FetchBlocks { .. }
             | Message::Probe { .. }
             | Message::FloorQuery(_)
-            | Message::Generation(_)
+            | Message::Generation { .. }
             | Message::ClockQuery
                 if !self.limits.can_answer(source) => {}
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
@@ -149,7 +149,9 @@ impl Replica {
                     );
                 }
             }
-            Message::Generation(number) => self.receive_generation_number(sender, number, host),
+            Message::Generation { number, trusted_hash } => {
+                self.receive_generation_number(sender, number, trusted_hash, host)
+            }
             Message::GenerationProof(proof) => self.receive_generation_proof(sender, &proof, host),
             Message::FloorProof(proof) => self.receive_floor_proof(sender, &proof, host),
             Message::Progress {

@@ -123,6 +123,7 @@ impl Replica {
         Self {
             fetcher: Fetcher::new(epochs.current.consensus.get_tuning().stage_margin / 4),
             epochs,
+            generations: generations::Generations::new(lineage, &options),
             verification: Default::default(),
             resumption: resumption::Resumption::new(&mut randomness),
             spec,
@@ -146,7 +147,6 @@ impl Replica {
             limits: Default::default(),
             observers: Default::default(),
             feeds: Default::default(),
-            generations: generations::Generations::new(lineage),
             penalties: Default::default(),
             progress: Default::default(),
             recent_blocks: Default::default(),

@@ -70,7 +70,10 @@ impl Node {
 
     /// Announces the generation of `proof`, waits for the request, and sends `proof`.
     fn deliver_proof(&mut self, sender: u64, proof: &GenerationProof) -> Result<(), EngineError> {
-        self.deliver_message(sender, &Message::Generation(proof.lineage.get_number()))?;
+        self.deliver_message(
+            sender,
+            &Message::Generation { number: proof.lineage.get_number(), trusted_hash: None },
+        )?;
         (0..=OBSERVER).try_for_each(|_| self.run_tick())?;
         self.deliver_message(sender, &Message::GenerationProof(Box::new(proof.clone())))
     }
@@ -236,11 +239,40 @@ fn a_key_proves_no_generation_after_its_trusting_period() {
 }
 
 #[test]
+fn the_trusted_hash_of_the_recovered_chain_stops_a_node_whose_trust_has_expired() {
+    let (discarded, recovered) = (build_discarded_chain(3), build_recovered_chain(2));
+    let get_statement_hash = |chain: &TestChain| {
+        chain
+            .ledger
+            .get_epoch_summary(Epoch(1))
+            .unwrap()
+            .handoff
+            .as_ref()
+            .unwrap()
+            .statement
+            .compute_hash()
+    };
+    let mut proof = build_proof(&recovered, 3);
+    proof.add_trusted_statement(&recovered.ledger, get_statement_hash(&recovered));
+    for (trusted_chain, expected_stop) in [(&discarded, false), (&recovered, true)] {
+        let trusted_hash = Some(get_statement_hash(trusted_chain).into());
+        let mut node = Node::start(&discarded);
+        let options = Options { trusted_hash, ..Options::default() };
+        node.disk.crash(0);
+        node.engine = start_configured_engine(&discarded, &node.disk, options).unwrap();
+        let trusting_period_ms = discarded.ledger.get_parameters().trusting_period_ms;
+        node.host.elapsed = Duration::from_millis(2 * trusting_period_ms);
+        assert_eq!(node.deliver_proof(OBSERVER, &proof).is_err(), expected_stop);
+    }
+}
+
+#[test]
 fn a_recovered_node_announces_its_generation_and_proves_it_on_request() {
     let mut node = Node::start(&build_recovered_chain(2));
-    node.deliver_message(OBSERVER, &Message::Generation(0)).unwrap();
+    node.deliver_message(OBSERVER, &Message::Generation { number: 0, trusted_hash: None }).unwrap();
     let messages = Vec::from_iter(node.host.messages.iter().filter_map(|bytes| decode(bytes).ok()));
-    let is_announcement = |message: &&Message| matches!(message, Message::Generation(5));
+    let is_announcement =
+        |message: &&Message| matches!(message, Message::Generation { number: 5, .. });
     assert_eq!(messages.iter().filter(is_announcement).count(), 1);
     let Some(Message::GenerationProof(proof)) =
         messages.iter().find(|message| matches!(message, Message::GenerationProof(_)))
