@@ -29,7 +29,7 @@ pub(crate) struct PeerRecord {
     pub abstained_at: Option<Duration>,
     /// It has sent an invalid certificate or relayed proposal, so this node does not depend on it.
     pub is_distrusted: bool,
-    /// It has sent an invalid signature, so its messages are ignored while it keeps its key.
+    /// It has sent an invalid signature, so all but its pongs are ignored while it keeps its key.
     pub has_invalid_signature: bool,
 }
 

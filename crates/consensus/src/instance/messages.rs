@@ -26,7 +26,9 @@ impl Consensus {
         now: Duration,
     ) -> Result<(), ConsensusError> {
         self.context.check_epoch(message.get_epoch())?;
-        let sender = sender.filter(|index| !self.health[*index].has_invalid_signature);
+        // Voters dispute a handover that skips a candidate whose pongs they receive.
+        let is_pong = matches!(message, ConsensusMessage::Pong { .. });
+        let sender = sender.filter(|index| is_pong || !self.health[*index].has_invalid_signature);
         match (message, sender) {
             (ConsensusMessage::Certificate(certificate), _) => {
                 let result = self.handle_certificate(&certificate, now);

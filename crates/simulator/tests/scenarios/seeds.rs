@@ -31,6 +31,12 @@ fn an_adversary_that_never_leads_causes_no_timeout_among_four_validators() {
     }
 }
 
+/// In this seed, the next candidate sends an invalid signature only to the leader.
+#[test]
+fn a_leader_skips_no_candidate_whose_fault_its_voters_cannot_see() -> Outcome {
+    run_seed(569, None).map(drop)
+}
+
 #[test]
 fn a_seed_determines_every_message() {
     for seeds in [[20, 20, 22], [21, 21, 23]] {
