@@ -18,7 +18,7 @@ The refusal follows the replay of the journal, because the sets come from the st
 An observer exits if a set names its key. Voting silently would contradict the setting, and abstaining silently would cost the chain that stake. The first version ended the coverage before it made
 that check, so one start with a mistaken role made an intact validator wait for its nonce. A process test found that, and the check now comes first.
 
-A record of release 0.3.0 names no keys. It is refused if it has voted in the current or the previous epoch, and neither that set nor a live one names a key of the file. That replaces a search through every stored set.
+A record of release 0.3.0 names no keys. It is refused if it [shows a vote](../bugs/old-observer-refused.md) in the current or the previous epoch, and neither that set nor a live one names a key of the file. That replaces a search through every stored set.
 
 ## Cost
 

@@ -5,7 +5,7 @@ use std::io;
 
 use handoff_resume::{RecordVersion, Witness, WitnessVerdict, compare_witnesses};
 use handoff_signer::Keyring;
-use handoff_types::{EpochState, Lineage, PublicKey, Round, SafetyRecord};
+use handoff_types::{EpochState, Genesis, Lineage, PublicKey, SafetyRecord};
 
 use crate::{EngineError, Options};
 
@@ -71,6 +71,7 @@ pub(crate) fn refuse_missing_key(
     record: &SafetyRecord,
     keyring: &Keyring,
     state: &EpochState,
+    genesis: &Genesis,
 ) -> Result<(), EngineError> {
     let sets = [state.get_validators()].into_iter().chain(state.get_next_validators());
     let mut members = sets.flat_map(|set| set.get_members());
@@ -82,10 +83,12 @@ pub(crate) fn refuse_missing_key(
         // A record of release 0.3.0 names no keys, but its votes show that one was in their set.
         None => {
             let (epoch, round) = record.get_progress();
+            // A start of that release raised the round to the end of a term, even on an observer.
+            let has_voted = !round.0.is_multiple_of(genesis.spec.parameters.leader_term_rounds);
             let recent_sets =
                 [(epoch, state.get_validators()), (epoch.next(), &state.session.dealers)];
             let set = recent_sets.into_iter().find(|(epoch, _)| *epoch == state.get_epoch());
-            set.filter(|(_, set)| round > Round(0) && keyring.find_membership(set).is_none())
+            set.filter(|(_, set)| has_voted && keyring.find_membership(set).is_none())
                 .filter(|_| !members.any(|member| keyring.has_identity(&member.keys.identity_key)))
                 .map(|_| format!("the key that has voted in epoch {epoch}"))
         }
@@ -123,10 +126,34 @@ impl Options {
         record: &SafetyRecord,
         keyring: &Keyring,
         state: &EpochState,
+        genesis: &Genesis,
     ) -> Result<(), EngineError> {
         match self.is_observer {
             true => refuse_observer_membership(keyring, state),
-            false => refuse_missing_key(record, keyring, state),
+            false => refuse_missing_key(record, keyring, state, genesis),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_ledger::testing::{TestChain, build_parameters};
+    use handoff_types::{LegacySafetyRecord, Round};
+
+    use super::*;
+
+    #[test]
+    fn a_record_of_0_3_0_requires_a_key_only_after_a_vote() {
+        let chain = TestChain::new(4, build_parameters());
+        let keyring = Keyring::from_seeds([&[200; 32]]);
+        let is_refused = |round| {
+            let record =
+                LegacySafetyRecord { last_voted_round: Round(round), ..Default::default() };
+            refuse_missing_key(&record.into(), &keyring, chain.ledger.get_view(), &chain.genesis)
+                .is_err()
+        };
+        let term_rounds = build_parameters().leader_term_rounds;
+        assert_eq!([0, term_rounds, 3 * term_rounds].map(is_refused), [false; 3]);
+        assert_eq!([1, term_rounds + 1].map(is_refused), [true; 2]);
     }
 }

@@ -109,9 +109,14 @@ impl StoredState {
         })
     }
 
-    fn check_keys(&self, role: Role, keyring: &Keyring) -> Result<(), UnmetPrecondition> {
+    fn check_keys(
+        &self,
+        role: Role,
+        keyring: &Keyring,
+        genesis: &Genesis,
+    ) -> Result<(), UnmetPrecondition> {
         let options = Options { is_observer: role == Role::Observer, ..Options::default() };
-        (options.check_role(&self.record, keyring, self.chain.get_view()))
+        (options.check_role(&self.record, keyring, self.chain.get_view(), genesis))
             .map_err(|error| UnmetPrecondition::new("keys", error, "otherwise a start exits"))
     }
 
@@ -188,7 +193,9 @@ pub fn check_upgrade(config: &Config) -> Result<UpgradeReport, FileError> {
                 Err(error) => results.push(Err(report_state_error(error))),
                 Ok(state) => {
                     let keyring = keyring.ok().flatten();
-                    results.extend(keyring.map(|keyring| state.check_keys(config.role, &keyring)));
+                    results.extend(
+                        keyring.map(|keyring| state.check_keys(config.role, &keyring, &genesis)),
+                    );
                     results.extend([state.check_owners(), state.check_recovery()]);
                 }
             }
