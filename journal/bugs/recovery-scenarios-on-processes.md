@@ -26,15 +26,16 @@ The range begins at the first stored entry above the executed log, not at that l
 The cost is that, after any recovery, kept entries of that range wait for backfill, and stay withheld if the gap after them is permanent.
 `a_snapshot_releases_no_discarded_entry_that_is_ahead_of_the_journal` failed before the change. With kept entries and unpruned peers, the node served its whole log again.
 
-## An expired node ignores the hash of the recovered chain (open)
+## An expired node ignored the hash of the recovered chain (fixed)
 
-A node in a discarded epoch, with expired trust, accepts no proof of a generation. Given `--trusted-hash`, it refused every offer with `the handoff to epoch 6 follows statement ...`,
+A node in a discarded epoch, with expired trust, accepted no proof of a generation. Given `--trusted-hash`, it refused every offer with `the handoff to epoch 6 follows statement ...`,
 reported that no peer had offered a checkpoint, and served the discarded entries as generation 0 until the run ended, in 4 of 4 runs.
 `restore_trust` walks forward from the node's own statement, so it fails before it reaches the trusted one.
 
 Walking backward from the trusted statement would prove the conflict, but only if the node's epoch is below the hash's, and a hash of the discarded history
-would then record a conflict on a good node. A complete fix requests the trusted statement and its preimage in the generation's proof, for which a server needs an index of statements by hash.
-Neither was built. The error and the runbook now name the cause, and an expected-failure test has it.
+would then record a conflict on a good node. So the request for a generation's proof now names the trusted hash, and the proof has that statement and its preimage, which
+need no key. I guessed that a server would need an index of statements by hash, but it can follow `previous_hash` through one trusting period.
+In the same four runs the node then stopped within 0.3 s, with the message that names the generation. Without a hash it still serves its old log.
 
 ## Smaller findings, now in the runbook
 

@@ -167,8 +167,6 @@ pub fn describe_expiry(expiry: &VerifyError, awaited_hash: Option<TrustedHash>) 
     format!(
         "{cause}. Restart this node with --trusted-hash and the whole trusted_hash that `handoff \
          trusted-hash` prints for a node that you trust. If the chain has stopped, add \
-         --allow-not-ready, ask a node with the highest local_epoch and keep that node running. If \
-         that hash has no effect, a recovery may have discarded this node's history: see \
-         \"Expired trusting period\" in the runbook"
+         --allow-not-ready, ask a node with the highest local_epoch and keep that node running"
     )
 }

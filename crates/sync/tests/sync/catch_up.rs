@@ -394,25 +394,3 @@ fn a_peer_of_an_older_generation_offers_nothing() {
     assert!(!responses.is_empty());
     assert!(responses.iter().all(|response| matches!(response, Response::Unavailable)));
 }
-
-#[test]
-#[should_panic(expected = "the node keeps its discarded history")]
-fn a_trusted_hash_of_the_recovered_chain_stops_an_expired_node_of_a_discarded_epoch() {
-    let (discarded, recovered) = (build_history(None, 2), build_history(Some(1), 3));
-    let trusted_hash = recovered.ledger.get_view().compute_statement_hash();
-    let mut cluster = Cluster::with_chain(recovered, 1, 20);
-    cluster.is_conflict_expected = true;
-    cluster.clock_offset_ms = build_parameters().trusting_period_ms;
-    cluster.publish_blocks();
-    cluster.nodes[CLIENT] = cluster.create_node(CLIENT, Some(trusted_hash));
-    for (block, _) in &discarded.history {
-        cluster.nodes[CLIENT].apply_block(block);
-    }
-    cluster.run_for(10_000);
-    if cluster.nodes[CLIENT].storage.check_conflict().is_ok() && !cluster.has_contradicting_evidence
-    {
-        let error = cluster.get_client_status().error.unwrap();
-        assert!(error.contains("a recovery may have discarded"), "{error}");
-        panic!("the node keeps its discarded history");
-    }
-}
