@@ -5,7 +5,10 @@
 **Symptom.** `handoff-simulate --seed 569` reports `BoundedLatency: expected no timeout under honest leaders, found 1`. The leader ignores the sender of an invalid signature, and 0.7 s later
 hands over. The voters complain with `OutOfTurn`, and the next term begins 16 ms after the handover. No safety property fails.
 
-**Likely cause**, from the log alone. The leader passed over the Byzantine candidate that it ignores. The voters still get that candidate's pings answered, so they dispute the handover.
-One Byzantine validator can then cost an honest successor its term.
+**Cause.** After an invalid signature, the leader dropped every message of that validator, pongs included. So it took the next candidate for absent and passed over it. The voters had not
+seen the signature, got that candidate's pongs, and disputed the handover. The rule is as in 0.5.0: the new messages only moved it into the first thousand seeds.
 
-**State.** Open. The check is unchanged. Whether 0.5.0 has the same behavior at another seed was not tested.
+**Fix.** The leader counts such a validator's pongs, and so hands over to it. It still gives it no role and ignores its votes. The seed is a regression test.
+
+**What remains,** by reasoning and without a test: a Byzantine candidate can answer the voters and stay silent toward the leader, with the same effect. That costs one view change, which is less than
+the term that it could have wasted as the leader. A leader policy that lets the voters' evidence correct a skip, instead of punishing it, would remove it.

@@ -1112,7 +1112,7 @@ async fn a_node_with_a_backup_of_a_discarded_later_epoch_stops() -> Result<()> {
     std::fs::rename(discarded_directory, local.directory.join("backup"))?;
     restore_backups(&cluster.nodes[3..])?;
     start_nodes(&cluster.nodes).await?;
-    wait_for_log_line(local, "a recovery has replaced this node's history").await?;
+    wait_for_log_line(local, "conflicts with the verified chain").await?;
     assert!(local.data_directory.join("history/conflict").exists());
     wait_for_status(cluster.get_node(0), |status| status.is_ready).await.map(drop)
 }
