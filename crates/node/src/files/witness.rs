@@ -410,8 +410,8 @@ mod tests {
         let (config, root) = create_config();
         let link = root.path().join("link");
         std::os::unix::fs::symlink(&config.data_directory, &link).unwrap();
-        let on_disk = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap());
-        let on_disk = on_disk.unwrap();
+        // Unlike `/tmp` and the target directory, it must survive a reboot.
+        let on_disk = tempfile::tempdir_in("/var/tmp").unwrap();
         for path in [link, on_disk.path().join("witnesses")] {
             let files = open_files(&Config { witness_directory: Some(path), ..config.clone() });
             files.write_witnesses(&build_update(1)).unwrap();
