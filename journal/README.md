@@ -15,14 +15,18 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Splitting the ledger into epoch, chain and application](decisions/application-boundary.md)
 - [The benchmark harness](decisions/benchmark-harness.md)
 - [Raising the capacity across regions](decisions/block-stream.md)
+- [Transaction signatures cover the genesis hash, and say so in one bit](decisions/bound-signatures.md)
 - [Catch-up: one request, and the server chooses](decisions/catch-up.md)
+- [CI runs as timed stages, and the planted bugs are switches](decisions/ci-stages.md)
 - [Client failover](decisions/client-failover.md)
 - [Client heartbeats](decisions/client-heartbeats.md)
 - [Final answers and checked input](decisions/client-input-and-outcomes.md)
 - [Pruning waits for archives](decisions/confirmed-pruning.md)
 - [The consensus protocol](decisions/consensus.md)
 - [Heartbeats and buffers for 1,000 validators](decisions/constant-cost-heartbeats.md)
+- [The contract stores a root only with a consistency proof](decisions/contract-log-consistency.md)
 - [A cost model for the simulator](decisions/cost-model.md)
+- [A cursor names its generation, and one without is generation 0](decisions/cursor-generations.md)
 - [Diagnosing a stopped chain](decisions/diagnosis.md)
 - [Getting a payload to 150 validators](decisions/dissemination.md)
 - [Review of the DKG proof](decisions/dkg-proof-review.md)
@@ -31,6 +35,8 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [A DKG that waits for no paused validator, on any hardware and with 1,000 validators](decisions/dkg-without-timers.md)
 - [Ed25519 batch verification](decisions/ed25519-batch-verification.md)
 - [Changing the execution rules of a running chain](decisions/execution-rules.md)
+- [A new genesis must state its fee](decisions/explicit-fee.md)
+- [A client with several nodes requires the genesis hash](decisions/explicit-genesis-hash.md)
 - [The failure path: takeover, redundant aggregators and overload](decisions/failure-path.md)
 - [Streams, credits and the inclusion bound](decisions/flow-control.md)
 - [Fuzzing handlers in the state that they expect](decisions/fuzzing.md)
@@ -45,30 +51,45 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Leader placement: scores from committed round trips](decisions/leader-placement.md)
 - [Stable leaders or rotation](decisions/leaders.md)
 - [The ledger's state: persistent Merkle vectors](decisions/ledger-state.md)
+- [Light clients order histories by generation](decisions/light-client-generations.md)
+- [A light client leaves a silent provider only beside a majority](decisions/light-client-majority.md)
+- [A light client verifies nothing without its history](decisions/light-client-requires-history.md)
 - [The light client's verifier](decisions/light-client-verifier.md)
 - [What a recovery or an export may lose, and who learns of it](decisions/lost-history.md)
 - [The memory allocator](decisions/memory-allocator.md)
+- [Rules ask for a named feature](decisions/named-features.md)
 - [What a node can know about its disk, its keys and its clock](decisions/node-health.md)
 - [One protocol on one machine](decisions/one-protocol.md)
 - [Recovery by the operators](decisions/operator-recovery.md)
 - [The participation record](decisions/participation-record.md)
+- [Searching for peers during a stall](decisions/peer-search.md)
 - [The peer transport](decisions/peer-transport.md)
 - [Pipelined consensus: the design, and what went wrong on the way](decisions/pipelined-consensus.md)
+- [How a plan selects and begins a generation](decisions/plans-and-generations.md)
 - [The campaign missed six liveness bugs](decisions/prolonged-faults.md)
+- [Pruning whole epochs](decisions/pruning-whole-epochs.md)
 - [`Ready` commits with the transcript](decisions/ready-before-endorsement.md)
 - [Relaying between validators without a link](decisions/relay.md)
 - [The relayer, and halting the contract](decisions/relayer.md)
 - [What one faulty aggregator, relay or leader can cost](decisions/relays-and-aggregators.md)
 - [Passphrases and the remote signer](decisions/remote-signer.md)
+- [Resumption is a pure state machine](decisions/resume-machine.md)
+- [The configuration states whether a node is a validator](decisions/roles.md)
+- [Sealed exports](decisions/sealed-exports.md)
 - [Bounds in the simulator](decisions/simulator-bounds.md)
 - [The simulator](decisions/simulator.md)
 - [Limits on new and inactive stake](decisions/stake-limits.md)
 - [Storage: own files, and the vote's sync](decisions/storage.md)
 - [Mailboxes, the signer and the vote counter](decisions/structure.md)
+- [Every node keeps the roots of the log's subtrees](decisions/subtree-roots.md)
 - [The switch: drain or overlap](decisions/switch.md)
 - [Changes to fault tests](decisions/test-changes.md)
+- [The trusted hash names a state](decisions/trusted-state-hash.md)
 - [The unmerged speed work](decisions/unmerged-speed-work.md)
+- [`handoff upgrade check`, and data directory version 6](decisions/upgrade-check.md)
 - [Carrying 0.3.0 chains over](decisions/upgrade.md)
+- [Votes name their history, and a recovery with a loss begins a generation](decisions/vote-domain-and-generations.md)
+- [A validator resumes only with a witness or a confirmation](decisions/witnesses.md)
 
 ## Measurements
 
@@ -85,7 +106,9 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Gas of the Solidity light client](measurements/evm-gas.md)
 - [Fault scenarios at 150 processes](measurements/fault-scenarios.md)
 - [A handoff on shared cores](measurements/handoff-on-shared-cores.md)
+- [Ten reproductions that were inconclusive on 0.5.0](measurements/inconclusive-reproductions.md)
 - [Ten million accounts and a real epoch's log](measurements/large-data.md)
+- [Light clients beside two running histories](measurements/light-clients-beside-two-histories.md)
 - [Commit gaps when many validators restart](measurements/mass-restarts.md)
 - [What a minority can do after the rewrite](measurements/minority-review.md)
 - [Model checks of consensus, recovery and the switch](measurements/model-check.md)
@@ -94,13 +117,17 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [The promise checker at 150 validators](measurements/promise-check-of-0.5.0.md)
 - [An independent check of the promises](measurements/promise-check.md)
 - [Speed of the PVSS and of certificates](measurements/pvss-performance.md)
+- [Two lossy recoveries and a sealed export on real processes](measurements/recoveries-with-generations.md)
 - [Validators that return together](measurements/returning-validators.md)
 - [1,000 validators, and shortages of one resource](measurements/scale.md)
+- [The violations that a second checker reported for 0.5.0](measurements/second-checker-on-0.5.0.md)
 - [The pipelined protocol on shared cores](measurements/shared-cores.md)
 - [What a remote signer adds to a commit](measurements/signer-latency.md)
+- [A simulated baseline with jitter and unequal hosts](measurements/simulated-jitter-and-unequal-hosts.md)
 - [Where a transfer's time goes](measurements/stage-timings.md)
 - [The pipelined protocol on 150 machines](measurements/wan-pipelined.md)
 - [Running on a wide-area network](measurements/wan.md)
+- [Restarts with witnesses, and the cost of the write](measurements/witnesses.md)
 
 ## Bugs
 
@@ -111,7 +138,9 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [One account grew every node's memory at no cost](bugs/accounts-grow-memory.md)
 - [A new address replaced the current one at the freeze](bugs/address-change-at-freeze.md)
 - [A faulty aggregator got an honest leader timed out in a handoff](bugs/aggregator-withholds-in-the-tail.md)
+- [`transfer` paid the all-zero account silently](bugs/all-zero-recipient.md)
 - [A leader that altered a recovery nonce silenced its validator](bugs/altered-recovery-nonce.md)
+- [An `apply` that was killed while it suspended the keys could not be repeated](bugs/apply-killed-while-suspending-keys.md)
 - [`recover apply` refused a copied data directory](bugs/apply-on-copied-directory.md)
 - [An abandoned plan lost a lower node's certified transfers](bugs/apply-overwrote-lock.md)
 - [An archive with a discarded history confirmed the new entries](bugs/archive-confirmed-discarded-history.md)
@@ -150,10 +179,12 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A damaged snapshot expired a current node's trust](bugs/damaged-snapshot-expired-trust.md)
 - [A peer that connected during the selection of dealers stopped the node](bugs/dealer-selection-panicked.md)
 - [The two point decoders disagreed on x = 0](bugs/decoders-disagreed-on-x-zero.md)
+- [Validators acknowledged transfers after their data directories were deleted](bugs/deleted-data-directory.md)
 - [The tools miscounted a member whose departure is postponed](bugs/departing-member-miscounted.md)
 - [`deploy` accepted an expired anchor on an idle EVM network](bugs/deploy-accepts-expired-anchor.md)
 - [`deploy --state` ignored a recorded conflict](bugs/deploy-ignores-evidence.md)
 - [`deploy` lost the contract's address after one RPC failure](bugs/deploy-loses-contract-address.md)
+- [The deployment files had unsafe defaults](bugs/deployment-files.md)
 - [The first status of an epoch listed the previous set's missing validators](bugs/diagnosis-of-previous-epoch.md)
 - [One node with a discarded history stopped every intact validator](bugs/discarded-blocks-stopped-intact-validators.md)
 - [A restored node spread a discarded later epoch](bugs/discarded-epoch-served.md)
@@ -240,6 +271,8 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [Two light clients moved a state file back](bugs/light-client-state-regression.md)
 - [`light-client` waits 15 s for a silent node](bugs/light-client-waits-for-silent-node.md)
 - [A validator's slow link stays full after an outage](bugs/link-stays-full-after-an-outage.md)
+- [A node reported its own load time as a stop of the chain](bugs/load-time-counted-as-stop.md)
+- [An empty or unknown `RUST_LOG` turned off the warnings](bugs/log-filter-hid-warnings.md)
 - [A stored vote was unreadable without a quorum](bugs/log-read-needed-quorum.md)
 - [Handoffs paused if the quorum needed a leader that was alone in its locality](bugs/lone-leader-vote.md)
 - [A partitioned node held each long poll to its end](bugs/long-poll-on-stale-node.md)
@@ -265,6 +298,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [One observer could use the sync budget of all observers](bugs/observer-exhausts-sync-budget.md)
 - [A damaged old entry hid a recovery with a loss from the relayer](bugs/old-gap-disables-restore-detection.md)
 - [An outdated history file replaced the history of a state](bugs/old-history-file-replaces-state-history.md)
+- [A node of 0.3.0 that had never voted was refused after the upgrade](bugs/old-observer-refused.md)
 - [The old `Ready` of a connected member completed a late handoff](bugs/old-ready-of-connected-member.md)
 - [A pause during a sync kept the chain stopped](bugs/outdated-sync-delay.md)
 - [An overload collapsed the throughput](bugs/overload-collapse.md)
@@ -305,6 +339,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A recovery kept the conflicting entries](bugs/recovery-kept-conflicting-entries.md)
 - [A recovery with a loss kept the entries that it discarded](bugs/recovery-kept-discarded-entries.md)
 - [A lossless recovery from an older release's disk did not resume](bugs/recovery-of-older-release.md)
+- [Recoveries with a loss, combined with one fault, on real processes](bugs/recovery-scenarios-on-processes.md)
 - [Nodes started from a lossless plan whose report was outdated](bugs/recovery-started-before-every-apply.md)
 - [A restored node's `not_found` hid a conflict](bugs/refusal-hides-restored-chain.md)
 - [The HTTP layer refused senders for which the queue had room](bugs/refusals-before-admission.md)
@@ -313,6 +348,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [One validator could exhaust the relay budgets of others](bugs/relay-budget-abuse.md)
 - [Route probes exhausted a link's relay budget](bugs/relay-probe-budget.md)
 - [The relayer ran forever with a wrong `--contract`](bugs/relayer-address-without-code.md)
+- [The relayer relayed nothing if its batch exceeded the balance or a fee cap](bugs/relayer-batch-above-balance-or-fee-cap.md)
 - [The relayer relayed nothing if its batch exceeded the gas limit](bugs/relayer-batch-above-gas-limit.md)
 - [One slow node stopped the relayer](bugs/relayer-delayed-by-slow-node.md)
 - [The relayer exited if its provider was behind the deployment](bugs/relayer-exits-on-lagging-provider.md)
@@ -362,6 +398,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [One client's retries made a node refuse every batch](bugs/retried-batch-excludes-others.md)
 - [One retried transaction left later batches unsent](bugs/retried-transaction-blocks-batches.md)
 - [The Rust `Client` alternated between overloaded nodes](bugs/retries-skip-idle-node.md)
+- [A review of the README's assumptions](bugs/review-of-the-assumptions.md)
 - [After one start as root, the service's user could not start the node](bugs/root-start-broke-service.md)
 - [`submit` skipped the reachability check of a new owner](bugs/rotation-after-acceptance-unchecked.md)
 - [A key rotation and one lost disk stopped the chain](bugs/rotation-and-lost-disk.md)
@@ -374,6 +411,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A sender's second rotation overtook its first](bugs/second-rotation-overtook-first.md)
 - [A second leader with a slow clock stopped chain time for its whole term](bugs/second-slow-leader-held-chain-time.md)
 - [A second validator on one node looked healthy](bugs/second-validator-on-one-node.md)
+- [Seed 569 has a timeout under honest leaders](bugs/seed-569-disputed-handover.md)
 - [A seed's dial restored a path that drops large packets](bugs/seed-dial-skipped-padding.md)
 - [A malformed key file put its seed into the status](bugs/seed-in-parse-error.md)
 - [A seed that once led to the node itself was never dialed again](bugs/seed-leads-to-own-node.md)
@@ -417,6 +455,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [The limit of active submissions never shrank](bugs/submission-limit-never-shrinks.md)
 - [Submissions skipped the chain check](bugs/submission-skips-chain-check.md)
 - [`submit` let valid files expire beside a silent node](bugs/submit-expires-files-behind-silent-node.md)
+- [`submit` printed fewer results than files, and named none](bugs/submit-results-without-names.md)
 - [A successor that could not propose did not resign](bugs/successor-proposed-without-voting.md)
 - [A killed key command left a plain copy of the seeds](bugs/temporary-key-file-survived.md)
 - [An adversary that never led got an honest leader timed out](bugs/timeout-under-an-honest-leader.md)

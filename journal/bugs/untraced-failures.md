@@ -19,7 +19,7 @@ Models saw each of these once, or suspect it from the code. None has a script or
 
 ## From the code
 
-- If a discarded history's chain time was ahead after a clock fault, it counts as the newer one, and its blocks may stop the recovered nodes.
+- A Byzantine candidate that answers the voters and not the leader can [cost one view change](seed-569-disputed-handover.md).
 - A symbolic link can hide a key file inside `data_directory` from the configuration check.
 - `--restored` may open the storage before a full disk is pruned. `EROFS`, or `EIO` at the creation of a temporary file, may exit with 3 instead of 1.
 
