@@ -109,6 +109,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Ten reproductions that were inconclusive on 0.5.0](measurements/inconclusive-reproductions.md)
 - [Ten million accounts and a real epoch's log](measurements/large-data.md)
 - [Light clients beside two running histories](measurements/light-clients-beside-two-histories.md)
+- [The main job after generations and witnesses](measurements/main-job-with-generations.md)
 - [Commit gaps when many validators restart](measurements/mass-restarts.md)
 - [What a minority can do after the rewrite](measurements/minority-review.md)
 - [Model checks of consensus, recovery and the switch](measurements/model-check.md)

@@ -35,7 +35,11 @@ Each is one run on a fresh machine with 32 cores and no caches, in seconds. Both
 | Total | Stopped at 1,500 | 1,310 |
 
 The failed upgrade extended the network phase from the relayer's 296 s to 487 s. Without it the phases sum to 1,118 s. The relayer's tests have since moved beside the Rust tests, which
-should leave about 1,000 s. That was not measured, and neither was a machine with two cores.
+should have left about 1,000 s. A machine with two cores was not measured.
+
+**The first passing run missed the limit of 1,200 s.** From a fresh clone of `9ea3cb8`, with downloaded crates, on another machine with 32 cores, it took 1,649 s: builds 967, tests 364, networks 267 and
+150 processes 50. The builds took twice as long as above, and the cause was not traced. They are the only phase that can close the gap: the installation check, the linters and
+four old releases each compile the dependencies again.
 
 The build phase is bound by the cores: its stages overlap, and the load average was above 100 for most of it. The Rust tests are bound by one simulator test of 225 to 254 s, which now starts first.
 

@@ -1,6 +1,6 @@
 # Other measurements of the fixes' cost
 
-[The performance page](../../docs/performance.md#the-cost-of-050s-fixes) has the latest comparison with `6d5550b`. This one preceded it, and showed a higher cost.
+[Another entry](main-job-with-generations.md) has the latest comparison with `6d5550b`. This one preceded it, and showed a higher cost.
 We did not trace the difference.
 
 `handoff-bench run scenarios/faulty_dealers.toml` ran alternately on two commits, with 150 processes on 32 AMD EPYC cores that ran nothing else. No run had a violation or an
