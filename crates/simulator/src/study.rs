@@ -2,11 +2,12 @@
 //! on nodes with limited [`Hardware`].
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_engine::{Message, ReplicaStatus};
-use handoff_types::{Epoch, PublicKey, ReconfigurationCommand};
+use handoff_types::{Epoch, PublicKey, Randomness, ReconfigurationCommand};
 use parking_lot::Mutex;
 
 use crate::machine::parse_positive_number;
@@ -37,6 +38,9 @@ const FAILOVER_DELAY: Duration = Duration::from_millis(50);
 const SLOW_PROPOSAL_GAP: Duration = Duration::from_millis(1900);
 const LATE_DELAY_MS: u16 = 300;
 const SLOW_SYNC_MS: u16 = 200;
+/// A stalling leader pauses once in each interval, for a time around the deadline of its standby.
+const STALL_INTERVAL: Duration = Duration::from_millis(500);
+const STALL_RANGE_MS: Range<u64> = 40..160;
 
 /// Unless its name says otherwise, a fault begins at the freeze. A set of fewer than 150 validators
 /// has proportionally fewer than ten faulty ones.
@@ -61,6 +65,10 @@ pub enum StudyFault {
     StoppedLeaderAtSwitch,
     /// The leader pauses when the first node commits the switch block.
     StoppedLeaderInTail,
+    /// The ten largest other validators pause, and the leader stalls for 40 to 160 ms twice a second.
+    StallingLeader,
+    /// The leader has only --shortage-cores.
+    SlowLeaderHost,
     SlowLeader,
     Censor,
     /// Every link retransmits 1% of its messages.
@@ -81,7 +89,16 @@ pub struct Study {
     /// How long the fault lasts.
     #[arg(long, default_value_t = Self::default().fault_seconds)]
     pub fault_seconds: u16,
-    /// The cores of each node during the fault `cpu-shortage`.
+    /// Replaces the ten faulty validators, so that a small set can lose the same share of its stake.
+    #[arg(long)]
+    pub faulty_count: Option<usize>,
+    /// Lengthens the epoch by a seeded time of up to this, so that it ends at any point of a term.
+    #[arg(long, default_value_t = 0)]
+    pub epoch_spread_ms: u64,
+    /// Delays the fault by a seeded time of up to this.
+    #[arg(long, default_value_t = 0)]
+    pub fault_spread_ms: u64,
+    /// The cores of a node during the faults `cpu-shortage` and `slow-leader-host`.
     #[arg(long, default_value_t = Self::default().shortage_cores, value_parser = parse_positive_number)]
     pub shortage_cores: f64,
     /// Adds --jitter-ms to the round trips that nodes measure: each is the lowest of this many pings
@@ -97,6 +114,9 @@ impl Default for Study {
         Self {
             rate: 400.0,
             fault_seconds: 6,
+            faulty_count: None,
+            epoch_spread_ms: 0,
+            fault_spread_ms: 0,
             shortage_cores: 0.15,
             round_trip_samples: 0,
             hardware: Hardware::default(),
@@ -107,6 +127,11 @@ impl Default for Study {
 /// Scales a count of the reference run down to a smaller set.
 fn scale_count(count: usize, validator_count: usize) -> usize {
     count.min(count * validator_count / 150)
+}
+
+/// Returns a value below `limit`, or 0. It changes no other random value of the seed.
+fn sample_offset(seed: u64, limit: u64) -> u64 {
+    Randomness::from_seed(seed.rotate_left(32) ^ limit).sample_u64() % limit.max(1)
 }
 
 /// Measures from the end of the warm-up until shortly after the first handoff and the fault.
@@ -120,7 +145,7 @@ pub fn run_study(
     let compute_stake = |rank| (TOP_STAKE * (rank as f64).powf(-STAKE_EXPONENT)) as u64;
     let stakes = (1..=validator_count).map(compute_stake).collect();
     let mut config = Config::with_default_parameters(seed, stakes);
-    config.chain.epoch_duration_ms = EPOCH_DURATION_MS;
+    config.chain.epoch_duration_ms = EPOCH_DURATION_MS + sample_offset(seed, study.epoch_spread_ms);
     config.chain.name = Some(format!("study-{seed}"));
     (config.regions, config.hardware) = (Some(regions.clone()), Some(study.hardware));
     let mut simulation = Simulation::new(config)?;
@@ -144,7 +169,7 @@ pub fn run_study(
     run.run_until(|run| run.timeline.freeze.is_some())?;
     let steady_phase = run.finish_phase("steady", run.timeline.start);
     let (frozen_at, locality_sizes) = (run.simulation.now, list_locality_sizes(&anchors.lock()));
-    run.run_fault(fault)?;
+    run.run_fault(fault, Duration::from_millis(sample_offset(seed, study.fault_spread_ms)))?;
     run.run_until(|run| run.timeline.gate_end.is_some())?;
     run.run_for(COOL_DOWN)?;
     let phases = [steady_phase, run.finish_phase("from the freeze", frozen_at)];
@@ -286,22 +311,42 @@ impl StudyRun<'_> {
         Phase { name, loads: loads.collect(), duration: self.simulation.now - started_at }
     }
 
+    fn get_leader(&self) -> NodeIndex {
+        self.timeline.leaders.last().map_or(0, |(_, leader)| *leader)
+    }
+
+    fn stall_leaders(&mut self, duration: Duration) -> Result<(), Violation> {
+        for _ in 0..duration.div_duration_f64(STALL_INTERVAL) as u64 {
+            let Range { start, end } = STALL_RANGE_MS;
+            let stall_ms = start + self.simulation.randomness.sample_u64() % (end - start);
+            let stall = Duration::from_millis(stall_ms);
+            self.run_for(stall)?;
+            self.simulation.inject_fault(&[self.get_leader()], Fault::Pause, stall)?;
+            self.run_for(STALL_INTERVAL - stall)?;
+        }
+        Ok(())
+    }
+
     fn select_nodes(&mut self, fault: StudyFault) -> Vec<NodeIndex> {
         use StudyFault::*;
         let count = scale_count(FAULTY_COUNT, self.simulation.config.chain.stakes.len()).max(1);
-        let leader = self.timeline.leaders.last().map_or(0, |(_, leader)| *leader);
+        let (count, leader) = (self.study.faulty_count.unwrap_or(count), self.get_leader());
         let nodes = self.nodes.iter().copied();
         match fault {
             None | Loss => Vec::new(),
             KilledRandom => self.simulation.sample_validators(count),
             PausedLargest | LateLargest | SlowSyncLargest => nodes.take(count).collect(),
-            PausedLeaderAndLargest => {
-                nodes.filter(|node| *node != leader).take(count - 1).chain([leader]).collect()
-            }
+            PausedLeaderAndLargest => nodes
+                .filter(|node| *node != leader)
+                .take(count.max(1) - 1)
+                .chain([leader])
+                .collect(),
+            StallingLeader => nodes.filter(|node| *node != leader).take(count).collect(),
             StoppedLeader
             | StoppedLeaderAtTranscript
             | StoppedLeaderAtSwitch
             | StoppedLeaderInTail
+            | SlowLeaderHost
             | SlowLeader
             | Censor => vec![leader],
             LostRegion | PartitionedRegion => {
@@ -317,7 +362,7 @@ impl StudyRun<'_> {
     }
 
     /// Returns at the end of the fault.
-    fn run_fault(&mut self, fault: StudyFault) -> Result<(), Violation> {
+    fn run_fault(&mut self, fault: StudyFault, delay: Duration) -> Result<(), Violation> {
         use StudyFault::*;
         match fault {
             None => return Ok(()),
@@ -326,6 +371,7 @@ impl StudyRun<'_> {
             StoppedLeaderInTail => self.run_until(|run| run.timeline.switch.is_some())?,
             _ => {}
         }
+        self.run_for(delay)?;
         let (nodes, mut hardware) = (self.select_nodes(fault), self.study.hardware);
         let duration = SECOND * self.study.fault_seconds.into();
         let mut inject_fault = |fault| self.simulation.inject_fault(&nodes, fault, duration);
@@ -333,7 +379,7 @@ impl StudyRun<'_> {
         match fault {
             LateLargest => hardware.delay_ms = LATE_DELAY_MS,
             SlowSyncLargest => hardware.sync_ms = SLOW_SYNC_MS,
-            CpuShortage => hardware.cores = self.study.shortage_cores,
+            CpuShortage | SlowLeaderHost => hardware.cores = self.study.shortage_cores,
             KilledRandom => inject_fault(Fault::Kill)?,
             SlowLeader => inject_fault(Fault::SlowLeader { max_gap: SLOW_PROPOSAL_GAP })?,
             Censor => inject_fault(Fault::Censor { victim: Option::None })?,
@@ -345,10 +391,13 @@ impl StudyRun<'_> {
         }
         self.set_hardware(&nodes, hardware);
         self.run_for(FAILOVER_DELAY)?;
-        if !matches!(fault, SlowSyncLargest | CpuShortage) {
+        if !matches!(fault, SlowSyncLargest | CpuShortage | SlowLeaderHost) {
             self.simulation.move_probes(&nodes);
         }
-        self.run_for(duration.saturating_sub(FAILOVER_DELAY))?;
+        match fault {
+            StallingLeader => self.stall_leaders(duration)?,
+            _ => self.run_for(duration.saturating_sub(FAILOVER_DELAY))?,
+        }
         self.set_hardware(&nodes, self.study.hardware);
         Ok(())
     }
