@@ -63,6 +63,19 @@ pub fn build_receipt() -> Receipt {
     Receipt { entry: history.get_entry(position).unwrap(), proof, checkpoint }
 }
 
+pub fn build_proved_page(positions: &[u64], next_position: u64) -> handoff_types::ProvedPage {
+    let history = crate::storage::open_storage().history;
+    let subtrees =
+        handoff_types::merkle::list_multiproof_subtrees(positions, CHAIN.ledger.get_log_size());
+    let read_entry = |position: &u64| history.get_entry(Position(*position)).unwrap();
+    handoff_types::ProvedPage {
+        entries: positions.iter().map(read_entry).collect(),
+        proof: history.read_subtree_roots(&subtrees).unwrap(),
+        checkpoint: CHAIN.sign_checkpoint(CHAIN.ledger.compute_checkpoint()),
+        next_position: Position(next_position),
+    }
+}
+
 pub fn build_balance_proof() -> BalanceProof {
     let account = derive_account(1);
     let (balance, path) = handoff_ledger::prove_balance(&CHAIN.ledger, &account).unwrap();

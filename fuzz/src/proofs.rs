@@ -4,10 +4,10 @@
 use std::num::NonZeroUsize;
 use std::sync::LazyLock;
 
-use handoff_types::{BalanceProof, Receipt, SignedHandoff, decode, encode};
-use handoff_verifier::{Evidence, HandoffHistory, TrustedState};
+use handoff_types::{BalanceProof, Position, ProvedPage, Receipt, SignedHandoff, decode, encode};
+use handoff_verifier::{Evidence, HandoffHistory, PageRequest, TrustedState};
 
-use crate::fixtures::{CHAIN, build_receipt, list_entries, list_handoffs};
+use crate::fixtures::{CHAIN, build_proved_page, build_receipt, list_entries, list_handoffs};
 use crate::limit_allocation;
 
 /// The states at genesis and after all handoffs.
@@ -46,6 +46,18 @@ fn check_receipt(receipt: &Receipt) {
     }
 }
 
+pub(crate) fn check_page(page: &ProvedPage) {
+    let (log, from) = (list_entries(), Position(2));
+    for account in [None, Some(log[2].transaction.body.sender)] {
+        if STATES[1].verify_page(page, PageRequest { from, account }, CHAIN.time_ms).is_ok() {
+            let covered = &log[from.0 as usize..page.next_position.0 as usize];
+            assert!(page.entries.iter().all(|entry| covered.contains(entry)));
+            assert!(account.is_some() || page.entries == covered);
+            assert_eq!(page.checkpoint.checkpoint, CHAIN.ledger.compute_checkpoint());
+        }
+    }
+}
+
 pub(crate) fn check_balance(proof: &BalanceProof) {
     if STATES[1].verify_balance(proof, CHAIN.time_ms).is_ok() {
         let expected = handoff_ledger::prove_balance(&CHAIN.ledger, &proof.account);
@@ -64,6 +76,7 @@ pub fn check_proofs(input: &[u8]) {
                 assert!(evidence.verify(&STATES[0], &list_handoffs()).is_err());
             }
         }),
+        [3, bytes @ ..] => decode(bytes).iter().for_each(check_page),
         _ => {}
     });
 }
@@ -71,5 +84,8 @@ pub fn check_proofs(input: &[u8]) {
 pub fn list_proofs() -> Vec<Vec<u8>> {
     let receipt = build_receipt();
     let checkpoints = encode(&(2_u8, &receipt.checkpoint, &receipt.checkpoint));
-    vec![encode(&(0_u8, list_handoffs())), encode(&(1_u8, receipt)), checkpoints]
+    let mut seeds = vec![encode(&(0_u8, list_handoffs())), encode(&(1_u8, receipt)), checkpoints];
+    let pages = [build_proved_page(&[2, 3, 4, 5], 6), build_proved_page(&[2], 6)];
+    seeds.extend(pages.map(|page| encode(&(3_u8, page))));
+    seeds
 }

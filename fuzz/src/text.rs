@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use handoff_api::{
     AccountEntries, BalanceProofInfo, Commit, FutureSet, Handoff, HandoffPage, ReceiptInfo,
-    TransactionStatus,
+    ReceiptPage, TransactionStatus,
 };
 use handoff_node::files::{self, Config, KeyFile, OwnerKeyFile, Seed, WriteMode};
 use handoff_types::{Genesis, Randomness, Transaction};
@@ -13,7 +13,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
-use crate::fixtures::{CHAIN, build_balance_proof, build_receipt, list_entries, list_handoffs};
+use crate::fixtures::{
+    CHAIN, build_balance_proof, build_proved_page, build_receipt, list_entries, list_handoffs,
+};
 use crate::limit_allocation;
 
 static DIRECTORY: LazyLock<TempDir> = LazyLock::new(|| TempDir::new().unwrap());
@@ -42,6 +44,10 @@ pub fn check_json(input: &[u8]) {
             .iter()
             .for_each(crate::proofs::check_balance),
         8 => drop(parse_json::<AccountEntries>(bytes)),
+        9 => parse_json::<ReceiptPage>(bytes)
+            .and_then(|page| page.decode().ok())
+            .iter()
+            .for_each(crate::proofs::check_page),
         _ => {}
     }
 }
@@ -71,6 +77,7 @@ pub fn list_json() -> Vec<Vec<u8>> {
                 generation: 1,
             },
         ),
+        encode_json(9, &ReceiptPage::from(&build_proved_page(&[2, 3, 4], 5))),
     ];
     let vectors: serde_json::Value =
         serde_json::from_str(include_str!("../../vectors/generations.json")).unwrap();

@@ -85,10 +85,14 @@ pub struct ApiError {
     /// With `history_replaced`: the cursor at the first position that may have another entry now.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resume_from: Option<Cursor>,
+    /// With `overloaded`: how long the node expects to need for its backlog. Add jitter to it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), retryable: code.is_retryable(), resume_from: None }
+        let (message, retryable) = (message.into(), code.is_retryable());
+        Self { code, message, retryable, resume_from: None, retry_after_ms: None }
     }
 }

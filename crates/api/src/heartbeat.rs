@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// The time between two heartbeats of a stream.
+/// The time between two heartbeats of a stream, unless the node announces another.
 pub const HEARTBEAT_INTERVAL_MS: u64 = 20;
 
 /// One line of a heartbeat stream.
@@ -13,4 +13,12 @@ pub struct Heartbeat {
     pub uptime_ms: u64,
     /// The height of the node's last committed block.
     pub height: u64,
+    /// The time between two heartbeats of this node.
+    #[serde(default = "get_default_interval_ms")]
+    #[schema(required = true)]
+    pub interval_ms: u64,
+}
+
+fn get_default_interval_ms() -> u64 {
+    HEARTBEAT_INTERVAL_MS
 }

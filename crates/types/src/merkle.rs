@@ -1,5 +1,7 @@
 //! The log's Merkle tree: the tree of RFC 6962, maintained as a Merkle mountain range.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{Hash, hash_parts};
 
@@ -102,4 +104,93 @@ pub fn compute_consistency_roots(
     let level = old_size.trailing_zeros();
     let (index, size) = ((old_size - 1) >> level, ((new_size - 1) >> level) + 1);
     fold_proof(*subtree_root, index, size, siblings)
+}
+
+/// Returns the two children of the subtree over `leaves`, of which there are at least two.
+fn split_subtree(leaves: Range<u64>) -> [Range<u64>; 2] {
+    let middle = leaves.start + (1 << (leaves.end - leaves.start - 1).ilog2());
+    [leaves.start..middle, middle..leaves.end]
+}
+
+/// Lists the subtrees whose roots are the multiproof of the increasing `indices` in a tree of `size`
+/// leaves: the largest ones that contain none of them, from left to right.
+pub fn list_multiproof_subtrees(indices: &[u64], size: u64) -> Vec<Range<u64>> {
+    fn visit_subtree(leaves: Range<u64>, indices: &[u64], subtrees: &mut Vec<Range<u64>>) {
+        if indices.is_empty() {
+            subtrees.push(leaves);
+        } else if (indices.len() as u64) < leaves.end - leaves.start {
+            let [left, right] = split_subtree(leaves);
+            let left_count = indices.partition_point(|index| *index < left.end);
+            visit_subtree(left, &indices[..left_count], subtrees);
+            visit_subtree(right, &indices[left_count..], subtrees);
+        }
+    }
+    let mut subtrees = Vec::new();
+    visit_subtree(0..size, indices, &mut subtrees);
+    subtrees
+}
+
+/// Computes the root of a tree of `size` leaves from some `leaves`, each with its index, and the
+/// roots of their [`list_multiproof_subtrees`].
+///
+/// Returns `None` unless the indices increase and are below `size`, and `proof` has the right length.
+pub fn compute_multiproof_root(leaves: &[(u64, Hash)], size: u64, proof: &[Hash]) -> Option<Hash> {
+    fn fold_subtree(
+        range: Range<u64>,
+        leaves: &[(u64, Hash)],
+        proof: &mut std::slice::Iter<Hash>,
+    ) -> Option<Hash> {
+        match leaves {
+            [] => proof.next().copied(),
+            [(_, leaf_hash)] if range.end - range.start == 1 => Some(*leaf_hash),
+            _ => {
+                let [left, right] = split_subtree(range);
+                let left_count = leaves.partition_point(|(index, _)| *index < left.end);
+                let left_root = fold_subtree(left, &leaves[..left_count], proof)?;
+                Some(hash_node(&left_root, &fold_subtree(right, &leaves[left_count..], proof)?))
+            }
+        }
+    }
+    if !leaves.is_sorted_by(|first, second| first.0 < second.0)
+        || leaves.last().is_some_and(|(index, _)| *index >= size)
+    {
+        return None;
+    }
+    let mut proof = proof.iter();
+    fold_subtree(0..size, leaves, &mut proof).filter(|_| proof.next().is_none())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_subset_of_a_small_tree_has_exactly_one_multiproof() {
+        let hash_index = |index: u64| hash_leaf(&index.to_le_bytes());
+        let compute_root = |leaves: Range<u64>| {
+            let mut frontier = Frontier::default();
+            leaves.for_each(|index| frontier.append_leaf(hash_index(index)));
+            frontier.compute_root()
+        };
+        for (size, mask) in (0..=11).flat_map(|size| (0..1 << size).map(move |mask| (size, mask))) {
+            let indices = Vec::from_iter((0..size).filter(|index| mask >> index & 1 == 1));
+            let leaves = Vec::from_iter(indices.iter().map(|index| (*index, hash_index(*index))));
+            let subtrees = list_multiproof_subtrees(&indices, size);
+            let proof = Vec::from_iter(subtrees.into_iter().map(compute_root));
+            assert_eq!(compute_multiproof_root(&leaves, size, &proof), Some(compute_root(0..size)));
+            let longer_proof = [&proof[..], &[Hash::default()]].concat();
+            assert_eq!(compute_multiproof_root(&leaves, size, &longer_proof), None);
+            if let Some((_, shorter_proof)) = proof.split_last() {
+                assert_eq!(compute_multiproof_root(&leaves, size, shorter_proof), None);
+            }
+        }
+    }
+
+    #[test]
+    fn repeated_and_excessive_indices_have_no_root() {
+        let hash = Hash::default();
+        assert_eq!(compute_multiproof_root(&[(0, hash), (0, hash)], 1, &[]), None);
+        assert_eq!(compute_multiproof_root(&[(1, hash)], 1, &[]), None);
+        assert!(compute_multiproof_root(&[(0, hash)], u64::MAX, &[hash; 64]).is_some());
+    }
 }

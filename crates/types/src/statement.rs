@@ -81,6 +81,18 @@ pub struct Receipt {
     pub checkpoint: SignedCheckpoint,
 }
 
+/// Proves with one multiproof that some entries are in the log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProvedPage {
+    /// In the order of their positions.
+    pub entries: Vec<LogEntry>,
+    /// See [`crate::merkle::compute_multiproof_root`].
+    pub proof: Vec<Hash>,
+    pub checkpoint: SignedCheckpoint,
+    /// The start of the next page.
+    pub next_position: crate::Position,
+}
+
 /// A transcript that at least one honest outgoing validator has verified.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedTranscript {

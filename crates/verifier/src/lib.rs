@@ -1,4 +1,4 @@
-//! Verifies handoffs, checkpoints, receipts and balances from a small trusted state.
+//! Verifies handoffs, checkpoints, receipts, pages and balances from a small trusted state.
 //!
 //! Nothing here does I/O, reads a clock or samples randomness. Each operation takes a
 //! [`TrustedState`], a proof and the current time, and returns a new state or a [`VerifyError`].
@@ -9,12 +9,14 @@ mod consistency;
 mod error;
 mod evidence;
 mod history;
+mod page;
 mod state;
 
 pub use consistency::{get_consistency_sizes, verify_consistency};
 pub use error::VerifyError;
 pub use evidence::{Conflict, Evidence};
 pub use history::{Fork, HandoffHistory, Replacement};
+pub use page::PageRequest;
 pub use state::{MAX_CLOCK_DRIFT_MS, TrustedEpoch, TrustedState};
 
 use serde::{Deserialize, Serialize};

@@ -180,7 +180,11 @@ mod tests {
             while let Some((uptime_ms, (_, height))) =
                 deliveries.next_if(|(_, (arrival_ms, _))| *arrival_ms <= time_ms)
             {
-                detector.record_heartbeat(Heartbeat { uptime_ms, height }, time_ms, now);
+                detector.record_heartbeat(
+                    Heartbeat { uptime_ms, height, interval_ms: 20 },
+                    time_ms,
+                    now,
+                );
             }
             detector.check_deadline(now);
             match detector.get_liveness() {
@@ -234,11 +238,11 @@ mod tests {
     #[test]
     fn a_stall_of_the_client_is_not_silence() {
         let (mut detector, start) = (SilenceDetector::default(), Instant::now());
-        detector.record_heartbeat(Heartbeat { uptime_ms: 0, height: 0 }, 0, start);
+        detector.record_heartbeat(Heartbeat { uptime_ms: 0, height: 0, interval_ms: 20 }, 0, start);
         for uptime_ms in (20..=1000).step_by(20) {
             let now = start + Duration::from_secs(1) + Duration::from_micros(10 * uptime_ms);
             detector.check_deadline(now);
-            detector.record_heartbeat(Heartbeat { uptime_ms, height: 0 }, 0, now);
+            detector.record_heartbeat(Heartbeat { uptime_ms, height: 0, interval_ms: 20 }, 0, now);
             assert_eq!(detector.get_liveness(), Liveness::Live);
         }
     }
@@ -248,7 +252,7 @@ mod tests {
         let (mut detector, mut now) = (SilenceDetector::default(), Instant::now());
         for uptime_ms in [5000, 0, u64::MAX, 1, 21] {
             now += INTERVAL;
-            detector.record_heartbeat(Heartbeat { uptime_ms, height: 0 }, 0, now);
+            detector.record_heartbeat(Heartbeat { uptime_ms, height: 0, interval_ms: 20 }, 0, now);
             assert_eq!(detector.get_deadline(), Some(now + 2 * INTERVAL));
         }
     }

@@ -80,8 +80,11 @@ async fn stream_heartbeats(State(node): State<MockNode>) -> Response {
         node.wait_for_behavior(|behavior| *behavior != Behavior::Pause).await;
         node.heartbeat_count.send_modify(|count| *count += 1);
         let sent_at = Instant::now() - send_delay;
-        let heartbeat =
-            Heartbeat { uptime_ms: (sent_at - node.started_at).as_millis() as u64, height: 0 };
+        let heartbeat = Heartbeat {
+            uptime_ms: (sent_at - node.started_at).as_millis() as u64,
+            height: 0,
+            interval_ms: 20,
+        };
         let line = serde_json::to_string(&heartbeat).map(|json| json + "\n");
         Some((line, (node, sent_at + Duration::from_millis(HEARTBEAT_INTERVAL_MS))))
     });

@@ -63,7 +63,11 @@ impl Query {
     }
 
     pub fn get_page_size(&self) -> usize {
-        self.limit.map_or(DEFAULT_PAGE_SIZE, |limit| limit.get().min(MAX_PAGE_SIZE as u64) as usize)
+        self.get_limit(MAX_PAGE_SIZE)
+    }
+
+    pub fn get_limit(&self, max_limit: usize) -> usize {
+        self.limit.map_or(DEFAULT_PAGE_SIZE, |limit| limit.get().min(max_limit as u64) as usize)
     }
 
     pub fn get_poll_timeout(&self) -> Duration {

@@ -12,6 +12,7 @@
 
 mod comparison;
 mod index;
+mod multiproof;
 mod page;
 mod prefix;
 mod reader;

@@ -73,7 +73,7 @@ fn create_entries(chain_id: &ChainId, randomness: &mut Randomness) -> Vec<LogEnt
     results.into_iter().zip(0..).map(create_entry).collect()
 }
 
-fn compute_root(entries: &[LogEntry]) -> Hash {
+pub fn compute_root(entries: &[LogEntry]) -> Hash {
     let mut frontier = Frontier::default();
     entries.iter().for_each(|entry| frontier.append_leaf(entry.compute_leaf_hash()));
     frontier.compute_root()

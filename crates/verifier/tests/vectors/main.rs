@@ -9,6 +9,7 @@ mod encodings;
 mod forgery;
 mod generations;
 mod governance;
+mod pages;
 mod scenarios;
 mod signatures;
 
@@ -42,4 +43,5 @@ fn generate_vectors() {
     write_vectors("signatures.json", &signatures::generate_signatures(&mut chain));
     write_vectors("light_client.json", &scenarios::generate_scenarios(&mut chain));
     write_vectors("generations.json", &generations::generate_generations(&mut chain));
+    write_vectors("pages.json", &pages::generate_pages(&mut chain::Chain::new()));
 }

@@ -10,7 +10,7 @@ use handoff_api::{AccountEntries, BalanceInfo, BalanceProofInfo, ErrorCode, MAX_
 use handoff_chain::Snapshot;
 use handoff_ledger::{LedgerQueries, prove_balance, rewind_balance};
 use handoff_storage::AccountPage;
-use handoff_types::{AccountId, BalanceProof, SignedCheckpoint};
+use handoff_types::{AccountId, BalanceProof, Position, SignedCheckpoint};
 
 use crate::http::activity::wait_for_activity;
 use crate::http::cursors::RequestCursor;
@@ -51,6 +51,31 @@ impl Api {
                 return Ok(permit);
             }
         }
+    }
+
+    /// Returns a page that is empty only if the account has no entry from `from` by the end of the
+    /// query's long poll.
+    pub(super) async fn wait_for_account_page(
+        self: &Arc<Self>,
+        account: AccountId,
+        from: Position,
+        limit: usize,
+        query: &Query,
+    ) -> Result<(AccountPage, Option<ThreadPermit>)> {
+        let mut page = self.read_account_page(account, from.0, limit, None).await?;
+        let mut permit = None;
+        if page.entries.is_empty() {
+            // After an error the poll ends, and the read below meets that error again.
+            permit = self
+                .run_long_poll(query, self.poll_account_page(&mut page, account, limit))
+                .await?
+                .and_then(|result| result.ok().flatten());
+        }
+        if page.entries.is_empty() {
+            self.wait_for_history(self.read_present_state().await?.get_log_size()).await?;
+            page = self.read_account_page(account, page.next_position.0, limit, None).await?;
+        }
+        Ok((page, permit))
     }
 
     /// Returns the first state that `is_sufficient` accepts and whose checkpoint is signed.
@@ -116,19 +141,7 @@ pub async fn get_account_entries(
 ) -> Result<Response> {
     api.check_cursor(cursor)?;
     let limit = query.get_page_size();
-    let mut page = api.read_account_page(account, cursor.position.0, limit, None).await?;
-    let mut permit = None;
-    if page.entries.is_empty() {
-        // After an error the poll ends, and the read below meets that error again.
-        permit = api
-            .run_long_poll(&query, api.poll_account_page(&mut page, account, limit))
-            .await?
-            .and_then(|result| result.ok().flatten());
-    }
-    if page.entries.is_empty() {
-        api.wait_for_history(api.read_present_state().await?.get_log_size()).await?;
-        page = api.read_account_page(account, page.next_position.0, limit, None).await?;
-    }
+    let (page, permit) = api.wait_for_account_page(account, cursor.position, limit, &query).await?;
     let state = api.read_fee_state(&page.entries).await?;
     let generation = api.check_cursor(cursor)?;
     api.run_with_permit(permit, move |api| {

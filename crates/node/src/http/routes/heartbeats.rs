@@ -20,7 +20,8 @@ const STREAM_HEADERS: [(&str, &str); 2] =
 impl Api {
     fn build_heartbeat(&self) -> Heartbeat {
         let uptime_ms = self.started_at.elapsed().as_millis() as u64;
-        Heartbeat { uptime_ms, height: self.node.get_replica_status().head.height.0 }
+        let height = self.node.get_replica_status().head.height.0;
+        Heartbeat { uptime_ms, height, interval_ms: HEARTBEAT_INTERVAL_MS }
     }
 }
 

@@ -17,13 +17,13 @@ use handoff_types::{AccountId, LogEntry, Position, Receipt, SignedCheckpoint};
 use crate::http::cursors::RequestCursor;
 use crate::http::reads::wait_until;
 use crate::http::request::{PathAccount, PathParameter, Query, describe_invalid_input};
-use crate::http::{Api, ApiState, Error, Result};
+use crate::http::{Api, ApiState, Error, Result, ThreadPermit};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Api {
     /// Returns the newest checkpoint once it covers `log_size` entries.
-    async fn wait_for_checkpoint(&self, log_size: u64) -> Result<SignedCheckpoint> {
+    pub(super) async fn wait_for_checkpoint(&self, log_size: u64) -> Result<SignedCheckpoint> {
         let latest = &self.node.latest.checkpoint;
         let has_entries = |signed: &SignedCheckpoint| signed.checkpoint.log_size >= log_size;
         // Just after a switch, the newest checkpoint is under a key that clients may have retired.
@@ -36,6 +36,18 @@ impl Api {
             let message = format!("this node has no checkpoint of {log_size} or more entries yet");
             Error::new(ErrorCode::HistoryUnavailable, message)
         })
+    }
+
+    /// Returns whether the log has `position` by the end of the query's long poll.
+    pub(super) async fn wait_for_entry(
+        &self,
+        position: Position,
+        query: &Query,
+    ) -> Result<(bool, Option<ThreadPermit>)> {
+        let mut log_size = self.node.latest.archived_log_size.subscribe();
+        let new_entry = log_size.wait_for(|size| *size > position.0).map(drop);
+        let wakeup = self.run_long_poll(query, self.wait_for_wakeup(new_entry)).await?;
+        Ok((self.locate_position(position).await?, wakeup.and_then(|((), permit)| permit)))
     }
 
     /// Returns a state that shows the fees of `entries`. The executed state does, unless a
@@ -75,11 +87,7 @@ pub async fn get_log(
 ) -> Result<Response> {
     api.check_cursor(cursor)?;
     let from = cursor.position;
-    let mut log_size = api.node.latest.archived_log_size.subscribe();
-    let new_entry = log_size.wait_for(|size| *size > from.0).map(drop);
-    let wakeup = api.run_long_poll(&query, api.wait_for_wakeup(new_entry)).await?;
-    let permit = wakeup.and_then(|((), permit)| permit);
-    let has_entries = api.locate_position(from).await?;
+    let (has_entries, permit) = api.wait_for_entry(from, &query).await?;
     let mut entries = Vec::new();
     if has_entries {
         let page_size = query.get_page_size();

@@ -6,6 +6,7 @@ mod epochs;
 mod governance;
 mod heartbeats;
 mod log;
+mod receipts;
 mod state;
 mod transactions;
 
@@ -125,6 +126,8 @@ pub(super) fn build_router(api: &Arc<Api>, state: &Snapshot) -> Router<Arc<Api>>
         .routes(routes!(log::get_log))
         .routes(routes!(log::get_entry))
         .routes(routes!(log::get_receipt))
+        .routes(routes!(receipts::get_log_receipts))
+        .routes(routes!(receipts::get_account_receipts))
         .routes(routes!(log::get_checkpoint))
         .routes(routes!(log::get_consistency_proof))
         .routes(routes!(accounts::get_account_entries))
