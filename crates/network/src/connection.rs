@@ -207,13 +207,13 @@ impl Connection {
         }
     }
 
-    /// Sends nothing if the peer has `activity` already.
+    pub(crate) fn has_sent_activity(&self, activity: Activity) -> bool {
+        *self.sent_activity.lock() == Some(activity)
+    }
+
     pub(crate) fn send_activity(&self, activity: Activity) {
-        let mut sent_activity = self.sent_activity.lock();
-        if *sent_activity != Some(activity)
-            && self.send(Stream::Control, &encode(&Control::Activity(activity)).into())
-        {
-            *sent_activity = Some(activity);
+        if self.send(Stream::Control, &encode(&Control::Activity(activity)).into()) {
+            *self.sent_activity.lock() = Some(activity);
         }
     }
 

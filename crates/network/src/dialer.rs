@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use handoff_types::{PublicKey, Randomness};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Session};
 use crate::mesh::Mesh;
+use crate::tcp::connect_to_peer;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 /// A listed peer that refuses is not running, and dials this node when it starts. Prompt retries
@@ -23,6 +23,10 @@ const MIN_REFUSED_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// Limits the wait for the probe of this node's own address, which a firewall may leave unanswered.
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
+/// The dials in progress, so that a launch does not start a handshake between all pairs at once.
+pub(crate) const MAX_CONCURRENT_DIALS: usize = 64;
+/// A longer dial no longer counts against that limit, so unresponsive peers cannot exhaust it.
+const DIAL_SLOT_DURATION: Duration = Duration::from_millis(500);
 /// Further addresses of one name are not tried.
 pub(crate) const MAX_ADDRESSES: usize = 8;
 const MAX_REFUSAL_CHARACTERS: usize = 300;
@@ -52,7 +56,7 @@ pub(crate) async fn dial_socket(
     expected_identity: Option<PublicKey>,
 ) -> io::Result<Option<Session>> {
     let dial = timeout(HANDSHAKE_TIMEOUT, async {
-        let (socket, task_mesh) = (TcpStream::connect(address).await?, mesh.clone());
+        let (socket, task_mesh) = (connect_to_peer(address).await?, mesh.clone());
         let handshake = async move { handshake::dial(&task_mesh, socket, expected_identity).await };
         mesh.handshakes.run_handshake(handshake).await
     });
@@ -155,10 +159,19 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
     let mut first_dial = identity.map(|identity| FirstDial(&mesh, identity));
     timeout(MAX_PROBE_DELAY, mesh.has_probed.cancelled()).await.ok();
     loop {
+        let slot = mesh.dial_slots.acquire().await.expect("the semaphore is never closed");
         let started_at = Instant::now();
-        if mesh.is_enabled() && find_connection(identity, seed).is_none() {
+        let is_needed = mesh.is_enabled() && find_connection(identity, seed).is_none();
+        if let Some(slot) = is_needed.then_some(slot) {
             // The handshake's state is large and short-lived, so it stays out of this task's.
-            match Box::pin(dial_addresses(&mesh, &address, expected_identity)).await {
+            let mut dial = Box::pin(dial_addresses(&mesh, &address, expected_identity));
+            let early_result = timeout(DIAL_SLOT_DURATION, &mut dial).await;
+            drop(slot);
+            let result = match early_result {
+                Ok(result) => result,
+                Err(_) => dial.await,
+            };
+            match result {
                 // A load balancer or a name may lead to another node the next time.
                 Ok(None) => {}
                 Ok(Some((session, socket_address))) => {

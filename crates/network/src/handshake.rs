@@ -20,13 +20,11 @@ use tokio_rustls::TlsStream;
 
 use crate::framing::MAX_CONTROL_BYTES;
 use crate::mesh::Mesh;
+use crate::tcp::configure_stream;
 use crate::tls::export_channel_binding;
 
 /// Covers the framing and every message of every channel.
 const WIRE_VERSION: u16 = 7;
-/// The kernel takes little more than it can send, so priorities apply until shortly before that.
-#[cfg(target_os = "linux")]
-const MAX_UNSENT_BYTES: u32 = 256 << 10;
 /// One full TLS record, which is larger than a jumbo frame.
 const PADDING_BYTES: usize = 16 << 10;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -119,22 +117,6 @@ impl Session {
 /// An error that an operator can act on, unlike an unreachable peer.
 fn refuse(cause: String) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, cause)
-}
-
-fn configure_socket(mesh: &Mesh, socket: &TcpStream) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    {
-        let options = socket2::SockRef::from(socket);
-        options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-        if let Some(name) = &mesh.settings.congestion_control
-            && !socket.peer_addr()?.ip().is_loopback()
-            && let Err(error) = options.set_tcp_congestion(name.as_bytes())
-        {
-            static WARNING: std::sync::Once = std::sync::Once::new();
-            WARNING.call_once(|| tracing::warn!(name, %error, "cannot set congestion_control"));
-        }
-    }
-    socket.set_nodelay(true)
 }
 
 fn export_binding(mesh: &Mesh, stream: &TlsStream<TcpStream>) -> io::Result<Binding> {
@@ -234,7 +216,7 @@ pub(crate) async fn dial(
     socket: TcpStream,
     expected_identity: Option<PublicKey>,
 ) -> io::Result<Option<Session>> {
-    configure_socket(mesh, &socket)?;
+    configure_stream(&socket, mesh.settings.congestion_control.as_deref())?;
     let server_name = socket.peer_addr()?.ip().into();
     let mut stream = mesh.connector.connect(server_name, socket).await?.into();
     let (binding, keyring) = (export_binding(mesh, &stream)?, mesh.keyring.load_full());
@@ -264,7 +246,7 @@ pub(crate) async fn dial(
 
 /// Returns `None` if the dialer is this process, or another with its keys.
 pub(crate) async fn accept(mesh: &Mesh, socket: TcpStream) -> io::Result<Option<Session>> {
-    configure_socket(mesh, &socket)?;
+    configure_stream(&socket, mesh.settings.congestion_control.as_deref())?;
     let source = socket.peer_addr()?.ip().into();
     let accepted_at = Instant::now();
     let mut stream = mesh.acceptor.accept(socket).await?.into();

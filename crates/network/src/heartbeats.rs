@@ -3,8 +3,8 @@
 //! Any received byte shows that a peer runs. In each tick, a node pings a fixed number of peers: those
 //! that have left the most messages unanswered, and those that it has not pinged for the longest
 //! time. In a large set one node pings a given peer rarely, but some node does so several times a
-//! second. As in SWIM, the first to miss an answer names that peer to the others. They then ping
-//! it themselves, so a false suspicion costs one ping and disconnects nobody.
+//! second. As in SWIM, each node that misses an answer names that peer to a few others. They then
+//! ping it themselves, so a false suspicion costs one ping and disconnects nobody.
 //!
 //! Whatever peers send, a connection carries at most one ping and one list of suspects from this node
 //! in each interval. Time is counted in ticks, so a pause of this process is not taken for silence.
@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use handoff_types::{PublicKey, encode};
+use handoff_types::{PublicKey, Randomness, encode};
 
 use crate::connection::{Connection, Control};
 use crate::framing::{MAX_CONTROL_BYTES, Stream};
@@ -30,8 +30,12 @@ const DISCONNECT_TICKS: u32 = 3 * TICKS_PER_INTERVAL;
 /// The first round trip of a connection is often inflated by other handshakes. So a connection is
 /// pinged in each interval until it has had this many pings.
 const INITIAL_PING_COUNT: u32 = 3;
-/// The round trip is the lowest of the samples of this period, or of the last two if that is more.
+/// Limits those pings, so that they do not all fall into the launch of a large set.
+const INITIAL_PINGS_PER_TICK: usize = 16;
+/// The round trip is the lowest sample of this period, or of the last [`INITIAL_PING_COUNT`].
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(20);
+/// A list of suspects goes to this many random validators.
+const REPORT_RECIPIENT_COUNT: usize = 32;
 const MAX_SUSPECTS: usize = MAX_CONTROL_BYTES / size_of::<PublicKey>() - 1;
 
 /// What this node knows of one peer's responsiveness.
@@ -43,6 +47,8 @@ pub(crate) struct Liveness {
     unanswered_ticks: Option<u32>,
     /// Whether a list of suspects has named the peer since its last byte arrived.
     pub is_suspected: bool,
+    /// Whether this node has named the peer since then.
+    is_reported: bool,
 }
 
 impl Liveness {
@@ -52,7 +58,7 @@ impl Liveness {
     }
 
     pub(crate) fn record_arrival(&mut self) {
-        (self.unanswered_ticks, self.is_suspected) = (None, false);
+        (self.unanswered_ticks, self.is_suspected, self.is_reported) = (None, false, false);
     }
 
     fn record_tick(&mut self) {
@@ -77,7 +83,9 @@ impl RoundTrips {
     /// Returns the new estimate, unless no ping was outstanding.
     pub(crate) fn record_pong(&mut self, now: Duration) -> Option<Duration> {
         self.samples.push_back((now, now - self.pinged_at.take()?));
-        while self.samples.len() > 2 && self.samples[0].0 + SAMPLE_LIFETIME < now {
+        while self.samples.len() > INITIAL_PING_COUNT as usize
+            && self.samples[0].0 + SAMPLE_LIFETIME < now
+        {
             self.samples.pop_front();
         }
         self.samples.iter().map(|(_, round_trip)| *round_trip).min()
@@ -88,11 +96,11 @@ impl RoundTrips {
 fn select_pinged_indices(peers: &[(Liveness, usize)]) -> Vec<usize> {
     let due =
         (0..peers.len()).filter(|index| peers[*index].0.ticks_since_ping >= TICKS_PER_INTERVAL);
-    let (mut selected, mut others): (Vec<_>, Vec<_>) = due.partition(|index| {
-        let (liveness, _) = peers[*index];
-        liveness.is_suspected || liveness.ping_count < INITIAL_PING_COUNT
-    });
+    let (mut selected, mut others): (Vec<_>, Vec<_>) =
+        due.partition(|index| peers[*index].0.is_suspected);
     others.sort_by_key(|index| Reverse(peers[*index].0.ticks_since_ping));
+    let is_new = |index: &mut usize| peers[*index].0.ping_count < INITIAL_PING_COUNT;
+    selected.extend(others.extract_if(.., is_new).take(INITIAL_PINGS_PER_TICK));
     // Each peer that has just fallen silent widens the search, so an isolated node soon knows it.
     let miss_count =
         peers.iter().filter(|(peer, _)| peer.unanswered_ticks == Some(SILENT_TICKS)).count();
@@ -103,13 +111,27 @@ fn select_pinged_indices(peers: &[(Liveness, usize)]) -> Vec<usize> {
     selected
 }
 
+/// Returns at most `max_count` of `items`, selected uniformly.
+pub(crate) fn sample_items<T>(
+    mut items: Vec<T>,
+    max_count: usize,
+    randomness: &mut Randomness,
+) -> Vec<T> {
+    let sample_count = max_count.min(items.len());
+    (0..sample_count).map(|_| items.swap_remove(randomness.sample_index(items.len()))).collect()
+}
+
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     ticks_until_report: u32,
 }
 
 impl FailureDetector {
-    pub(crate) fn run_tick(&mut self, connections: &[Arc<Connection>]) {
+    pub(crate) fn run_tick(
+        &mut self,
+        connections: &[Arc<Connection>],
+        randomness: &mut Randomness,
+    ) {
         let advance_liveness = |connection: &Arc<Connection>| {
             let mut liveness = connection.liveness.lock();
             if !connection.is_paused.load(Relaxed) {
@@ -124,16 +146,16 @@ impl FailureDetector {
         select_pinged_indices(&peers).into_iter().for_each(|index| connections[index].send_ping());
         self.ticks_until_report = self.ticks_until_report.saturating_sub(1);
         if self.ticks_until_report == 0 && peers.iter().any(|(peer, _)| peer.is_silent()) {
-            self.report_suspects(connections);
+            self.report_suspects(connections, randomness);
         }
     }
 
-    /// Names the silent validators that no other node has named.
-    fn report_suspects(&mut self, connections: &[Arc<Connection>]) {
+    /// Names the silent validators that this node has not named yet.
+    fn report_suspects(&mut self, connections: &[Arc<Connection>], randomness: &mut Randomness) {
         let validators = connections.iter().filter(|connection| !connection.is_observer());
         let unreported = validators.clone().filter(|connection| {
             let mut liveness = connection.liveness.lock();
-            liveness.is_silent() && !std::mem::replace(&mut liveness.is_suspected, true)
+            liveness.is_silent() && !std::mem::replace(&mut liveness.is_reported, true)
         });
         let suspects: Vec<_> = unreported
             .take(MAX_SUSPECTS)
@@ -142,7 +164,12 @@ impl FailureDetector {
         if !suspects.is_empty() {
             self.ticks_until_report = TICKS_PER_INTERVAL;
             let message = Bytes::from(encode(&Control::Suspects(suspects)));
-            validators.for_each(|connection| _ = connection.send(Stream::Control, &message));
+            let responsive =
+                validators.filter(|connection| !connection.liveness.lock().is_silent());
+            for connection in sample_items(responsive.collect(), REPORT_RECIPIENT_COUNT, randomness)
+            {
+                connection.send(Stream::Control, &message);
+            }
         }
     }
 }
@@ -173,7 +200,8 @@ mod tests {
 
     fn connect_peers(count: usize) -> Vec<(Liveness, usize)> {
         let mut peers = vec![Default::default(); count];
-        run_ticks(&mut peers, 0, (INITIAL_PING_COUNT + 1) * TICKS_PER_INTERVAL);
+        let tick_count = TICKS_PER_INTERVAL.max(count.div_ceil(INITIAL_PINGS_PER_TICK) as u32);
+        run_ticks(&mut peers, 0, (INITIAL_PING_COUNT + 1) * tick_count);
         peers
     }
 
@@ -184,6 +212,14 @@ mod tests {
             assert_eq!(run_ticks(&mut peers, 0, 500), 500 * PINGS_PER_TICK);
             assert!(peers.iter().all(|(liveness, _)| liveness.ping_count > INITIAL_PING_COUNT));
         }
+    }
+
+    #[test]
+    fn the_first_pings_of_a_large_set_are_paced() {
+        let mut peers = vec![Default::default(); 1000];
+        let ping_counts = (0..200).map(|_| run_ticks(&mut peers, 0, 1));
+        assert_eq!(ping_counts.max(), Some(INITIAL_PINGS_PER_TICK + PINGS_PER_TICK));
+        assert!(peers.iter().all(|(liveness, _)| liveness.ping_count >= INITIAL_PING_COUNT));
     }
 
     #[test]

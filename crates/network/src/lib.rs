@@ -27,6 +27,7 @@ mod read_turns;
 mod reader;
 mod relay;
 mod search;
+mod tcp;
 mod throttle;
 pub mod tls;
 
@@ -47,10 +48,10 @@ pub use crate::budget::Permit;
 pub use crate::duplicates::DuplicateProcess;
 use crate::framing::Stream;
 use crate::handshake_thread::HandshakeThread;
-pub use crate::listener::bind_listener;
 use crate::mesh::{Command, Mesh};
 pub use crate::presence::{Activity, Presence};
 use crate::relay::RelayHandle;
+pub use crate::tcp::bind_listener;
 
 /// Limits the messages on their way from background threads to the network thread.
 const MAX_DISPATCH_BYTES: usize = 64 << 20;
@@ -143,7 +144,7 @@ impl Network {
             .build()?;
         let listener = {
             let _context = runtime.enter();
-            listener::bind_listener(settings.listen_address)?
+            tcp::bind_peer_listener(settings.listen_address)?
         };
         let (commands, receiver) = mpsc::unbounded_channel();
         let (search_addresses, search_receiver) = watch::channel(None);
@@ -186,7 +187,7 @@ impl Network {
         self.commands.send(Command::SetKeyring(keyring)).ok();
     }
 
-    /// Every direct peer learns `activity` within a tenth of a heartbeat interval.
+    /// The direct peers learn `activity` in turn, 32 in each tenth of a heartbeat interval.
     pub fn set_activity(&self, activity: Activity) {
         *self.mesh.activity.lock() = Some(activity);
         self.mesh.duplicates.lock().priority.has_recovered |=

@@ -6,12 +6,11 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use handoff_types::{PeerSource, select_evicted_index};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -19,16 +18,7 @@ use crate::handshake::{self, HANDSHAKE_TIMEOUT};
 use crate::mesh::Mesh;
 use crate::throttle::Throttle;
 
-const BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// Binds with a backlog that takes a connection from every peer at once.
-pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
-}
 
 async fn accept_session(
     mesh: &Arc<Mesh>,

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use handoff_signer::Keyring;
 use handoff_types::{Channel, Peer, PeerSource, PublicKey, Randomness, select_evicted_index};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -24,12 +24,12 @@ use crate::budget::{Budget, Permit};
 use crate::buffers::limit_buffers;
 use crate::connection::Connection;
 use crate::descriptors::ConnectionLimits;
-use crate::dialer::{Target, maintain_connection};
+use crate::dialer::{MAX_CONCURRENT_DIALS, Target, maintain_connection};
 use crate::duplicates::DuplicateState;
 use crate::framing::Stream;
 use crate::handshake::Session;
 use crate::handshake_thread::HandshakeThread;
-use crate::heartbeats::{FailureDetector, TICKS_PER_INTERVAL};
+use crate::heartbeats::{FailureDetector, TICKS_PER_INTERVAL, sample_items};
 use crate::inbound::{Quota, SharedBudgets};
 use crate::read_turns::ReadTurns;
 use crate::reader::Reader;
@@ -37,6 +37,8 @@ use crate::relay::{RelayHandle, RelayInput};
 use crate::{Activity, Event, Settings, Traffic, tls};
 
 const RECIPIENTS_PER_TURN: usize = 8;
+/// Every node changes its activity at a stall, so each tells only this many peers in a tick.
+const ACTIVITY_REPORTS_PER_TICK: usize = 32;
 
 pub(crate) enum Command {
     Send { recipients: Vec<PublicKey>, channel: Channel, message: Bytes, _permit: Permit },
@@ -94,6 +96,7 @@ pub(crate) struct Mesh {
     pub(crate) keyring: ArcSwap<Keyring>,
     pub(crate) instance_id: u128,
     pub(crate) dial_count: AtomicU64,
+    pub(crate) dial_slots: Semaphore,
     pub(crate) connector: TlsConnector,
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) routes: ArcSwap<Routes>,
@@ -138,6 +141,7 @@ impl Mesh {
             settings,
             instance_id,
             dial_count: AtomicU64::new(0),
+            dial_slots: Semaphore::new(MAX_CONCURRENT_DIALS),
             connector,
             acceptor,
             routes: ArcSwap::default(),
@@ -380,15 +384,22 @@ impl Mesh {
 
     /// Detects silent peers, reports this node's activity and enforces the limits on buffers.
     pub(crate) async fn check_connections(self: Arc<Self>) {
+        let mut randomness = Randomness::from_os();
         let mut failure_detector = FailureDetector::default();
         loop {
             sleep(self.settings.heartbeat_interval / TICKS_PER_INTERVAL).await;
             let mut connections: Vec<_> =
                 self.table.lock().slots.iter().map(|slot| slot.connection.clone()).collect();
-            failure_detector.run_tick(&connections);
+            failure_detector.run_tick(&connections, &mut randomness);
             let activity = *self.activity.lock();
             if let Some(activity) = activity {
-                connections.iter().for_each(|connection| connection.send_activity(activity));
+                let is_outdated =
+                    |connection: &&Arc<Connection>| !connection.has_sent_activity(activity);
+                let outdated = connections.iter().filter(is_outdated).collect();
+                for connection in sample_items(outdated, ACTIVITY_REPORTS_PER_TICK, &mut randomness)
+                {
+                    connection.send_activity(activity);
+                }
             }
             connections
                 .extend(self.table.lock().slots.iter().filter_map(|slot| slot.duplicate.upgrade()));
@@ -429,7 +440,7 @@ impl Mesh {
 
     fn set_peers(
         self: &Arc<Self>,
-        peers: Vec<(PublicKey, String)>,
+        mut peers: Vec<(PublicKey, String)>,
         dialers: &mut HashMap<(Target, bool), JoinHandle<()>>,
     ) {
         let mut listed_addresses = HashMap::<_, Vec<_>>::new();
@@ -445,8 +456,10 @@ impl Mesh {
         }
         let keyring = self.keyring.load();
         let mut obsolete_dialers = std::mem::take(dialers);
-        if !peers.iter().any(|(identity, _)| keyring.has_identity(identity)) {
-            self.has_probed.cancel();
+        match peers.iter().position(|(identity, _)| keyring.has_identity(identity)) {
+            // Each node dials in another order, so that no peer gets all handshakes at once.
+            Some(own_index) => peers.rotate_left(own_index),
+            None => self.has_probed.cancel(),
         }
         for (identity, address) in peers {
             let key =

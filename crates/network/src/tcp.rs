@@ -1,0 +1,106 @@
+//! The TCP options of peer connections. They need no privilege and no change of the kernel's settings.
+
+use std::io;
+use std::net::SocketAddr;
+
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+const BACKLOG: u32 = 4096;
+/// The kernel takes little more than it can send, so priorities apply until shortly before that.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
+/// Covers the blocks that a leader sends in the longest round trip at the reference load.
+#[cfg(target_os = "linux")]
+const INITIAL_RECEIVE_WINDOW_BYTES: libc::c_int = 1 << 20;
+
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
+/// Linux starts a connection with a receive window of 64 KiB, and widens it only under traffic, so
+/// a new leader's fourth block would wait for a round trip. A raised `SO_RCVLOWAT` widens the window
+/// for good. Unlike `SO_RCVBUF`, it leaves the automatic tuning on, and `rmem_max` does not limit it.
+/// See `journal/measurements/cold-connections.md`.
+fn create_peer_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = create_socket(address)?;
+    #[cfg(target_os = "linux")]
+    for low_water_bytes in [INITIAL_RECEIVE_WINDOW_BYTES, 1] {
+        set_receive_low_water_mark(&socket, low_water_bytes)?;
+    }
+    Ok(socket)
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn set_receive_low_water_mark(socket: &TcpSocket, bytes: libc::c_int) -> io::Result<()> {
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(socket);
+    let (value, length) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
+    // SAFETY: `descriptor` is open, and `value` points to `length` bytes that outlive the call.
+    match unsafe {
+        libc::setsockopt(descriptor, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length)
+    } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+fn listen_on(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpListener> {
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Binds with a backlog that takes a connection from every peer at once.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    listen_on(create_socket(address)?, address)
+}
+
+/// The accepted sockets inherit the wide receive window.
+pub(crate) fn bind_peer_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    listen_on(create_peer_socket(address)?, address)
+}
+
+pub(crate) async fn connect_to_peer(address: SocketAddr) -> io::Result<TcpStream> {
+    create_peer_socket(address)?.connect(address).await
+}
+
+/// `congestion_control` applies only to a connection that leaves this host.
+pub(crate) fn configure_stream(
+    socket: &TcpStream,
+    congestion_control: Option<&str>,
+) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        let options = socket2::SockRef::from(socket);
+        options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        if let Some(name) = congestion_control
+            && !socket.peer_addr()?.ip().is_loopback()
+            && let Err(error) = options.set_tcp_congestion(name.as_bytes())
+        {
+            static WARNING: std::sync::Once = std::sync::Once::new();
+            WARNING.call_once(|| tracing::warn!(name, %error, "cannot set congestion_control"));
+        }
+    }
+    socket.set_nodelay(true)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use socket2::SockRef;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn both_ends_have_a_wide_receive_buffer_and_wake_for_one_byte() -> io::Result<()> {
+        let listener = bind_peer_listener(([127, 0, 0, 1], 0).into())?;
+        let dialed = connect_to_peer(listener.local_addr()?).await?;
+        let (accepted, _) = listener.accept().await?;
+        for (sender, receiver) in [(&dialed, &accepted), (&accepted, &dialed)] {
+            let buffer_bytes = SockRef::from(receiver).recv_buffer_size()?;
+            assert!(buffer_bytes >= INITIAL_RECEIVE_WINDOW_BYTES as usize, "{buffer_bytes} bytes");
+            SockRef::from(sender).send(&[1])?;
+            assert_eq!(receiver.peek(&mut [0; 2]).await?, 1);
+        }
+        Ok(())
+    }
+}
