@@ -24,6 +24,7 @@ use crate::handshake::{Binding, Proofs, Session, SoftwareVersion};
 use crate::heartbeats::{Liveness, RoundTrips};
 use crate::inbound::Quota;
 use crate::presence::{Activity, Presence};
+use crate::tcp::BbrRestarter;
 
 /// Plaintext that is encrypted for one system call.
 const WRITE_BATCH_BYTES: usize = 48 << 10;
@@ -47,6 +48,7 @@ pub(crate) struct Wire {
     outbox: Outbox,
     /// The network thread will continue writing, so senders only enqueue.
     has_backlog: bool,
+    bbr_restarter: Option<BbrRestarter>,
 }
 
 pub(crate) struct Connection {
@@ -91,10 +93,16 @@ impl Connection {
         };
         tls.set_buffer_limit(None);
         let round_trip_us = round_trip.as_micros() as u64;
+        let bbr_restarter = BbrRestarter::new(&socket);
         Arc::new(Self {
             source: socket.peer_addr().ok().map(|address| address.ip().into()),
             socket,
-            wire: Mutex::new(Wire { tls, outbox: Outbox::default(), has_backlog: false }),
+            wire: Mutex::new(Wire {
+                tls,
+                outbox: Outbox::default(),
+                has_backlog: false,
+                bbr_restarter,
+            }),
             peer: ArcSwap::from_pointee(peer),
             binding,
             instance_id,
@@ -151,6 +159,11 @@ impl Connection {
         let mut wire = self.wire.lock();
         let is_admitted = wire.outbox.push(stream, message);
         if !wire.has_backlog {
+            if let Some(restarter) = &mut wire.bbr_restarter
+                && let Err(error) = restarter.restart_if_due(&self.socket, Instant::now())
+            {
+                self.close(format_args!("cannot restart BBR: {error}"));
+            }
             match self.write_queued(&mut wire) {
                 Ok(false) => {}
                 Err(error) if error.kind() != io::ErrorKind::WouldBlock => self.close(error),

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -12,6 +13,8 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 /// Covers the blocks that a leader sends in the longest round trip at the reference load.
 #[cfg(target_os = "linux")]
 const INITIAL_RECEIVE_WINDOW_BYTES: libc::c_int = 1 << 20;
+/// BBR probes the round trip 10 s after its start, which leaves 5 s for the acknowledgements.
+const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(5);
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
@@ -82,6 +85,49 @@ pub(crate) fn configure_stream(
         }
     }
     socket.set_nodelay(true)
+}
+
+/// Keeps BBR from delaying a connection that does not fill its path.
+///
+/// Every 10 s, BBR drains its queue to measure the round trip: it allows only four packets in flight
+/// for more than 200 ms. A stream of blocks or votes builds no queue, and is only delayed by that, by up
+/// to two round trips. Selecting BBR anew restarts those 10 s and keeps the congestion window. A
+/// connection with a backlog is left alone. See `journal/measurements/cold-connections.md`.
+pub(crate) struct BbrRestarter {
+    restarted_at: Instant,
+}
+
+#[cfg(target_os = "linux")]
+impl BbrRestarter {
+    /// Returns `None` unless `socket` uses BBR and leaves this host.
+    pub(crate) fn new(socket: &TcpStream) -> Option<Self> {
+        let name = socket2::SockRef::from(socket).tcp_congestion().ok()?;
+        (name.starts_with(b"bbr\0") && !socket.peer_addr().ok()?.ip().is_loopback())
+            .then(|| Self { restarted_at: Instant::now() })
+    }
+
+    /// Call this before each write to a connection without a backlog.
+    pub(crate) fn restart_if_due(&mut self, socket: &TcpStream, now: Instant) -> io::Result<()> {
+        if now >= self.restarted_at + BBR_RESTART_INTERVAL {
+            self.restarted_at = now;
+            // Selecting the present algorithm has no effect. Every process may select Reno.
+            let options = socket2::SockRef::from(socket);
+            options.set_tcp_congestion(b"reno")?;
+            options.set_tcp_congestion(b"bbr")?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+impl BbrRestarter {
+    pub(crate) fn new(_: &TcpStream) -> Option<Self> {
+        None
+    }
+
+    pub(crate) fn restart_if_due(&mut self, _: &TcpStream, _: Instant) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 #[cfg(all(test, target_os = "linux"))]
