@@ -8,7 +8,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use handoff_storage::{OsDisk, Storage};
+use handoff_storage::{AccountIndex, DEFAULT_RUN_LENGTH, OsDisk, Storage};
 use handoff_types::merkle::{Frontier, compute_proof_root};
 use handoff_types::{
     AccountId, Action, Amount, ChainId, Epoch, LogEntry, Nonce, Outcome, Position, Randomness,
@@ -22,7 +22,8 @@ const MAX_EXPIRY_MS: u64 = 300_000;
 const QUERY_COUNT: usize = 2000;
 
 fn build_entry(position: u64) -> LogEntry {
-    let (timestamp_ms, account) = (position / ENTRIES_PER_MS, AccountId::default());
+    let (timestamp_ms, mut account) = (position / ENTRIES_PER_MS, AccountId::default());
+    account.0[..8].copy_from_slice(&position.to_le_bytes());
     let body = TransactionBody {
         sender: account,
         nonce: Nonce(position),
@@ -60,10 +61,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("expected DIRECTORY ENTRY_COUNT".into());
     };
     let (directory, size) = (tempfile::tempdir_in(directory)?, size.parse::<u64>()?);
-    let open_history =
-        || Ok::<_, Box<dyn Error>>(Storage::open(Arc::new(OsDisk::open(&directory)?))?.0.history);
+    let open_storage =
+        || Ok::<_, Box<dyn Error>>(Storage::open(Arc::new(OsDisk::open(&directory)?))?.0);
 
-    let (history, mut frontier, mut times) = (open_history()?, Frontier::default(), Vec::new());
+    let (history, mut frontier, mut times) =
+        (open_storage()?.history, Frontier::default(), Vec::new());
     for start in (0..size).step_by(BLOCK_LENGTH as usize) {
         let entries: Vec<_> = (start..size.min(start + BLOCK_LENGTH)).map(build_entry).collect();
         let ids: Vec<_> =
@@ -84,10 +86,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     drop(history);
 
     let started_at = Instant::now();
-    let history = open_history()?;
+    let storage = open_storage()?;
+    let history = &storage.history;
     print_process_state(&format!("opened in {:.1?}", started_at.elapsed()))?;
     let (mut randomness, root) = (Randomness::from_seed(1), frontier.compute_root());
-    let mut measure_query = |label, is_right: &dyn Fn(&LogEntry) -> bool| {
+    let mut measure_query = |label: &str, is_right: &dyn Fn(&LogEntry) -> bool| {
         let time_query = |_| {
             let entry = build_entry(randomness.sample_index(size as usize) as u64);
             let started_at = Instant::now();
@@ -110,6 +113,14 @@ fn main() -> Result<(), Box<dyn Error>> {
             compute_proof_root(entry.compute_leaf_hash(), entry.position.0, size, &proof)
                 == Some(root)
         })
+    });
+    let index = AccountIndex::open(&storage, DEFAULT_RUN_LENGTH)?;
+    while index.update_index()? {}
+    let names = directory.path().join("history").read_dir()?.flatten().map(|file| file.path());
+    let run_count = names.filter(|path| path.extension() == Some("accounts".as_ref())).count();
+    measure_query(&format!("account history over {run_count} runs"), &|entry| {
+        let page = index.read_page(&entry.transaction.body.sender, 0..size, 100);
+        page.is_ok_and(|page| page.entries == [entry.clone()])
     });
     print_process_state("after the queries")
 }

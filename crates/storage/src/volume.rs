@@ -13,6 +13,7 @@ use rustix::io::Errno;
 use crate::disk::{DIRECTORIES, get_directory};
 use crate::error::WithPath;
 use crate::frame::{FRAME_OVERHEAD, Format, get_frame_length, parse_frame};
+use crate::history::ShardTable;
 use crate::{Disk, DiskFile, StorageError};
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -27,6 +28,7 @@ const RESERVED_SPACE_BYTES: u64 = 1 << 30;
 pub struct Volume {
     disk: Arc<dyn Disk>,
     failure: Arc<OnceLock<String>>,
+    shards: Arc<ShardTable>,
     /// See [`Volume::isolate_failures`].
     is_isolated: bool,
     /// Shifts the offsets at which writeback starts. Validators write the same bytes at the same
@@ -38,16 +40,21 @@ impl Volume {
     /// Removes temporary files, and makes durable the names that a killed process left unsynced.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
         let writeback_phase = u64::from(disk.sample_salt()) * PAGE_BYTES % WRITEBACK_BYTES;
-        let volume = Self { disk, failure: Arc::default(), is_isolated: false, writeback_phase };
+        let (failure, shards) = Default::default();
+        let volume = Self { disk, failure, shards, is_isolated: false, writeback_phase };
         for directory in DIRECTORIES {
-            for name in volume.disk.list_files(directory).with_path(directory)? {
-                if name.ends_with(TEMPORARY_SUFFIX) {
-                    volume.remove_file(&format!("{directory}/{name}"))?;
-                }
-            }
-            volume.sync_directory(directory)?;
+            volume.remove_temporary_files(directory)?;
         }
         Ok(volume)
+    }
+
+    /// Removes the temporary files of `directory`, and syncs it. Returns the other names.
+    pub fn remove_temporary_files(&self, directory: &str) -> Result<Vec<String>, StorageError> {
+        let mut names = self.list_names(directory)?;
+        for name in names.extract_if(.., |name| name.ends_with(TEMPORARY_SUFFIX)) {
+            self.remove_file(&format!("{directory}/{name}"))?;
+        }
+        self.sync_directory(directory).map(|()| names)
     }
 
     /// Returns a handle for files that can be recomputed and that are only ever created whole. Its
@@ -88,6 +95,18 @@ impl Volume {
         self.disk.sample_salt()
     }
 
+    pub fn get_shards(&self) -> &ShardTable {
+        &self.shards
+    }
+
+    pub fn get_shard_length(&self) -> usize {
+        self.disk.get_shard_length()
+    }
+
+    pub fn get_segment_bytes(&self) -> u64 {
+        self.disk.get_segment_bytes()
+    }
+
     /// Samples the size at which a segment ends. The spread keeps validators, which all write the
     /// same bytes, from starting their segments in the same round.
     pub fn sample_segment_bytes(&self) -> u64 {
@@ -95,11 +114,15 @@ impl Volume {
         half + u64::from(self.sample_salt()) % half
     }
 
+    pub fn list_names(&self, directory: &str) -> Result<Vec<String>, StorageError> {
+        self.disk.list_files(directory).with_path(directory)
+    }
+
     /// Lists, in order, the numbers of the files named `NUMBER.extension` in `directory`.
     pub fn list_numbers(&self, directory: &str, extension: &str) -> Result<Vec<u64>, StorageError> {
-        let names = self.disk.list_files(directory).with_path(directory)?;
-        let parse = |name: &String| name.strip_suffix(extension)?.strip_suffix('.')?.parse().ok();
-        let mut numbers: Vec<u64> = names.iter().filter_map(parse).collect();
+        let names = self.list_names(directory)?;
+        let mut numbers: Vec<_> =
+            names.iter().filter_map(|name| parse_number(name, extension)).collect();
         numbers.sort_unstable();
         Ok(numbers)
     }
@@ -155,11 +178,21 @@ impl Volume {
         self.mutate(&file.path, || file.file.sync())
     }
 
+    /// A crash may undo the creation.
+    pub fn create_directory(&self, path: &str) -> Result<(), StorageError> {
+        self.mutate(path, || self.disk.create_directory(path))
+    }
+
+    /// Removes an empty directory. A crash may undo the removal.
+    pub fn remove_directory(&self, path: &str) -> Result<(), StorageError> {
+        self.mutate(path, || self.disk.remove_directory(path))
+    }
+
     pub fn sync_directory(&self, directory: &str) -> Result<(), StorageError> {
         self.mutate(directory, || self.disk.sync_directory(directory))
     }
 
-    /// Replaces `to`, which is in the same directory. A crash may undo the rename.
+    /// Replaces `to`. A crash may undo the rename.
     pub fn rename_file(&self, from: &str, to: &str) -> Result<(), StorageError> {
         self.mutate(to, || self.disk.rename_file(from, to))
     }
@@ -201,6 +234,11 @@ impl Volume {
 /// Returns the path `directory/NUMBER.extension`, which sorts by number.
 pub fn format_path(directory: &str, number: u64, extension: &str) -> String {
     format!("{directory}/{number:020}.{extension}")
+}
+
+/// Returns the number in a `name` of the form `NUMBER.extension`.
+pub fn parse_number(name: &str, extension: &str) -> Option<u64> {
+    name.strip_suffix(extension)?.strip_suffix('.')?.parse().ok()
 }
 
 #[derive(Clone)]

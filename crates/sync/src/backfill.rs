@@ -134,6 +134,7 @@ impl Backfill {
             .is_some_and(|summary| history.get_size() >= summary.start_position.0)
             && self.missing_blobs.is_empty()
             && !self.has_unsynced_pages
+            && !history.has_unchecked_files()
             && !self.subtrees.expects_pages()
             && (gaps.is_empty() || has_pruned_peers);
         let start = if has_pruned_peers { Position(gaps[0].positions.end) } else { first_retained };
@@ -159,6 +160,7 @@ impl Backfill {
             self.scrubber.run_step()?;
             self.subtrees.scrub_batch(now)?;
         }
+        self.storage.history.check_cataloged_files()?;
         self.subtrees.scan_new_subtrees(now)?;
         // The installation of a snapshot may add a gap at any time, so the size comes first.
         let stored_size = self.storage.history.get_stored_size();
@@ -188,8 +190,11 @@ impl Backfill {
         }
         let expects_blobs =
             !self.missing_blobs.is_empty() && self.blob_attempt_count <= 8 * MAX_BLOB_REQUESTS;
-        let is_active =
-            has_unscanned_epochs || expects_pages || expects_blobs || self.subtrees.is_active();
+        let is_active = has_unscanned_epochs
+            || expects_pages
+            || expects_blobs
+            || self.subtrees.is_active()
+            || self.storage.history.has_unchecked_files();
         self.next_pass_at = now + if is_active { PAGE_INTERVAL } else { SCAN_INTERVAL };
         Ok(self.next_pass_at)
     }

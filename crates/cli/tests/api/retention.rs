@@ -183,6 +183,14 @@ impl Disk for FullDisk {
         self.0.remove_file(path)
     }
 
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        self.0.create_directory(path)
+    }
+
+    fn remove_directory(&self, path: &str) -> io::Result<()> {
+        self.0.remove_directory(path)
+    }
+
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
         self.0.list_files(directory)
     }

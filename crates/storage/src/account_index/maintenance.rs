@@ -122,7 +122,9 @@ impl AccountIndex {
             if ranges.iter().any(|present| present.start <= start && end <= present.end) {
                 return Some(start..end);
             }
-            start = end;
+            // A gap may span millions of runs.
+            let present = ranges.iter().find(|present| present.end > end)?;
+            start = end.max(self.get_run_start(present.start).min(next_start));
         }
     }
 

@@ -1,7 +1,8 @@
 //! One immutable file of the account index: the sorted records of a range of positions.
 //!
 //! The file has a header, then frames of [`BLOCK_LENGTH`] records. Only the last frame is shorter,
-//! so a look-up is a binary search over frames and needs nothing in memory.
+//! so a look-up searches the frames and needs nothing in memory. Keys are hashes, so interpolation
+//! finds a frame in about four reads, whatever the length of the run.
 
 use std::ops::Range;
 
@@ -18,6 +19,8 @@ const BLOCK_LENGTH: u64 = 128;
 /// A key, and a position as a 32-bit offset from the start of the run.
 const RECORD_BYTES: usize = 12;
 const FRAME_BYTES: u64 = (FRAME_OVERHEAD + BLOCK_LENGTH as usize * RECORD_BYTES) as u64;
+/// A search alternates with bisection after this many reads, since one key may fill many frames.
+const INTERPOLATED_READ_COUNT: u32 = 6;
 
 /// The key of an account, and the position of an entry that it sent or received.
 pub type Record = (u64, u64);
@@ -100,6 +103,27 @@ impl Run {
         Ok(body.chunks_exact(RECORD_BYTES).map(decode_record).collect())
     }
 
+    /// Returns the index of the first block that has a record from `target` on, or the block count.
+    fn find_block(&self, target: Record) -> Result<u64, StorageError> {
+        let (mut low, mut high) = (0, self.header.get_block_count());
+        let (mut low_key, mut high_key, mut read_count) = (0, u64::MAX, 0);
+        while low < high {
+            let offset = (u128::from(target.0 - low_key) * u128::from(high - low))
+                .checked_div(u128::from(high_key - low_key))
+                .filter(|_| read_count < INTERPOLATED_READ_COUNT || read_count % 2 == 1);
+            let index = offset.map_or(low.midpoint(high), |offset| low + offset as u64);
+            let index = index.min(high - 1);
+            let records = self.read_block(index)?;
+            match (records[0], records[records.len() - 1]) {
+                (_, last) if last < target => (low, low_key) = (index + 1, last.0),
+                (first, _) if first < target => return Ok(index),
+                (first, _) => (high, high_key) = (index, first.0),
+            }
+            read_count += 1;
+        }
+        Ok(low)
+    }
+
     /// Lists the first `limit` positions from `from` whose records have `key`.
     pub fn find_positions(
         &self,
@@ -107,17 +131,8 @@ impl Run {
         from: u64,
         limit: usize,
     ) -> Result<Vec<u64>, StorageError> {
-        let (mut low, mut high) = (0, self.header.get_block_count());
-        while low < high {
-            let middle = low.midpoint(high);
-            if self.read_block(middle)?.last() < Some(&(key, from)) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
         let mut positions = Vec::new();
-        for block_index in low..self.header.get_block_count() {
+        for block_index in self.find_block((key, from))?..self.header.get_block_count() {
             for record in
                 self.read_block(block_index)?.into_iter().filter(|record| *record >= (key, from))
             {

@@ -95,6 +95,14 @@ impl Disk for FrozenDisk {
         self.memory.remove_file(path)
     }
 
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        self.memory.create_directory(path)
+    }
+
+    fn remove_directory(&self, path: &str) -> io::Result<()> {
+        self.memory.remove_directory(path)
+    }
+
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
         let paths = self.open_files.keys();
         let names = paths.filter_map(|path| path.strip_prefix(directory)?.strip_prefix('/'));

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use handoff_types::Randomness;
 use parking_lot::Mutex;
 
-use super::{Disk, DiskFile, get_directory, report_detached_file};
+use super::{DEFAULT_SHARD_LENGTH, Disk, DiskFile, get_directory, report_detached_file};
 use crate::volume::PAGE_BYTES;
 
 const SECTOR_BYTES: usize = 512;
@@ -29,7 +29,7 @@ type NameChange = Vec<(String, Option<usize>)>;
 
 #[derive(Clone, Default)]
 struct State {
-    /// Indexed by file id. A crash empties those that have no name.
+    /// Indexed by file id. A crash empties those that have no name. A subdirectory is an empty file.
     files: Vec<Content>,
     names: BTreeMap<String, usize>,
     durable_names: BTreeMap<String, usize>,
@@ -38,6 +38,7 @@ struct State {
     /// The values of `operation_count` at which an operation fails.
     failing_operations: Range<u64>,
     segment_bytes: u64,
+    shard_length: Option<usize>,
     salt_count: u64,
     available_bytes: Option<u64>,
     /// The suffix of the paths whose reads fail periodically, and the period in reads.
@@ -153,6 +154,12 @@ impl State {
         is_affected && self.read_count.is_multiple_of(*period)
     }
 
+    /// Fails if `path` is in a subdirectory that does not exist.
+    fn check_directory(&self, path: &str) -> io::Result<()> {
+        let directory = get_directory(path);
+        if directory.contains('/') { self.get_file_id(directory).map(drop) } else { Ok(()) }
+    }
+
     fn get_file_id(&self, path: &str) -> io::Result<usize> {
         self.names.get(path).copied().ok_or_else(|| io::ErrorKind::NotFound.into())
     }
@@ -177,6 +184,11 @@ impl MemoryDisk {
     /// A small `segment_bytes` makes short tests span many files.
     pub fn with_segment_bytes(segment_bytes: u64) -> Self {
         Self(Arc::new(Mutex::new(State { segment_bytes, ..State::default() })))
+    }
+
+    /// A small `shard_length` makes short tests span many directories.
+    pub fn set_shard_length(&self, shard_length: usize) {
+        self.0.lock().shard_length = Some(shard_length);
     }
 
     /// Copies the disk with its unsynced data, but without a scheduled failure.
@@ -251,6 +263,10 @@ impl MemoryDisk {
             }
         }
         state.names = state.durable_names.clone();
+        // The files of a subdirectory are lost with it.
+        let mut names = state.names.clone();
+        names.retain(|path, _| state.check_directory(path).is_ok());
+        (state.names, state.durable_names) = (names.clone(), names);
         let mut files = vec![Content::default(); state.files.len()];
         for file_id in state.names.values() {
             files[*file_id] = std::mem::take(&mut state.files[*file_id]);
@@ -285,6 +301,7 @@ impl Disk for MemoryDisk {
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut state = self.begin_operation()?;
+        state.check_directory(path)?;
         let file_id = state.files.len();
         state.files.push(Content::default());
         state.change_names(vec![(path.to_owned(), Some(file_id))]);
@@ -294,6 +311,7 @@ impl Disk for MemoryDisk {
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         let mut state = self.begin_operation()?;
         let file_id = state.get_file_id(from)?;
+        state.check_directory(to)?;
         state.change_names(vec![(from.to_owned(), None), (to.to_owned(), Some(file_id))]);
         Ok(())
     }
@@ -305,10 +323,21 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        self.create_file(path).map(drop)
+    }
+
+    fn remove_directory(&self, path: &str) -> io::Result<()> {
+        match self.list_files(path)?.is_empty() {
+            true => self.remove_file(path),
+            false => Err(io::ErrorKind::DirectoryNotEmpty.into()),
+        }
+    }
+
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
-        let get_name =
-            |path: &String| Some(path.strip_prefix(directory)?.strip_prefix('/')?.into());
-        Ok(self.0.lock().names.keys().filter_map(get_name).collect())
+        let state = self.0.lock();
+        let paths = state.names.keys().filter(|path| get_directory(path) == directory);
+        Ok(paths.map(|path| path[directory.len() + 1..].to_owned()).collect())
     }
 
     fn sync_directory(&self, directory: &str) -> io::Result<()> {
@@ -326,6 +355,10 @@ impl Disk for MemoryDisk {
 
     fn get_segment_bytes(&self) -> u64 {
         self.0.lock().segment_bytes
+    }
+
+    fn get_shard_length(&self) -> usize {
+        self.0.lock().shard_length.unwrap_or(DEFAULT_SHARD_LENGTH)
     }
 
     fn sample_salt(&self) -> u32 {

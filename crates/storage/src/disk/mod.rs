@@ -1,6 +1,6 @@
 //! The file system operations that storage uses.
 //!
-//! A path is `directory/name`. After a crash, each unsynced 512-byte sector holds its old or its
+//! A path is `directory/name`, where `directory` may be a subdirectory. After a crash, each unsynced 512-byte sector holds its old or its
 //! new content, and each unsynced creation, rename or removal has happened entirely or not at all.
 
 mod frozen;
@@ -18,6 +18,7 @@ pub use os::{
 };
 
 pub(crate) const DIRECTORIES: [&str; 4] = ["blobs", "history", "journal", "snapshots"];
+const DEFAULT_SHARD_LENGTH: usize = 1024;
 
 pub trait Disk: Send + Sync {
     /// Opens an existing file for reading and writing.
@@ -26,12 +27,17 @@ pub trait Disk: Send + Sync {
     /// Creates an empty file.
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn DiskFile>>;
 
-    /// Replaces `to`, which is in the same directory as `from`.
+    /// Replaces `to`.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
 
     fn remove_file(&self, path: &str) -> io::Result<()>;
 
-    /// Lists names, without the directory.
+    fn create_directory(&self, path: &str) -> io::Result<()>;
+
+    /// Removes an empty directory.
+    fn remove_directory(&self, path: &str) -> io::Result<()>;
+
+    /// Lists the names of the files and subdirectories, without the directory.
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>>;
 
     fn sync_directory(&self, directory: &str) -> io::Result<()>;
@@ -43,6 +49,11 @@ pub trait Disk: Send + Sync {
 
     /// The size after which the journal and the history start a new file, at the latest.
     fn get_segment_bytes(&self) -> u64;
+
+    /// The number of segments after which the history starts a new directory.
+    fn get_shard_length(&self) -> usize {
+        DEFAULT_SHARD_LENGTH
+    }
 
     /// Samples a number that peers cannot predict.
     fn sample_salt(&self) -> u32;
@@ -68,7 +79,7 @@ pub trait DiskFile: Send + Sync {
 }
 
 pub(crate) fn get_directory(path: &str) -> &str {
-    path.split_once('/').map_or("", |(directory, _)| directory)
+    path.rsplit_once('/').map_or("", |(directory, _)| directory)
 }
 
 /// Its kind is not `NotFound`, which callers take for an absent file that they can do without.

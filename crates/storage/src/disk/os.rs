@@ -135,6 +135,14 @@ impl Disk for OsDisk {
         fs::remove_file(self.resolve_owned_path(path)?)
     }
 
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        create_owned_directories(&self.resolve_owned_path(path)?)
+    }
+
+    fn remove_directory(&self, path: &str) -> io::Result<()> {
+        fs::remove_dir(self.resolve_owned_path(path)?)
+    }
+
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
         let entries = fs::read_dir(self.root.join(directory))?;
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()

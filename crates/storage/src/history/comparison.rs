@@ -50,8 +50,8 @@ impl History {
         // A segment that starts at `size` holds only a frontier, and its predecessor has the entries.
         for segment_index in 0..2 {
             self.run_comparison(|reader| {
-                let mut segments = reader.get_state().segments.range(..=size);
-                let Some((_, segment)) = segments.nth_back(segment_index) else { return Ok(None) };
+                let mut segments = reader.get_state().segments.iter_before(size.saturating_add(1));
+                let Some(segment) = segments.nth(segment_index) else { return Ok(None) };
                 let levels = (0..u64::BITS).rev().filter(|level| size >> level & 1 == 1);
                 for (level, &expected) in levels.zip(frontier.get_peaks()) {
                     let end = size >> level << level;

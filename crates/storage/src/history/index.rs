@@ -10,10 +10,11 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::Hash;
 
-use super::segment::{DIRECTORY, OpenIndex, Summary};
+use super::segment::{OpenIndex, Summary};
+use super::shards::get_segment_path;
 use crate::StorageError;
 use crate::frame::{FRAME_OVERHEAD, Format, append_frame, parse_frame};
-use crate::volume::{File, Volume, format_path};
+use crate::volume::{File, Volume};
 
 pub const INDEX_EXTENSION: &str = "index";
 pub const BACKUP_EXTENSION: &str = "backup";
@@ -22,12 +23,12 @@ const FRAME_BYTES: usize = FRAME_OVERHEAD + PAGE_BYTES;
 const BUCKET_COUNT: usize = 256;
 const GROUPS_OFFSET: usize = 4 * (BUCKET_COUNT + 1);
 
-pub fn get_index_path(start: u64) -> String {
-    format_path(DIRECTORY, start, INDEX_EXTENSION)
+pub fn get_index_path(volume: &Volume, start: u64) -> String {
+    get_segment_path(volume, (start, INDEX_EXTENSION))
 }
 
-pub fn get_backup_path(start: u64) -> String {
-    format_path(DIRECTORY, start, BACKUP_EXTENSION)
+pub fn get_backup_path(volume: &Volume, start: u64) -> String {
+    get_segment_path(volume, (start, BACKUP_EXTENSION))
 }
 
 /// Returns the content of the index or backup file at `path`, after verifying all of its checksums.
@@ -105,7 +106,7 @@ pub struct IndexFile {
 
 impl IndexFile {
     pub fn open(volume: &Volume, start: u64) -> Result<Self, StorageError> {
-        Self::open_path(volume, &get_index_path(start), start)
+        Self::open_path(volume, &get_index_path(volume, start), start)
     }
 
     fn open_path(volume: &Volume, path: &str, start: u64) -> Result<Self, StorageError> {

@@ -7,7 +7,7 @@
 //!
 //! Nothing that it holds is assumed to be right: every append, frontier and page is compared with it.
 //!
-//! Memory holds about 100 bytes for each segment, and 5 bytes for each entry of at most three open
+//! Memory holds 48 bytes for each segment, and 5 bytes for each entry of at most three open
 //! segments. Only those keep a file open.
 
 mod comparison;
@@ -19,6 +19,8 @@ mod reader;
 mod root_file;
 mod scrubber;
 mod segment;
+mod segment_map;
+mod shards;
 mod subtrees;
 mod unproven;
 mod writer;
@@ -34,6 +36,7 @@ use parking_lot::{Mutex, RwLock};
 pub use page::{LogPage, PageError};
 pub use root_file::SUBTREE_LENGTH;
 pub use scrubber::Scrubber;
+pub(crate) use shards::ShardTable;
 pub use subtrees::{SUBTREE_PAGE_LENGTH, SubtreeGap, SubtreePage};
 
 use crate::volume::{File, Volume};
@@ -166,7 +169,7 @@ impl History {
     /// Returns the start of the first segment with unpruned entries, whether or not they are intact.
     pub fn find_first_stored(&self) -> Option<u64> {
         let state = self.0.state.read();
-        let mut ranges = state.segments.values().map(|segment| &segment.summary.positions);
+        let mut ranges = state.segments.iter_from(0).map(|segment| &segment.summary.positions);
         ranges.find(|range| range.end > state.floor.max(range.start)).map(|range| range.start)
     }
 
@@ -183,7 +186,9 @@ impl History {
     /// [`History::list_present`], it includes unreadable, corrupt and withheld entries.
     pub fn list_stored(&self) -> Vec<Range<u64>> {
         let state = self.0.state.read();
-        let loaded = state.segments.values().map(|segment| segment.summary.positions.clone());
+        let (mut start, size) = (0, state.get_size());
+        let loaded = (state.segments.iter_gaps().chain(std::iter::once(size..size)))
+            .map(|gap| std::mem::replace(&mut start, gap.end)..gap.start);
         let unread = state.unread_starts.iter().map(|start| *start..state.find_next_start(*start));
         let unpruned = loaded.chain(unread).map(|range| range.start.max(state.floor)..range.end);
         let mut ranges: Vec<_> = unpruned.filter(|range| !range.is_empty()).collect();

@@ -9,6 +9,7 @@ use handoff_types::{ChainId, Hash, LogEntry, Position, TransactionId, decode};
 use super::page::{LogPage, list_siblings};
 use super::root_file::{self, NodeId, SUBTREE_LEVEL};
 use super::segment::{GROUP_LEVEL, Group, GroupError, Segment, get_entries_path, get_id_key};
+use super::segment_map::SegmentMap;
 use crate::volume::Volume;
 use crate::{ReadError, StorageError};
 
@@ -20,8 +21,12 @@ pub struct DamagedGroup {
 
 #[derive(Default)]
 pub struct State {
-    /// By first position. They do not overlap, and only open ones may be empty.
-    pub segments: BTreeMap<u64, Segment>,
+    /// They do not overlap, and only open ones may be empty.
+    pub segments: SegmentMap,
+    /// The first positions of the shards that have no catalog.
+    pub uncataloged_shards: BTreeSet<u64>,
+    /// The starts of the segments that the start took from catalogs, and whose files are unchecked.
+    pub unchecked_starts: Range<u64>,
     /// Positions below this one are pruned.
     pub floor: u64,
     /// The groups whose entries were found corrupt or unreadable, by first position.
@@ -36,8 +41,7 @@ pub struct State {
 
 impl State {
     pub fn get_size(&self) -> u64 {
-        let last = self.segments.values().next_back();
-        last.map_or(0, |segment| segment.summary.positions.end)
+        self.segments.get_last().map_or(0, |segment| segment.summary.positions.end)
     }
 
     pub fn get_served_size(&self) -> u64 {
@@ -46,7 +50,7 @@ impl State {
 
     /// Returns the last segment that starts at or before `position`.
     pub fn find_preceding(&self, position: u64) -> Option<&Segment> {
-        self.segments.range(..=position).next_back().map(|(_, segment)| segment)
+        self.segments.iter_before(position.saturating_add(1)).next()
     }
 
     pub fn find_segment(&self, position: u64) -> Option<&Segment> {
@@ -55,8 +59,8 @@ impl State {
 
     /// Returns the start of the first segment after `position`, or `u64::MAX`.
     pub fn find_next_start(&self, position: u64) -> u64 {
-        let next = self.segments.range(position.saturating_add(1)..).next();
-        next.map_or(u64::MAX, |(start, _)| *start)
+        let next = self.segments.iter_from(position.saturating_add(1)).next();
+        next.map_or(u64::MAX, Segment::get_start)
     }
 
     /// Returns the end of the damaged group with `position`, or else the next segment's start.
@@ -71,8 +75,7 @@ impl State {
         let position = position.max(self.floor);
         let start =
             self.find_segment(position).map_or(position, |segment| segment.summary.positions.start);
-        let mut ranges =
-            self.segments.range(start..).map(|(_, segment)| &segment.summary.positions);
+        let mut ranges = self.segments.iter_from(start).map(|segment| &segment.summary.positions);
         let stored = ranges.find(|positions| !positions.is_empty())?;
         Some(position.max(stored.start)..stored.end)
     }
@@ -83,7 +86,7 @@ impl State {
         let groups = self.damaged_groups.iter().map(|(start, group)| (*start, group.end));
         for (start, end) in groups.filter(|(_, end)| *end > self.floor) {
             match ranges.last_mut() {
-                Some(last) if last.end == start && !self.segments.contains_key(&start) => {
+                Some(last) if last.end == start && self.segments.get(start).is_none() => {
                     last.end = end;
                 }
                 _ => ranges.push(start..end),
@@ -94,14 +97,8 @@ impl State {
 
     /// Lists the positions between the floor and the size that no segment holds.
     pub fn list_missing(&self) -> Vec<Range<u64>> {
-        let mut end = self.floor;
-        let positions = self.segments.values().map(|segment| &segment.summary.positions);
-        let missing = positions.map(|positions| {
-            let gap = end..positions.start;
-            end = end.max(positions.end);
-            gap
-        });
-        missing.filter(|gap| !gap.is_empty()).collect()
+        let gaps = self.segments.iter_gaps().map(|gap| gap.start.max(self.floor)..gap.end);
+        gaps.filter(|gap| !gap.is_empty()).collect()
     }
 }
 
@@ -179,6 +176,18 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// Checks the file length and the index's header of the sealed segment at `start`, if there is one.
+    /// Returns false if that header is intact and has another summary than memory.
+    pub fn check_files(&mut self, start: u64) -> Result<bool, ReadError> {
+        let sealed = self.state.segments.get(start).filter(|segment| segment.open.is_none());
+        let Some(segment) = sealed else { return Ok(true) };
+        let index = self.record_damage(segment, segment.open_index(self.volume))?;
+        if index.into_summary() != segment.summary {
+            return Ok(false);
+        }
+        self.check_length(start).map(|()| true)
+    }
+
     /// Fails if the entry at `position` is pruned or unproven.
     fn check_readable(&self, position: u64) -> Result<(), ReadError> {
         let is_unproven =
@@ -207,7 +216,7 @@ impl<'a> Reader<'a> {
         decode(self.read_encoded_entry(position)?).map_err(|_| {
             let segment = self.state.find_preceding(position);
             let start = segment.map_or(0, |segment| segment.summary.positions.start);
-            StorageError::report_corruption(&get_entries_path(start), 0).into()
+            StorageError::report_corruption(&get_entries_path(self.volume, start), 0).into()
         })
     }
 
@@ -255,7 +264,7 @@ impl<'a> Reader<'a> {
     /// Returns the root of the `2^level` leaves before position `end`.
     pub fn read_node(&mut self, level: u32, end: u64) -> Result<Hash, ReadError> {
         // A node is stored by the segment that completed it, or as a peak by a later segment.
-        let next = self.state.segments.range(end..).next().map(|(_, segment)| segment);
+        let next = self.state.segments.iter_from(end).next();
         for segment in self.state.find_segment(end - 1).into_iter().chain(next) {
             let node = segment.find_node(self.volume, level, end);
             if let Some(node) = self.record_damage(segment, node)? {
@@ -310,7 +319,7 @@ impl<'a> Reader<'a> {
     /// Returns the frontier at the start of the first segment after `position`, or else at the end
     /// of the log. Neither depends on an entry's bytes.
     pub fn read_frontier_after(&mut self, position: u64) -> Result<Option<Frontier>, ReadError> {
-        let Some((_, segment)) = self.state.segments.range(position + 1..).next() else {
+        let Some(segment) = self.state.segments.iter_from(position + 1).next() else {
             let open = self.state.find_preceding(position).and_then(|last| last.open.as_ref());
             return Ok(open.map(|open| open.frontier.clone()));
         };
@@ -384,15 +393,13 @@ impl<'a> Reader<'a> {
         max_expiry_ms: u64,
     ) -> Result<Option<LogEntry>, ReadError> {
         let (expiry_ms, size) = (id.get_expiry_ms(), self.state.get_served_size());
-        for segment in self.state.segments.values().rev() {
-            if segment.summary.get_expiries_ms().contains(&expiry_ms) {
-                let positions = segment.find_positions(self.volume, get_id_key(id));
-                let positions = self.record_damage(segment, positions)?;
-                for position in positions.into_iter().filter(|position| *position < size) {
-                    let entry = self.read_entry(position)?;
-                    if entry.transaction.body.compute_id(chain_id) == *id {
-                        return Ok(Some(entry));
-                    }
+        for segment in self.state.segments.iter_by_expiry(expiry_ms) {
+            let positions = segment.find_positions(self.volume, get_id_key(id));
+            let positions = self.record_damage(segment, positions)?;
+            for position in positions.into_iter().filter(|position| *position < size) {
+                let entry = self.read_entry(position)?;
+                if entry.transaction.body.compute_id(chain_id) == *id {
+                    return Ok(Some(entry));
                 }
             }
         }

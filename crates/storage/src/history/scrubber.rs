@@ -6,12 +6,14 @@ use std::ops::Range;
 
 use super::History;
 use super::index::{get_backup_path, get_index_path, read_verified_index};
-use super::segment::get_group_end;
+use super::segment::{Segment, get_group_end};
 use crate::frame::Format;
 use crate::{ReadError, StorageError};
 
 /// The number of segments whose file length one step checks.
 const SEGMENTS_PER_STEP: usize = 64;
+/// The number of segments whose files one call of [`History::check_cataloged_files`] opens.
+const CATALOGED_SEGMENTS_PER_STEP: usize = 128;
 /// The number of groups whose checksums one step verifies: about 4 MiB of transfers.
 const GROUPS_PER_STEP: usize = 320;
 /// The number of steps that verify no checksum after each complete cycle.
@@ -48,6 +50,35 @@ fn ignore_gap(result: Result<(), ReadError>) -> Result<(), StorageError> {
 }
 
 impl History {
+    /// Whether [`History::check_cataloged_files`] has work left, so that a file may be missing or
+    /// truncated since before the start and not be a gap yet.
+    pub fn has_unchecked_files(&self) -> bool {
+        !self.0.state.read().unchecked_starts.is_empty()
+    }
+
+    /// Checks the files of the next segments that the start took from catalogs, as the start did with
+    /// those of the other segments. It fails if a catalog was outdated, which a restart corrects.
+    pub fn check_cataloged_files(&self) -> Result<(), StorageError> {
+        for _ in 0..CATALOGED_SEGMENTS_PER_STEP {
+            let state = self.0.state.read();
+            let unchecked = state.unchecked_starts.clone();
+            let next = state.segments.iter_from(unchecked.start).next().map(Segment::get_start);
+            drop(state);
+            let Some(start) = next.filter(|start| *start < unchecked.end) else {
+                self.0.state.write().unchecked_starts = 0..0;
+                break;
+            };
+            if self.run_optional_query(|reader| reader.check_files(start))? == Some(false) {
+                self.lock_writer()?.remove_catalog(start)?;
+                let path = get_index_path(&self.0.volume, start);
+                let error = std::io::Error::other("it differs from its catalog; restart the node");
+                return Err(StorageError::Io { path, error });
+            }
+            self.0.state.write().unchecked_starts.start = start + 1;
+        }
+        Ok(())
+    }
+
     /// Reads the present entries among `positions` from the disk and verifies their checksums.
     /// [`History::list_present`] then omits the damaged ones.
     pub fn verify_entries(&self, positions: Range<u64>) -> Result<(), StorageError> {
@@ -74,8 +105,9 @@ impl History {
             return Ok(());
         };
         drop(state);
-        let [index, backup] = [get_index_path(start), get_backup_path(start)]
-            .map(|path| read_verified_index(&self.0.volume, &path, start).ok());
+        let [index, backup] =
+            [get_index_path(&self.0.volume, start), get_backup_path(&self.0.volume, start)]
+                .map(|path| read_verified_index(&self.0.volume, &path, start).ok());
         if index.is_some() && index == backup {
             return Ok(());
         }
@@ -104,6 +136,7 @@ impl Scrubber {
     pub fn run_step(&mut self) -> Result<(), StorageError> {
         self.history.check_open_files()?;
         self.check_lengths()?;
+        self.history.lock_writer()?.write_catalogs();
         match self.remaining_pause_steps.checked_sub(1) {
             Some(remaining) => self.remaining_pause_steps = remaining,
             None => self.verify_checksums()?,
@@ -182,7 +215,7 @@ impl Scrubber {
 
     /// If a segment starts at `position`, compares its frontier with the entries before it.
     fn compare_adjacent_segments(&self, position: u64) -> Result<(), StorageError> {
-        if !self.history.0.state.read().segments.contains_key(&position) {
+        if self.history.0.state.read().segments.get(position).is_none() {
             return Ok(());
         }
         match self.history.run_query(|reader| reader.read_frontier_after(position - 1)) {

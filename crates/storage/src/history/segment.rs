@@ -13,9 +13,10 @@ use handoff_types::{Hash, LogEntry, TransactionId, decode, encode_into};
 
 use super::index::{IndexContent, IndexFile};
 use super::prefix::PrefixIndex;
+use super::shards::get_segment_path;
 use crate::StorageError;
 use crate::frame::{FRAME_OVERHEAD, Format, append_frame, get_frame_length, parse_frame};
-use crate::volume::{File, Volume, format_path};
+use crate::volume::{File, Volume};
 
 pub const DIRECTORY: &str = "history";
 pub const ENTRIES_EXTENSION: &str = "entries";
@@ -24,8 +25,8 @@ const PREFIX_MARGIN_ENTRIES: u64 = 2;
 pub const GROUP_LEVEL: u32 = 6;
 const KEY_BYTES: usize = 4;
 
-pub fn get_entries_path(start: u64) -> String {
-    format_path(DIRECTORY, start, ENTRIES_EXTENSION)
+pub fn get_entries_path(volume: &Volume, start: u64) -> String {
+    get_segment_path(volume, (start, ENTRIES_EXTENSION))
 }
 
 /// Returns the first 32 bits of the digest in `id`.
@@ -55,7 +56,7 @@ impl Record<'_> {
 }
 
 /// What memory holds of every segment.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     pub positions: Range<u64>,
     pub file_length: u32,
@@ -70,7 +71,7 @@ impl Summary {
 
     /// Fails if the entries file is missing or truncated.
     pub fn check_length(&self, volume: &Volume) -> Result<(), StorageError> {
-        let file = volume.open_file(&get_entries_path(self.positions.start))?;
+        let file = volume.open_file(&get_entries_path(volume, self.positions.start))?;
         let length = file.get_length()?;
         if length < self.file_length.into() { Err(file.report_corruption(length)) } else { Ok(()) }
     }
@@ -140,9 +141,13 @@ fn count_stored_nodes(size: u64) -> u64 {
 }
 
 impl Segment {
+    pub fn get_start(&self) -> u64 {
+        self.summary.positions.start
+    }
+
     pub fn create(volume: &Volume, frontier: Frontier) -> Result<Self, StorageError> {
         let header = Format::Entries.encode_header(&frontier);
-        let file = volume.create_file(&get_entries_path(frontier.get_size()), [&header])?;
+        let file = volume.create_file(&get_entries_path(volume, frontier.get_size()), [&header])?;
         Ok(Self::new(volume, file, header.len() as u32, frontier))
     }
 
@@ -174,7 +179,7 @@ impl Segment {
         sealed: Option<IndexContent>,
     ) -> Result<(Self, ScanEnd), StorageError> {
         const READ_BYTES: u64 = 1 << 20;
-        let file = volume.open_file(&get_entries_path(start))?;
+        let file = volume.open_file(&get_entries_path(volume, start))?;
         let file_length = file.get_length()?;
         let prefix = prefix.filter(|prefix| prefix.summary.positions.start == start);
         let prefixes = [
@@ -211,7 +216,10 @@ impl Segment {
             } else if bytes.len() == length {
                 return Ok((segment, ScanEnd::InvalidEntry));
             } else if segment.summary.positions.is_empty() {
-                return Err(StorageError::Unreadable { path: get_entries_path(start), offset });
+                return Err(StorageError::Unreadable {
+                    path: get_entries_path(volume, start),
+                    offset,
+                });
             } else {
                 return Ok((segment, ScanEnd::ReadError));
             }
@@ -237,7 +245,7 @@ impl Segment {
         summary.file_length += length as u32;
     }
 
-    fn open_index(&self, volume: &Volume) -> Result<IndexFile, StorageError> {
+    pub fn open_index(&self, volume: &Volume) -> Result<IndexFile, StorageError> {
         IndexFile::open(volume, self.summary.positions.start)
     }
 
@@ -292,7 +300,7 @@ impl Segment {
     ) -> Result<(File, Range<u32>), StorageError> {
         let index = self.summary.get_group_index(position);
         let Some(open) = &self.open else {
-            let file = volume.open_file(&get_entries_path(self.summary.positions.start))?;
+            let file = volume.open_file(&get_entries_path(volume, self.summary.positions.start))?;
             return Ok((file, self.open_index(volume)?.read_group_range(index)?));
         };
         let end = open.group_offsets.get(index + 1).unwrap_or(&self.summary.file_length);
@@ -305,7 +313,8 @@ impl Segment {
     /// Returns `None` on any failure, which [`Segment::read_group`] then diagnoses.
     pub fn read_scattered(&self, volume: &Volume, positions: &[u64]) -> Option<Vec<LogEntry>> {
         let index = self.open.is_none().then(|| self.open_index(volume))?.ok()?;
-        let file = volume.open_file(&get_entries_path(self.summary.positions.start)).ok()?;
+        let file =
+            volume.open_file(&get_entries_path(volume, self.summary.positions.start)).ok()?;
         let first_index = self.summary.get_group_index(*positions.first()?);
         let group_count = self.summary.get_group_index(*positions.last()?) + 1 - first_index;
         let offsets = index.read_group_offsets(first_index, group_count).ok()?;

@@ -242,6 +242,14 @@ impl Disk for FullDisk {
         self.disk.remove_file(path)
     }
 
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        self.disk.create_directory(path)
+    }
+
+    fn remove_directory(&self, path: &str) -> io::Result<()> {
+        self.disk.remove_directory(path)
+    }
+
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
         self.disk.list_files(directory)
     }

@@ -12,4 +12,5 @@ mod index_backups;
 mod inspection;
 mod journal;
 mod read_errors;
+mod shards;
 mod subtrees;

@@ -83,16 +83,18 @@ impl Writer<'_> {
         if self.state.write().unread_starts.remove(&start) {
             self.remove_index(start)?;
         }
+        self.prepare_shard(start)?;
         let segment = Segment::create(self.volume, frontier)?;
         self.publish_segment(start, Some(segment));
         self.seal_complete_segments()?;
+        self.write_catalogs();
         self.limit_open_segments(start)
     }
 
     /// Appends to an open segment until it is full. Returns the number of records appended.
     fn extend_segment(&mut self, start: u64, records: &[Record]) -> Result<usize, StorageError> {
         let state = self.state.read();
-        let Segment { summary, open } = &state.segments[&start];
+        let Segment { summary, open } = state.segments.get(start).expect("the segment exists");
         let open = open.as_ref().expect("the segment is open");
         if state.unread_starts.contains(&start) {
             // An append would be a partial write of the unreadable page, which fails.
@@ -118,14 +120,18 @@ impl Writer<'_> {
         }
         file.write_paced(offset, &self.buffer)?;
 
-        let mut state = self.state.write();
-        let segment = state.segments.get_mut(&start).expect("the segment exists");
-        for (record, length) in records.iter().zip(&lengths) {
-            segment.index_entry(record.entry, get_id_key(record.id), *record.leaf_hash, *length);
-        }
-        let end = segment.summary.positions.end;
-        let frontier = segment.open.as_ref().expect("the segment is open").frontier.clone();
-        drop(state);
+        let frontier = self.state.write().segments.update(start, |segment| {
+            for (record, length) in records.iter().zip(&lengths) {
+                segment.index_entry(
+                    record.entry,
+                    get_id_key(record.id),
+                    *record.leaf_hash,
+                    *length,
+                );
+            }
+            segment.open.as_ref().expect("the segment is open").frontier.clone()
+        });
+        let end = frontier.get_size();
         if end == next_start {
             self.seal_segment(start)?;
         } else if self.buffer.len() >= free_bytes {

@@ -17,8 +17,8 @@ impl Writer<'_> {
     /// Seals the lowest open segments other than the one at `kept_start`.
     pub(super) fn limit_open_segments(&mut self, kept_start: u64) -> Result<(), StorageError> {
         let state = self.state.read();
-        let open = state.segments.iter().rev().filter(|(_, segment)| segment.open.is_some());
-        let others = open.map(|(start, _)| *start).filter(|start| *start != kept_start);
+        let starts = state.segments.iter_open().rev().map(Segment::get_start);
+        let others = starts.filter(|start| *start != kept_start);
         let excess: Vec<_> = others.skip(MAX_OPEN_SEGMENTS - 1).collect();
         drop(state);
         excess.into_iter().try_for_each(|start| self.seal_segment(start))
@@ -30,7 +30,7 @@ impl Writer<'_> {
         is_due: impl Fn(u64, u64) -> bool,
     ) -> Result<(), StorageError> {
         let state = self.state.read();
-        let open = state.segments.values().filter(|segment| segment.open.is_some());
+        let open = state.segments.iter_open();
         let due = open.map(|segment| &segment.summary.positions).filter(|positions| {
             !positions.is_empty() && is_due(positions.end, state.find_next_start(positions.start))
         });
@@ -46,7 +46,9 @@ impl Writer<'_> {
 
     pub(super) fn seal_segment(&mut self, start: u64) -> Result<(), StorageError> {
         let state = self.state.read();
-        let Segment { summary, open: Some(open) } = &state.segments[&start] else { return Ok(()) };
+        let Some(Segment { summary, open: Some(open) }) = state.segments.get(start) else {
+            return Ok(());
+        };
         let (file, is_empty) = (open.file.clone(), summary.positions.is_empty());
         let index = encode_index(summary, open);
         drop(state);
@@ -54,15 +56,17 @@ impl Writer<'_> {
             return self.remove_segment(start);
         }
         file.sync()?;
-        if let Err(error) =
-            self.volume.isolate_failures().create_file(&get_index_path(start), [&index])
+        if let Err(error) = self
+            .volume
+            .isolate_failures()
+            .create_file(&get_index_path(self.volume, start), [&index])
         {
             // The segment stays open, and the creation of a later segment seals it again.
             tracing::warn!(%error, "cannot write a history index, so it stays in memory");
             return self.remove_index(start);
         }
-        self.state.write().segments.entry(start).and_modify(|segment| segment.open = None);
-        self.write_index_copy(&get_backup_path(start), &index);
+        self.state.write().segments.update(start, |segment| segment.open = None);
+        self.write_index_copy(&get_backup_path(self.volume, start), &index);
         Ok(())
     }
 
@@ -82,7 +86,8 @@ impl Writer<'_> {
     /// Replaces a missing or damaged index with its backup. Returns the content of the index, and
     /// fails if neither file is intact.
     pub(super) fn restore_index(&self, start: u64) -> Result<Vec<u8>, StorageError> {
-        let (index_path, backup_path) = (get_index_path(start), get_backup_path(start));
+        let (index_path, backup_path) =
+            (get_index_path(self.volume, start), get_backup_path(self.volume, start));
         let (path, index) = read_either_copy([&index_path, &backup_path], |path| {
             Ok((path, read_verified_index(self.volume, path, start)?))
         })?;
@@ -99,12 +104,12 @@ impl Writer<'_> {
     /// is intact, only a complete scan replaces them.
     pub fn repair_index(&mut self, start: u64) -> Result<(), StorageError> {
         let state = self.state.read();
-        let sealed = state.segments.get(&start).filter(|segment| segment.open.is_none());
+        let sealed = state.segments.get(start).filter(|segment| segment.open.is_none());
         let Some(end) = sealed.map(|segment| segment.summary.positions.end) else { return Ok(()) };
         let next_start = state.find_next_start(start);
         drop(state);
         if let Some(index) = ignore_damage(self.restore_index(start))? {
-            self.write_index_copy(&get_backup_path(start), &index);
+            self.write_index_copy(&get_backup_path(self.volume, start), &index);
         } else if self.try_scan(start..next_start, end)? {
             self.seal_segments(|_, other_start| other_start == next_start)?;
         }
@@ -123,8 +128,9 @@ impl Writer<'_> {
 
     /// An open segment may grow, so it must not have an index on disk.
     pub(super) fn remove_index(&self, start: u64) -> Result<(), StorageError> {
-        self.volume.remove_file(&get_backup_path(start))?;
-        self.volume.remove_file_durably(&get_index_path(start))
+        self.remove_catalog(start)?;
+        self.volume.remove_file(&get_backup_path(self.volume, start))?;
+        self.volume.remove_file_durably(&get_index_path(self.volume, start))
     }
 
     /// Adds `nodes` to the roots of the subtrees. Peers have them too, so a failure is not fatal.

@@ -1,33 +1,30 @@
 //! Loading the segments at a start, and again after a read error.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::listing::Listing;
 use super::{DAMAGE_PATH, FLOOR_PATH, Writer, ignore_damage};
 use crate::StorageError;
 use crate::frame::Format;
-use crate::history::index::{BACKUP_EXTENSION, INDEX_EXTENSION};
 use crate::history::reader::Damage;
-use crate::history::segment::{DIRECTORY, ENTRIES_EXTENSION, Segment, Summary, get_entries_path};
+use crate::history::segment::{Segment, Summary, get_entries_path};
 
 impl Writer<'_> {
     pub fn load_segments(&mut self) -> Result<(), StorageError> {
         let floor = ignore_damage(self.volume.read_value(FLOOR_PATH, Format::Floor))?;
         self.state.write().floor = floor.flatten().unwrap_or(0);
-        let mut starts = self.volume.list_numbers(DIRECTORY, ENTRIES_EXTENSION)?;
+        let Listing { mut starts, indexed_starts, catalogs } = self.list_segments()?;
         let stored_damage = ignore_damage(self.volume.read_value(DAMAGE_PATH, Format::Damage))?;
         let stored_damage: Vec<u64> = stored_damage.flatten().unwrap_or_default();
         let mut damaged_positions = stored_damage.clone();
-        let mut indexed_starts = BTreeSet::new();
-        for extension in [INDEX_EXTENSION, BACKUP_EXTENSION] {
-            indexed_starts.extend(self.volume.list_numbers(DIRECTORY, extension)?);
-        }
         for start in indexed_starts {
             if self.read_summary(start).is_err() {
                 ignore_damage(self.restore_index(start))?;
             }
-            let next_index = starts.partition_point(|other| *other <= start);
-            let damaged_position = self.pad_entries_file(start, starts.get(next_index).copied())?;
+            let next_listed = starts.get(starts.partition_point(|other| *other <= start));
+            let next_cataloged = catalogs.range(start..).next().map(|(first, _)| first);
+            let next_start = next_listed.into_iter().chain(next_cataloged).min().copied();
+            let damaged_position = self.pad_entries_file(start, next_start)?;
             damaged_positions.extend(damaged_position);
             match (starts.binary_search(&start), damaged_position) {
                 (Ok(_), _) => {}
@@ -35,9 +32,14 @@ impl Writer<'_> {
                 (Err(_), None) => self.remove_index(start)?,
             }
         }
-        for start in starts {
-            self.load_next_segment(start)?;
+        let mut starts = starts.into_iter().peekable();
+        for (first, summaries) in catalogs {
+            while let Some(start) = starts.next_if(|start| *start < first) {
+                self.load_next_segment(start)?;
+            }
+            self.load_catalog(summaries)?;
         }
+        starts.try_for_each(|start| self.load_next_segment(start))?;
         self.reopen_last_segment()?;
         let unread_starts = self.state.read().unread_starts.clone();
         unread_starts.into_iter().try_for_each(|start| self.reload_segment(start))?;
@@ -47,6 +49,24 @@ impl Writer<'_> {
             self.record_damaged_groups(position)?;
         }
         self.store_damage(&stored_damage);
+        self.write_catalogs();
+        Ok(())
+    }
+
+    /// Loads the segments of a catalog, which start above every loaded one. It opens the files only of
+    /// one that overlaps the previous segment.
+    fn load_catalog(&mut self, summaries: Vec<Summary>) -> Result<(), StorageError> {
+        for summary in summaries {
+            let (start, mut state) = (summary.positions.start, self.state.write());
+            state.unchecked_starts.end = start + 1;
+            let Err(summary) = state.segments.push_adjacent(summary) else { continue };
+            if state.find_segment(start).is_none() {
+                state.segments.insert(Segment { summary, open: None });
+            } else {
+                drop(state);
+                self.load_next_segment(start)?;
+            }
+        }
         Ok(())
     }
 
@@ -81,7 +101,8 @@ impl Writer<'_> {
         else {
             return self.scan_positions(start..end, is_unreadable);
         };
-        let file_length = self.volume.open_file(&get_entries_path(start))?.get_length()?;
+        let file_length =
+            self.volume.open_file(&get_entries_path(self.volume, start))?.get_length()?;
         self.set_unread(start, file_length > summary.file_length.into());
         self.publish_segment(start, Some(Segment { summary, open: None }));
         Ok(())
@@ -100,7 +121,7 @@ impl Writer<'_> {
     /// Reads the unread entries of the file at `start` again, if they begin in a gap.
     pub fn reload_segment(&mut self, start: u64) -> Result<(), StorageError> {
         let state = self.state.read();
-        let loaded_end = state.segments.get(&start).map(|segment| segment.summary.positions.end);
+        let loaded_end = state.segments.get(start).map(|segment| segment.summary.positions.end);
         let (first_unread, end) = (loaded_end.unwrap_or(start), state.find_next_start(start));
         let is_gap =
             first_unread < end.min(state.get_size()) && state.find_segment(first_unread).is_none();
@@ -130,7 +151,7 @@ impl Writer<'_> {
     /// Handles a read error of the segment at `start` that recurs after [`Writer::repair_damage`].
     pub fn suspend_segment(&mut self, start: u64) {
         // An open segment has its index in memory.
-        if self.state.read().segments.get(&start).is_some_and(|segment| segment.open.is_none()) {
+        if self.state.read().segments.get(start).is_some_and(|segment| segment.open.is_none()) {
             self.unload_segment(start);
         }
     }

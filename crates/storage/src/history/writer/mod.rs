@@ -4,7 +4,9 @@
 //! already written.
 
 mod appending;
+mod catalog;
 mod indexing;
+mod listing;
 mod loading;
 mod removal;
 mod repair;
@@ -64,8 +66,8 @@ impl Writer<'_> {
     fn publish_segment(&mut self, start: u64, segment: Option<Segment>) {
         let mut state = self.state.write();
         let previous = match segment {
-            Some(segment) => state.segments.insert(start, segment),
-            None => state.segments.remove(&start),
+            Some(segment) => state.segments.insert(segment),
+            None => state.segments.remove(start),
         };
         if let Some(Segment { summary, .. }) = previous {
             state.damaged_groups.retain(|position, _| !summary.positions.contains(position));
@@ -73,11 +75,13 @@ impl Writer<'_> {
     }
 
     fn remove_segment(&mut self, start: u64) -> Result<(), StorageError> {
+        self.remove_catalog(start)?;
         self.publish_segment(start, None);
         self.set_unread(start, false);
-        self.volume.remove_file(&get_backup_path(start))?;
-        self.volume.remove_file(&get_index_path(start))?;
-        self.volume.remove_file(&get_entries_path(start))
+        self.volume.remove_file(&get_backup_path(self.volume, start))?;
+        self.volume.remove_file(&get_index_path(self.volume, start))?;
+        self.volume.remove_file(&get_entries_path(self.volume, start))?;
+        self.remove_empty_shard(start)
     }
 
     fn set_unread(&mut self, start: u64, is_unread: bool) {
@@ -91,7 +95,7 @@ impl Writer<'_> {
 
     pub fn list_open_files(&self) -> Vec<File> {
         let state = self.state.read();
-        let open = state.segments.values().filter_map(|segment| segment.open.as_ref());
+        let open = state.segments.iter_open().filter_map(|segment| segment.open.as_ref());
         open.map(|open| open.file.clone()).collect()
     }
 
@@ -101,8 +105,7 @@ impl Writer<'_> {
 
     pub fn sync_with_index(&mut self) -> Result<(), StorageError> {
         self.sync()?;
-        let prefix =
-            self.state.read().segments.values().next_back().and_then(PrefixIndex::from_segment);
+        let prefix = self.state.read().segments.get_last().and_then(PrefixIndex::from_segment);
         self.write_prefix(prefix);
         Ok(())
     }

@@ -9,7 +9,8 @@ use crate::history::prefix::{PREFIX_PATHS, PrefixIndex};
 use crate::history::root_file::{
     Nodes, SUBTREE_LENGTH, iter_completed_nodes, iter_peak_nodes, truncate_nodes,
 };
-use crate::history::segment::{DIRECTORY, get_entries_path};
+use crate::history::segment::{DIRECTORY, Segment, get_entries_path};
+use crate::history::shards::iter_shards;
 
 impl Writer<'_> {
     /// Durably removes the entries from position `size` on.
@@ -21,7 +22,8 @@ impl Writer<'_> {
         let unread_starts = self.state.write().unread_starts.split_off(&(size + 1));
         unread_starts.into_iter().try_for_each(|start| self.remove_segment(start))?;
         while self.state.read().get_size() > size {
-            let start = *self.state.read().segments.keys().next_back().expect("the size is not 0");
+            let start =
+                self.state.read().segments.get_last().expect("the size is not 0").get_start();
             if start > size {
                 self.remove_segment(start)?
             } else {
@@ -30,12 +32,15 @@ impl Writer<'_> {
         }
         self.reopen_last_segment()?;
         let state = self.state.read();
-        let last_start = state.segments.keys().next_back().unwrap_or(&0);
+        let last_start = state.segments.get_last().map_or(0, Segment::get_start);
         if let Some(start) = state.unread_starts.range(last_start..).next() {
             // The file may hold discarded entries, which would return once it is readable.
             let offset =
-                state.segments.get(start).map_or(0, |segment| segment.summary.file_length.into());
-            return Err(StorageError::Unreadable { path: get_entries_path(*start), offset });
+                state.segments.get(*start).map_or(0, |segment| segment.summary.file_length.into());
+            return Err(StorageError::Unreadable {
+                path: get_entries_path(self.volume, *start),
+                offset,
+            });
         }
         drop(state);
         self.sync_with_index()?;
@@ -46,6 +51,9 @@ impl Writer<'_> {
             if prefix.flatten().is_none_or(|prefix| prefix.summary.positions.end > size) {
                 self.volume.remove_file(path)?;
             }
+        }
+        for shard in iter_shards(self.volume, last_start).filter(|shard| shard.starts.start > 0) {
+            self.volume.sync_directory(&shard.get_directory())?;
         }
         self.volume.sync_directory(DIRECTORY)
     }
@@ -84,9 +92,10 @@ impl Writer<'_> {
     /// Removes the segments below the floor, except the last, which has the frontier.
     pub(super) fn remove_pruned(&mut self) -> Result<(), StorageError> {
         let state = self.state.read();
-        let older = state.segments.values().rev().skip(1).map(|segment| &segment.summary.positions);
-        let pruned =
-            older.filter(|positions| positions.start < state.floor && positions.end <= state.floor);
+        let last_start = state.segments.get_last().map_or(0, Segment::get_start);
+        let older = state.segments.iter_before(state.floor.min(last_start));
+        let older = older.map(|segment| &segment.summary.positions);
+        let pruned = older.filter(|positions| positions.end <= state.floor);
         let unread = state.unread_starts.iter().copied();
         let unread = unread.filter(|start| state.find_next_start(*start) <= state.floor);
         let starts: Vec<_> = pruned.map(|positions| positions.start).chain(unread).collect();
@@ -100,7 +109,7 @@ impl Writer<'_> {
         let mut nodes = Nodes::new();
         for start in starts {
             let state = self.state.read();
-            let Some(segment) = state.segments.get(start) else { continue };
+            let Some(segment) = state.segments.get(*start) else { continue };
             let indices = start / SUBTREE_LENGTH..segment.summary.positions.end / SUBTREE_LENGTH;
             for id in iter_peak_nodes(indices.start).chain(iter_completed_nodes(indices)) {
                 if let Entry::Vacant(entry) = nodes.entry(id)

@@ -31,7 +31,7 @@ impl Writer<'_> {
         match damage {
             Damage::Group(positions) => self.record_damaged_groups(positions.start),
             Damage::Segment { start, is_unreadable }
-                if self.state.read().segments.contains_key(&start) =>
+                if self.state.read().segments.get(start).is_some() =>
             {
                 let restored = self.restore_index(start);
                 let is_unreadable =
@@ -39,7 +39,7 @@ impl Writer<'_> {
                 let index = ignore_damage(restored)?;
                 if let Some(index) = index.as_ref().filter(|_| is_unreadable) {
                     // The error may recur, so a new file replaces this one.
-                    self.write_index_copy(&get_index_path(start), index);
+                    self.write_index_copy(&get_index_path(self.volume, start), index);
                 }
                 let next_start = Some(self.state.read().find_next_start(start));
                 let next_start = next_start.filter(|next_start| *next_start < u64::MAX);
@@ -144,7 +144,8 @@ impl Writer<'_> {
         let Some(frontier) = ignore_damage(segment.read_first_frontier(self.volume))? else {
             return Ok(None);
         };
-        let (path, header) = (get_entries_path(start), Format::Entries.encode_header(&frontier));
+        let (path, header) =
+            (get_entries_path(self.volume, start), Format::Entries.encode_header(&frontier));
         let file = match self.volume.find_file(&path)? {
             Some(file) if file.get_length()? >= header.len() as u64 => file,
             _ => self.volume.create_file(&path, [header])?,

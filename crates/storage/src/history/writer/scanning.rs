@@ -7,7 +7,8 @@ use crate::StorageError;
 use crate::frame::Format;
 use crate::history::index::IndexFile;
 use crate::history::prefix::{PREFIX_PATHS, PrefixIndex};
-use crate::history::segment::{DIRECTORY, ENTRIES_EXTENSION, ScanEnd, Segment};
+use crate::history::segment::{ENTRIES_EXTENSION, ScanEnd, Segment};
+use crate::history::shards::iter_shards;
 
 impl Writer<'_> {
     /// The last segment must be open: only its entries give the frontier for the next append.
@@ -21,8 +22,7 @@ impl Writer<'_> {
 
     fn find_sealed_last_segment(&self) -> Option<u64> {
         let state = self.state.read();
-        let (start, last) = state.segments.last_key_value()?;
-        last.open.is_none().then_some(*start)
+        state.segments.get_last().filter(|last| last.open.is_none()).map(Segment::get_start)
     }
 
     /// Reopens a segment with the entries that are intact.
@@ -108,8 +108,14 @@ impl Writer<'_> {
 
     /// Lists the files, because a start may not have loaded the later segments yet.
     fn is_last_readable_file(&self, start: u64) -> Result<bool, StorageError> {
-        let starts = self.volume.list_numbers(DIRECTORY, ENTRIES_EXTENSION)?;
-        let unread_starts = &self.state.read().unread_starts;
-        Ok(starts.iter().all(|other| *other <= start || unread_starts.contains(other)))
+        for shard in iter_shards(self.volume, start) {
+            let starts = self.volume.list_numbers(&shard.get_directory(), ENTRIES_EXTENSION)?;
+            let unread_starts = &self.state.read().unread_starts;
+            let mut later_starts = starts.iter().filter(|other| shard.starts.contains(other));
+            if later_starts.any(|other| *other > start && !unread_starts.contains(other)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }
