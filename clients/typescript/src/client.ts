@@ -4,6 +4,7 @@ import { base64 } from "@scure/base";
 
 import { parseAccount } from "./account.js";
 import type { BalanceProof } from "./balance.js";
+import { type BatchResult, submitBatches } from "./batch.js";
 import { ChainCheck } from "./chain-check.js";
 import { type Hex, bytesToHex, decodeHex, parseExactJson } from "./encoding.js";
 import { ApiError, UnknownOutcomeError, hasApiErrorCode } from "./errors.js";
@@ -14,6 +15,7 @@ import type { Commit, Cursor, LogPage } from "./log.js";
 import type { SignedMessage } from "./statement.js";
 import type { Transaction } from "./transaction.js";
 import type { Receipt } from "./verifier.js";
+import type { SendWindow } from "./window.js";
 
 const MAX_RESPONSE_BYTES = 32 << 20;
 const MAX_HEARTBEAT_STREAM_BYTES = 128 << 10;
@@ -77,6 +79,20 @@ function parseNodeUrl(text: string): { url: string; headers: Record<string, stri
   return { url, headers: { authorization: `Basic ${base64.encode(credentials)}` } };
 }
 
+interface ErrorBody {
+  code?: string;
+  message?: string;
+  retryable?: boolean;
+  resume_from?: Cursor;
+  retry_after_ms?: number;
+}
+
+function createApiError(url: string, code: string, body: ErrorBody): ApiError {
+  const error = new ApiError(code, `${url}: ${body.message ?? code}`, body.retryable === true);
+  const retryAfterMs = Number.isFinite(body.retry_after_ms) ? body.retry_after_ms : undefined;
+  return Object.assign(error, { resumeFrom: body.resume_from, retryAfterMs });
+}
+
 /** One node. No call is retried. */
 export class NodeClient {
   /** The URL without its credentials. */
@@ -127,13 +143,9 @@ export class NodeClient {
       this.chainCheck?.checkResponse(this.url, response);
       const value = parseExactJson(text);
       if (response.ok) return value as T;
-      const { code, message, retryable, resume_from } = value as Partial<ApiError> & {
-        resume_from?: Cursor;
-      };
+      const { code } = value as ErrorBody;
       if (code === undefined) throw new Error(`status ${response.status} without an error code`);
-      throw Object.assign(new ApiError(code, `${url}: ${message ?? code}`, retryable === true), {
-        resumeFrom: resume_from,
-      });
+      throw createApiError(url, code, value as ErrorBody);
     } catch (error) {
       if (error instanceof ApiError) throw error;
       const cause = (error as Error).cause ?? error;
@@ -142,6 +154,21 @@ export class NodeClient {
         isTimeout: (cause as Error).name === "TimeoutError",
       });
     }
+  }
+
+  /** Waits for the commits of at most 1,000 transactions, and returns one result for each. */
+  async submitBatch(transactions: readonly Transaction[]): Promise<(Commit | ApiError)[]> {
+    const path = "/v1/transactions/batch";
+    type Item = (Commit & { error?: undefined }) | { error: ErrorBody & { code: string } };
+    const { results } = await this.requestJson<{ results?: Item[] }>(path, { transactions });
+    const url = this.url + path;
+    if (results?.length !== transactions.length) {
+      const counts = `${results?.length ?? 0} results, expected ${transactions.length}`;
+      throw new ApiError("unreachable", `${url}: the response has ${counts}`, true, 200);
+    }
+    return results.map((item) =>
+      item.error ? createApiError(url, item.error.code, item.error) : item,
+    );
   }
 
   /** Yields the node's heartbeats for `durationMs`, and none if it refuses the request. */
@@ -251,16 +278,27 @@ export class Client {
     const isInvalid = (error: unknown) => hasApiErrorCode(error, "invalid_transaction");
     const isFinal = (error: unknown) =>
       hasApiErrorCode(error, "expired") || refusingNodes.size === this.nodes.length;
-    const submitToNode = (node: NodeClient) =>
-      node.requestJson<Commit>("/v1/transactions", transaction).catch((error: unknown) => {
-        if (isInvalid(error)) refusingNodes.add(node);
-        throw error;
-      });
+    const submitToNode = async (node: NodeClient, window: SendWindow) => {
+      const request = Promise.all([node.requestJson<Commit>("/v1/transactions", transaction)]);
+      const [result] = (await window.trackRequest(1, request)) as [Commit | ApiError];
+      if (!(result instanceof ApiError)) return result;
+      if (isInvalid(result)) refusingNodes.add(node);
+      throw result;
+    };
     try {
-      return await this.#pool.runOperation(submitToNode, isFinal, isInvalid);
+      return await this.#pool.runSubmission(submitToNode, isFinal, isInvalid);
     } catch (error) {
       throw isFinal(error) ? error : new UnknownOutcomeError(error as Error);
     }
+  }
+
+  /**
+   * Submits any number of transactions in batches. Like `Promise.allSettled`, it returns for each what
+   * `submitTransaction` would have returned or thrown. The transactions commit in any order.
+   */
+  async submitBatch(transactions: readonly Transaction[]): Promise<BatchResult[]> {
+    this.#requireChainCheck();
+    return submitBatches(this.#pool, this.nodes.length, transactions);
   }
 
   /** Only `expired` shows that the transaction can never commit. */

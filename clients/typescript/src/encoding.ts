@@ -13,6 +13,8 @@ export type Uint64 = number | string;
 
 export { bytesToHex, concatBytes };
 
+const UTF8_DECODER = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
 /** Like `JSON.parse`, but an integer that a number would round becomes a decimal string. */
 export function parseExactJson(text: string): unknown {
   // The patterns below require valid JSON.
@@ -55,9 +57,11 @@ export function encodeInteger(
       `${name} is ${value}, expected a ${8 * byteCount}-bit unsigned integer`,
     );
   }
-  return Uint8Array.from({ length: byteCount }, (_, index) =>
-    Number((integer >> BigInt(8 * index)) & 0xffn),
-  );
+  const bytes = new Uint8Array(byteCount);
+  for (let [index, rest] = [0, integer]; rest > 0n; index++, rest >>= 8n) {
+    bytes[index] = Number(rest & 0xffn);
+  }
+  return bytes;
 }
 
 export function encodeString(text: string): Uint8Array {
@@ -90,7 +94,11 @@ export class Reader {
 
   /** Decodes all of `encoding` with `readValue`. */
   static decode<T>(name: string, encoding: Hex, readValue: (reader: Reader) => T): T {
-    const reader = new Reader(name, decodeHex(name, encoding));
+    return Reader.decodeBytes(name, decodeHex(name, encoding), readValue);
+  }
+
+  static decodeBytes<T>(name: string, bytes: Uint8Array, readValue: (reader: Reader) => T): T {
+    const reader = new Reader(name, bytes);
     const value = readValue(reader);
     if (reader.#offset !== reader.bytes.length) {
       throw createMalformedError(
@@ -132,7 +140,7 @@ export class Reader {
   readString(): string {
     const bytes = this.readBytes(this.readNumber(4));
     try {
-      return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
+      return UTF8_DECODER.decode(bytes);
     } catch {
       throw createMalformedError(`${this.name} has a string that is not UTF-8`);
     }

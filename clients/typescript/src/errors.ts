@@ -45,6 +45,8 @@ export class ApiError extends Error {
   readonly isTimeout: boolean = false;
   /** With the code `history_replaced`: the cursor from which the entries must be read again. */
   readonly resumeFrom: Cursor | undefined;
+  /** With the code `overloaded`: how long the node asks its clients to wait. */
+  readonly retryAfterMs: number | undefined;
 
   constructor(
     readonly code: string,

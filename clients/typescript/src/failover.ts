@@ -3,15 +3,16 @@
  *
  * It moves to the next node after a retryable error, and pauses after each round of nodes. It also
  * moves on from a silent node, whose attempt stays open. A node that answers is asked first the next
- * time, and a silent one last.
+ * time, and a silent one last. A submission skips a node whose `SendWindow` is full, and waits while
+ * all are.
  */
 
+import { Backoff } from "./backoff.js";
 import type { NodeClient } from "./client.js";
 import { ApiError, hasApiErrorCode } from "./errors.js";
 import { HeartbeatMonitor } from "./heartbeats.js";
+import { SendQueue, SendWindow } from "./window.js";
 
-const MIN_BACKOFF_MS = 50;
-const MAX_BACKOFF_MS = 1000;
 const MAX_CONCURRENT_ATTEMPTS = 3;
 /** A hedge is an attempt that starts while another is open. After a burst, each costs ten successes. */
 const MAX_HEDGE_BURST = 1024;
@@ -22,9 +23,19 @@ const SILENCE_CONFIRMATION_MS = 1000;
 interface Node {
   client: NodeClient;
   monitor: HeartbeatMonitor;
+  window: SendWindow;
 }
 
+type Operation<T> = (node: NodeClient, window: SendWindow) => Promise<T>;
+
+/** Calls `startAttempt` unless the node is to be skipped in this round. */
+type Scheduler = (node: Node, startAttempt: () => void) => Promise<void> | void;
+
 type Outcome<T> = { node: Node } & ({ value: T } | { error: unknown });
+
+function createUnsentError(): ApiError {
+  return new ApiError("overloaded", "the transaction was not sent: no node had capacity", true);
+}
 
 /** The attempts of one operation. */
 class Attempts<T> {
@@ -45,9 +56,25 @@ class Attempts<T> {
     private readonly endsRetries: (error: unknown) => boolean,
   ) {}
 
+  /** Returns the shortest retry time of the overloaded nodes. */
+  getRetryAfterMs(): number {
+    const timesMs = [...this.#transientErrors.values()].flatMap(
+      (error) => error.retryAfterMs ?? [],
+    );
+    return timesMs.length > 0 ? Math.min(...timesMs) : 0;
+  }
+
+  /** Returns whether only a full window keeps `node` from this operation. */
+  isCandidate(node: Node): boolean {
+    const error = this.#transientErrors.get(node);
+    const hasFailed = this.refusingNodes.has(node) || (error && error.code !== "overloaded");
+    return !hasFailed && !this.openNodes.has(node);
+  }
+
   getLastError(): unknown {
     const transientError = [...this.#transientErrors.values()].at(-1);
     const error = this.terminalError ?? this.#permanentError ?? transientError;
+    if (error === undefined) return createUnsentError();
     // An unavailable node may have what the others have pruned.
     return hasApiErrorCode(error, "pruned") ? (transientError ?? error) : error;
   }
@@ -107,6 +134,7 @@ export class NodePool {
   /** They are in order of preference. The array is replaced and never changed. */
   #nodes: readonly Node[];
   #hedgeBudget = MAX_HEDGE_BURST;
+  readonly #queue = new SendQueue();
 
   constructor(
     clients: readonly NodeClient[],
@@ -115,19 +143,68 @@ export class NodePool {
     this.#nodes = clients.map((client) => ({
       client,
       monitor: new HeartbeatMonitor(client.streamHeartbeats.bind(client)),
+      window: new SendWindow(),
     }));
   }
 
-  async runOperation<T>(
+  runOperation<T>(
     operation: (node: NodeClient) => Promise<T>,
     isFinal: (error: unknown) => boolean,
     endsRetries: (error: unknown) => boolean = () => false,
     awaitsSilentNodes: () => boolean = () => false,
   ): Promise<T> {
-    const [nodes, attempts] = [this.#nodes, new Attempts<T>(isFinal, endsRetries)];
+    const attempts = new Attempts<T>(isFinal, endsRetries);
+    const startImmediately: Scheduler = (_node, startAttempt) => {
+      startAttempt();
+    };
+    return this.#runRounds(
+      (node) => operation(node),
+      attempts,
+      startImmediately,
+      awaitsSilentNodes,
+    );
+  }
+
+  /** Like `runOperation`, within the nodes' windows. `operation` counts its requests in the window. */
+  runSubmission<T>(
+    operation: Operation<T>,
+    isFinal: (error: unknown) => boolean = () => false,
+    endsRetries: (error: unknown) => boolean = () => false,
+  ): Promise<T> {
+    const [attempts, startedAtMs] = [new Attempts<T>(isFinal, endsRetries), performance.now()];
+    let isRetry = false;
+    const waitForWindow: Scheduler = async (node, startAttempt) => {
+      // Without the shorter timeout, sustained overload would send each transaction after its expiry.
+      const deadlineMs = startedAtMs + this.retryTimeoutMs / (isRetry ? 1 : 2);
+      await this.#queue.waitForTurn(isRetry, () => {
+        if (attempts.outcome !== undefined) return true;
+        if (node.window.hasCapacity()) {
+          isRetry = true;
+          startAttempt();
+          return true;
+        }
+        const hasAlternative = this.#nodes.some(
+          (other) => attempts.isCandidate(other) && other.window.hasCapacity(),
+        );
+        if (hasAlternative || performance.now() < deadlineMs) return hasAlternative;
+        if (!isRetry) attempts.terminalError ??= createUnsentError();
+        return true;
+      });
+    };
+    return this.#runRounds(operation, attempts, waitForWindow, () => false);
+  }
+
+  async #runRounds<T>(
+    operation: Operation<T>,
+    attempts: Attempts<T>,
+    scheduleAttempt: Scheduler,
+    awaitsSilentNodes: () => boolean,
+  ): Promise<T> {
+    const [nodes, backoff] = [this.#nodes, new Backoff()];
     const deadlineMs = performance.now() + this.retryTimeoutMs;
-    for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-      for (const node of nodes) await this.#tryNode(node, operation, attempts);
+    for (;;) {
+      for (const node of nodes) await this.#tryNode(node, operation, attempts, scheduleAttempt);
+      const backoffMs = backoff.sampleDelayMs(attempts.getRetryAfterMs());
       const hasEnded =
         attempts.outcome !== undefined ||
         attempts.terminalError !== undefined ||
@@ -147,17 +224,20 @@ export class NodePool {
   /** Returns when the node's attempt has ended or the node is silent. */
   async #tryNode<T>(
     node: Node,
-    operation: (node: NodeClient) => Promise<T>,
+    operation: Operation<T>,
     attempts: Attempts<T>,
+    scheduleAttempt: Scheduler,
   ): Promise<void> {
     const { openNodes } = attempts;
     if (attempts.outcome !== undefined || attempts.refusingNodes.has(node)) return;
     if (!openNodes.has(node)) {
       if (openNodes.size > 0 && !(await this.#acquireHedge(attempts))) return;
-      const request = () => operation(node.client);
-      void attempts.runAttempt(node, (onSilence) =>
-        this.#nodes.length > 1 ? node.monitor.monitorRequest(request, onSilence) : request(),
-      );
+      const request = () => operation(node.client, node.window);
+      await scheduleAttempt(node, () => {
+        void attempts.runAttempt(node, (onSilence) =>
+          this.#nodes.length > 1 ? node.monitor.monitorRequest(request, onSilence) : request(),
+        );
+      });
     }
     await attempts.waitUntil(() => !openNodes.has(node) || node.monitor.isSilent());
     if (node.monitor.isSilent() && node === this.#nodes[0]) this.#rotateNodes(1);

@@ -2,10 +2,16 @@
  * Notices a silent node by its heartbeats, with the timeout of the Rust SDK's `SilenceDetector`.
  *
  * A heartbeat is due when it would arrive over the fastest path seen so far. The node is silent once
- * the next one is overdue by one interval, the round trip and twice the longest recent gap.
+ * the next one is overdue by 20 ms, the round trip and twice the longest recent gap. Each heartbeat
+ * announces the interval to the next.
  */
 
-const INTERVAL_MS = 20;
+const DEFAULT_INTERVAL_MS = 20;
+const MAX_INTERVAL_MS = 1000;
+/** The tolerance without a round trip or jitter. It does not grow with the announced interval. */
+const MIN_TOLERANCE_MS = 20;
+/** The shortest extension of a deadline. */
+const TIMER_SLACK_MS = 5;
 const STREAM_DURATION_MS = 2000;
 /** It applies until the round trip is known. */
 const INITIAL_TIMEOUT_MS = 1000;
@@ -14,14 +20,16 @@ const IDLE_TIMEOUT_MS = 100;
 /** After a stream has failed or ended early, none is requested for this long. */
 const RETRY_DELAY_MS = 1000;
 const MAX_JITTER_MS = 1000;
-/** It halves the jitter allowance in 7 s. */
-const JITTER_DECAY_FACTOR = 511 / 512;
+/** The time constant of the jitter allowance's decay, which halves it in 7 s. */
+const JITTER_DECAY_MS = 10_240;
 /** The due times slip by this factor, which absorbs clock drift and a longer route. */
 const DRIFT_FACTOR = 1.01;
 
 export interface Heartbeat {
   uptime_ms: number;
   height: number;
+  /** The time to the next heartbeat. The default is 20. */
+  interval_ms?: number;
 }
 
 type OpenStream = (durationMs: number, signal: AbortSignal) => AsyncIterable<Heartbeat>;
@@ -74,15 +82,19 @@ export class HeartbeatMonitor {
   async #followHeartbeats(): Promise<void> {
     const { signal } = (this.#stream = new AbortController());
     // A new connection takes two more round trips, for TCP and TLS.
-    const timeoutMs = INTERVAL_MS + 2 * this.#roundTripMs + this.#getToleranceMs();
+    const timeoutMs = MIN_TOLERANCE_MS + 2 * this.#roundTripMs + this.#getToleranceMs();
     this.#setDeadline(performance.now() + (timeoutMs < Infinity ? timeoutMs : INITIAL_TIMEOUT_MS));
     try {
       do {
         const requestedAtMs = performance.now();
         this.#retryAtMs = requestedAtMs + RETRY_DELAY_MS;
-        for await (const { uptime_ms } of this.openStream(STREAM_DURATION_MS, signal)) {
+        for await (const { uptime_ms, interval_ms = DEFAULT_INTERVAL_MS } of this.openStream(
+          STREAM_DURATION_MS,
+          signal,
+        )) {
           this.#roundTripMs = Math.min(this.#roundTripMs, performance.now() - requestedAtMs);
-          this.#recordHeartbeat(uptime_ms, performance.now());
+          const intervalMs = Math.min(Math.max(interval_ms, 1), MAX_INTERVAL_MS);
+          this.#recordHeartbeat(uptime_ms, intervalMs, performance.now());
         }
       } while (performance.now() >= this.#retryAtMs);
     } catch {
@@ -95,10 +107,10 @@ export class HeartbeatMonitor {
   }
 
   #getToleranceMs(): number {
-    return INTERVAL_MS + this.#roundTripMs + this.#jitterMs;
+    return MIN_TOLERANCE_MS + this.#roundTripMs + this.#jitterMs;
   }
 
-  #recordHeartbeat(uptimeMs: number, nowMs: number): void {
+  #recordHeartbeat(uptimeMs: number, intervalMs: number, nowMs: number): void {
     const previous = this.#newest;
     let dueAtMs = nowMs;
     if (previous && uptimeMs >= previous.uptimeMs) {
@@ -108,11 +120,11 @@ export class HeartbeatMonitor {
     this.#newest = { uptimeMs, dueAtMs, receivedAtMs: nowMs };
     if (nowMs > dueAtMs + this.#getToleranceMs()) return;
     // A gap counts only now, because a lasting delay is not jitter.
-    const excessMs = Math.min(this.#longestGapMs - INTERVAL_MS, this.#getToleranceMs());
+    const excessMs = Math.min(this.#longestGapMs - intervalMs, this.#getToleranceMs());
     const allowanceMs = Math.min(2 * excessMs, MAX_JITTER_MS);
-    this.#jitterMs = Math.max(allowanceMs, this.#jitterMs * JITTER_DECAY_FACTOR);
+    this.#jitterMs = Math.max(allowanceMs, this.#jitterMs * (1 - intervalMs / JITTER_DECAY_MS));
     [this.#longestGapMs, this.#isSilent] = [0, false];
-    this.#setDeadline(dueAtMs + INTERVAL_MS + this.#getToleranceMs());
+    this.#setDeadline(dueAtMs + intervalMs + this.#getToleranceMs());
   }
 
   /** A late timer shows that this process was stalled and may have unread heartbeats, so it waits again. */
@@ -123,7 +135,7 @@ export class HeartbeatMonitor {
     };
     clearTimeout(this.#deadlineTimer);
     this.#deadlineTimer = setTimeout(() => {
-      const extensionMs = Math.max(performance.now() - deadlineMs, INTERVAL_MS / 4);
+      const extensionMs = Math.max(performance.now() - deadlineMs, TIMER_SLACK_MS);
       this.#deadlineTimer = setTimeout(reportSilence, Math.min(extensionMs, MAX_JITTER_MS));
     }, deadlineMs - performance.now());
   }

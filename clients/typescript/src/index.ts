@@ -2,6 +2,7 @@
 
 export * from "./account.js";
 export * from "./balance.js";
+export type { BatchResult } from "./batch.js";
 export * from "./client.js";
 export { type Hex, type Uint64, decodeHex } from "./encoding.js";
 export {
@@ -16,6 +17,7 @@ export type { Heartbeat } from "./heartbeats.js";
 export * from "./light-client.js";
 export * from "./log.js";
 export type { ParameterChanges, Proposal } from "./proposal.js";
+export * from "./signer.js";
 export * from "./statement.js";
 export * from "./threshold.js";
 export * from "./transaction.js";

@@ -207,23 +207,26 @@ export function encodeTransactionBody(body: TransactionBody): Uint8Array {
   );
 }
 
-export function readTransaction(reader: Reader): Transaction {
-  const body = {
+function readTransactionBody(reader: Reader): TransactionBody {
+  return {
     sender: reader.readHex(32),
     nonce: String(reader.readInteger(8)),
     expires_at_ms: reader.readNumber(),
     action: readAction(reader),
   };
-  return { body, signature: reader.readHex(64) };
+}
+
+export function readTransaction(reader: Reader): Transaction {
+  return { body: readTransactionBody(reader), signature: reader.readHex(64) };
+}
+
+function hashEncodedBody(chainId: Hex, encodedBody: Uint8Array): Uint8Array {
+  return hashTagged("handoff/transaction/v1", decodeHex("chain_id", chainId, 32), encodedBody);
 }
 
 /** Returns the hash that the id and the signature cover. */
 export function computeDigest(chainId: Hex, body: TransactionBody): Uint8Array {
-  return hashTagged(
-    "handoff/transaction/v1",
-    decodeHex("chain_id", chainId, 32),
-    encodeTransactionBody(body),
-  );
+  return hashEncodedBody(chainId, encodeTransactionBody(body));
 }
 
 export function computeTransactionId(chainId: Hex, body: TransactionBody): Hex {
@@ -243,9 +246,9 @@ function bindDigest(genesisHash: Hex, digest: Uint8Array): Uint8Array {
 }
 
 function invertBoundFlag(signature: Uint8Array): Uint8Array {
-  return signature.map((byte, index) =>
-    index === signature.length - 1 ? byte ^ BOUND_FLAG : byte,
-  );
+  const copy = new Uint8Array(signature);
+  copy[copy.length - 1] = (copy.at(-1) ?? 0) ^ BOUND_FLAG;
+  return copy;
 }
 
 function checkForm({ expires_at_ms, action }: TransactionBody): void {
@@ -267,26 +270,39 @@ function checkForm({ expires_at_ms, action }: TransactionBody): void {
   }
 }
 
+/** Returns the `message` that `account` must sign, and the function that completes the transaction. */
+export function prepareTransaction(
+  domain: SigningDomain,
+  account: Hex,
+  body: TransactionBody,
+): { message: Uint8Array; attachSignature: (signature: Uint8Array) => Transaction } {
+  const { chainId, genesisHash } = expandDomain(domain);
+  const encodedBody = encodeTransactionBody(body);
+  const digest = hashEncodedBody(chainId, encodedBody);
+  checkForm(body);
+  if (body.sender.toLowerCase() !== account.toLowerCase()) {
+    throw createMalformedError(
+      `sender is ${body.sender}, but the key or seed belongs to ${account}`,
+    );
+  }
+  return {
+    message: genesisHash === undefined ? digest : bindDigest(genesisHash, digest),
+    attachSignature: (signature) => ({
+      // Decoding gives each integer the one JSON type that a node accepts for it.
+      body: Reader.decodeBytes("the transaction", encodedBody, readTransactionBody),
+      signature: bytesToHex(genesisHash === undefined ? signature : invertBoundFlag(signature)),
+    }),
+  };
+}
+
 /** Signs `body` with the Ed25519 `seed` of its sender, without I/O. */
 export function signTransaction(
   domain: SigningDomain,
   seed: Uint8Array,
   body: TransactionBody,
 ): Transaction {
-  const { chainId, genesisHash } = expandDomain(domain);
-  const digest = computeDigest(chainId, body);
-  checkForm(body);
-  const account = deriveAccount(seed);
-  if (body.sender.toLowerCase() !== account) {
-    throw createMalformedError(`sender is ${body.sender}, but seed belongs to ${account}`);
-  }
-  const signature =
-    genesisHash === undefined
-      ? ed25519.sign(digest, seed)
-      : invertBoundFlag(ed25519.sign(bindDigest(genesisHash, digest), seed));
-  // Decoding gives each integer the one JSON type that a node accepts for it.
-  const encoding = concatBytes(encodeTransactionBody(body), signature);
-  return Reader.decode("the transaction", bytesToHex(encoding), readTransaction);
+  const { message, attachSignature } = prepareTransaction(domain, deriveAccount(seed), body);
+  return attachSignature(ed25519.sign(message, seed));
 }
 
 /** Builds and signs a transfer from the account of `seed`, without I/O. */
@@ -295,13 +311,17 @@ export function signTransfer(
   seed: Uint8Array,
   options: TransferOptions,
 ): Transaction {
+  return signTransaction(domain, seed, buildTransferBody(deriveAccount(seed), options));
+}
+
+export function buildTransferBody(sender: Hex, options: TransferOptions): TransactionBody {
   const { recipient, amount, reference = "" } = options;
   const nonce = options.nonce ?? BigInt(`0x${bytesToHex(randomBytes(8))}`);
   // A JavaScript caller may pass a `number`, which `String` rounds from 2^53 on.
   encodeInteger("amount", amount, 16);
   encodeInteger("nonce", nonce, 8);
-  return signTransaction(domain, seed, {
-    sender: deriveAccount(seed),
+  return {
+    sender,
     nonce: String(nonce),
     expires_at_ms: options.expiresAtMs ?? Date.now() + DEFAULT_LIFETIME_MS,
     action: {
@@ -310,7 +330,7 @@ export function signTransfer(
       amount: String(amount),
       reference,
     },
-  });
+  };
 }
 
 /**

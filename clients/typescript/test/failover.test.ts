@@ -2,9 +2,8 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { type IncomingHttpHeaders, type ServerResponse, createServer } from "node:http";
+import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { inspect } from "node:util";
 import { setFlagsFromString } from "node:v8";
@@ -12,7 +11,6 @@ import { runInNewContext } from "node:vm";
 
 import {
   Client,
-  type ClientOptions,
   LightClient,
   type Receipt,
   type SignedMessage,
@@ -33,68 +31,18 @@ import {
   readVectorFile,
   transactionVectors,
 } from "./fixtures.js";
-
-type Reply =
-  | [status: number, body: unknown, headers?: Record<string, string>]
-  | "disconnect"
-  | "no_response"
-  | "incomplete_body";
+import {
+  CHAIN_HEADERS,
+  GENESIS_HASH,
+  OTHER_CHAIN_HEADERS,
+  type Reply,
+  createClient,
+  createError,
+  startServer,
+} from "./mock-node.js";
 
 const { transaction, id } = getItem(transactionVectors.valid, 0);
 const commit = { id, position: 0, epoch: 0, outcome: "success" };
-
-const GENESIS_HASH = "aa".repeat(32);
-const CHAIN_HEADERS = { "handoff-genesis-hash": GENESIS_HASH };
-const OTHER_CHAIN_HEADERS = { "handoff-genesis-hash": "bb".repeat(32) };
-
-function createClient(urls: string[], options: ClientOptions = {}): Client {
-  return new Client(urls, { genesisHash: GENESIS_HASH, ...options });
-}
-
-function createError(status: number, code: string): Reply {
-  return [status, { code, message: code, retryable: status === 429 || status >= 500 }];
-}
-
-function streamHeartbeats(response: ServerResponse, shouldSend: () => boolean): void {
-  const timer = setInterval(() => {
-    const heartbeat = { uptime_ms: Math.floor(performance.now()), height: 0 };
-    if (shouldSend()) response.write(`${JSON.stringify(heartbeat)}\n`);
-  }, 20);
-  response.on("close", () => {
-    clearInterval(timer);
-  });
-}
-
-/** Without `shouldSendHeartbeat`, the server lacks heartbeats, like a proxy that hides them. */
-async function startServer(
-  context: TestContext,
-  createReply: (url: URL, body: string, headers: IncomingHttpHeaders) => Reply,
-  shouldSendHeartbeat?: () => boolean,
-): Promise<string> {
-  const server = createServer((request, response) => {
-    if (request.url?.startsWith("/v1/heartbeats")) {
-      if (shouldSendHeartbeat) streamHeartbeats(response, shouldSendHeartbeat);
-      else response.writeHead(404).end();
-      return;
-    }
-    void text(request).then((body) => {
-      const reply = createReply(
-        new URL(request.url ?? "", "http://127.0.0.1"),
-        body,
-        request.headers,
-      );
-      if (reply === "disconnect") response.destroy();
-      else if (reply === "incomplete_body") response.write("{");
-      else if (reply !== "no_response")
-        response.writeHead(reply[0], reply[2] ?? CHAIN_HEADERS).end(JSON.stringify(reply[1]));
-    });
-  });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  context.after(() => {
-    server.close().closeAllConnections();
-  });
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
-}
 
 /** Serves `receipt`, a checkpoint of epoch 2, and one handoff for each page. */
 function startProvider(context: TestContext, receipt: Receipt): Promise<string> {

@@ -47,6 +47,13 @@ impl ClientError {
         if let Self::Api(error) = self { error.resume_from } else { None }
     }
 
+    /// After `overloaded`, returns how long the node asks its clients to wait, which may be zero.
+    pub fn get_retry_after(&self) -> Option<Duration> {
+        let Self::Api(error) = self else { return None };
+        let retry_after = Duration::from_millis(error.retry_after_ms.unwrap_or(0));
+        (error.code == ErrorCode::Overloaded).then_some(retry_after)
+    }
+
     /// Whether the same request may succeed later on the same node.
     pub fn is_retryable(&self) -> bool {
         match self {

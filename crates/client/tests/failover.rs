@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 use axum::routing::post;
 use axum::{Json, Router};
 use futures_util::future::join_all;
+use futures_util::stream::{self, StreamExt};
 use handoff_api::{ApiError, Batch, BatchItem, BatchResults, Commit, ErrorCode, MAX_BATCH_SIZE};
 use handoff_client::{
     AttemptResult, Client, ClientError, ClientOptions, NodeClient, Protocol, SubmitError,
 };
 use handoff_types::{AccountId, Action, Position, Proposal, Transaction};
+use support::limited_node::start_limited_node;
 use support::{Behavior, GENESIS_HASH, MockNode, build_status, build_transaction};
 
 const COMMIT: Behavior = Behavior::Commit { latency: Duration::ZERO };
@@ -534,4 +536,46 @@ async fn several_nodes_that_are_known_to_be_silent_do_not_delay_unknown_account(
         let Err(SubmitError::Unresolved(error)) = result else { panic!("{result:?}") };
         assert_eq!(error.get_code(), Some(ErrorCode::UnknownAccount));
     }
+}
+
+#[tokio::test]
+async fn a_backlog_causes_fewer_than_two_requests_for_each_transaction() {
+    const TRANSACTION_COUNT: u64 = 6000;
+    for batch_size in [1, 20] {
+        let urls =
+            join_all([(); 2].map(|()| start_limited_node(50, Duration::from_millis(5)))).await;
+        let options = ClientOptions { genesis_hash: Some(GENESIS_HASH), protocol: Protocol::Http2 };
+        let client = Client::with_options(urls, options).expect("the URLs are valid");
+        let transactions: Vec<_> = (0..TRANSACTION_COUNT).map(build_transaction).collect();
+        let submit_chunk = async |chunk: &[Transaction]| match chunk {
+            [transaction] => vec![client.submit_transaction(transaction).await],
+            _ => client.submit_batch(chunk).await,
+        };
+        // The backlog is ten times the nodes' queues.
+        let submissions = stream::iter(transactions.chunks(batch_size)).map(submit_chunk);
+        let results = submissions.buffer_unordered(1000 / batch_size).concat().await;
+        assert!(results.iter().all(Result::is_ok), "batch_size is {batch_size}");
+        let request_count = client.get_submission_count();
+        assert!(request_count < 2 * TRANSACTION_COUNT, "{request_count} for {batch_size}");
+    }
+}
+
+#[tokio::test]
+async fn the_only_node_is_not_asked_again_before_its_retry_time() {
+    // The retry time is 2 s.
+    let url = start_limited_node(0, Duration::from_secs(8)).await;
+    let client = Client::new([url]).expect("the URL is valid");
+    let results = submit_single_and_batch(&client.with_timeout(Duration::from_secs(1))).await;
+    assert!(results.iter().all(|result| matches!(result, Err(SubmitError::Timeout { .. }))));
+    assert_eq!(client.get_submission_count(), 2);
+}
+
+#[tokio::test]
+async fn a_node_that_refuses_everything_does_not_limit_the_other_node() {
+    let (nodes, client) = start_nodes([Behavior::Refuse(ErrorCode::Overloaded), COMMIT]).await;
+    let batch: Vec<_> = (0..500).map(build_transaction).collect();
+    for _ in 0..20 {
+        assert!(client.submit_batch(&batch).await.iter().all(Result::is_ok));
+    }
+    assert_eq!(nodes[1].get_submission_count(), 20);
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesOrdered, StreamExt};
-use handoff_api::{Batch, BatchItem, Commit, ErrorCode, MAX_BATCH_SIZE, MAX_BODY_BYTES};
+use handoff_api::{Batch, BatchItem, Commit, MAX_BATCH_SIZE, MAX_BODY_BYTES};
 use handoff_types::Transaction;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::health::Node;
 use super::pool::contains_node;
 use super::refusals::Refusals;
-use super::{Backoff, Client, SubmitError, wait_for_replacement};
+use super::{Backoff, Client, State, SubmitError, wait_for_replacement};
 use crate::node::{DEFAULT_TIMEOUT, encode_json};
 use crate::{ClientError, get_unix_time_ms};
 
@@ -41,10 +41,15 @@ impl Slot<'_> {
     }
 }
 
+fn count_open_slots(slots: &[Slot<'_>]) -> usize {
+    slots.iter().filter(|slot| slot.result.is_none()).count()
+}
+
 /// When and where the open transactions of a batch are sent next.
 enum NextAttempt {
     Immediate,
-    AfterBackoff,
+    /// The field is the lower bound of the backoff.
+    AfterBackoff(Duration),
     Replacement(Arc<Node>),
 }
 
@@ -68,11 +73,11 @@ async fn send_attempt(
     timeout: Duration,
 ) -> Result<Vec<BatchItem>, ClientError> {
     let wait_for_timeout = async {
-        let mut heard_at = Instant::now();
+        let mut last_activity_at = Instant::now();
         loop {
-            tokio::time::sleep_until(heard_at + timeout).await;
+            tokio::time::sleep_until(last_activity_at + timeout).await;
             match node.get_last_acknowledgement() {
-                Some(last) if last > heard_at => heard_at = last,
+                Some(last) if last > last_activity_at => last_activity_at = last,
                 _ => break,
             }
         }
@@ -98,7 +103,7 @@ impl Client {
         let mut all_results = Vec::with_capacity(transactions.len());
         let (started_at, started_at_ms) = (Instant::now(), get_unix_time_ms());
         // The number of batches that have at least one result.
-        let answered_count = &watch::Sender::new(0);
+        let resolved_count = &watch::Sender::new(0);
         let mut open_batches = FuturesOrdered::new();
         for (index, batch) in split_batches(transactions).enumerate() {
             let expiries_ms = batch.iter().map(|transaction| transaction.body.expires_at_ms);
@@ -107,11 +112,11 @@ impl Client {
             let due_at = started_at + lifetime.min(self.timeout) / 2;
             let wait_until_due = async move {
                 tokio::time::sleep_until(due_at).await;
-                let _ = answered_count.subscribe().wait_for(|count| *count >= index).await;
+                let _ = resolved_count.subscribe().wait_for(|count| *count >= index).await;
             };
             all_results.extend(open_batches.by_ref().take_until(wait_until_due).concat().await);
             let report_result =
-                move || answered_count.send_modify(|count| *count = (index + 1).max(*count));
+                move || resolved_count.send_modify(|count| *count = (index + 1).max(*count));
             let deadline = started_at + self.timeout;
             open_batches.push_back(self.run_batch(batch, expires_at_ms, deadline, report_result));
         }
@@ -150,23 +155,33 @@ impl Client {
         let (mut backoff, mut timeouts) = (Backoff::default(), HashMap::new());
         let mut next_attempt = NextAttempt::Immediate;
         while let Some(first_open) = slots.iter().find(|slot| slot.result.is_none()) {
-            if matches!(next_attempt, NextAttempt::AfterBackoff) {
-                let delay = backoff.sample_delay(&mut self.state.lock().randomness);
+            if let NextAttempt::AfterBackoff(min_delay) = next_attempt {
+                let delay = backoff.sample_delay(min_delay, &mut self.state.lock().randomness);
                 tokio::time::sleep(delay).await;
             }
+            let excluded = first_open.refusals.get_refusing_nodes();
             let node = match next_attempt {
                 NextAttempt::Replacement(node) => Some(node),
-                _ => self.state.lock().pool.select_any(first_open.refusals.get_refusing_nodes()),
+                _ => {
+                    // The first request has waited in `acquire_permits`.
+                    if !timeouts.is_empty() {
+                        self.wait_for_capacity(excluded).await;
+                    }
+                    let failed_nodes = first_open.refusals.get_failed_nodes();
+                    self.state.lock().pool.select_untried(excluded, failed_nodes)
+                }
             };
+            let open_count = count_open_slots(slots);
             next_attempt = match node {
                 Some(node) => {
                     let entry = timeouts.entry(node.client.get_url().to_owned());
                     let timeout = entry.or_insert(INITIAL_ATTEMPT_TIMEOUT);
                     self.send_open_slots(&node, slots, timeout).await
                 }
-                None => NextAttempt::AfterBackoff,
+                None => NextAttempt::AfterBackoff(Duration::ZERO),
             };
-            if slots.iter().any(|slot| slot.result.is_some()) {
+            if count_open_slots(slots) < open_count {
+                backoff = Backoff::default();
                 report_result();
             }
         }
@@ -179,10 +194,12 @@ impl Client {
         slots: &mut [Slot<'_>],
         timeout: &mut Duration,
     ) -> NextAttempt {
-        let slots: Vec<_> = slots.iter_mut().filter(|slot| slot.should_send_to(node)).collect();
+        let open_slots = slots.iter_mut().filter(|slot| slot.should_send_to(node));
+        let slots: Vec<_> =
+            open_slots.take(node.update_window(|window| window.get_size())).collect();
         let transactions = slots.iter().map(|slot| slot.transaction.clone()).collect();
         let started_at = Instant::now();
-        let _monitor = self.state.lock().pool.start_monitor(node);
+        let _guard = self.state.lock().pool.start_request(node, slots.len());
         let excluded = slots[0].refusals.get_refusing_nodes().iter().chain([node]).collect();
         let failed_nodes = slots[0].refusals.get_failed_nodes();
         let result = tokio::select! {
@@ -192,7 +209,7 @@ impl Client {
                 return NextAttempt::Replacement(other);
             }
         };
-        let answers: Vec<_> = match result {
+        let responses: Vec<_> = match result {
             Ok(items) => {
                 items.into_iter().map(BatchItem::into_result).map(|result| Ok(result?)).collect()
             }
@@ -206,32 +223,45 @@ impl Client {
                 vec![Err(error); slots.len()]
             }
         };
-        let mut should_back_off = answers.len() < slots.len();
-        for (slot, answer) in slots.into_iter().zip(answers) {
-            match answer {
+        let State { pool, hedging, randomness, .. } = &mut *self.state.lock();
+        let acknowledged_count = responses.iter().filter(|response| response.is_ok()).count();
+        let iter_retry_times =
+            || responses.iter().filter_map(|response| response.as_ref().err()?.get_retry_after());
+        if acknowledged_count > 0 {
+            node.record_acknowledgements(acknowledged_count, Instant::now());
+            hedging.replenish_budget(acknowledged_count);
+        }
+        if let Some(retry_after) = iter_retry_times().max() {
+            let refused_count = iter_retry_times().count();
+            node.update_window(|window| {
+                window.record_refusals(refused_count, retry_after, randomness);
+            });
+        }
+        let mut min_backoff = (responses.len() < slots.len()).then_some(Duration::ZERO);
+        for (slot, response) in slots.into_iter().zip(responses) {
+            match response {
                 Ok(status) => {
-                    node.record_acknowledgement(Instant::now());
-                    self.state.lock().hedging.replenish_budget();
                     slot.result = status.get_commit().map(Ok);
-                    should_back_off |= slot.result.is_none();
+                    min_backoff = min_backoff.max(slot.result.is_none().then_some(Duration::ZERO));
                 }
                 Err(error) => {
-                    let is_retryable = error.is_retryable();
-                    let is_overloaded = error.get_code() == Some(ErrorCode::Overloaded);
-                    if is_retryable && !is_overloaded {
+                    let (is_retryable, retry_after) =
+                        (error.is_retryable(), error.get_retry_after());
+                    if is_retryable && retry_after.is_none() {
                         node.suspect_if_unresponsive(started_at);
                     }
-                    let pool = &self.state.lock().pool;
                     let result = slot
                         .refusals
                         .record_error(node, error)
                         .and_then(|()| slot.refusals.check_remaining_nodes(pool));
-                    should_back_off |=
-                        is_retryable && slot.refusals.should_back_off(pool, node, is_overloaded);
+                    if is_retryable {
+                        min_backoff =
+                            min_backoff.max(slot.refusals.get_min_backoff(pool, node, retry_after));
+                    }
                     slot.result = result.err().map(Err);
                 }
             }
         }
-        if should_back_off { NextAttempt::AfterBackoff } else { NextAttempt::Immediate }
+        min_backoff.map_or(NextAttempt::Immediate, NextAttempt::AfterBackoff)
     }
 }

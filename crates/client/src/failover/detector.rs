@@ -1,29 +1,35 @@
 //! Decides from one node's heartbeats whether it is silent. This module performs no I/O.
 //!
 //! A heartbeat is *due* when it would arrive over the fastest path seen so far. The node is silent
-//! once the next one is overdue by one interval, the round trip and the jitter allowance. Heartbeats
+//! once the next one is overdue by 20 ms, the round trip and the jitter allowance. Heartbeats
 //! that are regular but delayed therefore count as silence too.
+//!
+//! Each heartbeat announces the interval to the next.
 //!
 //! The jitter allowance is twice the longest recent gap between heartbeats, so an overloaded node,
 //! network or client raises its own timeout. `journal/decisions/client-heartbeats.md` has the measurements.
 
 use std::time::Duration;
 
-use handoff_api::{HEARTBEAT_INTERVAL_MS, Heartbeat};
+use handoff_api::Heartbeat;
 use tokio::time::Instant;
 
-pub(super) const INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
+/// The tolerance without a round trip or jitter. It does not grow with the announced interval.
+const MIN_TOLERANCE: Duration = Duration::from_millis(20);
+/// The shortest extension of a deadline.
+pub(super) const TIMER_SLACK: Duration = Duration::from_millis(5);
+const MAX_INTERVAL_MS: u64 = 1000;
 const MAX_JITTER: Duration = Duration::from_secs(1);
-/// Each heartbeat removes one part in this many from the jitter allowance, which halves it in 7 s.
-const JITTER_DECAY_DIVISOR: u32 = 512;
+/// The time constant of the jitter allowance's decay, which halves it in 7 s.
+const JITTER_DECAY_MS: u32 = 10_240;
 /// The due times slip by one part in this many, which absorbs clock drift and a longer route.
 const DRIFT_DIVISOR: u32 = 100;
 /// A longer delay is cut to this, so that the drift absorbs any lasting delay within a minute.
 const MAX_DELAY: Duration = Duration::from_millis(500);
-/// After a silence, the node is live once it is at most this many intervals behind another node.
-const CATCH_UP_HEARTBEAT_COUNT: u32 = 5;
-/// It is live after this many timely heartbeats anyway, because the other node's height may be false.
-const MAX_CATCH_UP_HEARTBEAT_COUNT: u32 = 250;
+/// After a silence, the node is live once it is at most this far behind another node.
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
+/// It is live after this long with timely heartbeats anyway, because the other node's height may be false.
+const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Liveness {
@@ -34,7 +40,8 @@ pub(super) enum Liveness {
     /// Heartbeats arrive in time again, but the node may be behind the chain.
     CatchingUp {
         target_height: u64,
-        heartbeat_count: u32,
+        started_at: Instant,
+        target_set_at: Instant,
     },
 }
 
@@ -50,6 +57,8 @@ pub(super) struct SilenceDetector {
     liveness: Liveness,
     /// The shortest time from a request to its first heartbeat.
     round_trip: Option<Duration>,
+    /// The interval that the newest heartbeat has announced.
+    interval: Duration,
     jitter: Duration,
     /// The longest time between two heartbeats since the last timely one.
     longest_gap: Duration,
@@ -72,8 +81,12 @@ impl SilenceDetector {
         self.newest.map(|arrival| arrival.received_at)
     }
 
+    pub fn is_heartbeat_overdue(&self, now: Instant) -> bool {
+        self.get_last_arrival().is_some_and(|time| now > time + self.interval)
+    }
+
     fn get_tolerance(&self) -> Duration {
-        INTERVAL + self.round_trip.unwrap_or_default() + self.jitter
+        MIN_TOLERANCE + self.round_trip.unwrap_or_default() + self.jitter
     }
 
     fn set_deadline(&mut self, deadline: Option<Instant>) {
@@ -84,7 +97,7 @@ impl SilenceDetector {
     pub fn start_monitoring(&mut self, now: Instant) {
         // A new connection takes two more round trips, for TCP and TLS.
         let timeout = self.round_trip.map(|round_trip| 2 * round_trip + self.get_tolerance());
-        self.set_deadline(timeout.map(|timeout| now + INTERVAL + timeout));
+        self.set_deadline(timeout.map(|timeout| now + MIN_TOLERANCE + timeout));
     }
 
     /// Forgets the node's clock, since the next heartbeat may come from a new process.
@@ -105,13 +118,15 @@ impl SilenceDetector {
     /// A gap counts only once a heartbeat is timely again, because a lasting delay is not jitter. It
     /// counts only up to the tolerance, so that one long pause does not hide the next.
     fn update_jitter(&mut self) {
-        let excess = std::mem::take(&mut self.longest_gap).saturating_sub(INTERVAL);
+        let excess = std::mem::take(&mut self.longest_gap).saturating_sub(self.interval);
         let allowance = (2 * excess.min(self.get_tolerance())).min(MAX_JITTER);
-        self.jitter = allowance.max(self.jitter - self.jitter / JITTER_DECAY_DIVISOR);
+        let decay = self.jitter * self.interval.as_millis() as u32 / JITTER_DECAY_MS;
+        self.jitter = allowance.max(self.jitter - decay);
     }
 
     /// `chain_height` is a height that a live node has just reported.
     pub fn record_heartbeat(&mut self, heartbeat: Heartbeat, chain_height: u64, now: Instant) {
+        self.interval = Duration::from_millis(heartbeat.interval_ms.clamp(1, MAX_INTERVAL_MS));
         let mut due_at = now;
         if let Some(previous) = self.newest
             && let Some(elapsed_ms) = heartbeat.uptime_ms.checked_sub(previous.uptime_ms)
@@ -126,22 +141,25 @@ impl SilenceDetector {
             return;
         }
         self.update_jitter();
-        self.set_deadline(Some(due_at + INTERVAL + self.get_tolerance()));
+        self.set_deadline(Some(due_at + self.interval + self.get_tolerance()));
+        let catch_up = |started_at| Liveness::CatchingUp {
+            target_height: chain_height,
+            started_at,
+            target_set_at: now,
+        };
         self.liveness = match self.liveness {
-            Liveness::Live => Liveness::Live,
-            Liveness::Silent => {
-                Liveness::CatchingUp { target_height: chain_height, heartbeat_count: 1 }
+            Liveness::Silent => catch_up(now),
+            Liveness::CatchingUp { target_set_at, .. }
+                if now < target_set_at + CATCH_UP_INTERVAL =>
+            {
+                self.liveness
             }
-            Liveness::CatchingUp { target_height, heartbeat_count: count } => {
-                let heartbeat_count = count + 1;
-                if !count.is_multiple_of(CATCH_UP_HEARTBEAT_COUNT) {
-                    Liveness::CatchingUp { target_height, heartbeat_count }
-                } else if heartbeat.height < target_height && count < MAX_CATCH_UP_HEARTBEAT_COUNT {
-                    Liveness::CatchingUp { target_height: chain_height, heartbeat_count }
-                } else {
-                    Liveness::Live
-                }
+            Liveness::CatchingUp { target_height, started_at, .. }
+                if heartbeat.height < target_height && now < started_at + MAX_CATCH_UP_DURATION =>
+            {
+                catch_up(started_at)
             }
+            Liveness::CatchingUp { .. } | Liveness::Live => Liveness::Live,
         };
     }
 
@@ -152,26 +170,41 @@ impl SilenceDetector {
         if std::mem::replace(&mut self.is_deadline_extended, true) {
             (self.liveness, self.deadline) = (Liveness::Silent, None);
         } else {
-            self.deadline = Some(now + (now - deadline).clamp(INTERVAL / 4, MAX_JITTER));
+            self.deadline = Some(now + (now - deadline).clamp(TIMER_SLACK, MAX_JITTER));
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use handoff_api::HEARTBEAT_INTERVAL_MS;
     use handoff_types::Randomness;
 
     use super::*;
 
+    const INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
+
+    fn build_heartbeat(uptime_ms: u64) -> Heartbeat {
+        Heartbeat { uptime_ms, height: 0, interval_ms: HEARTBEAT_INTERVAL_MS }
+    }
+
+    fn run_detector(
+        duration_ms: u64,
+        get_delivery: impl FnMut(u64) -> Option<(u64, u64)>,
+    ) -> (Vec<u64>, Vec<u64>) {
+        run_with_interval(HEARTBEAT_INTERVAL_MS, duration_ms, get_delivery)
+    }
+
     /// Runs a detector for `duration_ms`, on a chain whose height is the time in milliseconds.
     /// `get_delivery` maps a heartbeat's uptime to its arrival time and height, or drops it.
     /// Returns the times at which the node became silent and those at which it became live again.
-    fn run_detector(
+    fn run_with_interval(
+        interval_ms: u64,
         duration_ms: u64,
         mut get_delivery: impl FnMut(u64) -> Option<(u64, u64)>,
     ) -> (Vec<u64>, Vec<u64>) {
         let (mut detector, start) = (SilenceDetector::default(), Instant::now());
-        let uptimes = (0..duration_ms).step_by(HEARTBEAT_INTERVAL_MS as usize);
+        let uptimes = (0..duration_ms).step_by(interval_ms as usize);
         let mut deliveries =
             uptimes.filter_map(|uptime_ms| Some((uptime_ms, get_delivery(uptime_ms)?))).peekable();
         let (mut silent_times, mut live_times) = (Vec::new(), Vec::new());
@@ -181,7 +214,7 @@ mod tests {
                 deliveries.next_if(|(_, (arrival_ms, _))| *arrival_ms <= time_ms)
             {
                 detector.record_heartbeat(
-                    Heartbeat { uptime_ms, height, interval_ms: 20 },
+                    Heartbeat { uptime_ms, height, interval_ms },
                     time_ms,
                     now,
                 );
@@ -204,6 +237,13 @@ mod tests {
             _ => Some((time_ms, time_ms)),
         };
         assert_eq!(run_detector(10_000, get_delivery), (vec![1045], vec![8000]));
+    }
+
+    #[test]
+    fn a_paused_node_is_silent_25_ms_after_the_interval_that_it_announced() {
+        let get_delivery =
+            |time_ms| (!(1001..7000).contains(&time_ms)).then_some((time_ms, time_ms));
+        assert_eq!(run_with_interval(100, 10_000, get_delivery), (vec![1125], vec![7100]));
     }
 
     #[test]
@@ -238,11 +278,11 @@ mod tests {
     #[test]
     fn a_stall_of_the_client_is_not_silence() {
         let (mut detector, start) = (SilenceDetector::default(), Instant::now());
-        detector.record_heartbeat(Heartbeat { uptime_ms: 0, height: 0, interval_ms: 20 }, 0, start);
+        detector.record_heartbeat(build_heartbeat(0), 0, start);
         for uptime_ms in (20..=1000).step_by(20) {
             let now = start + Duration::from_secs(1) + Duration::from_micros(10 * uptime_ms);
             detector.check_deadline(now);
-            detector.record_heartbeat(Heartbeat { uptime_ms, height: 0, interval_ms: 20 }, 0, now);
+            detector.record_heartbeat(build_heartbeat(uptime_ms), 0, now);
             assert_eq!(detector.get_liveness(), Liveness::Live);
         }
     }
@@ -252,7 +292,7 @@ mod tests {
         let (mut detector, mut now) = (SilenceDetector::default(), Instant::now());
         for uptime_ms in [5000, 0, u64::MAX, 1, 21] {
             now += INTERVAL;
-            detector.record_heartbeat(Heartbeat { uptime_ms, height: 0, interval_ms: 20 }, 0, now);
+            detector.record_heartbeat(build_heartbeat(uptime_ms), 0, now);
             assert_eq!(detector.get_deadline(), Some(now + 2 * INTERVAL));
         }
     }

@@ -15,17 +15,23 @@ use tokio::time::{Instant, sleep};
 
 use super::detector::{Liveness, SilenceDetector};
 use super::monitor::Monitor;
+use super::window::SendWindow;
 use crate::NodeClient;
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node with an overtaken request is suspect only after this long without an acknowledgement.
+/// Suspicion moves all of its requests, and healthy nodes on a busy machine are late now and then.
+const MIN_UNRESPONSIVE_DURATION: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 struct Health {
     detector: SilenceDetector,
     is_suspect: bool,
     last_acknowledgement_at: Option<Instant>,
+    /// The start of the first request that was overtaken since the last acknowledgement.
+    overtaken_since: Option<Instant>,
     monitored_request_count: usize,
     has_monitor: bool,
 }
@@ -43,6 +49,7 @@ impl Health {
 pub(super) struct Node {
     pub client: NodeClient,
     health: Mutex<Health>,
+    window: Mutex<SendWindow>,
     /// It is derived from `health`, so that a scan of the pool takes no locks.
     is_available: AtomicBool,
     failure: Notify,
@@ -50,19 +57,25 @@ pub(super) struct Node {
     chain_height: Arc<AtomicU64>,
 }
 
-/// The node's heartbeats are followed at least until this is dropped.
-pub(super) struct MonitorGuard(Arc<Node>);
+/// Until this is dropped, a request counts toward its node's window.
+pub(super) struct RequestGuard {
+    node: Arc<Node>,
+    transaction_count: usize,
+    /// Whether the request keeps the node's heartbeat stream open.
+    is_monitored: bool,
+}
 
-impl Drop for MonitorGuard {
+impl Drop for RequestGuard {
     fn drop(&mut self) {
-        self.0.health.lock().monitored_request_count -= 1;
+        self.node.window.lock().finish_request(self.transaction_count);
+        self.node.health.lock().monitored_request_count -= usize::from(self.is_monitored);
     }
 }
 
 impl Node {
     pub fn new(client: NodeClient, chain_height: Arc<AtomicU64>) -> Arc<Self> {
-        let (health, failure) = Default::default();
-        Arc::new(Self { client, health, is_available: true.into(), failure, chain_height })
+        let (health, window, failure) = Default::default();
+        Arc::new(Self { client, health, window, is_available: true.into(), failure, chain_height })
     }
 
     fn update_health<T>(&self, update: impl FnOnce(&mut Health) -> T) -> T {
@@ -92,14 +105,33 @@ impl Node {
         }
     }
 
-    pub fn start_monitor(self: &Arc<Self>) -> MonitorGuard {
+    pub fn update_window<T>(&self, update: impl FnOnce(&mut SendWindow) -> T) -> T {
+        update(&mut self.window.lock())
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.window.lock().has_capacity()
+    }
+
+    pub fn start_request(
+        self: &Arc<Self>,
+        transaction_count: usize,
+        is_monitored: bool,
+    ) -> RequestGuard {
+        self.window.lock().start_request(transaction_count);
+        if is_monitored {
+            self.start_monitor();
+        }
+        RequestGuard { node: self.clone(), transaction_count, is_monitored }
+    }
+
+    fn start_monitor(self: &Arc<Self>) {
         let mut health = self.health.lock();
         health.monitored_request_count += 1;
         if !std::mem::replace(&mut health.has_monitor, true) {
             let monitor = Monitor { node: Arc::downgrade(self), client: self.client.clone() };
             tokio::spawn(monitor.follow_heartbeats());
         }
-        MonitorGuard(self.clone())
     }
 
     /// Returns whether the monitor must end.
@@ -130,10 +162,28 @@ impl Node {
         self.health.lock().last_acknowledgement_at
     }
 
-    pub fn record_acknowledgement(&self, now: Instant) {
+    pub fn is_heartbeat_overdue(&self) -> bool {
+        self.health.lock().detector.is_heartbeat_overdue(Instant::now())
+    }
+
+    pub fn record_acknowledgements(&self, transaction_count: usize, now: Instant) {
+        self.window.lock().record_acknowledgements(transaction_count);
         self.update_health(|health| {
             (health.last_acknowledgement_at, health.is_suspect) = (Some(now), false);
+            health.overtaken_since = None;
         });
+    }
+
+    /// Records that another node has acknowledged a request that started after one of this node's.
+    pub fn record_overtaken_request(self: &Arc<Self>, started_at: Instant, now: Instant) {
+        let unresponsive_since = {
+            let Health { last_acknowledgement_at, overtaken_since, .. } = &mut *self.health.lock();
+            let since = last_acknowledgement_at.map_or(started_at, |time| time.max(started_at));
+            *overtaken_since.insert(overtaken_since.map_or(since, |time| time.min(since)))
+        };
+        if now >= unresponsive_since + MIN_UNRESPONSIVE_DURATION {
+            self.mark_suspect();
+        }
     }
 
     pub fn mark_suspect(self: &Arc<Self>) {
@@ -161,5 +211,24 @@ async fn probe_until_ready(node: Weak<Node>) {
             return node.update_health(|health| health.is_suspect = false);
         }
         interval = (interval * 2).min(MAX_PROBE_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_is_suspect_only_after_200_ms_without_an_acknowledgement() {
+        // No request is sent to this URL, since the test ends before the first probe.
+        let client = NodeClient::new("http://node.invalid").expect("the URL is valid");
+        let (node, start) = (Node::new(client, Arc::default()), Instant::now());
+        let get_time = |time_ms| start + Duration::from_millis(time_ms);
+        node.record_overtaken_request(get_time(0), get_time(150));
+        node.record_acknowledgements(1, get_time(160));
+        node.record_overtaken_request(get_time(100), get_time(300));
+        assert!(node.is_available());
+        node.record_overtaken_request(get_time(300), get_time(360));
+        assert!(!node.is_available());
     }
 }

@@ -57,7 +57,7 @@ impl HedgePolicy {
 
     pub fn record_acknowledgement(&mut self, started_at: Instant, now: Instant) {
         self.newest_acknowledged_start = self.newest_acknowledged_start.max(Some(started_at));
-        self.replenish_budget();
+        self.replenish_budget(1);
         if !acquire_interval(&mut self.last_sample_at, now, SAMPLE_INTERVAL) {
             return;
         }
@@ -75,9 +75,8 @@ impl HedgePolicy {
         self.newest_acknowledged_start > Some(started_at)
     }
 
-    /// Adds what one acknowledgement earns.
-    pub fn replenish_budget(&mut self) {
-        self.hedge_debt = self.hedge_debt.saturating_sub(1);
+    pub fn replenish_budget(&mut self, acknowledged_count: usize) {
+        self.hedge_debt = self.hedge_debt.saturating_sub(acknowledged_count);
     }
 
     pub fn acquire_budget(&mut self, transaction_count: usize) -> bool {

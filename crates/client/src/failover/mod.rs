@@ -3,7 +3,8 @@
 //! | The node | The client |
 //! | --- | --- |
 //! | Refuses the connection or answers 5xx | Suspects it and retries at once on another node |
-//! | Answers 429, or is the last one left | Retries after an exponential backoff with jitter |
+//! | Answers 429 | Retries after a backoff, within the node's retry budget (see [`window`]) |
+//! | Fails, and is the last one left | Retries after an exponential backoff with jitter |
 //! | Stops its heartbeats | Sends all of its open attempts to a live node too (see [`detector`]) |
 //! | Does not answer | Keeps the attempt open and hedges on another node (see [`hedging`]) |
 //! | Answers `expired` | Returns [`SubmitError::Refused`] |
@@ -14,13 +15,16 @@
 //! in order of arrival, without timers or requests, for up to half of the time to their expiry or
 //! timeout.
 
+mod backoff;
 mod batch;
 mod detector;
 mod health;
 mod hedging;
 mod monitor;
 mod pool;
+mod queue;
 mod refusals;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,23 +32,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{FutureExt, OptionFuture};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use handoff_api::{ApiError, Commit, ErrorCode};
+use handoff_api::{ApiError, Commit};
 use handoff_types::{Hash, Randomness, Transaction};
 use parking_lot::Mutex;
-use tokio::sync::{AcquireError, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use self::backoff::{Backoff, MAX_BACKOFF};
 use self::health::Node;
 use self::hedging::HedgePolicy;
 use self::pool::Pool;
+use self::queue::Queues;
 use self::refusals::Refusals;
 use crate::chain_check::ChainCheck;
 use crate::node::{MAX_CALLS_IN_FLIGHT, encode_json};
-use crate::{ClientError, DEFAULT_EXPIRY, NodeClient, Protocol, get_unix_time_ms};
+use crate::{ClientError, DEFAULT_EXPIRY, NodeClient, Protocol};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
-const MIN_BACKOFF: Duration = Duration::from_millis(50);
-const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// Long enough for a transaction with the default expiry to commit or provably expire.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(DEFAULT_EXPIRY.as_secs() + 15);
 
@@ -85,25 +88,11 @@ pub enum AttemptResult<'a> {
     Abandoned,
 }
 
-/// Exponential backoff with jitter.
-#[derive(Default)]
-struct Backoff {
-    mean_delay: Duration,
-}
-
-impl Backoff {
-    fn sample_delay(&mut self, randomness: &mut Randomness) -> Duration {
-        self.mean_delay = (self.mean_delay * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
-        let jitter_us = randomness.sample_index(self.mean_delay.as_micros() as usize);
-        self.mean_delay / 2 + Duration::from_micros(jitter_us as u64)
-    }
-}
-
 struct State {
     pool: Pool,
     hedging: HedgePolicy,
     randomness: Randomness,
-    /// All permits of [`Client::active_submissions`]. Those above `permit_limit` are removed when acquired.
+    /// All permits of [`Queues::active_submissions`]. Those above `permit_limit` are removed when acquired.
     permit_count: usize,
     permit_limit: usize,
 }
@@ -122,11 +111,10 @@ async fn wait_for_replacement(
     let select_replacement = || {
         let State { pool, hedging, .. } = &mut *state.lock();
         let other = pool.select_responsive(&excluded, failed_nodes)?;
-        let is_overdue =
-            other.get_last_heartbeat().is_some_and(|time| time.elapsed() > detector::INTERVAL);
-        (!is_overdue && hedging.acquire_budget(transaction_count)).then_some(other)
+        (!other.is_heartbeat_overdue() && hedging.acquire_budget(transaction_count))
+            .then_some(other)
     };
-    let mut retry_delay = detector::INTERVAL / 4;
+    let mut retry_delay = detector::TIMER_SLACK;
     loop {
         node.wait_for_failure().await;
         if let Some(replacement) = select_replacement() {
@@ -148,7 +136,7 @@ pub struct ClientOptions {
 #[derive(Clone)]
 pub struct Client {
     state: Arc<Mutex<State>>,
-    active_submissions: Arc<Semaphore>,
+    queues: Arc<Queues>,
     chain_check: ChainCheck,
     protocol: Protocol,
     timeout: Duration,
@@ -186,7 +174,7 @@ impl Client {
         };
         let client = Self {
             state: Arc::new(Mutex::new(state)),
-            active_submissions: Arc::new(Semaphore::new(0)),
+            queues: Arc::default(),
             chain_check: ChainCheck::new(genesis_hash),
             protocol,
             timeout: DEFAULT_TIMEOUT,
@@ -217,7 +205,7 @@ impl Client {
         state.permit_limit = clients.len() * MAX_CALLS_IN_FLIGHT;
         let added_count = state.permit_limit.saturating_sub(state.permit_count);
         state.permit_count += added_count;
-        self.active_submissions.add_permits(added_count);
+        self.queues.active_submissions.add_permits(added_count);
         clients.iter_mut().for_each(|client| client.chain_check = Some(self.chain_check.clone()));
         state.pool.replace_nodes(clients);
         Ok(())
@@ -254,7 +242,7 @@ impl Client {
         let deadline = Instant::now() + self.timeout;
         let _permit = self.acquire_permits(1, transaction.body.expires_at_ms, deadline).await?;
         let mut submission = Submission {
-            state: &self.state,
+            client: self,
             observer,
             in_flight: Vec::new(),
             failed_node: None,
@@ -271,40 +259,6 @@ impl Client {
         }
         let last_error = submission.refusals.get_last_error();
         result.unwrap_or(Err(SubmitError::Timeout { timeout: self.timeout, last_error }))
-    }
-
-    /// Discards the permits of removed nodes on the way, since they may be in use at the removal.
-    async fn acquire_within_limit(&self, count: u32) -> Result<SemaphorePermit<'_>, AcquireError> {
-        loop {
-            let mut permit = self.active_submissions.acquire_many(count).await?;
-            let State { permit_count, permit_limit, .. } = &mut *self.state.lock();
-            let excess_count = (*permit_count - *permit_limit).min(count as usize);
-            if excess_count == 0 {
-                return Ok(permit);
-            }
-            permit.split(excess_count).expect("excess_count is at most count").forget();
-            *permit_count -= excess_count;
-        }
-    }
-
-    /// Waits until a submission that counts as `permit_count` may become active.
-    async fn acquire_permits(
-        &self,
-        permit_count: u32,
-        expires_at_ms: u64,
-        deadline: Instant,
-    ) -> Result<SemaphorePermit<'_>, SubmitError> {
-        // Without this timeout, sustained overload would send each transaction after its expiry.
-        let lifetime = Duration::from_millis(expires_at_ms.saturating_sub(get_unix_time_ms()));
-        let queue_timeout = lifetime.min(deadline - Instant::now()) / 2;
-        let acquisition = self.acquire_within_limit(permit_count);
-        let Ok(Ok(permit)) = tokio::time::timeout(queue_timeout, acquisition).await else {
-            let message =
-                format!("the transaction was not sent: no node was free for {queue_timeout:.0?}");
-            let error = ApiError::new(ErrorCode::Overloaded, message);
-            return Err(SubmitError::Unresolved(error.into()));
-        };
-        Ok(permit)
     }
 }
 
@@ -333,7 +287,7 @@ fn has_reached_attempt_limit(in_flight: &[Request]) -> bool {
 }
 
 struct Submission<'a, Observer> {
-    state: &'a Mutex<State>,
+    client: &'a Client,
     observer: Observer,
     /// Oldest first, each on another node.
     in_flight: Vec<Request>,
@@ -351,21 +305,25 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
     async fn run_attempts(&mut self, body: Bytes) -> Result<Commit, SubmitError> {
         let (mut responses, mut replacement) = (FuturesUnordered::new(), None);
         loop {
+            let is_retry = self.failed_node.is_some() && self.in_flight.is_empty();
+            if is_retry && replacement.is_none() && Instant::now() >= self.wake_at {
+                self.client.wait_for_capacity(self.refusals.get_refusing_nodes()).await;
+            }
             let now = Instant::now();
             if self.refusals.get_last_error().is_some()
                 && self.in_flight.iter().all(|request| request.is_silent(now))
             {
                 let silent_nodes = self.in_flight.iter().map(|request| &request.node);
-                self.refusals.check_responsive_nodes(&self.state.lock().pool, silent_nodes)?;
+                self.refusals
+                    .check_responsive_nodes(&self.client.state.lock().pool, silent_nodes)?;
             }
             if let Some(node) = replacement.take().or_else(|| self.select_node(now)) {
-                let monitor = self.state.lock().pool.start_monitor(&node);
+                let guard = self.client.state.lock().pool.start_request(&node, 1);
                 let (request, body) = (Request { node, started_at: now }, body.clone());
                 self.in_flight.push(request.clone());
                 self.was_overtaken = false;
                 responses.push(async move {
-                    let _monitor = monitor;
-                    (request.node.client.submit_json(body).await, request)
+                    (request.node.client.submit_json(body).await, request, guard)
                 });
             }
             let newest =
@@ -374,13 +332,14 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
                 let busy_nodes = self.in_flight.iter().map(|request| &request.node);
                 let excluded = busy_nodes.chain(self.refusals.get_refusing_nodes()).collect();
                 let failed_nodes = self.refusals.get_failed_nodes();
-                let replacement = wait_for_replacement(self.state, node, excluded, failed_nodes, 1);
+                let replacement =
+                    wait_for_replacement(&self.client.state, node, excluded, failed_nodes, 1);
                 let backoff = OptionFuture::from(self.backoff_end.map(sleep_until));
                 backoff.then(|_| replacement)
             }));
             tokio::select! {
                 biased;
-                Some((result, request)) = responses.next() => {
+                Some((result, request, _guard)) = responses.next() => {
                     self.in_flight.retain(|other| !Arc::ptr_eq(&other.node, &request.node));
                     match result {
                         Ok(commit) => return Ok(self.handle_commit(&request, commit)),
@@ -398,7 +357,7 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
         if now < self.wake_at {
             return None;
         }
-        let State { pool, hedging, .. } = &mut *self.state.lock();
+        let State { pool, hedging, .. } = &mut *self.client.state.lock();
         let delay = hedging.get_delay();
         self.wake_at = now + delay / 4;
         let busy_nodes = self.in_flight.iter().map(|request| &request.node);
@@ -411,6 +370,7 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
             None if excluded.is_empty() => pool.select_any(&[]),
             None => pool
                 .select_responsive(&excluded, failed_nodes)
+                .filter(|node| node.has_capacity())
                 .or_else(|| pool.select_any(refusing_nodes)),
             Some(Request { node, started_at }) => {
                 // After a stall all answers arrive together, so a request must stay overtaken
@@ -422,7 +382,7 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
                     return None;
                 }
                 if was_overtaken {
-                    node.suspect_if_unresponsive(now - delay / 2);
+                    node.record_overtaken_request(*started_at, now);
                 }
                 let is_allowed = hedging.acquire_hedge(was_overtaken, now);
                 is_allowed.then(|| pool.select_responsive(&excluded, failed_nodes))?
@@ -434,12 +394,12 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
 
     fn handle_commit(&mut self, request: &Request, commit: Commit) -> Commit {
         let now = Instant::now();
-        request.node.record_acknowledgement(now);
-        self.state.lock().hedging.record_acknowledgement(request.started_at, now);
+        request.node.record_acknowledgements(1, now);
+        self.client.state.lock().hedging.record_acknowledgement(request.started_at, now);
         // Without other traffic, only a lost race reveals a node that is cut off.
         for Request { node, started_at } in &self.in_flight {
             if *started_at < request.started_at {
-                node.suspect_if_unresponsive(*started_at);
+                node.record_overtaken_request(*started_at, now);
             }
         }
         self.report_attempt(request, AttemptResult::Committed(&commit));
@@ -449,18 +409,21 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
     /// Schedules the retry, or returns the error that ends the submission.
     fn handle_error(&mut self, request: Request, error: ClientError) -> Result<(), SubmitError> {
         self.report_attempt(&request, AttemptResult::Failed(&error));
-        let is_overloaded = error.get_code() == Some(ErrorCode::Overloaded);
-        if error.is_retryable() && !is_overloaded {
+        let retry_after = error.get_retry_after();
+        if error.is_retryable() && retry_after.is_none() {
             request.node.mark_suspect();
         }
         self.refusals.record_error(&request.node, error)?;
-        let State { pool, randomness, .. } = &mut *self.state.lock();
+        let State { pool, randomness, .. } = &mut *self.client.state.lock();
+        if let Some(retry_after) = retry_after {
+            request.node.update_window(|window| window.record_refusals(1, retry_after, randomness));
+        }
         if self.in_flight.is_empty() {
             self.refusals.check_remaining_nodes(pool)?;
         }
         self.wake_at = Instant::now();
-        if self.refusals.should_back_off(pool, &request.node, is_overloaded) {
-            self.wake_at += self.backoff.sample_delay(randomness);
+        if let Some(min_delay) = self.refusals.get_min_backoff(pool, &request.node, retry_after) {
+            self.wake_at += self.backoff.sample_delay(min_delay, randomness);
             self.backoff_end = Some(self.wake_at);
         }
         self.failed_node = Some(request.node);
@@ -474,23 +437,5 @@ impl<Observer: FnMut(Attempt<'_>)> Submission<'_, Observer> {
             finished_at: Instant::now().into_std(),
             result,
         });
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::{Client, MAX_CALLS_IN_FLIGHT};
-
-    #[tokio::test]
-    async fn the_limit_of_active_submissions_shrinks_with_the_node_list() {
-        // No request is sent to these URLs.
-        let urls = ["http://first.invalid", "http://second.invalid"];
-        let client =
-            Client::with_genesis_hash(urls, Default::default()).expect("the URLs are valid");
-        let all_permits = client.acquire_within_limit(2 * MAX_CALLS_IN_FLIGHT as u32).await;
-        client.set_nodes(&urls[..1]).expect("the URL is valid");
-        drop(all_permits);
-        drop(client.acquire_within_limit(100).await);
-        assert_eq!(client.active_submissions.available_permits(), MAX_CALLS_IN_FLIGHT);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use handoff_types::Randomness;
 
-use super::health::{MonitorGuard, Node};
+use super::health::{Node, RequestGuard};
 use crate::NodeClient;
 
 /// A retry or a hedge goes to the most recently responsive of this many nodes.
@@ -50,8 +50,17 @@ impl Pool {
     }
 
     /// Requests no heartbeats from the only node, since its requests cannot move.
-    pub fn start_monitor(&self, node: &Arc<Node>) -> Option<MonitorGuard> {
-        (self.nodes.len() > 1).then(|| node.start_monitor())
+    pub fn start_request(&self, node: &Arc<Node>, transaction_count: usize) -> RequestGuard {
+        node.start_request(transaction_count, self.nodes.len() > 1)
+    }
+
+    /// Returns false if [`Pool::select_any`] would return a node without capacity.
+    pub fn has_capacity(&self, excluded: &[Arc<Node>]) -> bool {
+        let iter_nodes = || self.nodes.iter().filter(|node| !contains_node(excluded, node));
+        let has_available_node = iter_nodes().any(|node| node.is_available());
+        let mut candidates =
+            iter_nodes().filter(|node| node.is_available() || !has_available_node).peekable();
+        candidates.peek().is_none() || candidates.any(|node| node.has_capacity())
     }
 
     pub fn has_other_node(&self, excluded: &[Arc<Node>]) -> bool {
@@ -77,10 +86,29 @@ impl Pool {
         })
     }
 
-    /// Selects a node that is not `excluded`, and if possible available.
+    /// Selects a node that is not `excluded`. It prefers available ones, and then those with capacity.
     pub fn select_any(&mut self, excluded: &[Arc<Node>]) -> Option<Arc<Node>> {
-        self.select_next(|node| node.is_available() && !contains_node(excluded, node))
-            .or_else(|| self.select_next(|node| !contains_node(excluded, node)))
+        let preferences: [fn(&Node) -> bool; 4] = [
+            |node| node.is_available() && node.has_capacity(),
+            Node::is_available,
+            Node::has_capacity,
+            |_| true,
+        ];
+        preferences.into_iter().find_map(|is_preferred| {
+            self.select_next(|node| !contains_node(excluded, node) && is_preferred(node))
+        })
+    }
+
+    /// Like [`Pool::select_any`], and prefers a node that is not among `failed_nodes`.
+    pub fn select_untried(
+        &mut self,
+        excluded: &[Arc<Node>],
+        failed_nodes: &[Arc<Node>],
+    ) -> Option<Arc<Node>> {
+        self.select_next(|node| {
+            node.is_available() && !contains_node(failed_nodes, node) && node.has_capacity()
+        })
+        .or_else(|| self.select_any(excluded))
     }
 
     /// Selects an available node that is not `excluded`, for a retry or a hedge. Nodes fail
@@ -95,8 +123,9 @@ impl Pool {
         let is_allowed = |node: &Arc<Node>| {
             node.is_available() && !excluded.iter().any(|other| Arc::ptr_eq(node, other))
         };
-        let is_candidate =
-            |node: &Arc<Node>| is_allowed(node) && !contains_node(failed_nodes, node);
+        let is_candidate = |node: &Arc<Node>| {
+            is_allowed(node) && !contains_node(failed_nodes, node) && node.has_capacity()
+        };
         let first_index = self.next_index;
         let candidates = (0..RETRY_CANDIDATE_COUNT).map_while(|_| self.select_next(is_candidate));
         let node = candidates

@@ -5,6 +5,7 @@
 //! A node of another chain answers `invalid_transaction` too, so that is final only from every node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use handoff_api::ErrorCode;
 
@@ -66,10 +67,19 @@ impl Refusals {
         Ok(())
     }
 
-    /// Returns whether the retry after a recorded error of `node` waits. It is immediate only if an
-    /// available node has not failed yet.
-    pub fn should_back_off(&self, pool: &Pool, node: &Arc<Node>, is_overloaded: bool) -> bool {
-        is_overloaded || !pool.has_alternative(node, &self.failed_nodes)
+    /// Returns the lower bound of the backoff after a recorded error of `node`, or `None` for an
+    /// immediate retry. `retry_after` is that of `overloaded`. It applies only if every available node
+    /// has failed, since the retry otherwise goes to one that has not.
+    pub fn get_min_backoff(
+        &self,
+        pool: &Pool,
+        node: &Arc<Node>,
+        retry_after: Option<Duration>,
+    ) -> Option<Duration> {
+        if pool.has_alternative(node, &self.failed_nodes) {
+            return retry_after.map(|_| Duration::ZERO);
+        }
+        Some(retry_after.unwrap_or_default())
     }
 
     /// Fails after `unknown_account` if only `silent_nodes` and unavailable nodes are left to ask.

@@ -1,5 +1,7 @@
 //! Mock nodes on loopback that acknowledge submissions, refuse them or hang.
 
+pub mod limited_node;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -70,6 +72,14 @@ pub fn build_status(transaction: &Transaction) -> TransactionStatus {
     Commit::new(id, position, Epoch(0), Outcome::Transferred).into()
 }
 
+fn serve_router(listener: tokio::net::TcpListener, router: Router) {
+    let router = router.layer(map_response(async |response: Response| {
+        ([(headers::GENESIS_HASH, GENESIS_HASH.to_string())], response)
+    }));
+    let listener = listener.tap_io(|stream| stream.set_nodelay(true).expect("it is a TCP socket"));
+    tokio::spawn(axum::serve(listener, router).into_future());
+}
+
 async fn stream_heartbeats(State(node): State<MockNode>) -> Response {
     if *node.behavior.borrow() == Behavior::HideHeartbeats {
         return StatusCode::NOT_FOUND.into_response();
@@ -125,13 +135,8 @@ impl MockNode {
             .route("/v1/transactions/batch", post(submit_batch))
             .route("/health/ready", get(check_readiness))
             .route("/v1/heartbeats", get(stream_heartbeats))
-            .layer(map_response(async |response: Response| {
-                ([(headers::GENESIS_HASH, GENESIS_HASH.to_string())], response)
-            }))
             .with_state(node.clone());
-        let listener =
-            listener.tap_io(|stream| stream.set_nodelay(true).expect("it is a TCP socket"));
-        tokio::spawn(axum::serve(listener, router).into_future());
+        serve_router(listener, router);
         node
     }
 

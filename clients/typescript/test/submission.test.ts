@@ -1,0 +1,157 @@
+/** Batches, the retry budget and asynchronous signers. */
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import {
+  type BatchResult,
+  type Transaction,
+  createSigner,
+  signTransfer,
+  signTransferAsync,
+} from "../src/index.js";
+import { getItem, transactionVectors } from "./fixtures.js";
+import { GENESIS_HASH, createClient, startServer } from "./mock-node.js";
+
+const template = getItem(transactionVectors.valid, 0).transaction;
+
+function buildTransactions(count: number): Transaction[] {
+  return Array.from({ length: count }, (_, nonce) => ({
+    ...template,
+    body: { ...template.body, nonce: String(nonce) },
+  }));
+}
+
+/** Returns the position of each commit, and the name and the code of each error. */
+function summarizeResults(results: BatchResult[]): (number | string)[] {
+  return results.map((result) => {
+    if (result.status === "fulfilled") return result.value.position;
+    const error = result.reason as Error & { code?: string; cause?: { code: string } };
+    return `${error.name} ${error.code ?? error.cause?.code ?? ""}`;
+  });
+}
+
+/** `decide` returns an error code, or nothing for a commit whose position is the nonce. */
+function startNode(
+  context: TestContext,
+  decide: (nonce: number) => string | undefined | Promise<string | undefined>,
+  retryAfterMs = 0,
+): Promise<string> {
+  const buildItem = async ({ body }: Transaction) => {
+    const code = await decide(Number(body.nonce));
+    if (code === undefined) return { position: Number(body.nonce), outcome: "success" };
+    const retryable = ["overloaded", "stale"].includes(code);
+    return { error: { code, message: code, retryable, retry_after_ms: retryAfterMs } };
+  };
+  return startServer(context, async ({ pathname }, text) => {
+    if (pathname === "/v1/transactions") {
+      const item = await buildItem(JSON.parse(text) as Transaction);
+      return item.error ? [429, item.error] : [200, item];
+    }
+    const { transactions } = JSON.parse(text) as { transactions: Transaction[] };
+    if (transactions.length > 1000 || text.length > 1 << 20) return [413, { code: "too_large" }];
+    return [200, { results: await Promise.all(transactions.map(buildItem)) }];
+  });
+}
+
+test("a large batch is split, and only its open transactions are sent again", async (context) => {
+  const resentNonces: number[] = [];
+  const urls = [
+    await startServer(context, () => "disconnect"),
+    await startNode(context, (nonce) => (nonce % 2 === 0 ? undefined : "stale")),
+    await startNode(context, (nonce) => void resentNonces.push(nonce)),
+  ];
+  const results = await createClient(urls).submitBatch(buildTransactions(2500));
+  assert.deepEqual(summarizeResults(results), [...Array(2500).keys()]);
+  assert.equal(resentNonces.filter((nonce) => nonce % 2 === 1).length, 1250);
+  assert.equal(resentNonces.length, 1250);
+});
+
+test("each transaction of a batch fails as a single submission would", async (context) => {
+  const [invalid, pruned] = ["invalid_transaction", "pruned"];
+  const codesByNode = [
+    [undefined, "expired", invalid, invalid, invalid, pruned, pruned, "stale"],
+    [undefined, undefined, invalid, "stale", undefined, pruned, undefined, "stale"],
+  ];
+  const urls = await Promise.all(
+    codesByNode.map((codes) => startNode(context, (nonce) => codes[nonce])),
+  );
+  const results = await createClient(urls, { retryTimeoutMs: 0 }).submitBatch(buildTransactions(8));
+  assert.deepEqual(summarizeResults(results), [
+    0,
+    "ApiError expired",
+    "ApiError invalid_transaction",
+    "UnknownOutcomeError invalid_transaction",
+    4,
+    "UnknownOutcomeError pruned",
+    6,
+    "UnknownOutcomeError stale",
+  ]);
+});
+
+test("a response with too few results resolves no transaction", async (context) => {
+  const url = await startServer(context, () => [200, { results: [{ position: 0 }] }]);
+  const results = await createClient([url], { retryTimeoutMs: 0 }).submitBatch(
+    buildTransactions(2),
+  );
+  assert.deepEqual(summarizeResults(results), Array(2).fill("UnknownOutcomeError unreachable"));
+});
+
+test("a backlog causes fewer than two requests for each transaction", async (context) => {
+  for (const [batchSize, transactionCount] of [
+    [1, 1500],
+    [20, 4000],
+  ] as const) {
+    let [queuedCount, requestCount] = [0, 0];
+    const url = await startNode(context, async () => {
+      requestCount++;
+      if (queuedCount === 40) return "overloaded";
+      queuedCount++;
+      await sleep(20);
+      queuedCount--;
+      return undefined;
+    });
+    const [client, transactions] = [createClient([url]), buildTransactions(transactionCount)];
+    const runWorker = async () => {
+      for (let batch; (batch = transactions.splice(0, batchSize))[0];) {
+        if (batchSize === 1) await client.submitTransaction(batch[0]);
+        else
+          assert.ok(
+            (await client.submitBatch(batch)).every(({ status }) => status === "fulfilled"),
+          );
+      }
+    };
+    // The backlog is ten times the node's queue.
+    await Promise.all(Array.from({ length: 400 / batchSize }, runWorker));
+    assert.ok(requestCount < 2 * transactionCount, `${requestCount} requests for ${batchSize}`);
+  }
+});
+
+test("the only node is not asked again before its retry time", async (context) => {
+  const timesMs: number[] = [];
+  const decide = () => (timesMs.push(performance.now()) === 1 ? "overloaded" : undefined);
+  await createClient([await startNode(context, decide, 400)]).submitTransaction(template);
+  assert.ok(getItem(timesMs, 1) - getItem(timesMs, 0) >= 399, String(timesMs));
+});
+
+test("an asynchronous signer produces the transaction of the seed", async () => {
+  const seed = new Uint8Array(32).fill(7);
+  const [signer, chainId] = [await createSigner(seed), "cc".repeat(32)];
+  const options = {
+    recipient: "01".repeat(32),
+    amount: 5n,
+    reference: "é",
+    nonce: 1n,
+    expiresAtMs: 9,
+  };
+  for (const domain of [chainId, { chainId, genesisHash: GENESIS_HASH }]) {
+    assert.deepEqual(
+      await signTransferAsync(domain, signer, options),
+      signTransfer(domain, seed, options),
+    );
+  }
+  const derSigner = { account: signer.account, sign: () => Promise.resolve(new Uint8Array(70)) };
+  await assert.rejects(signTransferAsync(chainId, derSigner, options), /70 bytes, expected 64/);
+  await assert.rejects(signTransferAsync(chainId, signer, { ...options, amount: 0n }), /positive/);
+});
