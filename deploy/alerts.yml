@@ -110,7 +110,14 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: The node's clock has jumped or is far from chain time
+          summary: The node's clock, the majority's clocks or chain time is far from network time
+          runbook: docs/runbook.md#clock-fault
+      - alert: HandoffClockUnsynchronized
+        expr: handoff_is_validator == 1 and handoff_is_current == 1 and handoff_is_clock_synchronized == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: No majority of the stake has confirmed this validator's time
           runbook: docs/runbook.md#clock-fault
       - alert: HandoffValidatorNotVoting
         expr: handoff_is_validator == 1 and handoff_is_recovered == 0

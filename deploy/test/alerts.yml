@@ -169,3 +169,22 @@ tests:
             exp_annotations:
               summary: The stopped chain waits for `handoff confirm-intact` on this node
               runbook: docs/runbook.md#after-a-power-loss
+
+  - name: A validator and an observer have no confirmed time
+    interval: 1m
+    input_series:
+      - { series: 'handoff_is_validator{instance="a"}', values: 1x10 }
+      - { series: 'handoff_is_validator{instance="b"}', values: 0x10 }
+      - { series: 'handoff_is_current{instance="a"}', values: 1x10 }
+      - { series: 'handoff_is_current{instance="b"}', values: 1x10 }
+      - { series: 'handoff_is_clock_synchronized{instance="a"}', values: 0x10 }
+      - { series: 'handoff_is_clock_synchronized{instance="b"}', values: 0x10 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: HandoffClockUnsynchronized }
+      - eval_time: 6m
+        alertname: HandoffClockUnsynchronized
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations:
+              summary: No majority of the stake has confirmed this validator's time
+              runbook: docs/runbook.md#clock-fault

@@ -37,3 +37,5 @@ These options were ruled out by reasoning, and not built:
 
 **Test.** `handoffs_continue_after_a_jump_of_all_clocks_is_corrected` in `crates/simulator/tests/scenarios/clocks.rs` asserts the right
 behavior, and is marked `should_panic`.
+
+**Fixed since** by [network time](../decisions/network-time.md).

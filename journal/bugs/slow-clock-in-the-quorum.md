@@ -49,3 +49,5 @@ Model testers found three more cases.
 `fast_clocks_that_are_corrected_one_after_another_stop_advancing_chain_time` checks the opposite case.
 `transfers_commit_if_the_quorum_needs_a_validator_with_a_slow_clock` shows the open part, and is marked `should_panic`.
 `a_lasting_lag_is_a_fault_although_the_node_is_current_only_at_times` in `crates/types/src/wall_clock.rs` checks `clock_fault`.
+
+**Fixed since** by [network time](../decisions/network-time.md).

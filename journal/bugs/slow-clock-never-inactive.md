@@ -8,3 +8,5 @@
 Otherwise every validator would deny that it can sign after the correction of a forward jump. No ledger or voting rule changes.
 
 **Test.** `a_validator_whose_clock_prevents_its_votes_becomes_inactive` in `crates/simulator/tests/scenarios/inactivity.rs` fails without the fix.
+
+**Replaced since** by [network time](../decisions/network-time.md), with which such a validator votes.

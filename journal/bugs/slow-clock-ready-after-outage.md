@@ -8,3 +8,5 @@
 which a node asks for only during a backward jump.
 
 **Test.** `a_handoff_waits_for_a_slow_clock_after_outages_of_another_validator` in `crates/simulator/tests/scenarios/clocks.rs` is marked `should_panic`.
+
+**Fixed since** by [network time](../decisions/network-time.md).

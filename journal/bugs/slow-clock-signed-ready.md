@@ -12,3 +12,5 @@ its start or the last advance of chain time.
 
 **Tests.** `a_handoff_waits_for_the_correction_of_a_slow_clock_that_the_next_quorum_needs` in `crates/simulator/tests/scenarios/clocks.rs` failed before the fix.
 `a_vote_to_freeze_completes_a_handoff_while_chain_time_is_ahead_of_all_clocks` checks the opposite case.
+
+**Replaced since** by [network time](../decisions/network-time.md), with which such a validator votes.

@@ -53,8 +53,11 @@ pub struct Status {
     /// Whether `/health/ready` succeeds.
     pub is_ready: bool,
     pub not_ready_reason: Option<String>,
-    /// A jump of the system clock, or the distance between this node's clock and chain time.
+    /// Which clocks are far from this node's network time.
     pub clock_fault: Option<String>,
+    /// The system clock minus network time. It is 0 at a node outside the validator set.
+    #[serde(default)]
+    pub clock_offset_ms: i64,
     pub recovery: Recovery,
     /// A node before release 0.6.0 omits it.
     pub record_freshness: Option<RecordFreshness>,

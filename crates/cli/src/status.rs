@@ -104,6 +104,7 @@ fn print_status(status: &Status, output: &Output) -> Result<()> {
         "is_ready": status.is_ready,
         "not_ready_reason": status.not_ready_reason,
         "clock_fault": status.clock_fault,
+        "clock_offset_ms": status.clock_offset_ms,
         "recovery": status.recovery,
         "local_epoch": status.local_epoch,
         "height": status.height,

@@ -1,4 +1,4 @@
-//! Four nodes in this process, whose system clocks the test moves.
+//! Three nodes in this process, whose system clocks the test moves.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use handoff_client::api::{AbsenceReason, ErrorCode, Status};
+use handoff_client::api::Status;
 use handoff_client::{Client, NodeClient, get_unix_time_ms};
 use handoff_devnet::{CONFIG_FILE, KeySource, LocalCluster, NetworkSpec, TestDirectory};
 use handoff_node::files::Config;
@@ -17,7 +17,7 @@ use handoff_types::{
 
 const KEYS: KeySource = KeySource { seed: 1 };
 const CHAIN_NAME: &str = "clocks";
-const JUMP_MS: u64 = 8 * 3_600_000;
+const JUMP_MS: i64 = 8 * 3_600_000;
 
 async fn wait_for_status(node: &NodeClient, is_match: impl Fn(&Status) -> bool) -> Result<Status> {
     let poll = async {
@@ -43,27 +43,37 @@ fn sign_transfer(expires_at_ms: u64) -> Transaction {
     body.sign(&ChainId::from_name(CHAIN_NAME), &key)
 }
 
+/// Checks that a handoff completes, that a transfer commits, and that chain time is right.
+async fn check_progress(node: &NodeClient) -> Result<()> {
+    let epoch = node.get_status().await?.local_epoch;
+    let status = wait_for_status(node, |status| status.local_epoch > epoch.next()).await?;
+    assert!(status.timestamp_ms.abs_diff(get_unix_time_ms()) < 60_000, "{}", status.timestamp_ms);
+    let client = Client::new([node.get_url()])?;
+    client.submit_transaction(&sign_transfer(get_unix_time_ms() + 60_000)).await?;
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn a_short_jump_leaves_chain_time_alone_and_a_lasting_one_is_named() -> Result<()> {
+async fn wrong_clocks_are_named_and_stop_neither_transfers_nor_handoffs() -> Result<()> {
     let spec = NetworkSpec {
         application: None,
         chain_name: CHAIN_NAME.into(),
         keys: KEYS,
-        parameters: Parameters::default(),
-        stakes: vec![Stake(1000); 4],
+        parameters: Parameters { epoch_duration_ms: 2000, ..Parameters::default() },
+        stakes: vec![Stake(1000); 3],
         load_account_count: 2,
     };
     let directory = TestDirectory::create()?;
     let program = Path::new(env!("CARGO_BIN_EXE_handoff"));
     let cluster = LocalCluster::create(spec, directory.path(), &[program.into()])?;
-    let (nodes, offset_ms) = (cluster.list_nodes(), Arc::new(AtomicI64::new(0)));
-    for (index, node) in nodes.iter().enumerate() {
+    // The quorum needs node 2, whose clock is slow from its start.
+    let nodes = cluster.list_nodes();
+    let offsets_ms = [0, 0, -JUMP_MS].map(|offset_ms| Arc::new(AtomicI64::new(offset_ms)));
+    for (node, offset_ms) in nodes.iter().zip(&offsets_ms) {
         let (config, offset_ms) =
             (Config::read(&node.directory.join(CONFIG_FILE))?, offset_ms.clone());
         std::thread::spawn(move || {
-            // Node 3 keeps the right time.
-            let get_clock_offset_ms =
-                Box::new(move || if index < 3 { offset_ms.load(Ordering::Relaxed) } else { 0 });
+            let get_clock_offset_ms = Box::new(move || offset_ms.load(Ordering::Relaxed));
             run_node(
                 &config,
                 StartOptions::default(),
@@ -76,57 +86,26 @@ async fn a_short_jump_leaves_chain_time_alone_and_a_lasting_one_is_named() -> Re
     }
     let node = &nodes[0].node.client;
 
-    offset_ms.store(JUMP_MS as i64, Ordering::Relaxed);
-    wait_for_status(node, |status| has_clock_fault(status, "the system clock jumped by +28"))
-        .await?;
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    offset_ms.store(0, Ordering::Relaxed);
-    let status =
-        wait_for_status(node, |status| status.is_ready && status.clock_fault.is_none()).await?;
-    assert!(status.timestamp_ms < get_unix_time_ms() + 60_000);
-    node.submit_transaction(&sign_transfer(get_unix_time_ms() + 60_000)).await?;
+    let set_offsets =
+        |offset_ms| offsets_ms.iter().for_each(|offset| offset.store(offset_ms, Ordering::Relaxed));
+    let status = wait_for_status(&nodes[2].node.client, |status| {
+        has_clock_fault(status, "this machine's system clock differs from network time by -28")
+    })
+    .await?;
+    assert!(status.clock_offset_ms.abs_diff(-JUMP_MS) < 10_000, "{}", status.clock_offset_ms);
+    check_progress(node).await?;
 
-    offset_ms.store(JUMP_MS as i64, Ordering::Relaxed);
-    wait_for_status(&nodes[3].node.client, |status| {
-        has_clock_fault(status, "ms ahead of this node's clock")
-    })
-    .await?;
-    let is_ahead = |status: &Status| status.timestamp_ms > get_unix_time_ms() + JUMP_MS / 2;
-    let status = wait_for_status(node, |status| status.is_ready && is_ahead(status)).await?;
-    let error = node.submit_transaction(&sign_transfer(get_unix_time_ms() + 60_000)).await.err();
-    assert_eq!(error.and_then(|error| error.get_code()), Some(ErrorCode::Expired));
-    node.submit_transaction(&sign_transfer(status.timestamp_ms + 60_000)).await?;
-    // Node 3 refuses blocks from its future, so its peers name it although it is connected.
-    wait_for_status(node, |status| {
-        let missing = status.missing_validators.iter();
-        let expected = [(nodes[3].node.account, AbsenceReason::NotVoting)];
-        missing.map(|validator| (validator.account, validator.reason)).eq(expected)
-    })
-    .await?;
-    wait_for_status(&nodes[3].node.client, |status| {
-        status.not_ready_reason.as_ref().is_some_and(|reason| reason.contains("signs no votes"))
-    })
-    .await?;
+    for (offset_ms, sign) in [(JUMP_MS, '+'), (-JUMP_MS, '-')] {
+        set_offsets(offset_ms);
+        let text = format!("more than half of the stake differ from network time by {sign}28");
+        wait_for_status(node, |status| has_clock_fault(status, &text)).await?;
+        check_progress(node).await?;
+    }
 
-    // The runbook's procedure: with every clock set right, commits and receipts continue.
-    offset_ms.store(0, Ordering::Relaxed);
+    set_offsets(0);
     for node in &nodes {
-        let is_corrected = |status: &Status| {
-            status.is_ready && has_clock_fault(status, "ms ahead of this node's clock")
-        };
+        let is_corrected = |status: &Status| status.is_ready && status.clock_fault.is_none();
         wait_for_status(&node.node.client, is_corrected).await?;
     }
-    let (client, chain_time_ms) =
-        (Client::new([node.get_url()])?, node.get_status().await?.timestamp_ms);
-    for round_index in 0..3 {
-        let expiries = (0..200).map(|index| chain_time_ms + 61_000 + round_index * 200 + index);
-        let commits = client.submit_batch(&expiries.map(sign_transfer).collect::<Vec<_>>()).await;
-        let commits = commits.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let height = node.get_status().await?.height;
-        wait_for_status(node, |status| status.checkpoint_height > Some(height)).await?;
-        let receipt = node.get_receipt(commits[199].position).await?;
-        assert!(receipt.checkpoint.log_size > commits[199].position.0);
-    }
-    assert!(is_ahead(&node.get_status().await?));
-    Ok(())
+    check_progress(node).await
 }

@@ -32,12 +32,13 @@ mod votes;
 pub use context::RoundTrips;
 pub use effect::{Effect, Recipients};
 pub use error::ConsensusError;
+pub use handoff_types::MAX_CLOCK_DRIFT_MS;
 pub use instance::{Acceptance, Consensus, EpochConfig, ProposalSlot};
 pub use leaders::Schedule;
 pub use message::{
     Certificates, Complaint, ComplaintCertificate, ConsensusMessage, Justification,
     PartialAggregate, Proposal, Timeout, Vote,
 };
-pub use ordering::{MAX_CLOCK_DRIFT_MS, MissingBlock, OrderingCore};
+pub use ordering::{MissingBlock, OrderingCore};
 pub use tuning::TuningProfile;
 pub use votes::{Routing, VoteGroup};

@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::ConsensusSignature;
 use handoff_types::{
-    Certificate, Epoch, Header, MultiSignature, Term, TimeoutCertificate, VoteKind, VoteTarget,
+    Certificate, ClockReport, Epoch, Header, MultiSignature, Term, TimeoutCertificate, VoteKind,
+    VoteTarget,
 };
 
 use crate::Routing;
@@ -113,6 +114,8 @@ pub enum ConsensusMessage {
         can_lead: bool,
         /// Whether the sender has recovered, and its disk and its signer complete its votes.
         can_sign: bool,
+        /// The replica writes and reads this field, since network time outlasts the epoch.
+        clock: ClockReport,
     },
     /// To the leader of `term`, from a validator that abandoned it to recover and so cannot vote.
     Abstention {

@@ -16,9 +16,9 @@ use handoff_signer::Keyring;
 use handoff_storage::StorageError;
 use handoff_sync::{Archives, SyncStatus};
 use handoff_types::{
-    AccountId, Amount, ChainHead, ConflictingVotes, Epoch, EpochState, Genesis, Header, Height,
-    PublicKey, Randomness, Round, SignedCheckpoint, Signers, Time, TransactionId, Transport,
-    TrustedHash, ValidatorIndex, ValidatorSet,
+    AccountId, Amount, ChainHead, ClockReading, ClockStatus, ConflictingVotes, Epoch, EpochState,
+    Genesis, Header, Height, PublicKey, Randomness, Round, SignedCheckpoint, Signers, Time,
+    TransactionId, Transport, TrustedHash, ValidatorIndex, ValidatorSet,
 };
 
 use crate::{
@@ -61,8 +61,7 @@ pub struct ReplicaStatus {
     pub is_current: bool,
     /// Whether the node began with an empty directory, and may have copied a discarded history.
     pub is_history_unconfirmed: bool,
-    /// Whether the system clock has jumped back, but those of more than 1/3 of the stake have not.
-    pub is_clock_confirmed: bool,
+    pub clock: ClockStatus,
     /// The monotonic time of the last commit.
     pub last_commit_at: Option<Duration>,
     /// The highest height that any peer has claimed lately. Unverified.
@@ -150,11 +149,13 @@ pub enum Notification {
 
 /// An actor's only way to affect the world besides its storage.
 pub trait Host: Transport {
+    /// Its `wall_ms` is the system clock, by which the trusting period is measured.
     fn get_time(&self) -> Time;
 
-    /// Returns how far the system clock is ahead of the filtered wall time of [`Host::get_time`].
-    fn get_clock_jump_ms(&self) -> i64 {
-        0
+    /// Reads the clocks from which the replica derives network time.
+    fn read_clocks(&self) -> ClockReading {
+        let Time { monotonic, wall_ms } = self.get_time();
+        ClockReading { uptime: monotonic, system_ms: wall_ms }
     }
 
     /// Never waits. The [`crate::OverflowPolicy`] of `input` bounds its mailbox.
@@ -169,6 +170,11 @@ pub trait Host: Transport {
 }
 
 impl dyn Host + '_ {
+    /// Its `wall_ms` is network time, given the replica's [`ClockStatus::offset_ms`].
+    pub(crate) fn get_network_time(&self, offset_ms: i64) -> Time {
+        Time { wall_ms: self.read_clocks().add_offset(offset_ms), ..self.get_time() }
+    }
+
     /// Posts `input` to the actor that receives its type.
     pub fn post(&mut self, input: impl ActorInput) {
         self.post_input(input.into());

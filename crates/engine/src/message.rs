@@ -100,12 +100,6 @@ pub enum Message {
     /// Precedes the [`Message::Probe`] of a node that has not recovered, and names its epoch. A peer in
     /// an earlier epoch may have the [`Message::FloorProof`] for that one.
     FloorQuery(Epoch),
-    /// Asks for [`Message::ClockReport`], after the sender's system clock has jumped back.
-    ClockQuery,
-    /// The sender's unfiltered wall time.
-    ClockReport {
-        system_ms: u64,
-    },
 }
 
 /// Returns what a leader signs for [`Message::SignedProposal`]. The header covers an inline payload.

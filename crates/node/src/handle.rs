@@ -154,9 +154,9 @@ impl Node {
         self.latest.replica_status.borrow().clone().expect("the API starts after the first status")
     }
 
-    /// The clocks that the actors read.
+    /// Its `wall_ms` is network time, which block timestamps follow.
     pub fn get_time(&self) -> Time {
-        self.clock.get_time()
+        self.clock.get_network_time()
     }
 
     pub fn get_peer_count(&self) -> usize {

@@ -170,7 +170,7 @@ impl Node {
         self.latest.diagnosis.borrow().missing_validators.iter().any(|missing| {
             (Some(missing.account), missing.reason) == (account, AbsenceReason::NotVoting)
                 && (Duration::from_millis(missing.missing_for_ms) >= STALL_TIMEOUT
-                    || self.clock.get_status().fault.is_some())
+                    || replica.clock.fault.is_some())
         })
     }
 
@@ -248,7 +248,6 @@ impl HealthMonitor {
             let has_snapshot = latest.snapshot.borrow().is_some();
             let replica = latest.replica_status.borrow().clone();
             if let Some(replica) = replica.filter(|_| has_snapshot) {
-                self.node.clock.update_filter(&replica);
                 self.detect_stalls(&replica);
                 self.log_faults(&replica);
                 self.diagnosis.update_diagnosis(&self.node, &replica);
@@ -288,7 +287,7 @@ impl HealthMonitor {
             }
             self.logged_fault = fault;
         }
-        let fault = self.node.clock.get_status().fault;
+        let fault = replica.clock.fault;
         let get_kind = |fault: Option<ClockFault>| fault.as_ref().map(std::mem::discriminant);
         if get_kind(fault) != get_kind(std::mem::replace(&mut self.logged_clock_fault, fault)) {
             match fault {

@@ -11,7 +11,7 @@ use handoff_engine::{
 };
 use handoff_network::{Event, Network, Permit};
 use handoff_sync::SyncStage;
-use handoff_types::{Channel, PeerSource, PublicKey, Time, TransactionId, Transport};
+use handoff_types::{Channel, ClockReading, PeerSource, PublicKey, Time, TransactionId, Transport};
 use parking_lot::Mutex;
 
 use crate::NodeHandle;
@@ -178,11 +178,11 @@ impl Transport for NodeHost {
 
 impl Host for NodeHost {
     fn get_time(&self) -> Time {
-        self.node.get_time()
+        self.node.clock.get_local_time()
     }
 
-    fn get_clock_jump_ms(&self) -> i64 {
-        self.node.clock.get_jump_ms()
+    fn read_clocks(&self) -> ClockReading {
+        self.node.clock.read_clocks()
     }
 
     fn post_input(&mut self, input: Input) {
@@ -203,6 +203,7 @@ impl Host for NodeHost {
 
     fn notify(&mut self, notification: Notification) {
         if let Notification::ReplicaStatus(status) = &notification {
+            self.node.clock.set_network_offset(status.clock.offset_ms);
             self.update_peer_search(status);
         }
         let (node, latest) = (&self.node, &self.node.latest);

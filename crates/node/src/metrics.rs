@@ -163,7 +163,7 @@ impl Metrics {
     #[rustfmt::skip]
     fn list_gauges(&self, node: &Node, status: &ReplicaStatus) -> Vec<(&'static str, &'static str, f64)> {
         let (now, summary) = (node.get_time(), &status.view.summary);
-        let clock = node.clock.get_status();
+        let clock = status.clock;
         let dkg = node.latest.dkg_status.borrow().clone();
         let sync = node.latest.sync_status.borrow().clone();
         let checkpoint_ms = node.latest.checkpoint.borrow().as_ref().map(|signed| signed.checkpoint.timestamp_ms);
@@ -182,9 +182,11 @@ impl Metrics {
             ("log_size", "Entries in the log", status.log_size as f64),
             ("is_current", "1 if this node follows the chain and serves clients", status.is_current.into()),
             ("is_ready", "1 if this node is current and its keys and disk are usable", node.is_ready(status).into()),
-            ("has_clock_fault", "1 if the system clock has jumped or is far from chain time", clock.fault.is_some().into()),
-            ("clock_jump_seconds", "A jump of the system clock that this node has not adopted, or 0", clock.jump_ms as f64 / 1000.0),
-            ("chain_time_lead_seconds", "Chain time minus this node's wall time", clock.chain_lead_ms as f64 / 1000.0),
+            ("has_clock_fault", "1 if the system clock, the majority's clocks or chain time is far from network time", clock.fault.is_some().into()),
+            ("is_clock_synchronized", "1 if more than half of the stake has confirmed this validator's network time", clock.is_synchronized.into()),
+            ("clock_offset_seconds", "The system clock minus network time", clock.system_lead_ms as f64 / 1000.0),
+            ("majority_clock_offset_seconds", "The stake-weighted median of the validators' system clocks minus network time", clock.majority_lead_ms as f64 / 1000.0),
+            ("chain_time_lead_seconds", "Chain time minus network time", clock.chain_lead_ms as f64 / 1000.0),
             ("is_recovered", "1 if the recovery after the last start has ended", (status.recovery == RecoveryState::Recovered).into()),
             ("needs_confirmation", "1 if the stopped chain needs confirmations, and this validator awaits `handoff confirm-intact`", (status.recovery == RecoveryState::AwaitingNonceOrConfirmation && node.latest.diagnosis.borrow().lacks_confirmations()).into()),
             ("has_witness_error", "1 if this node cannot write its witness", node.witnesses.get_write_error().is_some().into()),

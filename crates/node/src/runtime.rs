@@ -85,7 +85,7 @@ pub type WrapActors = Box<dyn FnOnce(Actors, &Keyring) -> Actors>;
 pub struct Hooks {
     /// Called before the actors start.
     pub wrap_actors: WrapActors,
-    /// Called for every reading of the system clock, which is about ten times a second.
+    /// Called for every reading of the system clock, also on the commit path, so it must not block.
     pub get_clock_offset_ms: GetClockOffset,
 }
 

@@ -151,7 +151,6 @@ fn sample_config(seed: u64, validator_count: Option<usize>, randomness: &mut Ran
         regions,
         has_shared_cores: randomness.sample_chance(10),
         has_dkg_relays: seed % 8 >= 6,
-        has_clock_filter: false,
         confirmation_policy: match seed % 3 {
             0 => crate::ConfirmationPolicy::EveryStart,
             _ => crate::ConfirmationPolicy::IntactDisks,
@@ -342,7 +341,12 @@ impl Campaign {
             },
             9 => {
                 let skew_ms = randomness.sample_scaled([300, 3000]).as_millis() as i64;
-                Fault::ClockSkew { skew_ms: skew_ms * randomness.sample_choice([-1, 1]) }
+                let skew_ms = skew_ms * randomness.sample_choice([-1, 1]);
+                // The parity selects the kind, so that each seed keeps its other random choices.
+                match skew_ms % 2 {
+                    0 => Fault::ClockSkew { skew_ms: 100 * skew_ms },
+                    _ => Fault::NetworkTimeSkew { skew_ms },
+                }
             }
             10 | 11 => Fault::Partition {
                 is_silent: randomness.sample_chance(50),

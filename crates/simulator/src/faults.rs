@@ -54,7 +54,13 @@ pub enum Fault {
         actor_id: ActorId,
         max_delay: Duration,
     },
+    /// Moves the system clock.
     ClockSkew {
+        skew_ms: i64,
+    },
+    /// Moves network time, and no peer's report corrects it. The timestamps and the reports of such
+    /// a validator are those of a Byzantine one.
+    NetworkTimeSkew {
         skew_ms: i64,
     },
     /// Separates the nodes, as one group, from all others.
@@ -99,6 +105,7 @@ impl Fault {
             Self::Pause => "fault: pause",
             Self::SlowActor { .. } => "fault: slow actor",
             Self::ClockSkew { .. } => "fault: clock skew",
+            Self::NetworkTimeSkew { .. } => "fault: network time skew",
             Self::Partition { .. } => "fault: partition",
             Self::Link { .. } => "fault: single link",
             Self::SlowLeader { .. } => "fault: slow leader",
@@ -159,7 +166,7 @@ impl Simulation {
             witness_store,
             process: None,
             generation: 0,
-            clock_skew_ms: 0,
+            clock_skew: Default::default(),
             actor_delays: Default::default(),
             paused_until: Duration::ZERO,
             armed_crash: None,
@@ -424,7 +431,11 @@ impl Simulation {
                 self.schedule_event(duration, Event::Undo(Undo::SlowActor(node, actor_id)));
             }
             Fault::ClockSkew { skew_ms } => {
-                state.clock_skew_ms = skew_ms;
+                state.clock_skew.system_ms = skew_ms;
+                self.schedule_event(duration, Event::Undo(Undo::ClockSkew(node)));
+            }
+            Fault::NetworkTimeSkew { skew_ms } => {
+                state.clock_skew.network_ms = skew_ms;
                 self.schedule_event(duration, Event::Undo(Undo::ClockSkew(node)));
             }
             Fault::SlowLeader { max_gap } => {
@@ -477,7 +488,7 @@ impl Simulation {
                 self.nodes[node].actor_delays.remove(&actor_id);
                 self.wake_actor(node, actor_id, self.now);
             }
-            Undo::ClockSkew(node) => self.nodes[node].clock_skew_ms = 0,
+            Undo::ClockSkew(node) => self.nodes[node].clock_skew = Default::default(),
             Undo::Partition(id) => _ = self.network.partitions.remove(&id),
             Undo::SlowLeader(node) => self.nodes[node].throttle = None,
             Undo::Censor(node) => _ = self.censorship.victims.remove(&node),

@@ -11,6 +11,7 @@ mod campaign;
 mod chain;
 mod checker;
 mod clients;
+mod clocks;
 mod costs;
 mod decisions;
 mod faults;

@@ -13,6 +13,7 @@ use handoff_types::*;
 
 use crate::NodeIndex;
 use crate::byzantine::Adversary;
+use crate::clocks::ClockSkew;
 use crate::leader_faults::ProposalThrottle;
 use crate::network::Network;
 use crate::relay::Relay;
@@ -41,7 +42,7 @@ pub struct Node {
     pub(crate) relay: Option<Relay>,
     /// Counts the starts, so that the events of an earlier process are ignored.
     pub generation: u32,
-    pub clock_skew_ms: i64,
+    pub clock_skew: ClockSkew,
     pub actor_delays: BTreeMap<ActorId, Duration>,
     pub paused_until: Duration,
     /// What follows the disk failure that is scheduled, if there is one.
@@ -79,7 +80,6 @@ pub struct Process {
     pub mailboxes: BTreeMap<ActorId, Mailbox>,
     pub storage: Storage,
     pub meter: ResourceMeter,
-    pub clock: Option<WallClock>,
     pub status: Option<ReplicaStatus>,
     pub dkg_status: Option<handoff_dkg::DkgStatus>,
     pub sync_status: handoff_sync::SyncStatus,
@@ -115,7 +115,6 @@ impl Process {
             mailboxes: ActorId::ALL.map(|actor_id| (actor_id, Mailbox::default())).into(),
             storage: engine.storage,
             meter: ResourceMeter::new(),
-            clock: None,
             status: None,
             dkg_status: None,
             sync_status: Default::default(),
@@ -153,8 +152,8 @@ pub struct StepHost<'a> {
     pub router: &'a Router,
     pub node: NodeIndex,
     pub now: Duration,
-    pub time: Time,
-    pub clock_jump_ms: i64,
+    pub monotonic: Duration,
+    pub clocks: ClockReading,
     pub is_storage_backlogged: bool,
     /// Each has the total work of the thread at that point of the step.
     pub outputs: Vec<(Output, VerificationWork)>,
@@ -193,11 +192,11 @@ impl Transport for StepHost<'_> {
 
 impl Host for StepHost<'_> {
     fn get_time(&self) -> Time {
-        self.time
+        Time { monotonic: self.monotonic, wall_ms: self.clocks.system_ms }
     }
 
-    fn get_clock_jump_ms(&self) -> i64 {
-        self.clock_jump_ms
+    fn read_clocks(&self) -> ClockReading {
+        self.clocks
     }
 
     fn post_input(&mut self, input: Input) {

@@ -108,7 +108,6 @@ fn sample_config(seed: u64, kind: &Kind, randomness: &mut Randomness) -> Config 
     config.request_interval = Duration::from_millis(300);
     config.chain.epoch_duration_ms = kind.epoch_duration_ms;
     config.has_stake_limits = false;
-    config.has_clock_filter = randomness.sample_chance(50);
     config
 }
 
@@ -264,8 +263,7 @@ fn run_paused_sync(
     simulation.check_latency(&nodes, SECOND, MAX_BYZANTINE_LATENCY).map(drop)
 }
 
-/// A slow clock in the quorum can stop handoffs (`journal/bugs/slow-clock-in-the-quorum.md`), so only safety
-/// is checked until it is corrected.
+/// Handoffs continue although the quorum needs the validator whose clock has jumped back.
 fn run_slow_clock(
     simulation: &mut Simulation,
     randomness: &mut Randomness,
@@ -274,7 +272,11 @@ fn run_slow_clock(
     let skew_ms = -randomness.sample_choice([5000, 60_000, HOUR_MS as i64]);
     let duration = 5 * SECOND + randomness.sample_duration(25 * SECOND);
     simulation.clients.is_stopped = false;
-    simulation.inject_fault(&[slow_node], Fault::ClockSkew { skew_ms }, duration)?;
+    simulation.inject_fault(
+        &[slow_node],
+        Fault::ClockSkew { skew_ms },
+        duration + PROGRESS_TIMEOUT,
+    )?;
     simulation.run_for(duration)?;
     let epoch = simulation.get_model().get_epoch();
     simulation

@@ -12,7 +12,7 @@ use handoff_signer::Keyring;
 use handoff_storage::JournalRecord;
 use handoff_types::*;
 
-use crate::chain::{Chain, ChainConfig, GENESIS_TIME_MS};
+use crate::chain::{Chain, ChainConfig};
 use crate::checker::Checker;
 use crate::clients::Clients;
 use crate::faults::Undo;
@@ -50,9 +50,6 @@ pub struct Config {
     /// For one node. The others keep everything.
     pub retained_log_entries: Option<u64>,
     pub segment_bytes: u64,
-    /// Whether clock jumps pass through [`WallClock`], as in a real node. Without it, consensus
-    /// sees every skew at once, which is the stricter test.
-    pub has_clock_filter: bool,
     /// See [`Options::has_shared_cores`].
     pub has_shared_cores: bool,
     /// Makes the DKG use relays in groups of three, which otherwise takes hundreds of validators.
@@ -82,7 +79,6 @@ impl Config {
             snapshot_interval: 400,
             retained_log_entries: None,
             segment_bytes: 8192,
-            has_clock_filter: false,
             has_shared_cores: false,
             has_dkg_relays: false,
             max_backlog_bytes: MAX_BACKLOG_BYTES,
@@ -410,9 +406,8 @@ impl Simulation {
     }
 
     fn run_step(&mut self, node: NodeIndex, actor_id: ActorId) -> Result<(), Violation> {
-        let Node {
-            process: Some(process), relay: Some(relay), clock_skew_ms, paused_until, ..
-        } = &mut self.nodes[node]
+        let Node { process: Some(process), relay: Some(relay), clock_skew, paused_until, .. } =
+            &mut self.nodes[node]
         else {
             return Ok(());
         };
@@ -430,32 +425,20 @@ impl Simulation {
             return Ok(());
         }
         let _span = tracing::error_span!("step", ?now, node).entered();
-        let wall_ms =
-            (GENESIS_TIME_MS + now.as_millis() as u64).saturating_add_signed(*clock_skew_ms);
-        let mut time = Time { monotonic: now - started_at, wall_ms };
-        if self.config.has_clock_filter {
-            let clock = process.clock.get_or_insert(WallClock::new(time.monotonic, wall_ms));
-            if let Some(status) = &process.status {
-                let committed_at = status.last_commit_at.filter(|_| status.is_current);
-                clock.record_head(status.head.timestamp_ms, committed_at);
-                clock.set_confirmed(status.is_clock_confirmed);
-            }
-            clock.record_reading(time.monotonic, wall_ms);
-            time.wall_ms = clock.get_wall_ms(time.monotonic);
-        }
+        let clock_skew = *clock_skew;
         let mut host = StepHost {
             network: &self.network,
             router: &relay.router,
             node,
             now,
-            time,
-            clock_jump_ms: process.clock.as_ref().map_or(0, WallClock::get_jump_ms),
+            monotonic: now - started_at,
+            clocks: clock_skew.read_clocks(now),
             is_storage_backlogged,
             outputs: Vec::new(),
         };
         let (initial_work, input_count) = (handoff_crypto::get_thread_work(), state.queue.len());
         let result = process.meter.measure_step(actor_id, || {
-            (state.queue.drain(..).map(copy_message_bytes))
+            (state.queue.drain(..).map(|input| copy_message_bytes(clock_skew.shift_report(input))))
                 .try_for_each(|input| process.actors.handle_input(input, &mut host))
                 .and_then(|()| process.actors.poll_actor(actor_id, &mut host))
         });

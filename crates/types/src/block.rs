@@ -35,7 +35,7 @@ pub struct Header {
     pub epoch: Epoch,
     pub round: Round,
     pub height: Height,
-    /// Unix time by the proposer's clock.
+    /// The proposer's network time.
     pub timestamp_ms: u64,
     pub proposer: ValidatorIndex,
     /// The leader of the next term, once the proposer has chosen it, and until then the proposer.

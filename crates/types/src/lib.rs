@@ -17,6 +17,7 @@ mod legacy;
 mod limited;
 pub mod limits;
 pub mod merkle;
+mod network_clock;
 mod numbers;
 mod placement;
 #[doc(hidden)]
@@ -35,7 +36,6 @@ mod trusted_hash;
 mod validator;
 mod vote;
 mod vote_domain;
-mod wall_clock;
 
 pub use address::{AddressError, check_dialable_address};
 pub use balance::{BalanceProof, TableProof};
@@ -51,6 +51,10 @@ pub use keys::*;
 pub use landmarks::{Landmarks, MAX_LANDMARK_COUNT};
 pub use legacy::*;
 pub use limited::exceeds_decoding_limit;
+pub use network_clock::{
+    ChainTime, ClockFault, ClockReading, ClockReport, ClockSample, ClockStatus, MAX_BLOCK_AGE_MS,
+    MAX_CLOCK_DRIFT_MS, NetworkClock, SetClocks,
+};
 pub use numbers::*;
 pub use placement::{
     LeaderPreference, Placement, PlacementError, RoundTripReport, UNKNOWN_ROUND_TRIP_MS,
@@ -69,4 +73,3 @@ pub use trusted_hash::{TrustedHash, TrustedHashError};
 pub use validator::*;
 pub use vote::*;
 pub use vote_domain::VoteDomains;
-pub use wall_clock::{ClockFault, JUMP_PERSISTENCE, MAX_BLOCK_AGE_MS, WallClock};

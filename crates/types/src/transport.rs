@@ -73,6 +73,7 @@ pub trait Transport {
 pub struct Time {
     /// Since the process started. All timers and deadlines use it.
     pub monotonic: Duration,
-    /// Unix time, which may jump. Only block timestamps, expiry and the trusting period use it.
+    /// Unix time, which may jump. It is [network time](crate::NetworkClock) for block timestamps and
+    /// expiry, and the system clock for the trusting period.
     pub wall_ms: u64,
 }

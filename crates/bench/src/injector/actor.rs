@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_client::get_unix_time_ms;
 use handoff_consensus::TuningProfile;
 use handoff_dkg::{Envelope, Message as KeyMessage};
 use handoff_engine::{
@@ -12,7 +11,7 @@ use handoff_engine::{
     Notification, PayloadInput, ReplicaInput, ReplicaStatus, SyncInput,
 };
 use handoff_signer::Keyring;
-use handoff_types::{Channel, EpochState, Peer, PublicKey, Time, Transport, decode};
+use handoff_types::{Channel, ClockReading, EpochState, Peer, PublicKey, Time, Transport, decode};
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::byzantine::{Adversary, Outgoing};
@@ -261,17 +260,14 @@ impl Transport for FaultyHost<'_> {
 }
 
 impl Host for FaultyHost<'_> {
-    /// The node's clock filter ignores a jump for 10 s, so a skew reaches the actor past it.
     fn get_time(&self) -> Time {
-        let time = self.inner.get_time();
-        match sum_clock_skews_ms(&self.state.injections) {
-            0 => time,
-            skew_ms => Time { wall_ms: get_unix_time_ms().saturating_add_signed(skew_ms), ..time },
-        }
+        let (time, skew_ms) = (self.inner.get_time(), sum_clock_skews_ms(&self.state.injections));
+        Time { wall_ms: time.wall_ms.saturating_add_signed(skew_ms), ..time }
     }
 
-    fn get_clock_jump_ms(&self) -> i64 {
-        self.inner.get_clock_jump_ms()
+    fn read_clocks(&self) -> ClockReading {
+        let (now, skew_ms) = (self.inner.read_clocks(), sum_clock_skews_ms(&self.state.injections));
+        ClockReading { system_ms: now.system_ms.saturating_add_signed(skew_ms), ..now }
     }
 
     fn post_input(&mut self, input: Input) {

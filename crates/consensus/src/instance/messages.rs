@@ -108,7 +108,8 @@ impl Consensus {
             id,
             sync_delay_ms: self.own_votes.sync_delay.as_millis().try_into().unwrap_or(u16::MAX),
             can_lead,
-            can_sign: can_lead && !self.is_clock_slow && self.own_votes.can_sign(now),
+            can_sign: can_lead && self.own_votes.can_sign(now),
+            clock: Default::default(),
         }
     }
 

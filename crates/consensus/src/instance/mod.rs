@@ -75,8 +75,6 @@ pub struct Consensus {
 
     /// While it is set, this node neither proposes nor votes, and so appends nothing.
     pub is_storage_backlogged: bool,
-    /// While it is set, this node's pongs say that it cannot sign.
-    pub is_clock_slow: bool,
     outbox: Outbox,
 }
 
@@ -112,7 +110,6 @@ impl Consensus {
             last_proposal: None,
             resumed_term: None,
             is_storage_backlogged: false,
-            is_clock_slow: false,
             outbox: Outbox::default(),
             context,
         };

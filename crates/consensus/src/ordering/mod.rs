@@ -17,7 +17,6 @@ use handoff_types::{
 
 pub(crate) use certificates::CertificateStore;
 pub(crate) use tree::{BlockId, Node, PathError, Verification};
-pub use voting::MAX_CLOCK_DRIFT_MS;
 pub(crate) use voting::{MAX_SYNC_DELAY, OwnVotes};
 
 use crate::context::EpochContext;

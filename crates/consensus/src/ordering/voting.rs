@@ -4,15 +4,14 @@
 use std::time::Duration;
 
 use handoff_signer::{PrepareRequest, Reservation, SafetyRules, Voter};
-use handoff_types::{Certificate, Round, Term, Time, VoteKind, VoteTarget, planted_bug};
+use handoff_types::{
+    Certificate, MAX_CLOCK_DRIFT_MS, Round, Term, Time, VoteKind, VoteTarget, planted_bug,
+};
 
 use super::{BlockId, Node, OrderingCore, Verification};
 use crate::effect::Outbox;
 use crate::tuning::Window;
 use crate::{Effect, Justification, Vote};
-
-/// Voters refuse a block whose timestamp is further ahead of their clock.
-pub const MAX_CLOCK_DRIFT_MS: u64 = 2000;
 
 /// A stopped chain has no vote that would replace a sync delay, so this limits how long an outdated
 /// one extends the timeouts. The backoff covers slower disks.

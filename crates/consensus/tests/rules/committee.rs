@@ -215,6 +215,7 @@ impl Committee {
                     sync_delay_ms: 0,
                     can_lead: false,
                     can_sign: false,
+                    clock: Default::default(),
                 };
                 self.deliver_message(peer, pong).expect("the pong is valid");
             }

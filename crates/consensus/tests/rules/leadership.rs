@@ -278,6 +278,7 @@ fn a_leader_out_of_turn_cannot_evade_the_complaints_by_handing_over_again() {
             sync_delay_ms: 0,
             can_lead: true,
             can_sign: true,
+            clock: Default::default(),
         };
         committee.deliver_message(candidates[0], pong).unwrap();
 
@@ -382,6 +383,7 @@ fn measure_max_allowance(stakes: &[u64], slow_count: ValidatorIndex) -> Duration
                     sync_delay_ms,
                     can_lead: false,
                     can_sign: false,
+                    clock: Default::default(),
                 };
                 committee.deliver_message(peers[0], pong).expect("the pong is valid");
             }

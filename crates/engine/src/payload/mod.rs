@@ -102,6 +102,11 @@ impl PayloadActor {
         }
     }
 
+    /// Its `wall_ms` is network time, by which transactions expire.
+    fn get_time(&self, host: &dyn Host) -> Time {
+        host.get_network_time(self.view.clock_offset_ms)
+    }
+
     /// Calls `operation` on the mempool, with this node's present situation.
     fn use_mempool<T>(
         &mut self,
@@ -141,7 +146,7 @@ impl PayloadActor {
     }
 
     fn apply_event(&mut self, event: ReplicaEvent, host: &mut dyn Host) {
-        let now = host.get_time();
+        let now = self.get_time(host);
         match event {
             ReplicaEvent::Proposed(block) => {
                 let own = self.own_payload.take_if(|(own, _)| Arc::ptr_eq(own, &block.payload));
@@ -166,7 +171,7 @@ impl PayloadActor {
     }
 
     fn record_outcomes(&mut self, outcomes: &[BlockOutcome], host: &mut dyn Host) {
-        let (now, state) = (host.get_time(), self.chain.get_view().clone());
+        let (now, state) = (self.get_time(host), self.chain.get_view().clone());
         let mut last_read_id = None;
         for BlockOutcome { block, executed, .. } in outcomes {
             let entries = executed.ids.iter().zip(&executed.entries);
@@ -221,10 +226,10 @@ impl Actor for PayloadActor {
     ) -> Result<(), EngineError> {
         match input {
             PayloadInput::Message { peer, bytes } => {
-                self.receive_message(peer, &bytes, host.get_time())
+                self.receive_message(peer, &bytes, self.get_time(host))
             }
             PayloadInput::Submit(transactions) => self
-                .use_mempool(host.get_time(), |mempool, conditions| {
+                .use_mempool(self.get_time(host), |mempool, conditions| {
                     mempool.submit_transactions(transactions, conditions)
                 }),
             PayloadInput::Read { read_id } if planted_bug!("no-read-barrier") => {

@@ -57,7 +57,7 @@ impl PayloadActor {
     /// Has the received items verified, and returns when to continue. A node collects a batch
     /// first, unless it leads and its verifier is idle.
     pub(super) fn request_verification(&mut self, host: &mut dyn Host) -> Option<Duration> {
-        let now = host.get_time();
+        let now = self.get_time(host);
         if now.monotonic < self.next_job_at && !(self.view.is_leading && self.job_count == 0) {
             return (!self.mempool.intake.is_empty()).then_some(self.next_job_at);
         }
@@ -83,7 +83,7 @@ impl PayloadActor {
         VerifiedBatches { job_count, valid, invalid }: VerifiedBatches,
         host: &mut dyn Host,
     ) {
-        let (now, mut segments) = (host.get_time(), BTreeMap::<PublicKey, Segment>::new());
+        let (now, mut segments) = (self.get_time(host), BTreeMap::<PublicKey, Segment>::new());
         self.job_count -= job_count;
         for (peer, error) in invalid {
             let sender = Sender::new(Peer::new([peer]), self.chain.get_view());

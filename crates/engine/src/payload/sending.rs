@@ -39,8 +39,9 @@ impl ConsensusView {
 impl PayloadActor {
     /// Sends the items that the credits cover, and returns when to send more.
     pub(super) fn send_stream(&mut self, host: &mut dyn Host) -> Option<Duration> {
-        let (items, deadline) = self
-            .use_mempool(host.get_time(), |mempool, conditions| mempool.take_sendable(conditions));
+        let (items, deadline) = self.use_mempool(self.get_time(host), |mempool, conditions| {
+            mempool.take_sendable(conditions)
+        });
         if !items.is_empty() {
             self.enqueue_own_items(&items, host);
             let gateways = self.view.list_own_gateways(self.resend_count, host);
@@ -75,7 +76,7 @@ impl PayloadActor {
     }
 
     pub(super) fn enqueue_items(&mut self, route: Route, items: &[(Class, Item)], host: &dyn Host) {
-        self.use_mempool(host.get_time(), |mempool, conditions| {
+        self.use_mempool(self.get_time(host), |mempool, conditions| {
             mempool.enqueue_items(route, items.iter().cloned(), conditions)
         });
     }
@@ -101,7 +102,7 @@ impl PayloadActor {
 
     /// After a block, resends what the leader has omitted, then complains, and then appeals.
     pub(super) fn check_inclusion(&mut self, host: &mut dyn Host) {
-        let (now, bound) = (host.get_time(), self.view.bound);
+        let (now, bound) = (self.get_time(host), self.view.bound);
         let report =
             self.use_mempool(now, |mempool, conditions| mempool.check_inclusion(bound, conditions));
         let has_resent = !report.resent_items.is_empty();

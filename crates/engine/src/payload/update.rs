@@ -52,6 +52,8 @@ pub struct ConsensusView {
     pub can_complain: bool,
     pub bound: InclusionBound,
     pub commit_timeout: Duration,
+    /// See [`handoff_types::ClockStatus::offset_ms`].
+    pub clock_offset_ms: i64,
 }
 
 #[derive(Clone, Default, PartialEq, Eq)]

@@ -120,7 +120,6 @@ impl Replica {
             | Message::Probe { .. }
             | Message::FloorQuery(_)
             | Message::Generation { .. }
-            | Message::ClockQuery
                 if !self.limits.can_answer(source) => {}
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
             Message::Blocks(blocks) => {
@@ -131,22 +130,6 @@ impl Replica {
             Message::FloorQuery(epoch) => {
                 if epoch > self.get_state().get_epoch() {
                     self.send_floor_proof(sender, epoch, host);
-                }
-            }
-            Message::ClockQuery => {
-                let system_ms =
-                    host.get_time().wall_ms.saturating_add_signed(host.get_clock_jump_ms());
-                self.limits.record_answer(source, 0);
-                Message::ClockReport { system_ms }.send(&[identity], host);
-            }
-            Message::ClockReport { system_ms } => {
-                let validators = self.epochs.current.state.get_validators();
-                if let Some(index) = validators.find_peer(&sender.peer) {
-                    self.clock_check.record_report(
-                        validators[index].keys.identity_key,
-                        system_ms,
-                        host,
-                    );
                 }
             }
             Message::Generation { number, trusted_hash } => {
@@ -271,6 +254,7 @@ impl Replica {
         host: &dyn Host,
     ) -> Result<(), ConsensusError> {
         let Some(live) = self.epochs.find_epoch(message.get_epoch()) else { return Ok(()) };
+        self.network_time.record_message(sender, &message, host);
         let index = live.state.get_validators().find_peer(&sender.peer);
         live.consensus.handle_message(index, message, &self.safety, host.get_time().monotonic)
     }

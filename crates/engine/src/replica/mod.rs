@@ -5,7 +5,6 @@
 
 mod block_sizer;
 mod blocks;
-mod clock_check;
 mod commands;
 mod conflict_guard;
 mod epochs;
@@ -16,6 +15,7 @@ mod fork_detector;
 mod generations;
 mod ingress;
 mod measurement;
+mod network_time;
 mod observers;
 mod payloads;
 mod peer_limits;
@@ -34,7 +34,8 @@ use handoff_dissemination::{Assembler, Fetcher, Localities};
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_storage::JournalRecord;
 use handoff_types::{
-    Block, Certificate, EpochState, GenesisSpec, Lineage, PublicKey, Randomness, SafetyRecord,
+    Block, Certificate, ChainTime, EpochState, GenesisSpec, Lineage, PublicKey, Randomness,
+    SafetyRecord,
 };
 
 use crate::penalties::Penalties;
@@ -64,7 +65,7 @@ pub(crate) struct Replica {
     ancestor_fetch: blocks::AncestorFetch,
     localities: Localities,
     block_sizer: block_sizer::BlockSizer,
-    clock_check: clock_check::ClockCheck,
+    network_time: network_time::NetworkTime,
     commands: commands::CommandPool,
     execution: execution::ExecutionQueue,
     payloads: payloads::PayloadLink,
@@ -137,7 +138,7 @@ impl Replica {
             ancestor_fetch: Default::default(),
             localities: Default::default(),
             block_sizer: Default::default(),
-            clock_check: Default::default(),
+            network_time: Default::default(),
             execution: Default::default(),
             payloads: Default::default(),
             forks: Default::default(),
@@ -182,7 +183,8 @@ impl Replica {
             for live in self.epochs.iter_mut() {
                 live.consensus.is_storage_backlogged = host.is_storage_backlogged();
                 let get_round_trip = live.bind_round_trips(host);
-                live.consensus.poll(&mut self.safety, &get_round_trip, host.get_time());
+                let now = self.network_time.get_time(host);
+                live.consensus.poll(&mut self.safety, &get_round_trip, now);
             }
             self.apply_effects(host);
             if let Some((record, sync_id)) = self.safety.take_sync_request() {
@@ -212,7 +214,8 @@ impl Replica {
                         self.unposted_records.push(JournalRecord::Block(block))
                     }
                     Effect::VerifyPayload(block) => self.verification.add_block(block),
-                    Effect::Send(recipients, message) => {
+                    Effect::Send(recipients, mut message) => {
+                        self.network_time.stamp_message(&mut message, host);
                         Message::Consensus(message).send(&live.list_recipients(recipients), host);
                     }
                     Effect::BranchChanged => has_left_branch = true,
@@ -253,6 +256,7 @@ impl Replica {
     fn run_tick(&mut self, now: Duration, host: &mut dyn Host) {
         self.journal_snapshot_commit();
         self.post_records(None, host);
+        self.update_network_time(now, host);
         self.update_sync_status(host);
         self.probe_disk(now);
         self.resumption.detect_stall(&self.epochs.current, now);
@@ -262,14 +266,26 @@ impl Replica {
         }
         self.probe_peers(host);
         self.renew_subscription(host);
-        self.clock_check.query_validators(self.epochs.current.state.get_validators(), host);
         self.limits.start_tick(now);
         self.penalties.remove_expired(&self.epochs.current.state, now);
         self.assembler.remove_expired_shards(now);
         if now >= self.next_measurement_at {
             self.next_measurement_at = now + measurement::MEASUREMENT_INTERVAL;
+            self.network_time
+                .remove_stale_samples(self.epochs.current.state.get_validators(), host);
             self.measure_network(host);
         }
+    }
+
+    fn update_network_time(&mut self, now: Duration, host: &dyn Host) {
+        let (live, progress) = (&self.epochs.current, &self.progress);
+        let committed_at = progress.last_live_commit_at.filter(|_| progress.is_current);
+        let chain_time = ChainTime {
+            timestamp_ms: self.chain.get_head().timestamp_ms,
+            commit_age: committed_at.map(|committed_at| now.saturating_sub(committed_at)),
+        };
+        let (validators, own_index) = (live.state.get_validators(), live.consensus.get_own_index());
+        self.network_time.update_time(validators, own_index, chain_time, host);
     }
 
     fn set_keyring(&mut self, keyring: Keyring, host: &mut dyn Host) {

@@ -134,6 +134,7 @@ impl Replica {
             can_complain: round_trip.is_some(),
             bound,
             commit_timeout,
+            clock_offset_ms: self.network_time.get_status().offset_ms,
         };
         let events = std::mem::take(&mut self.payloads.events);
         host.post(PayloadInput::Update(Box::new(ReplicaUpdate { view, events })));

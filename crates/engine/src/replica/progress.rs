@@ -6,10 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use handoff_consensus::MAX_CLOCK_DRIFT_MS;
 use handoff_types::{
-    Barrier, Certificate, Epoch, Hash, Height, MAX_BLOCK_AGE_MS, PublicKey, Randomness, Threshold,
-    Time, ValidatorSet, VoteKind,
+    Barrier, Certificate, Epoch, Hash, Height, PublicKey, Randomness, Threshold, ValidatorSet,
+    VoteKind,
 };
 
 use super::Replica;
@@ -41,17 +40,11 @@ struct AdvertisedHeight {
 pub(super) struct Progress {
     /// Whether this node has recovered and is committing.
     pub is_current: bool,
-    /// Whether it is current, every key has recovered durably and its clock is not slow, so that it can
-    /// vote in the next epoch.
+    /// Whether it is current and every key has recovered durably, so that it can vote in the next epoch.
     is_ready: bool,
     /// The oldest pending sync of the safety record, and since when it is that.
     pending_sync: Option<(u64, Duration)>,
     next_disk_probe_at: Duration,
-    /// The head's timestamp, and when it last changed.
-    chain_time_ms: u64,
-    chain_time_changed_at: Duration,
-    /// Whether a commit made that change, and the clock was already slow then.
-    was_clock_slow_at_commit: bool,
     /// The last commit of any kind, and the last that did not come from a page of old blocks.
     pub last_commit_at: Option<Duration>,
     pub last_live_commit_at: Option<Duration>,
@@ -69,21 +62,6 @@ impl Progress {
         if is_live {
             self.last_live_commit_at = Some(now);
         }
-    }
-
-    fn record_chain_time(&mut self, chain_time_ms: u64, now: Time) {
-        let previous_ms = std::mem::replace(&mut self.chain_time_ms, chain_time_ms);
-        if previous_ms != chain_time_ms {
-            self.chain_time_changed_at = now.monotonic;
-            self.was_clock_slow_at_commit = previous_ms > 0 && self.is_clock_slow(now);
-        }
-    }
-
-    /// Whether a quorum commits timestamps that this node refuses to vote for. A chain time that no
-    /// longer advances is ahead of the leaders' clocks too, and so prevents no vote.
-    fn is_clock_slow(&self, now: Time) -> bool {
-        self.chain_time_ms > now.wall_ms.saturating_add(MAX_CLOCK_DRIFT_MS)
-            && now.monotonic < self.chain_time_changed_at + Duration::from_millis(MAX_BLOCK_AGE_MS)
     }
 
     /// Records `sync_id` as the oldest pending sync, and returns whether it exceeds [`SYNC_TIMEOUT`].
@@ -290,19 +268,12 @@ impl Replica {
             tracing::info!(is_current, height = %self.chain.get_head().height, "the sync status changed");
             self.post_update(host);
         }
-        self.progress.record_chain_time(self.chain.get_head().timestamp_ms, host.get_time());
-        let is_clock_slow = self.progress.is_clock_slow(host.get_time());
-        // The correction of a forward jump of all clocks must not make every validator inactive.
-        for live in self.epochs.iter_mut() {
-            live.consensus.is_clock_slow = is_clock_slow && self.progress.was_clock_slow_at_commit;
-        }
         let is_disk_hung =
             self.progress.detect_sync_timeout(self.safety.find_pending_sync_id(), now);
         let is_ready = is_current
             && !is_disk_hung
             && self.safety.has_recovered_all_keys()
-            && self.safety.is_coverage_durable()
-            && !is_clock_slow;
+            && self.safety.is_coverage_durable();
         if std::mem::replace(&mut self.progress.is_ready, is_ready) != is_ready {
             host.post(KeysInput::Ready(is_ready));
         }
@@ -350,7 +321,7 @@ impl Replica {
             freshness: self.resumption.get_freshness(),
             is_current: self.progress.is_current,
             is_history_unconfirmed: self.is_history_unconfirmed,
-            is_clock_confirmed: self.clock_check.is_confirmed(live.state.get_validators()),
+            clock: self.network_time.get_status(),
             last_commit_at: self.progress.last_commit_at,
             peer_height: peer_height.unwrap_or_default().max(head.height),
             pending_transaction_count: self.pending_count.clone(),

@@ -118,7 +118,7 @@ impl Replica {
 
     fn propose_block(&mut self, epoch: Epoch, built: BuiltPayload, host: &mut dyn Host) {
         let BuiltPayload { payload, compressed, .. } = built;
-        let now = host.get_time();
+        let now = self.network_time.get_time(host);
         let live = self.epochs.find_epoch(epoch).expect("the epoch of a proposal slot is live");
         let localities = list_localities(live, &self.localities);
         let proposal =

@@ -249,7 +249,7 @@ fn sign_with_fast_clock(
     transfer_count: u64,
 ) -> Vec<VerifiedTransaction> {
     let skew_ms = 2 * simulation.get_genesis().spec.parameters.max_expiry_ms;
-    let fault = Fault::ClockSkew { skew_ms: skew_ms as i64 };
+    let fault = Fault::NetworkTimeSkew { skew_ms: skew_ms as i64 };
     simulation.inject_fault(&[node], fault, INDEFINITELY).unwrap();
     simulation.run_for(15 * SECOND).unwrap();
     (0..transfer_count)
@@ -324,7 +324,7 @@ fn a_resumed_node_with_an_old_head_admits_the_longest_lifetime() -> Outcome {
 #[test]
 fn the_longest_lifetime_commits_while_two_leaders_with_slow_clocks_stop_chain_time() -> Outcome {
     let start_simulation = || start_configured_network(create_lan_config(7));
-    let skew = Fault::ClockSkew { skew_ms: -60_000 };
+    let skew = Fault::NetworkTimeSkew { skew_ms: -60_000 };
     // The first run identifies the successor, whose clock is slow too in the second.
     let mut simulation = start_simulation()?;
     let leader = simulation.find_leader().unwrap();

@@ -108,7 +108,7 @@ fn isolated_and_suspended_nodes_answer_no_read_from_the_old_epoch() -> Outcome {
     for (nodes, fault) in [(&[6][..], silence), (&[5, 6], DISCONNECT), (&[6], Fault::Pause)] {
         simulation.inject_fault(nodes, fault, INDEFINITELY)?;
         wait_for_handoffs(&mut simulation, 1)?;
-        simulation.inject_fault(nodes, Fault::ClockSkew { skew_ms: -3000 }, INDEFINITELY)?;
+        simulation.inject_fault(nodes, Fault::NetworkTimeSkew { skew_ms: -3000 }, INDEFINITELY)?;
         let answered_count = simulation.count_answered_reads(6);
         simulation.send_read(6);
         simulation.run_for(SECOND)?;

@@ -68,12 +68,11 @@ fn a_validator_with_a_stalled_disk_stays_inactive_after_a_handoff() {
 }
 
 #[test]
-fn a_validator_whose_clock_prevents_its_votes_becomes_inactive() {
+fn a_validator_that_restarts_with_a_slow_clock_stays_active() {
     let is_inactive = detect_inactivity(|simulation| {
         let fault = Fault::ClockSkew { skew_ms: -60_000 };
         simulation.inject_fault(&[FAULTY_NODE], fault, INDEFINITELY).unwrap();
-        // A running node ignores the jump.
         simulation.inject_fault(&[FAULTY_NODE], Fault::Kill, SECOND).unwrap();
     });
-    assert!(is_inactive, "the validator counts as active");
+    assert!(!is_inactive, "the validator counts as inactive");
 }

@@ -210,7 +210,11 @@ fn a_leader_cannot_keep_the_chain_time_still() -> Outcome {
     config.chain.leader_term_rounds = 100_000;
     let mut simulation = start_configured_network(config)?;
     let leader = simulation.find_leader().unwrap();
-    simulation.inject_fault(&[leader], Fault::ClockSkew { skew_ms: -HOUR_MS }, INDEFINITELY)?;
+    simulation.inject_fault(
+        &[leader],
+        Fault::NetworkTimeSkew { skew_ms: -HOUR_MS },
+        INDEFINITELY,
+    )?;
     let max_error_ms = measure_time_error(&mut simulation, 20 * SECOND)?;
     // Voters allow 2 s of clock drift, and a replacement may take 2 s.
     assert!(max_error_ms <= 4000, "the chain's time was {max_error_ms} ms behind");
@@ -219,8 +223,7 @@ fn a_leader_cannot_keep_the_chain_time_still() -> Outcome {
 
 #[test]
 fn the_chain_continues_after_three_of_four_clocks_were_eight_hours_ahead() -> Outcome {
-    let config =
-        Config { has_clock_filter: true, ..Config::with_default_parameters(7, vec![1; 4]) };
+    let config = Config::with_default_parameters(7, vec![1; 4]);
     let mut simulation = start_configured_network(config)?;
     let leader = simulation.find_leader().unwrap();
     let nodes = [0, 1, 2].map(|offset| (leader + offset) % 4);

@@ -95,7 +95,7 @@ impl Api {
         let fault = self.node.find_health_fault(replica).map(|fault| fault.to_string());
         let staleness =
             (!replica.is_current || fault.is_none()).then(|| self.explain_staleness(replica));
-        let clock_fault = self.node.clock.get_status().fault.map(|fault| fault.to_string());
+        let clock_fault = replica.clock.fault.map(|fault| fault.to_string());
         [fault, staleness, clock_fault].into_iter().flatten().collect::<Vec<_>>().join("; ")
     }
 
@@ -120,7 +120,8 @@ impl Api {
             change_token: milestones.compute_token(),
             is_ready: milestones.is_ready,
             not_ready_reason: (!milestones.is_ready).then(|| self.explain_unreadiness(&replica)),
-            clock_fault: self.node.clock.get_status().fault.map(|fault| fault.to_string()),
+            clock_fault: replica.clock.fault.map(|fault| fault.to_string()),
+            clock_offset_ms: replica.clock.system_lead_ms,
             recovery: milestones.recovery,
             record_freshness: Some(match replica.freshness {
                 Freshness::Unknown => RecordFreshness::Unknown,
