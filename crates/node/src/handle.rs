@@ -66,7 +66,7 @@ pub struct Latest {
 #[derive(Default)]
 struct Reads {
     last_read_id: u64,
-    waiters: VecDeque<(u64, oneshot::Sender<Snapshot>)>,
+    waiters: VecDeque<(u64, oneshot::Sender<Arc<Snapshot>>)>,
 }
 
 /// The clients that wait for the payload actor.
@@ -82,6 +82,7 @@ impl Clients {
     }
 
     pub(crate) fn finish_reads(&self, last_read_id: u64, snapshot: &Snapshot) {
+        let snapshot = Arc::new(snapshot.clone());
         let waiters = &mut self.reads.lock().waiters;
         while let Some((_, waiter)) = waiters.pop_front_if(|(id, _)| *id <= last_read_id) {
             waiter.send(snapshot.clone()).ok();
@@ -121,13 +122,26 @@ impl Node {
         self.clients.submissions.add_submission(ids, post_transactions, &self.metrics)
     }
 
+    /// Like [`Node::submit_transactions`], with one submission for each of `transactions`.
+    pub fn submit_each(&self, transactions: Vec<VerifiedTransaction>) -> Vec<Arc<Submission>> {
+        let create_submission =
+            |transaction: &VerifiedTransaction| Submission::new(vec![transaction.get_id()]);
+        let submissions = Vec::from_iter(transactions.iter().map(create_submission));
+        let post_transactions = || self.clients.payload.push(PayloadInput::Submit(transactions));
+        self.clients.submissions.add_submissions(&submissions, post_transactions, &self.metrics);
+        submissions
+    }
+
     /// Whether this node has admitted the transaction and still holds it.
     pub fn is_pending(&self, id: &TransactionId) -> bool {
         self.clients.submissions.is_pending(id)
     }
 
     /// Returns a state that holds everything committed anywhere before this call.
-    pub async fn read_current_snapshot(&self, timeout: Duration) -> Result<Snapshot, ReadError> {
+    pub async fn read_current_snapshot(
+        &self,
+        timeout: Duration,
+    ) -> Result<Arc<Snapshot>, ReadError> {
         let (waiter, receiver) = oneshot::channel();
         {
             let mut reads = self.clients.reads.lock();
@@ -151,7 +165,13 @@ impl Node {
     }
 
     pub fn get_replica_status(&self) -> ReplicaStatus {
-        self.latest.replica_status.borrow().clone().expect("the API starts after the first status")
+        self.read_replica_status(ReplicaStatus::clone)
+    }
+
+    /// The replica waits for `read_value`, which must therefore be short.
+    pub fn read_replica_status<T>(&self, read_value: impl FnOnce(&ReplicaStatus) -> T) -> T {
+        let status = self.latest.replica_status.borrow();
+        read_value(status.as_ref().expect("the API starts after the first status"))
     }
 
     /// Its `wall_ms` is network time, which block timestamps follow.

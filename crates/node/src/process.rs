@@ -104,10 +104,13 @@ pub(crate) fn get_socket_limit() -> usize {
     (limit.saturating_sub(RESERVED_DESCRIPTORS) / 2) as usize
 }
 
-/// Only Linux has a niceness for each thread.
+/// Only Linux has a niceness for each thread. The result is relative to the main thread, so a thread
+/// that inherits it may call this too.
 pub(crate) fn lower_thread_priority() {
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(BACKGROUND_NICENESS) {
+    if let Err(error) = rustix::process::getpriority_process(Some(rustix::process::getpid()))
+        .and_then(|base| rustix::process::setpriority_process(None, base + BACKGROUND_NICENESS))
+    {
         tracing::warn!(%error, "cannot lower the priority of a background thread");
     }
 }
@@ -130,6 +133,11 @@ pub(crate) fn set_idle_priority() {
 pub(crate) fn get_cpu_seconds() -> f64 {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
+}
+
+pub(crate) fn get_thread_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Returns the current and the peak resident size, on Linux.

@@ -43,14 +43,12 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::participation::ParticipationStore;
 use crate::spiller::run_spiller;
-use crate::{NodeHandle, process};
+use crate::{NodeHandle, http, process};
 
 const VOTE_COUNTER_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a shutdown waits for the last write of the counter, whose file system may hang. The
 /// counter is then as old as after a crash.
 const VOTE_COUNTER_TIMEOUT: Duration = Duration::from_secs(10);
-/// Threads that read the disk for HTTP requests.
-const MAX_HTTP_BLOCKING_THREADS: usize = 7;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -238,7 +236,11 @@ pub fn run_application_node<A: Application>(
     spawn_thread("health".into(), &failures, move || monitor.run_checks())?;
     let (api_node, cors_origins) = (node.clone(), config.cors_origins.clone());
     spawn_thread("http".into(), &failures, move || {
-        http_runtime.block_on(serve_api(api_listener, api_node, &cors_origins))
+        http_runtime.block_on(serve_api(
+            api_listener,
+            api_node,
+            http::Settings { cors_origins, is_cpu_bound },
+        ))
     })?;
 
     signal_runtime.block_on(async {
@@ -334,9 +336,7 @@ pub(crate) fn describe_listen(
 }
 
 fn build_runtime() -> io::Result<Runtime> {
-    let mut builder = Builder::new_current_thread();
-    builder.thread_name("http-blocking").max_blocking_threads(MAX_HTTP_BLOCKING_THREADS);
-    builder.enable_all().build()
+    Builder::new_current_thread().thread_name("http-blocking").enable_all().build()
 }
 
 fn record_restore(config: &Config, genesis: &Genesis) -> Result<(), StorageError> {
@@ -548,10 +548,10 @@ fn spawn_thread<E: std::fmt::Display>(
 async fn serve_api(
     listener: tokio::net::TcpListener,
     node: NodeHandle,
-    cors_origins: &[String],
+    settings: http::Settings,
 ) -> io::Result<()> {
     node.latest.snapshot.subscribe().wait_for(Option::is_some).await.ok();
     node.latest.replica_status.subscribe().wait_for(Option::is_some).await.ok();
     node.latest.diagnosis.subscribe().wait_for(|it| it.total_stake.0 > 0).await.ok();
-    crate::http::serve(listener, node, cors_origins).await
+    http::serve(listener, node, settings).await
 }

@@ -2,7 +2,7 @@
 //!
 //! Each submission gets its own decision from the payload actor. Only an admitted one then shares
 //! the resolution of its id, so the table of ids equals the payload actor's pending transactions.
-//! A request is woken once for all of its transactions that one block resolves.
+//! A request is woken only when all of its transactions have reached the stage that it awaits.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
@@ -27,6 +27,8 @@ const DRAINED_SHARE_DIVISOR: usize = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// The pause follows the work that the refused request cost. A single submission causes none.
 const PAUSE_PER_TRANSACTION: Duration = Duration::from_millis(10);
+/// A refused client returns after this fraction of the backlog has left, so the queue never empties.
+const RETRY_DELAY_DIVISOR: u32 = 4;
 
 /// What is known of one transaction of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,44 +38,72 @@ pub enum SubmissionState {
     Resolved(Resolution),
 }
 
+/// What a request waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Admission,
+    Resolution,
+}
+
+struct Progress {
+    /// Parallel to [`Submission::ids`].
+    states: Vec<SubmissionState>,
+    awaited_stage: Stage,
+}
+
+impl Progress {
+    fn is_complete(&self) -> bool {
+        self.states.iter().all(|state| match state {
+            SubmissionState::Undecided => false,
+            SubmissionState::Admitted => self.awaited_stage == Stage::Admission,
+            SubmissionState::Resolved(_) => true,
+        })
+    }
+}
+
 /// The transactions of one request. They stay submitted if it is dropped.
 pub struct Submission {
     pub submitted_at: Instant,
     pub ids: Vec<TransactionId>,
-    /// Parallel to `ids`.
-    states: Mutex<Vec<SubmissionState>>,
-    has_changed: Notify,
+    progress: Mutex<Progress>,
+    completion: Notify,
 }
 
 impl Submission {
-    pub fn get_states(&self) -> Vec<SubmissionState> {
-        self.states.lock().clone()
+    pub(crate) fn new(ids: Vec<TransactionId>) -> Arc<Self> {
+        let states = vec![SubmissionState::Undecided; ids.len()];
+        let progress = Mutex::new(Progress { states, awaited_stage: Stage::Resolution });
+        Arc::new(Self { submitted_at: Instant::now(), ids, progress, completion: Notify::new() })
     }
 
-    /// Returns once every transaction's state `is_sufficient`, or at `timeout` after the submission.
-    pub async fn wait_for_states(
-        &self,
-        timeout: Duration,
-        is_sufficient: impl Fn(&SubmissionState) -> bool,
-    ) {
-        let is_complete = || self.states.lock().iter().all(&is_sufficient);
+    pub fn get_states(&self) -> Vec<SubmissionState> {
+        self.progress.lock().states.clone()
+    }
+
+    /// Returns once every transaction has reached `stage`, or at `timeout` after the submission.
+    pub async fn wait_for_stage(&self, stage: Stage, timeout: Duration) {
+        self.progress.lock().awaited_stage = stage;
+        let is_complete = || self.progress.lock().is_complete();
         let wait = async {
             while !is_complete() {
-                self.has_changed.notified().await;
+                self.completion.notified().await;
             }
         };
         tokio::time::timeout_at((self.submitted_at + timeout).into(), wait).await.ok();
     }
 }
 
-/// Sets the state at each index, and wakes each submission once for its consecutive changes.
+/// Sets the state at each index, and wakes the submissions that this completes.
 fn set_states(changes: &[(Arc<Submission>, usize, SubmissionState)]) {
     for changes in changes.chunk_by(|(first, ..), (second, ..)| Arc::ptr_eq(first, second)) {
         let submission = &changes[0].0;
-        let mut states = submission.states.lock();
-        changes.iter().for_each(|(_, index, state)| states[*index] = *state);
-        drop(states);
-        submission.has_changed.notify_one();
+        let mut progress = submission.progress.lock();
+        changes.iter().for_each(|(_, index, state)| progress.states[*index] = *state);
+        let is_complete = progress.is_complete();
+        drop(progress);
+        if is_complete {
+            submission.completion.notify_one();
+        }
     }
 }
 
@@ -103,12 +133,21 @@ pub(crate) struct Submissions {
     undecided: Mutex<UndecidedTransactions>,
     waiters: Mutex<HashMap<TransactionId, Waiters>>,
     pause: Mutex<Option<Pause>>,
+    /// When the oldest transaction of the last commit was submitted, or the first one since the
+    /// queue was empty. It is `None` while the queue is empty.
+    backlog_start: Mutex<Option<Instant>>,
 }
 
 impl Submissions {
     /// During a pause, returns the refusal that other transactions got just now.
     pub fn find_pause_cause(&self, now: Instant) -> Option<Resolution> {
         self.pause.lock().filter(|pause| now < pause.expires_at).map(|pause| pause.cause)
+    }
+
+    /// The age of a queue's oldest item is also the time in which that queue drains.
+    pub fn estimate_retry_delay(&self) -> Duration {
+        self.backlog_start.lock().map_or(Duration::ZERO, |start| start.elapsed())
+            / RETRY_DELAY_DIVISOR
     }
 
     fn record_refusal(
@@ -139,42 +178,47 @@ impl Submissions {
         Some(self.waiters.lock().get(id)?.submitted_at)
     }
 
-    /// Calls `post_transactions`, which must send those with `ids` to the payload actor. Past
-    /// [`MAX_UNDECIDED_COUNT`], all are instead [`Resolution::Overloaded`] at once.
+    /// Calls [`Submissions::add_submissions`] with one new submission.
     pub fn add_submission(
         &self,
         ids: Vec<TransactionId>,
         post_transactions: impl FnOnce(),
         metrics: &Metrics,
     ) -> Arc<Submission> {
-        let (submitted_at, count) = (Instant::now(), ids.len());
-        let submission = Arc::new(Submission {
-            submitted_at,
-            ids,
-            states: Mutex::new(vec![SubmissionState::Undecided; count]),
-            has_changed: Notify::new(),
-        });
+        let submission = Submission::new(ids);
+        self.add_submissions(std::slice::from_ref(&submission), post_transactions, metrics);
+        submission
+    }
+
+    /// Calls `post_transactions`, which must send those of `submissions` to the payload actor. Past
+    /// [`MAX_UNDECIDED_COUNT`], all are instead [`Resolution::Overloaded`] at once.
+    pub fn add_submissions(
+        &self,
+        submissions: &[Arc<Submission>],
+        post_transactions: impl FnOnce(),
+        metrics: &Metrics,
+    ) {
+        let count: usize = submissions.iter().map(|submission| submission.ids.len()).sum();
         let UndecidedTransactions { next_sequence, requests } = &mut *self.undecided.lock();
         if requests.len() + count > MAX_UNDECIDED_COUNT {
-            for state in submission.states.lock().iter_mut() {
-                *state = SubmissionState::Resolved(Resolution::Overloaded);
-                metrics.record_resolution(&Resolution::Overloaded, Duration::ZERO);
+            let (cause, pending_count) = (Resolution::Overloaded, self.waiters.lock().len());
+            for submission in submissions {
+                for state in &mut submission.progress.lock().states {
+                    *state = SubmissionState::Resolved(cause);
+                    metrics.record_resolution(&cause, Duration::ZERO);
+                }
+                self.record_refusal(cause, submission, pending_count, submission.submitted_at);
             }
-            self.record_refusal(
-                Resolution::Overloaded,
-                &submission,
-                self.waiters.lock().len(),
-                submitted_at,
-            );
-            return submission;
+            return;
         }
-        for index in 0..count {
-            requests.insert(*next_sequence, (submission.clone(), index));
-            *next_sequence += 1;
+        for submission in submissions {
+            for index in 0..submission.ids.len() {
+                requests.insert(*next_sequence, (submission.clone(), index));
+                *next_sequence += 1;
+            }
         }
         // Posting under the lock gives the payload actor the same sequence numbers.
         post_transactions();
-        submission
     }
 
     pub fn record_admissions(&self, admissions: &[Admission], metrics: &Metrics) {
@@ -195,17 +239,23 @@ impl Submissions {
             };
             changes.push((submission, index, state));
         }
+        if !table.is_empty() {
+            self.backlog_start.lock().get_or_insert(now);
+        }
         drop((undecided, table));
         set_states(&changes);
     }
 
     pub fn resolve_ids(&self, resolutions: &[(TransactionId, Resolution)], metrics: &Metrics) {
         let (now, mut changes) = (Instant::now(), Vec::with_capacity(resolutions.len()));
-        let mut table = self.waiters.lock();
+        let (mut table, mut oldest_commit) = (self.waiters.lock(), None::<Instant>);
         for &(id, resolution) in resolutions {
             let Entry::Occupied(mut entry) = table.entry(id) else { continue };
             let Waiters { submitted_at, requests } = entry.get_mut();
             metrics.record_resolution(&resolution, now.saturating_duration_since(*submitted_at));
+            if matches!(resolution, Resolution::Committed { .. }) {
+                oldest_commit = Some(oldest_commit.unwrap_or(now).min(*submitted_at));
+            }
             changes.extend(requests.drain(..).filter_map(|(submission, index)| {
                 Some((submission.upgrade()?, index, SubmissionState::Resolved(resolution)))
             }));
@@ -214,7 +264,9 @@ impl Submissions {
             }
         }
         self.pause.lock().take_if(|pause| table.len() <= pause.target_pending_count);
-        drop(table);
+        let mut backlog_start = self.backlog_start.lock();
+        *backlog_start = oldest_commit.or(*backlog_start).filter(|_| !table.is_empty());
+        drop((table, backlog_start));
         set_states(&changes);
     }
 }
@@ -271,6 +323,17 @@ mod tests {
         assert_eq!(get_state(), (Resolved(Resolution::Stale), true));
         fixture.submissions.resolve_ids(&[(ID, Resolution::Expired)], &fixture.metrics);
         assert!(!fixture.submissions.is_pending(&ID));
+    }
+
+    #[test]
+    fn the_retry_delay_grows_while_a_transaction_is_pending() {
+        let fixture = Fixture::default();
+        fixture.submit_copies(1);
+        fixture.decide_range(0..1, Ok(()));
+        std::thread::sleep(Duration::from_millis(8));
+        assert!(fixture.submissions.estimate_retry_delay() >= Duration::from_millis(2));
+        fixture.submissions.resolve_ids(&[(ID, Resolution::Expired)], &fixture.metrics);
+        assert_eq!(fixture.submissions.estimate_retry_delay(), Duration::ZERO);
     }
 
     #[test]

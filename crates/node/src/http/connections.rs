@@ -6,28 +6,29 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{HeaderValue, Request, StatusCode, Version, header};
-use axum::middleware::{self, Next};
+use axum::http::{HeaderValue, Method, Request, StatusCode, Version, header};
 use axum::response::IntoResponse;
 use handoff_api::MAX_WAIT_MS;
 use hyper::body::Incoming;
-use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
-use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 use tower::ServiceBuilder;
 
 use super::memory::{Account, ReceiveBuffer};
-use super::read_buffer::{MeteredReader, ReadMeter};
+use super::read_buffer::ReadMeter;
+use super::request::handle_request;
+use super::scheduler::{Executor, Schedule, StreamExecutor};
+use super::socket::Socket;
 use super::unread_body::UnreadBody;
-use super::{Api, Limit};
+use super::{Api, Error, Limit};
 use crate::process::get_socket_limit;
 
 /// A low limit on open files lowers this and [`MAX_REFUSED_CONNECTIONS`].
@@ -37,7 +38,7 @@ const MAX_CONNECTIONS: usize = 4096;
 const MAX_REFUSED_CONNECTIONS: usize = 256;
 const REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
-/// No connection is read while this many HTTP/2 streams wait for the first poll of their tasks.
+/// An executor reads no connection while this many of its HTTP/2 streams wait for their first poll.
 /// Otherwise each connection would start all of its streams before any is charged for a response.
 const MAX_UNSTARTED_STREAMS: usize = 1024;
 /// Bounds the request head, and the read buffer of an HTTP/1.1 connection.
@@ -59,16 +60,6 @@ pub(super) async fn accept_connections(listener: TcpListener, router: Router, ap
     }
     let connections = Limit::new("connections", max_connections);
     let refused_connections = Limit::new("refused connections", max_refused);
-    let overload = connections.describe_overload();
-    let restrict_request = move |request: Request<Body>, next: Next| {
-        let (path, overload) = (request.uri().path(), overload.clone());
-        let is_exempt = path.starts_with("/health/") || path == "/metrics";
-        async move {
-            let result = if is_exempt { Ok(next.run(request).await) } else { Err(overload) };
-            ([("connection", "close")], result)
-        }
-    };
-    let refusal = router.clone().layer(middleware::from_fn(restrict_request));
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -78,12 +69,18 @@ pub(super) async fn accept_connections(listener: TcpListener, router: Router, ap
                 continue;
             }
         };
+        let (router, api) = (router.clone(), api.clone());
+        let schedule = Schedule::new(api.scheduler.clone());
         if let Ok(permit) = connections.acquire_permits(1) {
-            tokio::spawn(serve_connection(stream, router.clone(), api.clone(), permit));
+            let connection = serve_connection(stream, schedule.clone(), router, api, None, permit);
+            schedule.spawn_connection(Executor::Main, Box::pin(connection));
         } else if let Ok(permit) = refused_connections.acquire_permits(1) {
-            let connection = serve_connection(stream, refusal.clone(), api.clone(), permit);
+            let refusal = Some(Arc::new(connections.describe_overload()));
+            let connection = serve_connection(stream, schedule, router, api, refusal, permit);
             tokio::spawn(tokio::time::timeout(REFUSED_CONNECTION_LIFETIME, connection));
         }
+        // The open connections get a turn between two new ones.
+        tokio::task::yield_now().await;
     }
 }
 
@@ -96,26 +93,34 @@ impl Drop for OpenConnection {
     }
 }
 
+/// With a `refusal`, only health checks and metrics are served, and keep-alive is off.
 async fn serve_connection(
     stream: TcpStream,
+    schedule: Arc<Schedule>,
     router: Router,
     api: Arc<Api>,
+    refusal: Option<Arc<Error>>,
     _permit: OwnedSemaphorePermit,
 ) {
     if stream.set_nodelay(true).is_err() {
         return;
     }
     let is_active = Arc::new(AtomicBool::new(false));
-    let (service, activity) = (TowerToHyperService::new(router), is_active.clone());
+    let (activity, is_refused) = (is_active.clone(), refusal.is_some());
     let connection = OpenConnection(api.memory.open_account());
-    let admitted_account = connection.0.clone();
+    let (admitted_account, admitting_api) = (connection.0.clone(), api.clone());
     let admit_request = move |request: Request<Body>| {
-        let account = admitted_account.clone();
+        let (account, api, mut router) =
+            (admitted_account.clone(), admitting_api.clone(), router.clone());
+        let is_exempt = |path: &str| path.starts_with("/health/") || path == "/metrics";
         // A refusal frees the body at once. The second check sees the responses of earlier streams.
-        let handler = account.check_admission().map(|()| service.call(request));
+        let request = match refusal.as_deref().filter(|_| !is_exempt(request.uri().path())) {
+            Some(refusal) => Err(refusal.clone()),
+            None => account.check_admission().map(|()| request),
+        };
         async move {
-            Ok::<_, Infallible>(match account.check_admission().and(handler) {
-                Ok(handler) => handler.await.into_response(),
+            Ok::<_, Infallible>(match account.check_admission().and(request) {
+                Ok(request) => handle_request(&api, &mut router, request).await.into_response(),
                 Err(overload) => overload.into_response(),
             })
         }
@@ -127,16 +132,22 @@ async fn serve_connection(
     let receive_buffer = ReceiveBuffer::new(&connection.0, RECEIVE_WINDOW_BYTES as usize);
     let read_buffer = OpenConnection(api.read_buffers.open_account());
     let meter = ReadMeter::new(&read_buffer.0);
-    let (reader, writer) = stream.into_split();
-    let stream = tokio::io::join(MeteredReader { reader, meter: meter.clone() }, writer);
+    let socket = Socket::new(stream, schedule.clone(), meter.clone());
     let (connection_account, request_api) = (connection.0.clone(), api.clone());
-    let handle_request = move |request: Request<Incoming>| {
+    let request_schedule = schedule.clone();
+    let start_request = move |request: Request<Incoming>| {
         activity.store(true, Ordering::Relaxed);
         let (account, api) = (connection_account.clone(), request_api.clone());
         let is_http2 = request.version() == Version::HTTP_2;
         let meter = meter.clone();
         meter.start_request(is_http2);
-        let token = is_http2.then(|| api.unstarted_streams.clone());
+        let previous_executor = request_schedule.get_executor();
+        match *request.method() {
+            Method::POST => request_schedule.record_submission(is_http2, Instant::now()),
+            _ => request_schedule.record_read(Instant::now()),
+        }
+        let executor = request_schedule.get_executor();
+        let token = is_http2.then(|| api.unstarted_streams[executor as usize].clone());
         let request_charge = account.charge_request(&request);
         let (mut request, unread_body) = UnreadBody::watch_request(request);
         if is_http2 {
@@ -145,6 +156,10 @@ async fn serve_connection(
         // The service is always ready.
         let handler = tower::Service::call(&mut service.clone(), request);
         async move {
+            if !is_http2 && executor != previous_executor {
+                // The handler is a part of the connection's task, which moves when it yields.
+                tokio::task::yield_now().await;
+            }
             drop(token);
             let _request_charge = request_charge;
             let mut response = handler.await.into_response();
@@ -153,7 +168,7 @@ async fn serve_connection(
                 api.node.metrics.overloaded_responses.inc();
             }
             let mut response = account.charge_response(response).await.into_response();
-            if meter.has_large_buffer() {
+            if is_refused || meter.has_large_buffer() {
                 response
                     .headers_mut()
                     .insert(header::CONNECTION, HeaderValue::from_static("close"));
@@ -163,23 +178,24 @@ async fn serve_connection(
             Ok::<_, Infallible>(response)
         }
     };
-    let service = service_fn(handle_request);
+    let service = service_fn(start_request);
     let wait_until_idle = async {
         sleep(IDLE_PERIOD).await;
         while is_active.swap(false, Ordering::Relaxed) {
             sleep(IDLE_PERIOD).await;
         }
     };
-    let mut builder = Builder::new(TokioExecutor::new());
+    let mut builder = Builder::new(StreamExecutor(schedule.clone()));
     builder.http1().max_buf_size(MAX_BUFFER_BYTES).header_read_timeout(None);
     builder.http2().max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
     builder.http2().initial_connection_window_size(RECEIVE_WINDOW_BYTES);
     // A client cancels the requests that it has hedged. By default, 20 cancellations that arrive
     // before their requests are accepted close the connection and fail all of its other requests.
     builder.http2().max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize);
-    let mut serving = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    let mut serving = pin!(builder.serve_connection(TokioIo::new(socket), service));
     let serve_in_turn = poll_fn(|context| {
-        if Arc::strong_count(&api.unstarted_streams) > MAX_UNSTARTED_STREAMS {
+        let unstarted_streams = &api.unstarted_streams[schedule.get_executor() as usize];
+        if Arc::strong_count(unstarted_streams) > MAX_UNSTARTED_STREAMS {
             // Those tasks are runnable, so they are ahead of this one in the run queue.
             context.waker().wake_by_ref();
             return Poll::Pending;

@@ -63,7 +63,7 @@ impl Api {
     /// Returns the generation of a page that starts at `cursor`. A node can learn of a generation
     /// during a request, so call this again after the page's entries have been read.
     pub(super) fn check_cursor(&self, cursor: Cursor) -> Result<u64> {
-        check_cursor(&self.node.get_replica_status().lineage, cursor)
+        self.node.read_replica_status(|status| check_cursor(&status.lineage, cursor))
     }
 }
 

@@ -1,11 +1,13 @@
 //! One byte budget for the requests and unsent responses of every route, and one for read buffers.
 //!
-//! Each connection has an [`Account`]. Past [`REFUSAL_BYTES`], large responses and the requests of
+//! Each connection has an [`Account`]. Past [`REFUSAL_BYTES`], the requests of
 //! connections that hold more than a reserve get a 429. A client that does not read accumulates
 //! those too, so past [`MAX_BYTES`] the connection that holds the most is closed.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::{HeaderValue, Request, header};
@@ -18,6 +20,8 @@ use tokio::sync::Notify;
 use super::routes::MAX_TRANSACTION_BYTES;
 use super::{Error, Result};
 
+/// Large responses are refused first, so that they leave room for submissions.
+const LARGE_RESPONSE_BYTES: usize = 48 << 20;
 const REFUSAL_BYTES: usize = 64 << 20;
 const MAX_BYTES: usize = 96 << 20;
 /// The read buffers of HTTP/1.1 connections have their own budget, so they cause no 429.
@@ -28,27 +32,20 @@ const RESERVED_BYTES: usize = 256 << 10;
 const RESPONSE_OVERHEAD_BYTES: usize = 4 << 10;
 const HEADER_OVERHEAD_BYTES: usize = 64;
 
+/// The balance of a closed account.
+const CLOSED: usize = usize::MAX;
+
+/// Requests take no lock, since a thread of low priority could hold it.
 #[derive(Default)]
 struct State {
     max_bytes: usize,
-    used_bytes: usize,
-    next_account_id: u64,
-    /// The bytes of each open connection, and the signal that closes it.
-    accounts: HashMap<u64, (usize, Arc<Notify>)>,
-}
-
-impl State {
-    /// A closed connection releases its memory shortly after this call.
-    fn close_account(&mut self, id: u64) {
-        if let Some((bytes, eviction)) = self.accounts.remove(&id) {
-            self.used_bytes -= bytes;
-            eviction.notify_one();
-        }
-    }
+    used_bytes: AtomicUsize,
+    next_account_id: AtomicU64,
+    open_accounts: Mutex<HashMap<u64, Account>>,
 }
 
 #[derive(Clone)]
-pub(super) struct MemoryBudget(Arc<Mutex<State>>);
+pub(super) struct MemoryBudget(Arc<State>);
 
 impl Default for MemoryBudget {
     fn default() -> Self {
@@ -56,37 +53,56 @@ impl Default for MemoryBudget {
     }
 }
 
-fn describe_overload() -> Error {
-    let limit = format!("{REFUSAL_BYTES} bytes of requests and unsent responses");
+fn describe_overload(limit_bytes: usize) -> Error {
+    let limit = format!("{limit_bytes} bytes of requests and unsent responses");
     Error::new(ErrorCode::Overloaded, format!("this node is at its limit of {limit}"))
 }
 
 impl MemoryBudget {
     /// Past `max_bytes`, the account that holds the most is closed.
     pub fn new(max_bytes: usize) -> Self {
-        Self(Arc::new(Mutex::new(State { max_bytes, ..State::default() })))
+        Self(Arc::new(State { max_bytes, ..State::default() }))
     }
 
+    /// The budget holds the account until [`Account::close`].
     pub fn open_account(&self) -> Account {
-        let (mut state, eviction) = (self.0.lock(), Arc::new(Notify::new()));
-        let id = state.next_account_id;
-        state.next_account_id += 1;
-        state.accounts.insert(id, (0, eviction.clone()));
-        Account { budget: self.clone(), id, eviction }
+        let id = self.0.next_account_id.fetch_add(1, Relaxed);
+        let (bytes, eviction) = Default::default();
+        let account = Account(Arc::new(AccountState { budget: self.clone(), id, bytes, eviction }));
+        self.0.open_accounts.lock().insert(id, account.clone());
+        account
+    }
+
+    fn get_used_bytes(&self) -> usize {
+        self.0.used_bytes.load(Relaxed)
     }
 
     pub fn check_capacity(&self, response_bytes: usize) -> Result<()> {
-        let has_capacity = self.0.lock().used_bytes + response_bytes <= REFUSAL_BYTES;
-        has_capacity.then_some(()).ok_or_else(describe_overload)
+        let has_capacity = self.get_used_bytes() + response_bytes <= LARGE_RESPONSE_BYTES;
+        has_capacity.then_some(()).ok_or_else(|| describe_overload(LARGE_RESPONSE_BYTES))
+    }
+
+    fn close_largest_accounts(&self) {
+        let accounts = &mut *self.0.open_accounts.lock();
+        while self.get_used_bytes() > self.0.max_bytes
+            && let Some(largest) =
+                accounts.values().max_by_key(|account| account.0.bytes.load(Relaxed))
+        {
+            largest.clone().remove_from(accounts);
+        }
     }
 }
 
-#[derive(Clone)]
-pub(super) struct Account {
+struct AccountState {
     budget: MemoryBudget,
     id: u64,
-    eviction: Arc<Notify>,
+    /// Or [`CLOSED`].
+    bytes: AtomicUsize,
+    eviction: Notify,
 }
+
+#[derive(Clone)]
+pub(super) struct Account(Arc<AccountState>);
 
 /// Bytes that count against an account until this is dropped.
 pub(super) struct Charge {
@@ -96,10 +112,8 @@ pub(super) struct Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let state = &mut *self.account.budget.0.lock();
-        if let Some((bytes, _)) = state.accounts.get_mut(&self.account.id) {
-            *bytes -= self.bytes;
-            state.used_bytes -= self.bytes;
+        if self.account.update_bytes(|bytes| bytes - self.bytes) {
+            self.account.0.budget.0.used_bytes.fetch_sub(self.bytes, Relaxed);
         }
     }
 }
@@ -117,34 +131,42 @@ impl AsRef<[u8]> for ChargedBytes {
 
 impl Account {
     pub async fn wait_for_eviction(&self) {
-        self.eviction.notified().await;
+        self.0.eviction.notified().await;
+    }
+
+    /// Returns whether the account is open. The order keeps the budget's total from underflowing.
+    fn update_bytes(&self, compute_bytes: impl Fn(usize) -> usize) -> bool {
+        let update = |bytes| (bytes != CLOSED).then(|| compute_bytes(bytes));
+        self.0.bytes.try_update(AcqRel, Relaxed, update).is_ok()
+    }
+
+    /// A closed connection releases its memory shortly after this call.
+    fn remove_from(&self, open_accounts: &mut HashMap<u64, Account>) {
+        if open_accounts.remove(&self.0.id).is_some() {
+            self.0.budget.0.used_bytes.fetch_sub(self.0.bytes.swap(CLOSED, AcqRel), Relaxed);
+            self.0.eviction.notify_one();
+        }
     }
 
     pub fn close(&self) {
-        self.budget.0.lock().close_account(self.id);
+        self.remove_from(&mut self.0.budget.0.open_accounts.lock());
     }
 
     /// Fails for a connection that is closed, or that is past its reserve in an exhausted budget.
     pub fn check_admission(&self) -> Result<()> {
-        let state = self.budget.0.lock();
-        match state.accounts.get(&self.id) {
-            Some((bytes, _)) if *bytes <= RESERVED_BYTES || state.used_bytes < REFUSAL_BYTES => {
-                Ok(())
-            }
-            _ => Err(describe_overload()),
-        }
+        let bytes = self.0.bytes.load(Relaxed);
+        let is_admitted = bytes <= RESERVED_BYTES
+            || (bytes != CLOSED && self.0.budget.get_used_bytes() < REFUSAL_BYTES);
+        is_admitted.then_some(()).ok_or_else(|| describe_overload(REFUSAL_BYTES))
     }
 
     pub fn charge_bytes(&self, bytes: usize) -> Charge {
-        let state = &mut *self.budget.0.lock();
-        if let Some((account_bytes, _)) = state.accounts.get_mut(&self.id) {
-            *account_bytes += bytes;
-            state.used_bytes += bytes;
-        }
-        while state.used_bytes > state.max_bytes
-            && let Some((id, _)) = state.accounts.iter().max_by_key(|(_, (bytes, _))| *bytes)
-        {
-            state.close_account(*id);
+        let budget = &self.0.budget;
+        let used_bytes = budget.0.used_bytes.fetch_add(bytes, Relaxed) + bytes;
+        if !self.update_bytes(|previous_bytes| previous_bytes + bytes) {
+            budget.0.used_bytes.fetch_sub(bytes, Relaxed);
+        } else if used_bytes > budget.0.max_bytes {
+            budget.close_largest_accounts();
         }
         Charge { account: self.clone(), bytes }
     }
@@ -252,7 +274,7 @@ mod tests {
         let mut bodies = Vec::from([(); 3].map(|()| buffer.charge_body(vec![0; 40_000].into())));
         assert_eq!(bodies[0].size_hint().exact(), Some(40_000));
         for expected_bytes in [100_000, 80_000, 40_000, 0] {
-            assert_eq!(budget.0.lock().used_bytes, expected_bytes);
+            assert_eq!(budget.get_used_bytes(), expected_bytes);
             bodies.pop();
         }
     }
@@ -266,8 +288,8 @@ mod tests {
         assert!(large.check_admission().is_err() && budget.check_capacity(1).is_err());
         charges.push(medium.charge_bytes(MAX_BYTES - REFUSAL_BYTES));
         assert!(medium.check_admission().is_ok() && large.check_admission().is_err());
-        assert_eq!(budget.0.lock().used_bytes, 100 + MAX_BYTES - REFUSAL_BYTES);
+        assert_eq!(budget.get_used_bytes(), 100 + MAX_BYTES - REFUSAL_BYTES);
         drop(charges);
-        assert_eq!(budget.0.lock().used_bytes, 0);
+        assert_eq!(budget.get_used_bytes(), 0);
     }
 }

@@ -72,12 +72,12 @@ impl ReadMeter {
     }
 }
 
-pub(super) struct MeteredReader<R> {
+pub(super) struct MeteredReader<'a, R> {
     pub reader: R,
-    pub meter: ReadMeter,
+    pub meter: &'a ReadMeter,
 }
 
-impl<R: AsyncRead + Unpin> AsyncRead for MeteredReader<R> {
+impl<R: AsyncRead + Unpin> AsyncRead for MeteredReader<'_, R> {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -102,7 +102,7 @@ mod tests {
     #[tokio::test]
     async fn a_body_is_read_in_small_parts_and_only_a_head_is_charged() -> io::Result<()> {
         let meter = ReadMeter::new(&MemoryBudget::default().open_account());
-        let mut reader = MeteredReader { reader: tokio::io::repeat(0), meter: meter.clone() };
+        let mut reader = MeteredReader { reader: tokio::io::repeat(0), meter: &meter };
         let mut buffer = vec![0; 3 * MAX_READ_BYTES];
         for expected_bytes in [0, 4 * MAX_READ_BYTES, 4 * MAX_READ_BYTES] {
             meter.start_request(false);

@@ -39,7 +39,7 @@ pub(super) async fn wait_until<T>(
 pub(super) struct SharedBarrier {
     /// The part of [`BARRIER_TIMEOUT`] for which the request has already waited without a commit.
     elapsed: Duration,
-    result: OnceCell<Result<Snapshot>>,
+    result: OnceCell<Result<Arc<Snapshot>>>,
 }
 
 impl SharedBarrier {
@@ -49,7 +49,7 @@ impl SharedBarrier {
 
     pub async fn read_state(&self, api: &Api) -> Result<&Snapshot> {
         let read = || api.wait_for_barrier(BARRIER_TIMEOUT.saturating_sub(self.elapsed));
-        self.result.get_or_init(read).await.as_ref().map_err(Error::clone)
+        self.result.get_or_init(read).await.as_deref().map_err(Error::clone)
     }
 }
 
@@ -90,12 +90,12 @@ impl Api {
     }
 
     /// Returns a state that holds everything committed anywhere before this call.
-    pub(super) async fn read_present_state(&self) -> Result<Snapshot> {
+    pub(super) async fn read_present_state(&self) -> Result<Arc<Snapshot>> {
         self.wait_for_barrier(BARRIER_TIMEOUT).await
     }
 
-    async fn wait_for_barrier(&self, timeout: Duration) -> Result<Snapshot> {
-        self.node.read_current_snapshot(timeout).await.map_err(|error| match error {
+    async fn wait_for_barrier(&self, timeout: Duration) -> Result<Arc<Snapshot>> {
+        self.request_barrier(timeout).await.map_err(|error| match error {
             ReadError::Overloaded => Error::new(ErrorCode::Overloaded, error.to_string()),
             ReadError::Timeout => self.describe_stale(&error.to_string()),
         })
@@ -107,12 +107,12 @@ impl Api {
         &self,
         epoch: Epoch,
         sufficient_epoch: Epoch,
-    ) -> Result<Snapshot> {
+    ) -> Result<Arc<Snapshot>> {
         // Either state may be the newer one: the snapshot waits for the disk.
         let head_state = Snapshot::clone(&self.node.get_replica_status().head_state);
         let is_sufficient = |state: &Snapshot| state.get_view().get_epoch() >= sufficient_epoch;
         let state = match [head_state, self.node.get_snapshot()].into_iter().find(is_sufficient) {
-            Some(state) => state,
+            Some(state) => Arc::new(state),
             None => self.read_present_state().await?,
         };
         let current_epoch = state.get_view().get_epoch();
@@ -129,8 +129,7 @@ impl Api {
         loop {
             tokio::time::sleep(STALENESS_CHECK_INTERVAL).await;
             if !self.node.get_replica_status().is_current
-                && let Err(error @ ReadError::Timeout) =
-                    self.node.read_current_snapshot(BARRIER_TIMEOUT).await
+                && let Err(error @ ReadError::Timeout) = self.request_barrier(BARRIER_TIMEOUT).await
             {
                 return self.describe_stale(&error.to_string());
             }
@@ -204,7 +203,7 @@ impl Api {
     /// Returns true once the history extends past `position`, and false if the present log does not.
     pub(super) async fn locate_position(&self, position: Position) -> Result<bool> {
         let archived_size = *self.node.latest.archived_log_size.borrow();
-        let local_size = archived_size.max(self.node.get_replica_status().log_size);
+        let local_size = archived_size.max(self.node.read_replica_status(|status| status.log_size));
         if local_size <= position.0 && self.read_present_state().await?.get_log_size() <= position.0
         {
             return Ok(false);

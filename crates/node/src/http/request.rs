@@ -5,11 +5,11 @@ use std::str::FromStr;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::extract::{FromRequestParts, RawPathParams, Request, State};
+use axum::extract::{FromRequestParts, RawPathParams, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use handoff_api::{
     DEFAULT_PAGE_SIZE, ErrorCode, MAX_PAGE_SIZE, MAX_WAIT_MS, ParseAccountError, headers,
@@ -19,8 +19,10 @@ use handoff_types::{AccountId, Hash};
 use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tower::Service;
 
-use super::{Api, ApiState, Error, Result};
+use super::shares::{REQUEST_CLASS, RequestClass};
+use super::{Api, Error, Result};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// This much of an oversized body is read and discarded, so that its sender gets the response.
@@ -155,21 +157,26 @@ pub(super) async fn refuse_method(method: Method) -> Error {
     Error::new(ErrorCode::MethodNotAllowed, format!("this route does not accept {method}"))
 }
 
-pub(super) async fn handle_request(State(api): ApiState, request: Request, next: Next) -> Response {
-    let respond = async {
-        // Health checks and metrics never wait, and must work under overload.
-        if !request.uri().path().starts_with("/v1/") {
-            return Ok::<_, Error>(next.run(request).await);
-        }
-        api.check_genesis_hash(request.headers())?;
-        api.check_generation(request.headers())?;
-        let _permit = api.requests.acquire_permits(1)?;
-        if let Some(position) = Query::parse_uri(request.uri())?.min_position {
-            api.wait_for_min_position(position).await?;
-        }
-        Ok(next.run(request).await)
-    };
-    respond.await.into_response()
+/// Applies the limits and the checks that all routes share, before any body is read.
+pub(super) async fn handle_request(
+    api: &Api,
+    router: &mut Router,
+    request: Request,
+) -> Result<Response> {
+    // Health checks and metrics never wait, and must work under overload.
+    if !request.uri().path().starts_with("/v1/") {
+        return Ok(router.call(request).await.into_response());
+    }
+    api.check_genesis_hash(request.headers())?;
+    api.check_generation(request.headers())?;
+    let query = Query::parse_uri(request.uri())?;
+    let class = RequestClass::classify_request(request.method(), request.uri().path(), &query);
+    let permit = api.shares.get_share(class).requests.acquire_permits(1);
+    let _permit = permit.map_err(|error| api.add_retry_delay(class, error))?;
+    if let Some(position) = query.min_position {
+        api.wait_for_min_position(position).await?;
+    }
+    Ok(REQUEST_CLASS.scope(class, router.call(request)).await.into_response())
 }
 
 pub(super) fn parse_header<T: FromStr<Err: Display>>(
@@ -187,6 +194,9 @@ pub(super) fn encode_hash_header(hash: Hash) -> HeaderValue {
 impl Api {
     /// Refuses a request that is meant for another chain.
     fn check_genesis_hash(&self, map: &HeaderMap) -> Result<()> {
+        if map.get(headers::GENESIS_HASH) == Some(&self.genesis_hash_header) {
+            return Ok(());
+        }
         let Some(expected) = parse_header::<Hash>(map, headers::GENESIS_HASH)? else {
             return Ok(());
         };
@@ -199,17 +209,26 @@ impl Api {
     }
 
     pub(super) fn insert_headers(&self, map: &mut HeaderMap) {
-        let status = self.node.get_replica_status();
+        let [generation, epoch, log_size, timestamp_ms] = self.node.read_replica_status(|status| {
+            let (generation, epoch) = (status.lineage.get_number(), status.view.get_epoch());
+            [generation, epoch.0, status.log_size, status.head.timestamp_ms]
+        });
+        let oldest_position = self.oldest_position.load(Ordering::Relaxed);
         let values = [
-            (headers::CHAIN_ID, self.chain_id_header.clone()),
-            (headers::GENESIS_HASH, encode_hash_header(self.node.genesis_hash)),
-            (headers::GENERATION, status.lineage.get_number().into()),
-            (headers::LOCAL_EPOCH, status.view.get_epoch().0.into()),
-            (headers::LOG_SIZE, status.log_size.into()),
-            (headers::TIMESTAMP_MS, status.head.timestamp_ms.into()),
-            (headers::OLDEST_POSITION, self.oldest_position.load(Ordering::Relaxed).into()),
+            (const { HeaderName::from_static(headers::CHAIN_ID) }, self.chain_id_header.clone()),
+            (
+                const { HeaderName::from_static(headers::GENESIS_HASH) },
+                self.genesis_hash_header.clone(),
+            ),
+            (const { HeaderName::from_static(headers::GENERATION) }, generation.into()),
+            (const { HeaderName::from_static(headers::LOCAL_EPOCH) }, epoch.into()),
+            (const { HeaderName::from_static(headers::LOG_SIZE) }, log_size.into()),
+            (const { HeaderName::from_static(headers::TIMESTAMP_MS) }, timestamp_ms.into()),
+            (const { HeaderName::from_static(headers::OLDEST_POSITION) }, oldest_position.into()),
         ];
-        map.extend(values.map(|(name, value)| (HeaderName::from_static(name), value)));
+        // With the two headers below, and `content-length` and `date`.
+        map.reserve(values.len() + 4);
+        map.extend(values);
         // A cached answer about the present would bypass the read barrier.
         map.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
         map.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));

@@ -1,5 +1,7 @@
 //! JSON responses and errors.
 
+use std::time::Duration;
+
 use axum::body::Bytes;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -11,6 +13,9 @@ use serde::Serialize;
 
 use super::Api;
 
+const MIN_RETRY_DELAY_MS: u64 = 10;
+const MAX_RETRY_DELAY_MS: u64 = 5000;
+
 pub(super) type Result<T> = std::result::Result<T, Error>;
 
 /// The second field is the position whose absence from the history caused the error.
@@ -20,6 +25,12 @@ pub(super) struct Error(pub ApiError, pub Option<Position>);
 impl Error {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         Self(ApiError::new(code, message), None)
+    }
+
+    pub fn with_retry_delay(mut self, delay: Duration) -> Self {
+        let delay_ms = (delay.as_millis() as u64).clamp(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
+        self.0.retry_after_ms = Some(delay_ms);
+        self
     }
 
     /// Replaces a retryable error about a position that backfill cannot fetch.
@@ -73,7 +84,8 @@ impl IntoResponse for Error {
         let mut response =
             (status.expect("each code has a status"), axum::Json(&self.0)).into_response();
         if self.0.retryable {
-            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+            let seconds = self.0.retry_after_ms.map_or(1, |delay_ms| delay_ms.div_ceil(1000));
+            response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
         }
         response
     }
@@ -83,12 +95,17 @@ pub(super) fn build_json_response(body: Bytes) -> Response {
     ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response()
 }
 
+pub(super) fn encode_json(value: &impl Serialize) -> Result<Bytes> {
+    let mut bytes = serde_json::to_vec(value).map_err(Error::report_internal)?;
+    bytes.shrink_to_fit();
+    Ok(bytes.into())
+}
+
 impl Api {
     /// Encodes a response that may have a megabyte. Call it on a blocking thread.
     pub(super) fn encode_large_response(&self, value: &impl Serialize) -> Result<Response> {
-        let mut bytes = serde_json::to_vec(value).map_err(Error::report_internal)?;
-        bytes.shrink_to_fit();
+        let bytes = encode_json(value)?;
         self.memory.check_capacity(bytes.len())?;
-        Ok(build_json_response(bytes.into()))
+        Ok(build_json_response(bytes))
     }
 }

@@ -125,7 +125,7 @@ impl<'a> EpochReader<'a> {
 impl Api {
     async fn encode_epoch<T: serde::Serialize>(
         self: &Arc<Self>,
-        state: Snapshot,
+        state: Arc<Snapshot>,
         epoch: Epoch,
         read: impl FnOnce(&EpochReader) -> Result<T> + Send + 'static,
     ) -> Result<Response> {

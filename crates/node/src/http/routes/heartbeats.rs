@@ -1,4 +1,4 @@
-//! The heartbeat stream. It shares a thread with the other responses, so it stops when they stop.
+//! The heartbeat stream. It shares a thread with the responses of its connection, so it stops when they stop.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -20,12 +20,12 @@ const STREAM_HEADERS: [(&str, &str); 2] =
 impl Api {
     fn build_heartbeat(&self) -> Heartbeat {
         let uptime_ms = self.started_at.elapsed().as_millis() as u64;
-        let height = self.node.get_replica_status().head.height.0;
-        Heartbeat { uptime_ms, height, interval_ms: HEARTBEAT_INTERVAL_MS }
+        let height = self.node.read_replica_status(|status| status.head.height.0);
+        Heartbeat { uptime_ms, height, interval_ms: self.heartbeat_interval_ms }
     }
 }
 
-/// Returns one heartbeat at once, and one more line every 20 ms for `wait_ms`.
+/// Returns one heartbeat at once, and one more line every `interval_ms` for `wait_ms`.
 #[utoipa::path(
     get,
     path = "/v1/heartbeats",
@@ -51,7 +51,7 @@ pub async fn stream_heartbeats(State(api): ApiState, query: Query) -> Result<Res
         let heartbeat = api.build_heartbeat();
         let line = serde_json::to_string(&heartbeat).expect("a heartbeat has only numbers") + "\n";
         // All streams are due at the same times, so they share one wake-up of the thread.
-        let next_uptime_ms = (heartbeat.uptime_ms + 1).next_multiple_of(HEARTBEAT_INTERVAL_MS);
+        let next_uptime_ms = (heartbeat.uptime_ms + 1).next_multiple_of(heartbeat.interval_ms);
         let next_due_at = api.started_at + Duration::from_millis(next_uptime_ms);
         Some((Ok::<_, Infallible>(line), (api, permit, next_due_at)))
     });

@@ -1,8 +1,10 @@
 //! Log entries, receipts, checkpoints and accounts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::Bytes;
 use axum::extract::State;
 use axum::response::Response;
 use futures_util::FutureExt;
@@ -15,8 +17,10 @@ use handoff_ledger::LedgerQueries;
 use handoff_types::{AccountId, LogEntry, Position, Receipt, SignedCheckpoint};
 
 use crate::http::cursors::RequestCursor;
+use crate::http::page_cache::PageKey;
 use crate::http::reads::wait_until;
 use crate::http::request::{PathAccount, PathParameter, Query, describe_invalid_input};
+use crate::http::response::encode_json;
 use crate::http::{Api, ApiState, Error, Result, ThreadPermit};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -52,12 +56,32 @@ impl Api {
 
     /// Returns a state that shows the fees of `entries`. The executed state does, unless a
     /// restart has left it behind the stored history.
-    pub(super) async fn read_fee_state(&self, entries: &[LogEntry]) -> Result<Snapshot> {
+    pub(super) async fn read_fee_state(&self, entries: &[LogEntry]) -> Result<Arc<Snapshot>> {
         let state = Snapshot::clone(&self.node.get_replica_status().head_state);
         let is_sufficient = entries.iter().all(|entry| {
             entry.position.0 < state.get_log_size() || state.get_paid_fee(entry).is_some()
         });
-        if is_sufficient { Ok(state) } else { self.read_present_state().await }
+        if is_sufficient { Ok(Arc::new(state)) } else { self.read_present_state().await }
+    }
+
+    /// The history has reached `from`.
+    async fn encode_log_page(
+        self: &Arc<Self>,
+        from: Position,
+        limit: usize,
+        generation: u64,
+        permit: Option<ThreadPermit>,
+    ) -> Result<Bytes> {
+        let read_entries =
+            move |api: &Self| Ok(api.node.storage.history.read_entries(from, limit)?);
+        let entries = self.run_with_permit(permit.clone(), read_entries).await?;
+        let last = entries.last().ok_or(handoff_storage::ReadError::Gap { position: from })?;
+        let (next_position, state) = (last.position.next(), self.read_fee_state(&entries).await?);
+        self.run_with_permit(permit, move |api| {
+            let entries = entries.into_iter().map(|entry| api.describe_entry(&state, entry));
+            encode_json(&LogPage { entries: entries.collect(), next_position, generation })
+        })
+        .await
     }
 
     pub(super) fn describe_entry(&self, state: &Snapshot, entry: LogEntry) -> Entry {
@@ -88,26 +112,14 @@ pub async fn get_log(
     api.check_cursor(cursor)?;
     let from = cursor.position;
     let (has_entries, permit) = api.wait_for_entry(from, &query).await?;
-    let mut entries = Vec::new();
-    if has_entries {
-        let page_size = query.get_page_size();
-        entries = api
-            .run_with_permit(permit.clone(), move |api| {
-                Ok(api.node.storage.history.read_entries(from, page_size)?)
-            })
-            .await?;
-        if entries.is_empty() {
-            return Err(handoff_storage::ReadError::Gap { position: from }.into());
-        }
+    if !has_entries {
+        let (entries, generation) = (Vec::new(), api.check_cursor(cursor)?);
+        return api.encode_large_response(&LogPage { entries, next_position: from, generation });
     }
-    let state = api.read_fee_state(&entries).await?;
-    let generation = api.check_cursor(cursor)?;
-    api.run_with_permit(permit, move |api| {
-        let next_position = entries.last().map_or(from, |entry| entry.position.next());
-        let entries = entries.into_iter().map(|entry| api.describe_entry(&state, entry)).collect();
-        api.encode_large_response(&LogPage { entries, next_position, generation })
-    })
-    .await
+    let entry_count = api.node.latest.archived_log_size.borrow().saturating_sub(from.0);
+    let limit = query.get_page_size().min(entry_count as usize);
+    let encode_page = |generation| api.encode_log_page(from, limit, generation, permit.clone());
+    api.send_page(PageKey::Log { from, limit }, cursor, encode_page).await
 }
 
 /// Returns one log entry.

@@ -10,7 +10,9 @@ use handoff_types::merkle::list_multiproof_subtrees;
 use handoff_types::{AccountId, Amount, Position, ProvedPage, SignedCheckpoint};
 
 use crate::http::cursors::RequestCursor;
+use crate::http::page_cache::PageKey;
 use crate::http::request::{PathAccount, PathParameter, Query};
+use crate::http::response::encode_json;
 use crate::http::{Api, ApiState, Result};
 
 /// A page of scattered entries ends early, so that its proof has at most this many hashes.
@@ -60,19 +62,24 @@ impl Api {
         let checkpoint = self.wait_for_checkpoint(first.next().0).await?;
         self.wait_for_history(checkpoint.checkpoint.log_size).await?;
         let limit = query.get_limit(MAX_RECEIPT_PAGE_SIZE);
-        let page =
-            self.run_blocking(move |api| api.prove_page(account, first, limit, checkpoint)).await?;
-        let state = self.read_fee_state(&page.entries).await?;
-        let generation = self.check_cursor(cursor)?;
-        self.run_blocking(move |api| {
-            let mut fees =
-                Vec::from_iter(page.entries.iter().map(|entry| state.get_paid_fee(entry)));
-            if fees.iter().all(|fee| *fee == Some(Amount(0))) {
-                fees.clear();
-            }
-            api.encode_large_response(&ReceiptPage { generation, fees, ..ReceiptPage::from(&page) })
-        })
-        .await
+        let key = PageKey::Receipts { account, first, limit, height: checkpoint.checkpoint.height };
+        let checkpoint = &checkpoint;
+        let encode_page = |generation| async move {
+            let checkpoint = checkpoint.clone();
+            let prove_page = move |api: &Self| api.prove_page(account, first, limit, checkpoint);
+            let page = self.run_blocking(prove_page).await?;
+            let state = self.read_fee_state(&page.entries).await?;
+            self.run_blocking(move |_| {
+                let mut fees =
+                    Vec::from_iter(page.entries.iter().map(|entry| state.get_paid_fee(entry)));
+                if fees.iter().all(|fee| *fee == Some(Amount(0))) {
+                    fees.clear();
+                }
+                encode_json(&ReceiptPage { generation, fees, ..ReceiptPage::from(&page) })
+            })
+            .await
+        };
+        self.send_page(key, cursor, encode_page).await
     }
 
     /// Responds that the stream has no entry from `cursor` to `end`.

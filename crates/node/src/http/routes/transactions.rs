@@ -21,8 +21,9 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::http::reads::{BARRIER_TIMEOUT, SharedBarrier};
 use crate::http::request::{PathParameter, Query, parse_json, read_body};
+use crate::http::shares::RequestClass;
 use crate::http::{Api, ApiState, Error, Result};
-use crate::submissions::{Submission, SubmissionState};
+use crate::submissions::{Stage, Submission, SubmissionState};
 
 pub const MAX_TRANSACTION_BYTES: usize = 16 << 10;
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS);
@@ -30,6 +31,10 @@ const COMMIT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS);
 const PART_GROWTH_FACTOR: usize = 4;
 /// No part follows one whose admission is still undecided this long after the batch's first.
 const PART_ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// During a pause, a large batch is refused rather than queued for longer than this.
+const MAX_PAUSED_QUEUE_DELAY: Duration = Duration::from_millis(50);
+/// Estimates the length of a batch that has not been parsed.
+const TRANSFER_JSON_BYTES: usize = 400;
 
 /// Transactions of a batch, each with its index in the request.
 type IndexedTransactions = Vec<(usize, HashedTransaction)>;
@@ -41,15 +46,11 @@ impl Api {
         submissions: &[&Submission],
         should_wait: bool,
     ) -> Vec<Result<TransactionStatus>> {
-        let is_sufficient = |state: &SubmissionState| match state {
-            SubmissionState::Undecided => false,
-            SubmissionState::Admitted => !should_wait,
-            SubmissionState::Resolved(_) => true,
-        };
+        let stage = if should_wait { Stage::Resolution } else { Stage::Admission };
         // An admission waits for a barrier if the sender is unknown, or while chain time lags.
         let timeout = if should_wait { COMMIT_TIMEOUT } else { BARRIER_TIMEOUT };
         for submission in submissions {
-            submission.wait_for_states(timeout, is_sufficient).await;
+            submission.wait_for_stage(stage, timeout).await;
         }
         let submitted_at = submissions[0].submitted_at;
         let iter_states = || submissions.iter().flat_map(|submission| submission.get_states());
@@ -67,8 +68,10 @@ impl Api {
         if !should_wait && iter_states().any(|state| state == SubmissionState::Admitted) {
             read_chain_time_ms().await.ok();
         }
-        let (latency, local_time_ms) =
-            (submitted_at.elapsed(), self.node.get_replica_status().head.timestamp_ms);
+        let (latency, local_time_ms) = (
+            submitted_at.elapsed(),
+            self.node.read_replica_status(|status| status.head.timestamp_ms),
+        );
         let (mut results, mut commit_count, mut required_log_size) = (Vec::new(), 0, 0);
         let ids = Vec::from_iter(submissions.iter().flat_map(|submission| submission.ids.clone()));
         for (&id, state) in ids.iter().zip(Vec::from_iter(iter_states())) {
@@ -118,7 +121,9 @@ impl Api {
         let mut outcomes =
             self.find_outcomes(&unanswered_ids, required_log_size, &barrier).await.into_iter();
         let complete_result = |result: Option<_>| {
-            result.or_else(|| outcomes.next()).expect("each unanswered id has an outcome")
+            let result = result.or_else(|| outcomes.next());
+            let result: Result<_> = result.expect("each unanswered id has an outcome");
+            result.map_err(|error| self.delay_submission(error))
         };
         results.into_iter().map(complete_result).collect()
     }
@@ -182,7 +187,7 @@ impl Api {
         while remainder.len() > 0 {
             let previous = &parts[parts.len() - 1].submission;
             let timeout = PART_ADMISSION_TIMEOUT.saturating_sub(previous.submitted_at - started_at);
-            previous.wait_for_states(timeout, |state| *state != SubmissionState::Undecided).await;
+            previous.wait_for_stage(Stage::Admission, timeout).await;
             previous.get_states().into_iter().try_for_each(|state| match state {
                 SubmissionState::Resolved(Resolution::Stale) => {
                     Err(self.describe_stale_submission())
@@ -198,6 +203,22 @@ impl Api {
             parts.push(self.run_blocking(|api| submit_part(api, transactions)).await?);
         }
         Ok(())
+    }
+
+    fn delay_submission(&self, error: Error) -> Error {
+        self.add_retry_delay(RequestClass::Submission, error)
+    }
+
+    /// Refuses a batch of `body_bytes` unparsed, if it has no room or would get its refusal late.
+    fn check_batch_capacity(&self, body_bytes: usize) -> Result<()> {
+        let share = self.shares.get_share(RequestClass::Submission);
+        if !self.is_batch_intake_paused() {
+            share.requests.check_capacity((body_bytes / TRANSFER_JSON_BYTES).min(MAX_BATCH_SIZE))
+        } else if body_bytes > MAX_TRANSACTION_BYTES {
+            share.jobs.check_delay(MAX_PAUSED_QUEUE_DELAY)
+        } else {
+            Ok(())
+        }
     }
 
     fn is_batch_intake_paused(&self) -> bool {
@@ -253,8 +274,8 @@ pub async fn submit_transaction(
     body: Body,
 ) -> Result<(StatusCode, Json<TransactionStatus>)> {
     let transaction = parse_json(&read_body(body, MAX_TRANSACTION_BYTES).await?)?;
-    let verified = api.signatures.verify_transaction(transaction).await?;
-    let submission = api.node.submit_transactions(vec![verified]);
+    let submission = api.signatures.submit_transaction(transaction).await;
+    let submission = submission.map_err(|error| api.delay_submission(error))?;
     let mut results = api.finish_submission(&[&submission], query.wait != Some(false)).await;
     let status = results.pop().expect("there is one transaction")?;
     let is_committed = status.get_commit().is_some();
@@ -274,6 +295,12 @@ pub async fn submit_batch(
     query: Query,
     body: Body,
 ) -> Result<Json<BatchResults>> {
+    let results = run_batch(&api, body, query.wait != Some(false)).await;
+    results.map(Json).map_err(|error| api.delay_submission(error))
+}
+
+async fn run_batch(api: &Arc<Api>, body: Body, should_wait: bool) -> Result<BatchResults> {
+    api.check_batch_capacity(body.size_hint().lower() as usize)?;
     // The server enforces a declared length. Any other body may be of the largest size.
     let declared_bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES as u64);
     let permit = api.incoming_batch_bytes.acquire_permits(declared_bytes as usize)?;
@@ -282,6 +309,7 @@ pub async fn submit_batch(
     let count = first_part.errors.len() + remainder.len();
     let mut parts = vec![first_part];
     let refusal = api.submit_remainder(&mut parts, remainder).await.err();
+    let refusal = refusal.map(|error| api.delay_submission(error));
     drop(permit);
     let submissions = Vec::from_iter(parts.iter().map(|part| &*part.submission));
     // If only one transaction was verified, and refused, the whole request gets its error.
@@ -291,7 +319,6 @@ pub async fn submit_batch(
     {
         return Err(refusal.clone());
     }
-    let should_wait = query.wait != Some(false);
     let mut statuses = api.finish_submission(&submissions, should_wait).await.into_iter();
     let mut results = vec![None; count];
     for (index, error) in parts.iter().flat_map(|part| &part.errors) {
@@ -302,7 +329,7 @@ pub async fn submit_batch(
         let result = result.expect("each transaction is invalid, submitted or refused");
         result.map_or_else(|Error(error, ..)| BatchItem::Error { error }, BatchItem::Status)
     });
-    Ok(Json(BatchResults { results: results.collect() }))
+    Ok(BatchResults { results: results.collect() })
 }
 
 struct BatchPart {
@@ -339,7 +366,11 @@ fn start_batch(api: &Api, body: &[u8]) -> Result<(BatchPart, IndexedTransactions
 }
 
 fn submit_part(api: &Api, transactions: IndexedTransactions) -> Result<BatchPart> {
-    let permit = api.requests.acquire_permits(transactions.len())?;
+    let permit = api
+        .shares
+        .get_share(RequestClass::Submission)
+        .requests
+        .acquire_permits(transactions.len())?;
     let (indices, transactions): (Vec<_>, Vec<_>) = transactions.into_iter().unzip();
     let domain = api.signing_domain;
     let verdicts = verify_hashed_transactions(domain, transactions, &mut Randomness::from_os());
