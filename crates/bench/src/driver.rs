@@ -22,6 +22,7 @@ use crate::collection::{ChainReader, read_statuses, sample_nodes};
 use crate::history::{History, HistoryWriter};
 use crate::latency::compute_window;
 use crate::probes::Probes;
+use crate::read_load::ReadLoad;
 use crate::report::Report;
 use crate::scenario::Scenario;
 use crate::scraper::{NodeReport, Scraper};
@@ -280,7 +281,14 @@ impl<'a> Driver<'a> {
 
         let (start_usage, own_start_usage) = (environment.read_usage(), read_own_usage());
         let churn = run_churn(network.clone(), pool, self.scenario.churn, self.list_epochs());
+        let read_load = ReadLoad::new(self.probes.clone());
+        let read_threads = read_load.start_threads(self.scenario.load.read_rate);
         let load_us = self.run_load(environment, churn, &mut report.errors).await;
+        report
+            .errors
+            .extend(read_threads.err().map(|error| format!("cannot send reads: {error:#}")));
+        report.read_latency = read_load.summarize_latencies();
+        report.unsent_reads = read_load.get_unsent_count();
         background.shutdown().await;
         report.add_driver(self.summarize_load(&own_start_usage));
         let usage = environment.read_usage().zip(start_usage);

@@ -2,6 +2,7 @@
 //!
 //! The final log is not held in memory: it is streamed to the checker and to the file.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -84,6 +85,12 @@ pub struct History {
     pub receipts: Vec<ReceiptAnswer>,
     /// The node and the position of each receipt whose JSON contradicts its bytes.
     pub malformed_receipts: Vec<(usize, Position)>,
+    /// The leaf hash of each position that a page has served.
+    pub served_leaves: BTreeMap<u64, Hash>,
+    /// The distinct checkpoints of the proved pages.
+    pub page_checkpoints: Vec<SignedCheckpoint>,
+    /// The answers that were already wrong when they arrived.
+    pub wrong_answers: Vec<String>,
     /// The first checkpoint of each epoch, which ended its gate.
     pub checkpoints: Vec<SignedCheckpoint>,
     /// From epoch 0, read after the last entry of the final log was committed.

@@ -13,6 +13,7 @@ mod local;
 mod operator;
 mod plot;
 mod probes;
+mod read_load;
 mod remote;
 mod report;
 mod scenario;

@@ -18,7 +18,7 @@ use crate::history::{BalanceAnswer, EpochAnswer, History, PastEpochAnswer, Read,
 const READ_INTERVAL: Duration = Duration::from_millis(25);
 const RECEIPT_FRACTION: f64 = 0.05;
 /// Above the 5 s in which a node must answer or refuse.
-const READ_TIMEOUT: Duration = Duration::from_secs(7);
+pub const READ_TIMEOUT: Duration = Duration::from_secs(7);
 /// The resolution of the time until a node serves.
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const FAULTED_READ_INTERVAL: Duration = Duration::from_millis(500);

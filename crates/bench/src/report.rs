@@ -67,6 +67,8 @@ pub struct Report {
     pub client_mean_ms: Option<f64>,
     pub failed_attempts: BTreeMap<String, u64>,
     pub rejections: BTreeMap<String, u64>,
+    pub read_latency: Percentiles,
+    pub unsent_reads: usize,
     pub refused_reads: BTreeMap<String, u64>,
     pub checked: BTreeMap<&'static str, usize>,
     pub handoffs: Vec<HandoffReport>,
@@ -315,6 +317,7 @@ impl Report {
             ("balance_reads", history.balance_reads.iter().filter_map(|read| read.answer).count()),
             ("past_epoch_reads", history.past_epochs.len()),
             ("receipts", history.receipts.len()),
+            ("page_entries", history.served_leaves.len()),
             ("handoffs", history.handoffs.len()),
         ]);
     }
@@ -357,6 +360,10 @@ impl Report {
                 self.refused,
                 format_ms(self.refusal_latency.p99_ms)
             );
+        }
+        if self.read_latency.count > 0 {
+            let rate = self.read_latency.count as f64 / self.load_seconds.max(1e-3);
+            println!("  {:<20}{rate:.0}/s, p99 {}", "reads", format_ms(self.read_latency.p99_ms));
         }
         let count_cores = |cpu_seconds: f64| cpu_seconds / self.load_seconds.max(1e-3);
         println!("  {:<20}{:.0} MiB", "largest node", self.max_rss_mib);

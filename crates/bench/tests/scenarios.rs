@@ -141,6 +141,14 @@ fn assert_leaders_were_replaced(report: &Value) {
 }
 
 #[test]
+fn promises_hold_for_reads_beyond_their_share() {
+    let report = run_small_scenario("reads");
+    for count in [&report["read_latency"]["count"], &report["checked"]["page_entries"]] {
+        assert!(count.as_u64() > Some(0), "{report}");
+    }
+}
+
+#[test]
 fn slow_leader_is_replaced() {
     assert_leaders_were_replaced(&run_small_scenario("slow_leader"));
 }

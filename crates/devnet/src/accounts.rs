@@ -20,8 +20,12 @@ pub struct KeySource {
 }
 
 impl KeySource {
+    pub(crate) fn derive_load_seed(self, account_index: u64) -> [u8; 32] {
+        derive_seed(self.seed, "load account", account_index)
+    }
+
     pub fn derive_load_key(self, account_index: u64) -> SigningKey {
-        SigningKey::from_seed(&derive_seed(self.seed, "load account", account_index))
+        SigningKey::from_seed(&self.derive_load_seed(account_index))
     }
 
     pub fn derive_owner_seed(self, node_index: usize) -> [u8; 32] {

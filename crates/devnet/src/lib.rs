@@ -11,6 +11,7 @@ mod distribution;
 mod generation;
 mod latency;
 mod load;
+mod load_key;
 mod monitor;
 mod network;
 mod ports;

@@ -4,13 +4,11 @@
 //! late, and its latency still counts from its scheduled time. One that would leave with less than
 //! half of its validity is recorded as unacknowledged instead, so that a backlog always drains.
 
-use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use handoff_api::{ErrorCode, MAX_BATCH_SIZE};
 use handoff_client::ClientError;
-use handoff_crypto::SigningKey;
 use handoff_types::{
     AccountId, Action, Amount, Epoch, Nonce, Transaction, TransactionBody, TransactionId,
 };
@@ -23,6 +21,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use crate::distribution::check_exponent;
+use crate::load_key::LoadKey;
 use crate::{Event, EventKind, Generator, Network, Percentiles, SubmissionKind, derive_generator};
 
 const MAX_RATE: f64 = 1e7;
@@ -43,6 +42,8 @@ const OVERDRAFT_AMOUNT: Amount = Amount(1 << 100);
 pub struct LoadSettings {
     /// Arrivals per second, invalid ones included.
     pub rate: f64,
+    /// Checked reads per second, which `handoff-bench` sends beside the transfers.
+    pub read_rate: f64,
     pub accounts: u64,
     pub sender_zipf: f64,
     pub recipient_zipf: f64,
@@ -62,6 +63,7 @@ impl Default for LoadSettings {
     fn default() -> Self {
         Self {
             rate: 100.0,
+            read_rate: 0.0,
             accounts: 1000,
             sender_zipf: 1.0,
             recipient_zipf: 1.1,
@@ -95,6 +97,7 @@ fn check_range(name: &str, value: f64, min: f64, max: f64) -> Result<()> {
 impl LoadSettings {
     pub fn validate(&self, handoff_count: u64) -> Result<()> {
         check_range("load.rate", self.rate, 0.0, MAX_RATE)?;
+        check_range("load.read_rate", self.read_rate, 0.0, MAX_RATE)?;
         check_range("load.accounts", self.accounts as f64, 1.0, MAX_ACCOUNTS as f64)?;
         check_range("load.resubmit_fraction", self.resubmit_fraction, 0.0, 1.0)?;
         check_range("load.invalid_fraction", self.invalid_fraction, 0.0, 1.0)?;
@@ -147,7 +150,7 @@ pub struct Load {
     share_index: u16,
     senders: Zipf<f64>,
     recipients: Zipf<f64>,
-    key_cache: Vec<OnceLock<SigningKey>>,
+    key_cache: Vec<OnceLock<LoadKey>>,
     /// From a request's last arrival to its sending, for a sample of the requests.
     send_delays_us: Mutex<Vec<u64>>,
 }
@@ -171,17 +174,17 @@ impl Load {
         })
     }
 
-    fn get_key(&self, account_index: u64) -> Cow<'_, SigningKey> {
-        let derive_key = || self.network.keys.derive_load_key(account_index);
+    fn get_key(&self, account_index: u64) -> LoadKey {
+        let derive_key = || LoadKey::from_seed(&self.network.keys.derive_load_seed(account_index));
         match self.key_cache.get(account_index as usize) {
-            Some(cell) => Cow::Borrowed(cell.get_or_init(derive_key)),
-            None => Cow::Owned(derive_key()),
+            Some(cell) => *cell.get_or_init(derive_key),
+            None => derive_key(),
         }
     }
 
     /// Samples an account with the popularity that it has as a recipient.
     pub fn sample_account(&self, generator: &mut Generator) -> AccountId {
-        self.get_key(generator.sample(self.recipients) as u64 - 1).get_public_key()
+        self.get_key(generator.sample(self.recipients) as u64 - 1).account
     }
 
     /// How late requests left this process. A high value means that it was short of CPU.
@@ -212,9 +215,9 @@ impl Load {
 
     fn sign_transfer(&self, arrival: &Arrival) -> Transaction {
         let key = self.get_key(arrival.sender_index);
-        let recipient = self.get_key(arrival.recipient_index).get_public_key();
+        let recipient = self.get_key(arrival.recipient_index).account;
         let body = TransactionBody {
-            sender: key.get_public_key(),
+            sender: key.account,
             nonce: arrival.nonce,
             expires_at_ms: match self.settings.expiry_ms {
                 Some(expiry_ms) => {
@@ -229,7 +232,7 @@ impl Load {
                 reference: String::new(),
             },
         };
-        let mut transaction = body.sign(&self.network.chain_id, &key);
+        let mut transaction = key.sign_body(&self.network.chain_id, body);
         if arrival.kind == SubmissionKind::BadSignature {
             transaction.signature.0[40] ^= 1;
         }
@@ -243,10 +246,12 @@ impl Load {
     ) {
         let network = &self.network;
         let results = network.client.submit_batch(transfers).await;
-        for ((arrival, transfer), result) in arrivals.zip(transfers).zip(results) {
+        let records = arrivals.zip(transfers).zip(results).map(|((arrival, transfer), result)| {
             let id = transfer.body.compute_id(&network.chain_id);
-            network.record_submission(id, arrival.kind, arrival.scheduled_us, result.ok());
-        }
+            network.build_record(id, arrival.kind, arrival.scheduled_us, result.ok())
+        });
+        let records = Vec::from_iter(records);
+        network.submissions.lock().extend(records);
     }
 
     /// Sends one request, and takes `overloaded` as final. Only other failures are retried.

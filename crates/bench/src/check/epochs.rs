@@ -50,7 +50,7 @@ pub(super) fn check_epochs(genesis: &Genesis, history: &History, findings: &mut 
     for error in epochs.par_windows(2).filter_map(verify_handoff).collect::<Vec<_>>() {
         findings.add_violation(Promise::P3, format_args!("{error}"));
     }
-    for signed in &history.checkpoints {
+    for signed in history.checkpoints.iter().chain(&history.page_checkpoints) {
         if let Err(error) = verify_checkpoint(chain_id, epochs, signed) {
             let epoch = signed.checkpoint.epoch;
             findings

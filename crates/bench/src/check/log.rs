@@ -44,6 +44,7 @@ pub(super) struct LogChecker<'a> {
     receipts: Claims<&'a ReceiptAnswer>,
     balance_reads: Claims<(usize, &'a BalanceAnswer)>,
     signed_roots: Claims<&'a Hash>,
+    served_leaves: Claims<&'a Hash>,
 }
 
 impl<'a> LogChecker<'a> {
@@ -57,7 +58,7 @@ impl<'a> LogChecker<'a> {
         let statements = handoffs.iter().map(|handoff| &handoff.statement);
         let signed =
             receipts.iter().map(|answer| &answer.receipt.checkpoint).chain(&history.checkpoints);
-        let checkpoints = signed.map(|signed| &signed.checkpoint);
+        let checkpoints = signed.chain(&history.page_checkpoints).map(|signed| &signed.checkpoint);
         Self {
             chain_id: genesis.spec.get_chain_id(),
             frontier: Frontier::default(),
@@ -72,6 +73,9 @@ impl<'a> LogChecker<'a> {
             balance_reads: Claims::new(balance_reads.iter().filter_map(|read| {
                 read.answer.as_ref().map(|answer| (answer.log_size, (read.node_index, answer)))
             })),
+            served_leaves: Claims::new(
+                history.served_leaves.iter().map(|(position, hash)| (*position, hash)),
+            ),
             signed_roots: Claims::new(
                 (statements.map(|statement| (statement.log_size, &statement.log_root))).chain(
                     checkpoints.map(|checkpoint| (checkpoint.log_size, &checkpoint.log_root)),
@@ -129,6 +133,12 @@ impl<'a> LogChecker<'a> {
                 "the receipt of node {node_index} for position {position} differs from the final log"
             );
         }
+        require!(
+            findings,
+            P2,
+            self.served_leaves.take_claim(position).is_none_or(|served| *served == leaf_hash),
+            "the entry of a page at position {position} differs from the final log"
+        );
         self.apply_entry(entry, fee, findings);
         self.id_suffixes.push(u128::from_be_bytes(std::array::from_fn(|index| id.0[16 + index])));
         self.frontier.append_leaf(leaf_hash);
@@ -210,7 +220,8 @@ impl<'a> LogChecker<'a> {
             self.acknowledgements.0.map(|(key, _)| ("an acknowledged position", key));
         let proved = self.receipts.0.map(|(key, _)| ("a receipt's position", key));
         let read = self.balance_reads.0.map(|(key, _)| ("a balance read's log size", key));
-        for (claim, key) in acknowledged.chain(proved).chain(read) {
+        let served = self.served_leaves.0.map(|(key, _)| ("a page's position", key));
+        for (claim, key) in acknowledged.chain(proved).chain(read).chain(served) {
             let message = format_args!("{claim} is {key}, but the final log has {size} entries");
             findings.add_violation(Promise::P2, message);
         }

@@ -103,6 +103,9 @@ impl<'a> Checker<'a> {
     ) -> Self {
         let mut findings = Findings::default();
         epochs::check_epochs(genesis, history, &mut findings);
+        for answer in &history.wrong_answers {
+            findings.add_violation(Promise::P5, format_args!("{answer}"));
+        }
         freshness::check_freshness(history, &mut findings);
         Self {
             findings,

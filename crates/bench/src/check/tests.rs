@@ -59,6 +59,22 @@ fn lost_moved_or_repeated_transfer_violates_p2() {
 }
 
 #[test]
+fn wrong_page_or_status_is_a_violation() {
+    assert_violation(P2, "a page at position 1 differs", |fixture| {
+        fixture.history.served_leaves.insert(1, fixture.log[0].compute_leaf_hash());
+    });
+    assert_violation(P2, "a page's position is 99", |fixture| {
+        fixture.history.served_leaves.insert(99, Hash::default());
+    });
+    assert_violation(P3, "a checkpoint of epoch", |fixture| {
+        let mut signed = fixture.history.checkpoints[0].clone();
+        signed.checkpoint.timestamp_ms += 1;
+        fixture.history.page_checkpoints.push(signed);
+    });
+    assert_violation(P5, "node 2", |fixture| fixture.history.wrong_answers.push("node 2".into()));
+}
+
+#[test]
 fn order_across_drivers_is_checked_beyond_their_clock_error() {
     let set_creation_time = |fixture: &mut Fixture, scheduled_us| {
         let submission = &mut fixture.history.submissions[0];
