@@ -104,12 +104,13 @@ pub fn check_file(input: &[u8]) {
                 .ok();
             genesis.verify(&mut Randomness::from_seed(0))
         })),
+        5 => drop(files::read_payments(path)),
         _ => {}
     }
 }
 
 pub fn list_files() -> Vec<Vec<u8>> {
-    let paths = [0, 1, 2, 3, 4].map(|kind| DIRECTORY.path().join(kind.to_string()));
+    let paths = [0, 1, 2, 3, 4, 5].map(|kind| DIRECTORY.path().join(kind.to_string()));
     let config = Config { seeds: vec!["seed.invalid:7400".into()], ..Config::default() };
     files::write_balances(&paths[0], &CHAIN.balances[..3]).unwrap();
     config.write(&paths[1], WriteMode::CreateNew).unwrap();
@@ -118,6 +119,9 @@ pub fn list_files() -> Vec<Vec<u8>> {
         .unwrap();
     OwnerKeyFile { seed: Seed::from_bytes([2; 32]) }.write(&paths[3]).unwrap();
     files::write_genesis(&paths[4], &CHAIN.genesis).unwrap();
+    let recipient = CHAIN.balances[0].0;
+    let payments = format!("recipient,amount,reference\r\n{recipient},5,\"a, \"\"b\"\"\"\r\n");
+    std::fs::write(&paths[5], payments).unwrap();
     let read_seed = |(path, kind)| [vec![kind], std::fs::read(path).unwrap()].concat();
     paths.iter().zip(0..).map(read_seed).collect()
 }

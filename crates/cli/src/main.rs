@@ -13,6 +13,7 @@ mod nodes;
 mod output;
 mod participation;
 mod passphrases;
+mod pay;
 mod preview;
 mod proofs;
 mod queries;
@@ -108,6 +109,8 @@ enum ClientCommand {
     Governance(governance::Command),
     /// Send an amount to an account
     Transfer(transactions::Transfer),
+    /// Pay each row of a CSV file exactly once
+    Pay(pay::Pay),
     /// Submit transactions that were signed with --output
     Submit {
         #[arg(required = true, value_name = "FILE")]
@@ -188,6 +191,7 @@ async fn run_client_command(command: ClientCommand, output: &Output) -> Result<(
         ClientCommand::Validator(command) => command.run_command(output).await,
         ClientCommand::Governance(command) => command.run_command(output).await,
         ClientCommand::Transfer(command) => command.run_command(output).await,
+        ClientCommand::Pay(command) => command.run_command(output).await,
         ClientCommand::Submit { files, reachability, nodes } => {
             transactions::submit_files(&files, &reachability, &nodes, output).await
         }

@@ -38,7 +38,11 @@ pub struct Nodes {
 impl Nodes {
     /// Takes the genesis hash from `genesis`, unless the option is set.
     pub fn set_default_chain(&mut self, genesis: &Genesis) {
-        self.genesis_hash.get_or_insert_with(|| genesis.compute_hash());
+        self.set_default_genesis_hash(genesis.compute_hash());
+    }
+
+    pub fn set_default_genesis_hash(&mut self, genesis_hash: Hash) {
+        self.genesis_hash.get_or_insert(genesis_hash);
     }
 
     pub fn get_configured_genesis_hash(&self) -> Option<Hash> {

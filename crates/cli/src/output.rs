@@ -125,6 +125,21 @@ impl Output {
         print_line(&select_field(result, name)?.join("\n"))
     }
 
+    /// Prints each of `results`. Text output shows only `summary`.
+    pub fn print_results(
+        &self,
+        results: &[impl Serialize],
+        summary: impl FnOnce() -> Value,
+    ) -> Result<()> {
+        match (self.json, &self.field) {
+            (true, _) => {
+                results.iter().try_for_each(|result| print_line(&serde_json::to_string(result)?))
+            }
+            (false, Some(_)) => results.iter().try_for_each(|result| self.print_result(result)),
+            (false, None) => self.print_result(&summary()),
+        }
+    }
+
     /// Prints exactly one result, also for an input that has failed, so that none is mistaken for
     /// another's. Its error also goes to standard error.
     pub fn print_input_result(&self, input: InputResult) -> Result<()> {

@@ -27,6 +27,19 @@ const PREFIXES_EXTENSION: &str = "prefixes.json";
 const REPLACEMENT_EXTENSION: &str = "replaced.json";
 const UNANCHORED_EXTENSION: &str = "unanchored";
 
+/// Blocks until no other process has locked `file`, which is at `path`.
+pub fn lock_file(file: &File, path: &Path) -> Result<(), FileError> {
+    match file.try_lock() {
+        Ok(()) => Ok(()),
+        Err(TryLockError::Error(error)) => Err(error),
+        Err(TryLockError::WouldBlock) => {
+            print_progress(format_args!("waiting for the process that holds {}", path.display()));
+            file.lock()
+        }
+    }
+    .map_err(|error| FileError::new(path, error))
+}
+
 pub struct StateFile<'a> {
     path: &'a Path,
     /// The target of `path` if that is a symbolic link, so that all names share the other files.
@@ -53,18 +66,7 @@ impl<'a> StateFile<'a> {
             return Err(error);
         }
         let file = File::open(&path).map_err(|error| FileError::new(&path, error))?;
-        match file.try_lock() {
-            Ok(()) => Ok(()),
-            Err(TryLockError::Error(error)) => Err(error),
-            Err(TryLockError::WouldBlock) => {
-                print_progress(format_args!(
-                    "waiting for the process that holds {}",
-                    path.display()
-                ));
-                file.lock()
-            }
-        }
-        .map_err(|error| FileError::new(&path, error))?;
+        lock_file(&file, &path)?;
         Ok(file)
     }
 

@@ -5,9 +5,9 @@ mod submission;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use handoff_client::api::{Status, format_checksummed_account, parse_account};
+use handoff_client::api::Status;
 use handoff_client::{DEFAULT_EXPIRY, get_unix_time_ms};
-use handoff_node::files::{self, FileError, OwnerKeyFile, WriteMode};
+use handoff_node::files::{self, FileError, OwnerKeyFile, WriteMode, parse_recipient};
 use handoff_types::{
     AccountId, Action, Amount, ChainId, Nonce, Randomness, SigningDomain, Transaction,
     TransactionBody,
@@ -154,17 +154,6 @@ pub async fn submit_files(
     let client = nodes.create_failover_client(Some(&status))?;
     let inputs = paths.iter().map(|path| Some(path.as_path())).zip(transactions).collect();
     submit_transactions(inputs, &status.chain_id, &client, output).await
-}
-
-/// 64 zeros are a common placeholder, so only the checksummed form selects the fee account.
-fn parse_recipient(text: &str) -> Result<AccountId> {
-    let account = parse_account(text)?;
-    let checksummed = format_checksummed_account(&account);
-    anyhow::ensure!(
-        account != AccountId::default() || text.trim().eq_ignore_ascii_case(&checksummed),
-        "nobody can spend from the all-zero account; to destroy the amount, pass {checksummed}"
-    );
-    Ok(account)
 }
 
 #[derive(clap::Args)]

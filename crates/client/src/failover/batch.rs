@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use futures_util::stream::{FuturesOrdered, StreamExt};
 use handoff_api::{Batch, BatchItem, Commit, MAX_BATCH_SIZE, MAX_BODY_BYTES};
-use handoff_types::Transaction;
+use handoff_types::limits::MAX_REFERENCE_BYTES;
+use handoff_types::{Action, Transaction};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -27,6 +28,8 @@ const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// This many transactions of a batch count as one active submission, so that the active ones fit the
 /// nodes' default queues. The retries of an unlimited backlog would take the nodes' CPU time.
 const TRANSACTIONS_PER_PERMIT: usize = 8;
+/// It bounds the JSON of a valid transfer, even with a fully escaped reference, and saves encoding it twice.
+const MAX_TRANSFER_BYTES: usize = 1000;
 
 /// The progress of one transaction of a batch.
 struct Slot<'a> {
@@ -58,7 +61,14 @@ fn split_batches(mut transactions: &[Transaction]) -> impl Iterator<Item = &[Tra
     std::iter::from_fn(move || {
         let mut byte_count = encode_json(&Batch { transactions: Vec::new() }).len();
         let fitting = transactions.iter().take(MAX_BATCH_SIZE).take_while(|transaction| {
-            byte_count += encode_json(transaction).len() + ",".len();
+            byte_count += match transaction.body.action {
+                Action::Transfer { ref reference, .. }
+                    if reference.len() <= MAX_REFERENCE_BYTES =>
+                {
+                    MAX_TRANSFER_BYTES
+                }
+                _ => encode_json(transaction).len() + ",".len(),
+            };
             byte_count <= MAX_BODY_BYTES
         });
         // An oversized transaction is sent alone, so that only it is refused.

@@ -11,7 +11,7 @@ use super::{FileError, Visibility, WriteMode, write_file};
 
 const HEADER: &str = "account,balance";
 
-const SEPARATORS: [char; 3] = [',', ';', '\t'];
+pub(super) const SEPARATORS: [char; 3] = [',', ';', '\t'];
 
 type Row = (AccountId, Amount);
 
@@ -73,7 +73,7 @@ fn parse_proposed_row(line: &str) -> Result<Option<Row>, String> {
     }
 }
 
-fn quote_field(field: &str) -> String {
+pub(super) fn quote_field(field: &str) -> String {
     format!("{:?}", field.chars().take(80).collect::<String>())
 }
 

@@ -11,6 +11,7 @@ mod key_watcher;
 mod keys;
 mod ownership;
 mod passphrase;
+mod payments;
 mod vote_counter;
 mod witness;
 
@@ -38,6 +39,7 @@ pub(crate) use key_watcher::{KEY_FILE_POLL_INTERVAL, KeyFileWatcher};
 pub use keys::{ConnectionKeyFile, KeyFile, OwnerKeyFile, change_encryption};
 pub use ownership::{create_directories, propagate_owner};
 pub use passphrase::{Passphrase, PassphraseSource};
+pub use payments::{Payment, PaymentFile, parse_recipient, read_payments};
 pub use vote_counter::VoteCounterFile;
 pub use witness::{WitnessFiles, create_unused_witness, reset_witnesses};
 
@@ -171,7 +173,7 @@ fn remove_temporary_files(directory: &Path, prefix: &str) -> io::Result<()> {
     Ok(())
 }
 
-fn get_directory(path: &Path) -> &Path {
+pub fn get_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 

@@ -1,0 +1,209 @@
+//! The journal of `handoff pay`. Each line is a CRC-32 in hex, a space and a JSON value.
+//!
+//! The first line has the [`Plan`]. It is written atomically, and is durable before any transaction is
+//! signed. Each later line is a [`Record`], which only saves reading the log again. So a torn or
+//! damaged record is discarded with those that follow it.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use handoff_client::api::{Commit, Cursor};
+use handoff_node::files::{FileError, get_directory};
+use handoff_types::Amount;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::plan::Plan;
+use crate::state_file::lock_file;
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Header {
+    format_version: u32,
+    /// No entry of the plan precedes it.
+    start: Cursor,
+    plan: Plan,
+}
+
+/// The log entry of a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowEntry {
+    pub commit: Commit,
+    pub fee: Option<Amount>,
+}
+
+/// Moves the cursor. Entries at or after its position are discarded, since a recovery has replaced them.
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    pub cursor: Cursor,
+    /// Each has the index of its row.
+    pub entries: Vec<(usize, RowEntry)>,
+}
+
+fn encode_line(value: &impl Serialize) -> Vec<u8> {
+    let json = serde_json::to_vec(value).expect("a journal has only string keys");
+    [format!("{:08x} ", crc32fast::hash(&json)).as_bytes(), &json, b"\n"].concat()
+}
+
+fn decode_line<T: DeserializeOwned>(line: &[u8]) -> Option<T> {
+    let (checksum, json) = line.strip_suffix(b"\n")?.split_at_checked("00000000 ".len())?;
+    let is_intact = checksum == format!("{:08x} ", crc32fast::hash(json)).as_bytes();
+    is_intact.then(|| serde_json::from_slice(json).ok())?
+}
+
+/// An open journal, which no other process can open.
+pub struct Journal {
+    path: PathBuf,
+    file: File,
+    pub plan: Arc<Plan>,
+    cursor: Cursor,
+    /// For each row, its entry below `cursor`.
+    entries: Vec<Option<RowEntry>>,
+}
+
+impl Journal {
+    /// Creates the file unless it exists, since another process may just have created it.
+    pub fn create_file(path: &Path, plan: Plan, start: Cursor) -> Result<(), FileError> {
+        let write = || -> io::Result<()> {
+            let mut file = tempfile::NamedTempFile::new_in(get_directory(path))?;
+            file.write_all(&encode_line(&Header { format_version: FORMAT_VERSION, start, plan }))?;
+            file.as_file().sync_all()?;
+            Ok(file.persist_noclobber(path).map(drop)?)
+        };
+        match write() {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            result => result.map_err(|error| FileError::from_write_error(path, error)),
+        }
+    }
+
+    /// Waits until no other process has the journal open.
+    pub fn open_file(path: &Path) -> Result<Self, FileError> {
+        let describe_error = |error| FileError::from_write_error(path, error);
+        let mut file =
+            File::options().read(true).append(true).open(path).map_err(describe_error)?;
+        lock_file(&file, path)?;
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes).map_err(describe_error)?;
+        let mut lines = bytes.split_inclusive(|byte| *byte == b'\n');
+        let first_line = lines.next().unwrap_or_default();
+        let Some(Header { format_version: FORMAT_VERSION, start, plan }) = decode_line(first_line)
+        else {
+            let cause = format!(
+                "is not a payment journal of format_version {FORMAT_VERSION}, or its first line is \
+                 damaged. Restore any copy of it. Only for a file of which no row was paid, name a \
+                 journal that does not exist"
+            );
+            return Err(FileError::new(path, cause));
+        };
+        let entries = vec![None; plan.payments.len()];
+        let mut journal =
+            Self { path: path.into(), file, plan: Arc::new(plan), cursor: start, entries };
+        let mut valid_length = first_line.len();
+        for line in lines {
+            let has_valid_rows = |record: &Record| {
+                record.entries.iter().all(|(row_index, _)| *row_index < journal.entries.len())
+            };
+            let Some(record) = decode_line(line).filter(has_valid_rows) else { break };
+            journal.apply_record(&record);
+            valid_length += line.len();
+        }
+        journal.file.set_len(valid_length as u64).map_err(describe_error)?;
+        // The process that created the file may have been killed before its name was durable.
+        File::open(get_directory(path)).and_then(|file| file.sync_all()).map_err(describe_error)?;
+        Ok(journal)
+    }
+
+    pub fn get_cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    pub fn get_entries(&self) -> &[Option<RowEntry>] {
+        &self.entries
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.entries.iter().flatten().count()
+    }
+
+    fn apply_record(&mut self, Record { cursor, entries }: &Record) {
+        if cursor.position < self.cursor.position {
+            for entry in &mut self.entries {
+                entry.take_if(|entry| entry.commit.position >= cursor.position);
+            }
+        }
+        self.cursor = *cursor;
+        for (row_index, entry) in entries {
+            self.entries[*row_index] = Some(*entry);
+        }
+    }
+
+    pub fn append_record(&mut self, record: &Record) -> Result<(), FileError> {
+        if record.cursor == self.cursor {
+            return Ok(());
+        }
+        self.apply_record(record);
+        let result = self.file.write_all(&encode_line(record));
+        result.map_err(|error| FileError::from_write_error(&self.path, error))
+    }
+
+    /// Makes the records durable, so that a later run does not need entries that nodes may have pruned.
+    pub fn sync_records(&self) -> Result<(), FileError> {
+        self.file.sync_data().map_err(|error| FileError::from_write_error(&self.path, error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use handoff_types::{Epoch, Outcome, Position, TransactionId};
+
+    use super::*;
+    use crate::pay::plan::tests::build_plan;
+
+    fn build_record(position: u64, generation: u64, row_index: Option<usize>) -> Record {
+        let commit = Commit::new(
+            TransactionId::default(),
+            Position(position - 1),
+            Epoch(0),
+            Outcome::Transferred,
+        );
+        let entries = row_index.map(|row_index| (row_index, RowEntry { commit, fee: None }));
+        let cursor = Cursor { position: Position(position), generation };
+        Record { cursor, entries: entries.into_iter().collect() }
+    }
+
+    #[test]
+    fn a_truncated_or_damaged_journal_yields_an_earlier_state_or_an_error() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = &directory.path().join("journal");
+        Journal::create_file(path, build_plan(), Cursor::default())?;
+        Journal::create_file(path, build_plan(), Cursor::from(Position(3)))?;
+        assert_eq!(Journal::open_file(path)?.get_cursor(), Cursor::default());
+        let mut journal = Journal::open_file(path)?;
+        let get_state = |journal: &Journal| (journal.cursor.position.0, journal.count_entries());
+        let mut states = vec![(path.metadata()?.len() as usize, get_state(&journal))];
+        for (position, generation, row_index) in [(5, 0, Some(0)), (9, 0, Some(2)), (8, 7, None)] {
+            journal.append_record(&build_record(position, generation, row_index))?;
+            states.push((path.metadata()?.len() as usize, get_state(&journal)));
+        }
+        assert_eq!(get_state(&journal), (8, 1));
+        drop(journal);
+        let bytes = std::fs::read(path)?;
+        let line_ends = states.iter().flat_map(|(length, _)| [length - 1, length - 2]);
+        for index in (0..bytes.len()).step_by(97).chain(line_ends) {
+            let mut damaged = bytes.clone();
+            damaged[index] ^= 1;
+            let expected = states.iter().rfind(|(length, _)| *length <= index).copied();
+            for content in [&bytes[..index], &damaged] {
+                std::fs::write(path, content)?;
+                let state = Journal::open_file(path).ok().map(|journal| get_state(&journal));
+                let length = path.metadata()?.len() as usize;
+                assert_eq!(state.map(|state| (length, state)), expected, "index is {index}");
+            }
+        }
+        Ok(())
+    }
+}

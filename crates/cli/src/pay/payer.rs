@@ -1,0 +1,229 @@
+//! Pays the open rows of a journal in rounds. A round reads the log up to the present, and then
+//! submits the rows that it lacks, until the end of the [period](super::plan).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use handoff_client::api::{ErrorCode, MAX_BATCH_SIZE};
+use handoff_client::{Client, ClientError, SubmitError};
+use handoff_crypto::SigningKey;
+use handoff_node::files::Payment;
+use handoff_types::{Amount, SigningDomain};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, sleep};
+
+use super::journal::Journal;
+use super::plan::Plan;
+use super::reader::{ChainReader, ChainState};
+use crate::accounts::RETRY_INTERVAL;
+use crate::exit::Exit;
+use crate::output::print_progress;
+
+/// It sustains 10,000 payments a second at a commit latency of up to 800 ms.
+const MAX_CONCURRENT_BATCHES: usize = 8;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+/// The run ends after this long without a new result. It exceeds the longest period.
+const STALL_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// Returns the sum of the amounts and the fees of `payments`, or fails if it exceeds the balance.
+pub fn check_balance<'a>(
+    payments: impl Iterator<Item = &'a Payment>,
+    ChainState { account, fee, .. }: &ChainState,
+) -> Result<Amount> {
+    let (row_count, total) =
+        payments.fold((0, 0), |(count, total), payment| (count + 1, total + payment.amount.0));
+    let (fees, balance) = (fee.0.saturating_mul(row_count), account.balance);
+    let cost = total.checked_add(fees).filter(|cost| *cost <= balance.0).map(Amount);
+    cost.ok_or_else(|| {
+        Exit::Rejected.create_error(format!(
+            "the sender's balance is {balance}, below the total of {total} plus the fees of {fees} \
+             for {row_count} open rows"
+        ))
+    })
+}
+
+/// Returns whether the nodes would repeat `error` for another transaction of the same row.
+fn is_refusal(error: &SubmitError) -> bool {
+    let (code, is_retryable) = match error {
+        SubmitError::Refused(error) => (Some(error.code), false),
+        SubmitError::Unresolved(error) => (error.get_code(), error.is_retryable()),
+        SubmitError::Timeout { .. } => (None, true),
+    };
+    !is_retryable
+        && !matches!(code, Some(ErrorCode::Expired | ErrorCode::Pruned | ErrorCode::ExpiryTooFar))
+}
+
+fn describe_refusal(error: SubmitError) -> String {
+    match error {
+        SubmitError::Unresolved(cause) => cause.to_string(),
+        error => error.to_string(),
+    }
+}
+
+/// Signs and submits rows.
+pub struct Submitter {
+    pub client: Client,
+    pub key: SigningKey,
+    pub domain: SigningDomain,
+}
+
+impl Submitter {
+    /// Returns the rows that have no commit, each with its error.
+    async fn submit_batch(
+        self: Arc<Self>,
+        plan: Arc<Plan>,
+        row_indexes: Vec<usize>,
+        expires_at_ms: u64,
+    ) -> Result<Vec<(usize, SubmitError)>> {
+        let bodies =
+            Vec::from_iter(row_indexes.iter().map(|index| plan.build_body(*index, expires_at_ms)));
+        let signer = self.clone();
+        let sign_bodies = move || {
+            Vec::from_iter(bodies.into_iter().map(|body| body.sign(signer.domain, &signer.key)))
+        };
+        let results = self.client.submit_batch(&spawn_blocking(sign_bodies).await?).await;
+        let rows = row_indexes.into_iter().zip(results);
+        Ok(rows.filter_map(|(row_index, result)| Some((row_index, result.err()?))).collect())
+    }
+}
+
+/// Counts the rows with a result, and prints that count once in each [`PROGRESS_INTERVAL`].
+struct Progress {
+    entry_count: usize,
+    changed_at: Instant,
+    printed_at: Instant,
+}
+
+impl Progress {
+    fn update_count(&mut self, journal: &Journal) {
+        let (now, entry_count) = (Instant::now(), journal.count_entries());
+        if std::mem::replace(&mut self.entry_count, entry_count) != entry_count {
+            self.changed_at = now;
+        }
+        if now >= self.printed_at + PROGRESS_INTERVAL {
+            self.printed_at = now;
+            let row_count = journal.get_entries().len();
+            print_progress(format_args!("{entry_count} of {row_count} rows have a result"));
+        }
+    }
+}
+
+/// How a run has ended.
+pub enum Ending {
+    /// No transaction of a row without an entry can commit any more. The error is the cause of such rows
+    /// that the nodes have not refused.
+    Settled(Option<anyhow::Error>),
+    /// Rows without an entry may have committed, or may still.
+    Interrupted(anyhow::Error),
+}
+
+pub struct Payer {
+    pub journal: Journal,
+    /// The cause for each row that the nodes have refused. This run does not submit those again.
+    pub refusals: BTreeMap<usize, String>,
+    reader: ChainReader,
+    submitter: Arc<Submitter>,
+    progress: Progress,
+    /// Every transaction that any run has signed expires by this time. `None` means that it is unknown.
+    last_expiry_ms: Option<u64>,
+}
+
+impl Payer {
+    pub fn new(journal: Journal, reader: ChainReader, submitter: Submitter) -> Self {
+        let (entry_count, now) = (journal.count_entries(), Instant::now());
+        let progress = Progress { entry_count, changed_at: now, printed_at: now };
+        let (submitter, refusals) = (Arc::new(submitter), BTreeMap::new());
+        Self { journal, refusals, reader, submitter, progress, last_expiry_ms: None }
+    }
+
+    pub async fn pay_rows(&mut self) -> Ending {
+        loop {
+            let changed_at = self.progress.changed_at;
+            let result = self.run_round().await;
+            self.progress.update_count(&self.journal);
+            let last_error = match result {
+                Ok(Some(ending)) => return ending,
+                Ok(None) => None,
+                Err(error) => match error.downcast_ref::<ClientError>() {
+                    // The next round rewinds the cursor after `history_replaced`.
+                    Some(cause) if cause.is_retryable() || cause.get_resume_cursor().is_some() => {
+                        Some(error)
+                    }
+                    _ => return Ending::Interrupted(error),
+                },
+            };
+            if self.progress.changed_at.elapsed() >= STALL_TIMEOUT {
+                let cause = last_error.map(|error| format!(": {error}")).unwrap_or_default();
+                let message = format!("no row has got a result for {STALL_TIMEOUT:?}{cause}");
+                return Ending::Interrupted(anyhow::anyhow!(message));
+            }
+            if self.progress.changed_at == changed_at {
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn run_round(&mut self) -> Result<Option<Ending>> {
+        let state = self.reader.update_journal(&mut self.journal).await?;
+        let (plan, entries) = (self.journal.plan.clone(), self.journal.get_entries());
+        if !entries.contains(&None) {
+            return Ok(Some(Ending::Settled(None)));
+        }
+        let (time_ms, log_size) = (state.account.timestamp_ms, state.account.log_size);
+        let expires_at_ms = plan.compute_expiry_ms(time_ms);
+        let remaining_time = Duration::from_millis(expires_at_ms - time_ms);
+        let iter_rows = || (0..entries.len()).filter(|index| !self.refusals.contains_key(index));
+        let open_rows = Vec::from_iter(iter_rows().filter(|index| entries[*index].is_none()));
+        // The balance is from before the entries at `log_size` and later.
+        let unbooked_rows = iter_rows().filter(|index| {
+            entries[*index].is_none_or(|entry| entry.commit.position.0 >= log_size)
+        });
+        let shortage =
+            check_balance(unbooked_rows.map(|index| &plan.payments[index]), &state).err();
+        if open_rows.is_empty() || shortage.is_some() {
+            if time_ms >= *self.last_expiry_ms.get_or_insert(expires_at_ms) {
+                return Ok(Some(Ending::Settled(shortage)));
+            }
+            print_progress(format_args!(
+                "the open rows cannot be paid now; waiting {remaining_time:.0?} until their \
+                 transactions have expired"
+            ));
+            sleep(remaining_time).await;
+            return Ok(None);
+        }
+        self.last_expiry_ms = Some(expires_at_ms);
+        let Self { journal, refusals, reader, submitter, progress, .. } = self;
+        let submit_rows = async {
+            let (mut batches, mut tasks) = (open_rows.chunks(MAX_BATCH_SIZE), JoinSet::new());
+            loop {
+                for batch in batches.by_ref().take(MAX_CONCURRENT_BATCHES - tasks.len()) {
+                    let submitter = submitter.clone();
+                    tasks.spawn(submitter.submit_batch(plan.clone(), batch.into(), expires_at_ms));
+                }
+                let Some(failures) = tasks.join_next().await else { return anyhow::Ok(()) };
+                let failures = failures??.into_iter().filter(|(_, error)| is_refusal(error));
+                refusals.extend(failures.map(|(index, error)| (index, describe_refusal(error))));
+            }
+        };
+        let follow_log = async {
+            while journal.get_entries().contains(&None) {
+                match reader.read_page(journal, PROGRESS_INTERVAL).await {
+                    Err(error) if error.downcast_ref().is_some_and(ClientError::is_retryable) => {
+                        sleep(RETRY_INTERVAL).await;
+                    }
+                    result => _ = result?,
+                }
+                progress.update_count(journal);
+            }
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            result = submit_rows => result?,
+            result = follow_log => result?,
+            () = sleep(remaining_time) => {}
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,97 @@
+//! Reads the chain for `handoff pay`. Only the sender's log entries decide the result of a row.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use handoff_client::api::{AccountInfo, Cursor, MAX_PAGE_SIZE};
+use handoff_client::{ClientError, NodeClient};
+use handoff_types::{AccountId, Amount, Position};
+
+use super::journal::{Journal, Record, RowEntry};
+use crate::nodes::NodeList;
+use crate::output::print_progress;
+
+/// A page at this position is empty, and therefore follows a read barrier.
+const UNUSED_POSITION: Position = Position(1 << 62);
+
+/// The sender's account and the fee after a read barrier.
+pub struct ChainState {
+    pub account: AccountInfo,
+    pub fee: Amount,
+    pub max_expiry_ms: u64,
+}
+
+pub struct ChainReader(pub NodeList);
+
+impl ChainReader {
+    /// The node that responds is asked first afterwards, so that a silent one delays only one request.
+    async fn query_nodes<T>(
+        &mut self,
+        request: impl AsyncFn(&NodeClient) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        let request = async |node: &NodeClient| Ok((request(node).await?, node.clone()));
+        let (response, responder) = self.0.query(request).await?;
+        self.0.0.sort_by_key(|node| node.get_url() != responder.get_url());
+        Ok(response)
+    }
+
+    pub async fn fetch_state(&mut self, sender: &AccountId) -> Result<ChainState, ClientError> {
+        let fetch_both = async |node: &NodeClient| {
+            tokio::try_join!(node.get_account(sender), node.get_governance())
+        };
+        let (account, governance) = self.query_nodes(fetch_both).await?;
+        let parameters = governance.parameters;
+        Ok(ChainState {
+            account,
+            fee: parameters.transaction_fee,
+            max_expiry_ms: parameters.max_expiry_ms,
+        })
+    }
+
+    /// Returns the present generation, with the position from which recoveries have replaced the log
+    /// of `generation`. A node that remains on a discarded history cannot commit the read barrier.
+    pub async fn fetch_generation(&mut self, generation: u64) -> Result<Cursor, ClientError> {
+        let cursor = Cursor { position: UNUSED_POSITION, generation };
+        let fetch_page = async |node: &NodeClient| node.get_log(cursor, 1, Duration::ZERO).await;
+        let result = self.query_nodes(fetch_page).await;
+        result.map(|_| cursor).or_else(|error| error.get_resume_cursor().ok_or(error))
+    }
+
+    /// Reads one page into `journal`, and returns whether it had entries.
+    pub async fn read_page(&mut self, journal: &mut Journal, wait: Duration) -> Result<bool> {
+        let (plan, cursor) = (journal.plan.clone(), journal.get_cursor());
+        let fetch_page = async |node: &NodeClient| {
+            node.get_account_entries(&plan.sender, cursor, MAX_PAGE_SIZE, wait).await
+        };
+        let page = self.query_nodes(fetch_page).await?;
+        let entries = page.entries.iter().filter_map(|entry| {
+            let row_index = plan.find_row(&entry.transaction.body)?;
+            Some((row_index, RowEntry { commit: entry.commit, fee: entry.fee }))
+        });
+        let record = Record { cursor: page.get_next_cursor(), entries: entries.collect() };
+        journal.append_record(&record)?;
+        Ok(!page.entries.is_empty())
+    }
+
+    /// Returns a present state. `journal` then has every entry of its plan up to that state.
+    pub async fn update_journal(&mut self, journal: &mut Journal) -> Result<ChainState> {
+        let state = self.fetch_state(&journal.plan.sender).await?;
+        let (cursor, entry_count) = (journal.get_cursor(), journal.count_entries());
+        // The pages below name this generation, so a node of a discarded history refuses them.
+        let Cursor { position, generation } = self.fetch_generation(cursor.generation).await?;
+        let cursor = Cursor { position: position.min(cursor.position), generation };
+        journal.append_record(&Record { cursor, entries: Vec::new() })?;
+        let lost_count = entry_count - journal.count_entries();
+        if lost_count > 0 {
+            print_progress(format_args!(
+                "a recovery has replaced the log from position {position}, and with it the entries \
+                 of {lost_count} rows, which are open again"
+            ));
+        }
+        while journal.get_entries().contains(&None)
+            && journal.get_cursor().position.0 < state.account.log_size
+            && self.read_page(journal, Duration::ZERO).await?
+        {}
+        Ok(state)
+    }
+}

@@ -1,0 +1,253 @@
+//! `handoff pay` pays each row once, whatever happens to it, its journal or the nodes.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use handoff_client::api::Cursor;
+use handoff_client::{get_unix_time_ms, sign_action};
+use handoff_crypto::SigningKey;
+use handoff_devnet::Signal;
+use handoff_node::files::{OwnerKeyFile, PassphraseSource};
+use handoff_types::{AccountId, Action, Amount, Parameters, Randomness};
+use serde_json::{Value, json};
+use tokio::process::Command;
+
+use crate::cluster::{Cluster, KEYS, retry_request, wait_until};
+use crate::command::{assert_failure, build_command, run_command};
+use crate::recovery::{
+    back_up_nodes, format_apply_command, kill_nodes, plan_recovery, restore_backups, resume_chain,
+    start_nodes,
+};
+
+const FEE: u128 = 3;
+const AMOUNT: u128 = 10;
+const MAX_EXPIRY_MS: u64 = 5000;
+const REFERENCE: &str = "=1+1, \"é\"";
+
+/// A cluster with the key `hot.key`, and a file `rows.csv` of identical rows.
+struct Fixture {
+    cluster: Cluster,
+    key: SigningKey,
+    row_count: usize,
+}
+
+fn get_recipient() -> AccountId {
+    KEYS.derive_load_key(1).get_public_key()
+}
+
+impl Fixture {
+    async fn start(row_count: usize) -> Result<Self> {
+        let parameters = Parameters {
+            transaction_fee: Amount(FEE),
+            max_expiry_ms: MAX_EXPIRY_MS,
+            ..Default::default()
+        };
+        let cluster = Cluster::start_with_parameters(parameters).await?;
+        let root = cluster.directory.path();
+        run_command(root, "keys generate-owner --output hot.key", 0).await?;
+        let key = OwnerKeyFile::unlock(&root.join("hot.key"), &mut PassphraseSource::new(None))?;
+        let row =
+            format!("{},{AMOUNT},\"{}\"\r\n", get_recipient(), REFERENCE.replace('"', "\"\""));
+        let text = format!("\u{feff}recipient,amount,reference\r\n{}", row.repeat(row_count));
+        std::fs::write(root.join("rows.csv"), text)?;
+        Ok(Self { key: key.derive_signing_key(), cluster, row_count })
+    }
+
+    fn get_root(&self) -> &Path {
+        self.cluster.directory.path()
+    }
+
+    fn get_cost(&self) -> u128 {
+        self.row_count as u128 * (AMOUNT + FEE)
+    }
+
+    /// Signs again after each expiry, since the chain's limit is short.
+    async fn send_amount(
+        &self,
+        key: &SigningKey,
+        recipient: AccountId,
+        amount: u128,
+    ) -> Result<()> {
+        let (genesis, client) = (&self.cluster.local.network.genesis, &self.cluster.client);
+        wait_until(async || {
+            let action =
+                Action::Transfer { recipient, amount: Amount(amount), reference: "".into() };
+            let mut body = sign_action(genesis, key, action, &mut Randomness::from_os()).body;
+            body.expires_at_ms = get_unix_time_ms() + MAX_EXPIRY_MS / 2;
+            let transaction = body.sign(genesis, key);
+            loop {
+                match client.submit_transaction(&transaction).await {
+                    Ok(_) => return true,
+                    Err(handoff_client::SubmitError::Refused(_)) => return false,
+                    Err(_) => {}
+                }
+            }
+        })
+        .await
+    }
+
+    async fn fund_sender(&self, amount: u128) -> Result<()> {
+        self.send_amount(&KEYS.derive_load_key(0), self.key.get_public_key(), amount).await
+    }
+
+    async fn fetch_balance(&self) -> Result<u128> {
+        let (node, sender) = (self.cluster.get_node(3), self.key.get_public_key());
+        Ok(retry_request(async || node.get_account(&sender).await).await?.balance.0)
+    }
+
+    fn format_arguments(&self, journal_name: &str) -> String {
+        let urls = Vec::from_iter((0..4).map(|index| self.cluster.get_node(index).get_url()));
+        let urls = urls.join(",");
+        format!("pay rows.csv --journal {journal_name} --owner-key hot.key --node {urls}")
+    }
+
+    fn build_pay_command(&self, journal_name: &str) -> Command {
+        let mut command = build_command(self.get_root(), &self.format_arguments(journal_name));
+        command.arg("--json").stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
+        command
+    }
+
+    /// Repeats the command after exit code 4, and returns the result of each row.
+    async fn run_pay_command(&self, journal_name: &str, expected_code: i32) -> Result<Vec<Value>> {
+        let mut output = None;
+        wait_until(async || {
+            output = self.build_pay_command(journal_name).output().await.ok();
+            output.as_ref().is_none_or(|output| output.status.code() != Some(4))
+        })
+        .await?;
+        let output = output.context("the command did not start")?;
+        let message = String::from_utf8(output.stderr)?;
+        assert_eq!(output.status.code(), Some(expected_code), "{message}");
+        let lines = str::from_utf8(&output.stdout)?.lines();
+        Ok(lines.map(serde_json::from_str).collect::<Result<_, _>>()?)
+    }
+
+    /// Asserts that the log's payments to the recipient are exactly those of `results`.
+    async fn assert_paid_once(&self, results: &[Value]) -> Result<()> {
+        let (node, mut cursor, mut actual) =
+            (self.cluster.get_node(3), Cursor::default(), BTreeMap::new());
+        loop {
+            let fetch_page = async || {
+                node.get_account_entries(&get_recipient(), cursor, 1000, Duration::ZERO).await
+            };
+            let page = retry_request(fetch_page).await?;
+            if page.entries.is_empty() {
+                break;
+            }
+            cursor = page.get_next_cursor();
+            actual.extend(
+                page.entries.iter().map(|entry| (entry.commit.position.0, entry.commit.id)),
+            );
+        }
+        assert_eq!([actual.len(), results.len()], [self.row_count; 2]);
+        for (result, line) in results.iter().zip(2..) {
+            let position = result["position"].as_u64().context("the row has no position")?;
+            let expected = json!({
+                "line": line,
+                "recipient": get_recipient(),
+                "amount": AMOUNT.to_string(),
+                "reference": REFERENCE,
+                "status": "paid",
+                "position": position,
+                "id": actual.remove(&position).context("two rows have one position")?,
+                "fee": FEE.to_string(),
+                "reason": null,
+            });
+            assert_eq!(*result, expected);
+        }
+        Ok(())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_row_is_paid_once_across_kills_expiry_a_torn_journal_and_concurrent_runs() -> Result<()>
+{
+    let fixture = Fixture::start(30_000).await?;
+    let (cluster, journal_path) = (&fixture.cluster, fixture.get_root().join("journal"));
+    // The surplus would pay every row twice.
+    fixture.fund_sender(2 * fixture.get_cost()).await?;
+    for round_index in 0..3 {
+        let balance = fixture.fetch_balance().await?;
+        let mut process = fixture.build_pay_command("journal").spawn()?;
+        wait_until(async || {
+            process.try_wait().is_ok_and(|status| status.is_some())
+                || fixture.fetch_balance().await.is_ok_and(|actual| actual < balance)
+        })
+        .await?;
+        match round_index {
+            0 => kill_nodes(&cluster.nodes[..1]).await?,
+            1 => {
+                // The chain stops for a whole period, so the transactions in flight expire.
+                cluster.send_signal(&[1, 2], Signal::STOP)?;
+                process.kill().await?;
+                tokio::time::sleep(Duration::from_millis(MAX_EXPIRY_MS)).await;
+                cluster.send_signal(&[1, 2], Signal::CONT)?;
+                start_nodes(&cluster.nodes[..1]).await?;
+            }
+            _ => {}
+        }
+        process.kill().await?;
+        // Every record is lost, and a torn one remains.
+        let text = std::fs::read_to_string(&journal_path)?;
+        let header = text.lines().next().context("the journal is empty")?;
+        std::fs::write(&journal_path, format!("{header}\n0123abcd {{\"cursor\""))?;
+    }
+    // No lock protects the copy.
+    std::fs::copy(&journal_path, fixture.get_root().join("copy"))?;
+    let (first, second, third) = tokio::try_join!(
+        fixture.run_pay_command("journal", 0),
+        fixture.run_pay_command("journal", 0),
+        fixture.run_pay_command("copy", 0),
+    )?;
+    assert!(first == second && first == third);
+    fixture.assert_paid_once(&first).await?;
+    assert_eq!(fixture.fetch_balance().await?, fixture.get_cost());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invalid_input_pays_nothing_and_lost_rows_are_paid_again_after_a_recovery() -> Result<()> {
+    let fixture = Fixture::start(5).await?;
+    let (cluster, root) = (&fixture.cluster, fixture.get_root());
+    let arguments = &fixture.format_arguments("journal");
+    fixture.fund_sender(fixture.get_cost() - 1).await?;
+    assert_failure(root, arguments, 5, "below the total of 50 plus the fees of 15").await?;
+    assert!(!root.join("journal").exists());
+    fixture.fund_sender(1).await?;
+    assert_eq!(
+        run_command(root, &format!("{arguments} --dry-run"), 0).await?["total_with_fees"],
+        "65"
+    );
+    std::fs::write(root.join("empty"), "")?;
+    assert_failure(root, &fixture.format_arguments("empty"), 3, "not a payment journal").await?;
+
+    back_up_nodes(cluster).await?;
+    fixture.assert_paid_once(&fixture.run_pay_command("journal", 0).await?).await?;
+    let text = std::fs::read_to_string(root.join("rows.csv"))?;
+    let last_row = text.lines().last().context("the file is empty")?;
+    for (edited_text, expected_message) in [
+        (text.replacen(",10,", ",11,", 1), "line 2: expected"),
+        (format!("{text}{last_row}"), "has 6 rows, expected 5"),
+        (format!("{text}#N/A,1"), "line 7: recipient"),
+    ] {
+        std::fs::write(root.join("rows.csv"), edited_text)?;
+        assert_failure(root, arguments, 3, expected_message).await?;
+    }
+    std::fs::write(root.join("rows.csv"), text.replace("\r\n", "\n"))?;
+
+    cluster.local.stop_nodes().await?;
+    restore_backups(&cluster.nodes)?;
+    let plan = plan_recovery(cluster, &[]).await?;
+    resume_chain(cluster, &format!("{} --accept-loss", format_apply_command(&plan))).await?;
+    fixture.send_amount(&fixture.key, KEYS.derive_load_key(0).get_public_key(), 1).await?;
+    let results = fixture.run_pay_command("journal", 5).await?;
+    assert_eq!(Vec::from_iter(results.iter().map(|result| &result["status"])), ["unpaid"; 5]);
+    fixture.fund_sender(1 + FEE).await?;
+    let results = fixture.run_pay_command("journal", 0).await?;
+    fixture.assert_paid_once(&results).await?;
+    assert_eq!(fixture.run_pay_command("journal", 0).await?, results);
+    Ok(())
+}
