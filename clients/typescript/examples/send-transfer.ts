@@ -8,29 +8,13 @@ import {
   computeChainId,
   computeGenesisHash,
   computeTransactionId,
-  decodeHex,
   parseGenesis,
   signTransfer,
 } from "../src/index.js";
+import { readOwnerSeed } from "./owner-key.js";
 
 const USAGE =
   "usage: npm run transfer -- --api URL... --genesis FILE --key FILE --to ACCOUNT --amount N [--reference TEXT]";
-
-/** The error does not quote the file, which holds a secret. */
-function readOwnerSeed(path: string): Uint8Array {
-  const text = readFileSync(path, "utf8").replace(/^\uFEFF/, "");
-  try {
-    const { format_version, kind, seeds } = JSON.parse(text) as {
-      format_version: number;
-      kind: string;
-      seeds: [string];
-    };
-    if (format_version === 1 && kind === "owner") return decodeHex("seed", seeds[0], 32);
-  } catch {
-    // Reported below.
-  }
-  throw new Error(`${path} is not an owner key file of format_version 1`);
-}
 
 try {
   const text = { type: "string" } as const;

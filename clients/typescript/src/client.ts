@@ -12,6 +12,7 @@ import { NodePool } from "./failover.js";
 import type { Handoff } from "./generation.js";
 import type { Heartbeat } from "./heartbeats.js";
 import type { Commit, Cursor, LogPage } from "./log.js";
+import { MAX_RECEIPT_PAGE_SIZE, type ReceiptPage } from "./page.js";
 import type { SignedMessage } from "./statement.js";
 import type { Transaction } from "./transaction.js";
 import type { Receipt } from "./verifier.js";
@@ -207,6 +208,13 @@ export class NodeClient {
 
   getReceipt(position: number): Promise<Receipt> {
     return this.requestJson(`/v1/receipts/${position}`);
+  }
+
+  /** Returns the unverified page of `account`, or of the whole log without one. */
+  getReceiptPage(account: Hex | undefined, cursor: Cursor, waitMs = 0): Promise<ReceiptPage> {
+    const prefix = account === undefined ? "" : `/accounts/${account}`;
+    const query = `from=${cursor.position}&limit=${MAX_RECEIPT_PAGE_SIZE}&wait_ms=${waitMs}`;
+    return this.requestJson(`/v1${prefix}/receipts?${query}`, undefined, waitMs, cursor.generation);
   }
 
   getPrefixReceipt(position: number, logSize: number): Promise<PrefixReceipt> {

@@ -120,6 +120,12 @@ export class Reader {
     return bytes;
   }
 
+  /** Returns the result of `readValue`, and the bytes that it has read. */
+  captureBytes<T>(readValue: (reader: Reader) => T): [T, Uint8Array] {
+    const start = this.#offset;
+    return [readValue(this), this.bytes.subarray(start, this.#offset)];
+  }
+
   readHex(byteCount: number): Hex {
     return bytesToHex(this.readBytes(byteCount));
   }

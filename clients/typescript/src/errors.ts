@@ -16,6 +16,8 @@ export type VerificationErrorCode =
   | "retired_key"
   | "unknown_key"
   | "invalid_inclusion_proof"
+  | "invalid_multiproof"
+  | "invalid_page"
   | "invalid_consistency_proof"
   | "conflicting_log"
   | "invalid_balance_proof"

@@ -16,6 +16,7 @@ export * from "./genesis.js";
 export type { Heartbeat } from "./heartbeats.js";
 export * from "./light-client.js";
 export * from "./log.js";
+export * from "./page.js";
 export type { ParameterChanges, Proposal } from "./proposal.js";
 export * from "./signer.js";
 export * from "./statement.js";

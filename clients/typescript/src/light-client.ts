@@ -19,7 +19,8 @@ import {
   getRecords,
   replaceRecords,
 } from "./history.js";
-import type { LogEntry } from "./log.js";
+import type { Cursor, LogEntry, LogPage } from "./log.js";
+import { verifyPage } from "./page.js";
 import {
   Verification,
   checkLog,
@@ -75,6 +76,11 @@ function hasVerificationCode(error: unknown, ...codes: string[]): boolean {
 /** No other node can repair it. */
 function isExpiry(error: unknown): boolean {
   return hasVerificationCode(error, "trust_expired");
+}
+
+/** After a node's `history_replaced`, only a node of the discarded history could serve the cursor. */
+function isFinal(error: unknown): boolean {
+  return isExpiry(error) || hasApiErrorCode(error, "history_replaced");
 }
 
 function createGenerationError(verification: Verification, expected: number): ApiError {
@@ -148,6 +154,27 @@ export class LightClient {
       await checkLog(node, trusted, checkpoint);
       verification.state = state;
       return { content: { entry, receipt } };
+    });
+  }
+
+  /**
+   * Returns up to 5,000 verified entries from `cursor` on, after waiting up to `waitMs` for the first.
+   * They are those that `account` sent or received, or all entries without one. Continue from
+   * `getNextCursor(page)`, or after the `ApiError` `history_replaced` from its `resumeFrom`.
+   */
+  fetchEntries(account: string | undefined, cursor: Cursor, waitMs = 0): Promise<Update & LogPage> {
+    return this.#enqueueCall(async (verification) => {
+      const { node, trusted } = verification;
+      const request = {
+        from: cursor.position,
+        account: account === undefined ? undefined : parseAccount(account),
+      };
+      const response = await node.getReceiptPage(request.account, cursor, waitMs);
+      await verification.followHandoffs(response.checkpoint);
+      const { state, page } = verifyPage(verification.state, response, request, this.getTimeMs());
+      await checkLog(node, trusted, response.checkpoint);
+      verification.state = state;
+      return { content: page };
     });
   }
 
@@ -289,14 +316,9 @@ export class LightClient {
     // Without any valid update, the only answer is a `not_found`, which has no proof.
     const awaitsSilentNodes = () => listFallbacks().every(isFallbackTooOld);
     try {
-      return await this.client.runWithFailover(
-        runAttempt,
-        isExpiry,
-        endsRetries,
-        awaitsSilentNodes,
-      );
+      return await this.client.runWithFailover(runAttempt, isFinal, endsRetries, awaitsSilentNodes);
     } catch (error) {
-      if (isExpiry(error)) throw error;
+      if (isFinal(error)) throw error;
       await this.#sharePreimages(attempts);
       const [newest] = listFallbacks().sort(
         (first, second) => second.source.state.trusted_at_ms - first.source.state.trusted_at_ms,

@@ -3,7 +3,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 
 import { type Hex, Reader, bytesToHex, concatBytes, decodeHex } from "./encoding.js";
-import { type Transaction, computeTransactionId, readTransaction } from "./transaction.js";
+import { type Transaction, readIdentifiedTransaction } from "./transaction.js";
 
 const OUTCOME_TYPES = [
   "transferred",
@@ -91,18 +91,25 @@ function readOutcome(reader: Reader): Outcome {
 
 /** Decodes `leaf`, and verifies nothing. */
 export function decodeLogEntry(chainId: Hex, leaf: Hex): LogEntry {
-  const fields = Reader.decode("the log entry", leaf, (reader) => ({
-    position: reader.readNumber(),
-    epoch: reader.readNumber(),
-    timestamp_ms: reader.readNumber(),
-    transaction: readTransaction(reader),
-    ...readOutcome(reader),
-  }));
-  return { id: computeTransactionId(chainId, fields.transaction.body), ...fields };
+  return decodeLeaf(decodeHex("chain_id", chainId, 32), decodeHex("the log entry", leaf));
+}
+
+export function decodeLeaf(chainId: Uint8Array, leaf: Uint8Array): LogEntry {
+  return Reader.decodeBytes("the log entry", leaf, (reader) => {
+    const position = reader.readNumber();
+    const epoch = reader.readNumber();
+    const timestamp_ms = reader.readNumber();
+    const [id, transaction] = readIdentifiedTransaction(reader, chainId);
+    return { id, position, epoch, timestamp_ms, transaction, ...readOutcome(reader) };
+  });
 }
 
 export function hashLeaf(leaf: Hex): Hex {
-  return bytesToHex(sha256(concatBytes(Uint8Array.of(0), decodeHex("the log entry", leaf))));
+  return bytesToHex(hashLeafBytes(decodeHex("the log entry", leaf)));
+}
+
+export function hashLeafBytes(leaf: Uint8Array): Uint8Array {
+  return sha256(concatBytes(Uint8Array.of(0), leaf));
 }
 
 /** Returns `undefined` if `position` is not below `logSize` or `proof` has the wrong length. */
@@ -148,6 +155,6 @@ function foldProof(leafHash: Hex, leafIndex: bigint, lastIndex: bigint, proof: r
   return { prefixRoot: bytesToHex(prefixRoot), root: bytesToHex(root) };
 }
 
-function hashNode(left: Uint8Array, right: Uint8Array): Uint8Array {
+export function hashNode(left: Uint8Array, right: Uint8Array): Uint8Array {
   return sha256(concatBytes(Uint8Array.of(1), left, right));
 }

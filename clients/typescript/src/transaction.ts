@@ -21,6 +21,7 @@ import { type Proposal, checkProposalForm, encodeProposal, readProposal } from "
 
 export const MAX_REFERENCE_BYTES = 64;
 const DEFAULT_LIFETIME_MS = 60_000;
+const TRANSACTION_TAG = "handoff/transaction/v1";
 const EXPIRY_BYTES = 6;
 /** It is set in the last byte of a bound signature, where Ed25519 leaves it 0. */
 const BOUND_FLAG = 0x80;
@@ -220,8 +221,15 @@ export function readTransaction(reader: Reader): Transaction {
   return { body: readTransactionBody(reader), signature: reader.readHex(64) };
 }
 
+/** Like `readTransaction`, and derives the id from the bytes that it has read. */
+export function readIdentifiedTransaction(reader: Reader, chainId: Uint8Array): [Hex, Transaction] {
+  const [body, encodedBody] = reader.captureBytes(readTransactionBody);
+  const id = buildId(hashTagged(TRANSACTION_TAG, chainId, encodedBody), body);
+  return [id, { body, signature: reader.readHex(64) }];
+}
+
 function hashEncodedBody(chainId: Hex, encodedBody: Uint8Array): Uint8Array {
-  return hashTagged("handoff/transaction/v1", decodeHex("chain_id", chainId, 32), encodedBody);
+  return hashTagged(TRANSACTION_TAG, decodeHex("chain_id", chainId, 32), encodedBody);
 }
 
 /** Returns the hash that the id and the signature cover. */
@@ -229,11 +237,13 @@ export function computeDigest(chainId: Hex, body: TransactionBody): Uint8Array {
   return hashEncodedBody(chainId, encodeTransactionBody(body));
 }
 
-export function computeTransactionId(chainId: Hex, body: TransactionBody): Hex {
+function buildId(digest: Uint8Array, body: TransactionBody): Hex {
   const expiry = encodeInteger("expires_at_ms", body.expires_at_ms, EXPIRY_BYTES).reverse();
-  return bytesToHex(
-    concatBytes(expiry, computeDigest(chainId, body).subarray(0, 32 - EXPIRY_BYTES)),
-  );
+  return bytesToHex(concatBytes(expiry, digest.subarray(0, 32 - EXPIRY_BYTES)));
+}
+
+export function computeTransactionId(chainId: Hex, body: TransactionBody): Hex {
+  return buildId(computeDigest(chainId, body), body);
 }
 
 function expandDomain(domain: SigningDomain): Exclude<SigningDomain, Hex> {
