@@ -22,4 +22,5 @@ mod trust;
 pub use commands::{CommandError, match_command, verify_command};
 pub use leaders::{predict_first_leader, select_first_leader};
 pub use machine::{BlockExecutor, EpochMachine, EpochTransition};
+pub use placement::compute_preference;
 pub use trust::{get_trusted_at_ms, has_trust_expired};

@@ -117,6 +117,27 @@ impl<'a> RoundTripMatrix<'a> {
         }
     }
 
+    /// Returns the mean round trip to `candidate`, which unlike its score depends on the farthest
+    /// third. Each report counts with at most twice `score_ms`, which limits what a false one adds.
+    fn compute_mean(&self, candidate: ValidatorIndex, score_ms: u16) -> u16 {
+        let max_ms = score_ms.saturating_mul(2);
+        let weigh_report =
+            |(value_ms, weight): WeightedValue| u128::from(value_ms.min(max_ms)) * weight;
+        let sum: u128 = self.iter_row(candidate).map(weigh_report).sum();
+        (sum / self.weights.iter().sum::<u128>()) as u16
+    }
+
+    /// Keeps those of `leaders` with the best means that hold more than 1/3 of stake. Two locations
+    /// with equal scores can be far apart for the clients outside their quorums.
+    fn select_best_means(&self, leaders: &mut Vec<ValidatorIndex>, scores_ms: &[u16]) {
+        let mut means_ms = vec![UNKNOWN_ROUND_TRIP_MS; scores_ms.len()];
+        for &index in leaders.iter() {
+            means_ms[usize::from(index)] = self.compute_mean(index, scores_ms[usize::from(index)]);
+        }
+        let best = select_best_scores(self.validators, &means_ms);
+        leaders.retain(|index| best.binary_search(index).is_ok());
+    }
+
     /// The sum has 16 bits, so that it vectorizes: it runs for up to a quarter of all pairs.
     fn is_farther(
         &self,
@@ -175,6 +196,9 @@ pub fn compute_preference(
     let compute_score = |index| matrix.compute_score(index).min(matrix.get_max_score(index));
     let scores_ms: Vec<_> = iter_indices(validators).map(compute_score).collect();
     let mut leaders = select_best_scores(validators, &scores_ms);
+    if protocol_version.has_feature(Feature::SecondSelection) {
+        matrix.select_best_means(&mut leaders, &scores_ms);
+    }
     if protocol_version.has_feature(Feature::EqualLeaders) {
         matrix.add_equal_leaders(&mut leaders, &scores_ms);
     }

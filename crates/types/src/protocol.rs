@@ -115,6 +115,8 @@ define_features! {
     V5 {
         /// Votes sign the epoch's statement and the generation instead of the chain id.
         StatementVoteDomain,
+        /// A placement selects among the best scores again, by the mean round trip.
+        SecondSelection,
     }
 }
 

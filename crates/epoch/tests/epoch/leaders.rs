@@ -1,10 +1,10 @@
 use std::sync::Arc;
 
-use handoff_epoch::{EpochTransition, select_first_leader, verify_command};
+use handoff_epoch::{EpochTransition, compute_preference, select_first_leader, verify_command};
 use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
-    Hash, Header, Placement, ReconfigurationCommand, RoundTripReport, Switch, Term,
-    UNKNOWN_ROUND_TRIP_MS, ValidatorSet, decode, encode,
+    Hash, Header, Placement, ProtocolVersion, ReconfigurationCommand, RoundTripReport, Switch,
+    Term, UNKNOWN_ROUND_TRIP_MS, ValidatorSet, decode, encode,
 };
 
 use crate::fixture::{Fixture, build_set, get_seed};
@@ -60,6 +60,26 @@ fn best_placed_third_is_preferred() {
         assert_eq!(transition, EpochTransition::LeadersSelected, "{name}");
         let expected: Vec<_> = (0..150).filter(is_preferred).collect();
         assert_eq!(fixture.list_preferred_seeds(), expected, "{name}");
+    }
+}
+
+/// Asia and South America hold less than a third, so Europe has the score of US west.
+#[test]
+fn of_two_locations_with_equal_scores_the_nearer_is_preferred_if_its_stake_suffices() {
+    for (region_stakes, protocol_version, region_count) in [
+        ([26, 22, 22, 15, 15], ProtocolVersion::V5, 2),
+        ([26, 22, 22, 15, 15], ProtocolVersion::V4, 3),
+        ([16, 16, 36, 16, 16], ProtocolVersion::V5, 3),
+    ] {
+        let validators = build_set((0..50).map(|seed| (seed, region_stakes[seed as usize % 5])));
+        let fixture = Fixture::new(validators.clone());
+        let placement = fixture.build_placement(get_wan_round_trip_ms);
+        let preference = compute_preference(&fixture.machine.state, &placement, protocol_version);
+        let leaders = preference.unwrap().leaders.into_iter();
+        let mut seeds: Vec<_> = leaders.map(|index| get_seed(&validators[index])).collect();
+        seeds.sort_unstable();
+        let expected: Vec<_> = (0..50).filter(|seed| seed % 5 < region_count).collect();
+        assert_eq!(seeds, expected, "{region_stakes:?} under {protocol_version:?}");
     }
 }
 
