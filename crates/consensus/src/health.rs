@@ -38,6 +38,12 @@ impl PeerRecord {
         self.is_distrusted || self.has_invalid_signature
     }
 
+    /// Records that a standby has replaced it. If it is running after all, it gets the standby's
+    /// proposals directly.
+    pub fn record_replacement(&mut self, now: Duration) {
+        (self.active_at, self.bypassed_at, self.failed_at) = (None, Some(now), Some(now));
+    }
+
     pub fn record_ping(&mut self, now: Duration) {
         let (_, count) = self.unanswered_pings.get_or_insert((now, 0));
         *count = count.saturating_add(1);

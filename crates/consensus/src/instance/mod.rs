@@ -134,11 +134,6 @@ impl Consensus {
             }
         }
         self.condition = previous.condition.carry_over(self.context.tuning);
-        self.leadership.inherit_standbys(&previous.leadership, find_index);
-        // Connections that carried the old epoch's blocks are already at full speed.
-        let slots = previous.planner.iter_slots();
-        let slots = slots.filter_map(|(index, slot)| Some((find_index(index)?, slot)));
-        self.planner.reset_roles(slots, self.leadership.standbys.clone(), now);
         self.monitor.last_timely_commit_at = Some(now);
         self.monitor.inherit_backoff(&previous.monitor);
         self.own_votes = previous.own_votes.carry_over();
@@ -147,6 +142,29 @@ impl Consensus {
         if previous.leadership.leader.and_then(is_staying).is_some() {
             self.monitor.leading_since = previous.monitor.leading_since;
         }
+        self.follow_tail(previous, now);
+    }
+
+    /// Until this epoch's first block, its roles are those of the previous epoch's `tail`. So a
+    /// takeover there needs no second one here.
+    pub fn follow_tail(&mut self, tail: &Self, now: Duration) {
+        if !self.leadership.awaits_first_block() {
+            return;
+        }
+        let (validators, tail_validators) = (&self.context.validators, &tail.context.validators);
+        let find_index =
+            |index| validators.find_identity(&tail_validators[index].keys.identity_key);
+        let previous_leader = self.leadership.leader;
+        let is_leader_continuing = self.leadership.follow_tail(&tail.leadership, find_index);
+        self.monitor.follow_tail(&tail.monitor, is_leader_continuing);
+        if let Some(leader) = previous_leader.filter(|_| previous_leader != self.leadership.leader)
+        {
+            self.health[leader].record_replacement(now);
+        }
+        // Connections that carried the old epoch's blocks are already at full speed.
+        let slots = tail.get_routing().into_iter().flat_map(Routing::iter_slots);
+        let slots = slots.filter_map(|(index, slot)| Some((find_index(index)?, slot)));
+        self.planner.reset_roles(slots, self.leadership.standbys.clone(), now);
     }
 
     /// Certifies, votes and complains as far as the recorded messages allow.

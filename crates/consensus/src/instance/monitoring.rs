@@ -226,16 +226,13 @@ impl Consensus {
             if self.condition.get_wake_delay() > margin || self.find_slot(safety).is_none() {
                 return;
             }
-            let routing = self.get_routing().cloned().unwrap_or_default();
-            self.planner.reset_roles(routing.iter_slots(), routing.standbys.clone(), now);
+            if let Some(routing) = self.get_routing().cloned() {
+                self.planner.reset_roles(routing.iter_slots(), routing.standbys.clone(), now);
+            }
         }
         let (epoch, leader) = (self.context.epoch, self.leadership.leader);
         tracing::info!(%epoch, %round, leader, standby, "a standby takes over");
-        if let Some(leader) = leader {
-            // If the leader is running after all, it gets the standby's proposals directly.
-            (self.health[leader].active_at, self.health[leader].bypassed_at) = (None, Some(now));
-            self.health[leader].failed_at = Some(now);
-        }
+        leader.into_iter().for_each(|leader| self.health[leader].record_replacement(now));
         self.leadership.install_standby(standby, round);
         self.leadership.takeovers.followed_at = Some(now);
         self.monitor.record_new_leader(0, now);

@@ -42,8 +42,8 @@ pub(crate) struct Takeovers {
     /// The standby whose claim waits for the leader's silence, and the round of its block.
     pub claim: Option<(ValidatorIndex, Round)>,
     pub spent_standbys: Vec<ValidatorIndex>,
-    /// The term's first leader, while a standby leads instead.
-    pub replaced_leader: Option<ValidatorIndex>,
+    /// The validators that this node has followed before, starting with the term's first leader.
+    former_leaders: Vec<ValidatorIndex>,
     /// The present leader extends its predecessors' blocks below this round.
     pub first_round: Round,
     /// When this node followed the latest claim.
@@ -90,20 +90,29 @@ impl Leadership {
         }
     }
 
-    /// Takes the standbys of the previous epoch. One that has replaced this epoch's first leader
-    /// there does so here too. `find_index` maps an index of that epoch to one of this epoch.
-    pub fn inherit_standbys(
+    /// Whether this node has followed no block and no takeover of the epoch.
+    pub fn awaits_first_block(&self) -> bool {
+        self.term == Term::FIRST
+            && self.tip.is_some_and(|tip| tip.round == Round(0))
+            && self.takeovers.followed_at.is_none()
+    }
+
+    /// Takes the standbys of the previous epoch's `tail`, and its leader if that has replaced this
+    /// epoch's first one there. Returns whether both epochs have the same leader. `find_index` maps
+    /// an index of that epoch to one of this epoch.
+    pub fn follow_tail(
         &mut self,
-        previous: &Self,
+        tail: &Self,
         find_index: impl Fn(ValidatorIndex) -> Option<ValidatorIndex> + Copy,
-    ) {
-        self.standbys = previous.standbys.iter().copied().filter_map(find_index).collect();
-        if let Some(replaced_leader) = previous.takeovers.replaced_leader.and_then(find_index)
-            && self.leader == Some(replaced_leader)
-            && let Some(standby) = previous.leader.and_then(find_index)
-        {
-            self.install_standby(standby, Term::FIRST.get_first_round());
+    ) -> bool {
+        self.standbys = tail.standbys.iter().copied().filter_map(find_index).collect();
+        let mut former_leaders = tail.takeovers.former_leaders.iter().copied();
+        let is_replaced = former_leaders.any(|index| find_index(index) == self.get_first_leader());
+        let tail_leader = tail.leader.and_then(find_index);
+        if let Some(leader) = tail_leader.filter(|_| is_replaced && tail_leader != self.leader) {
+            self.install_standby(leader, Term::FIRST.get_first_round());
         }
+        tail_leader == self.leader
     }
 
     /// Until the successor proposes, its standby comes from the schedule. A leader that could name
@@ -124,7 +133,7 @@ impl Leadership {
 
     /// Returns the leader with which the term began, on which nodes agree despite a failed takeover.
     pub fn get_first_leader(&self) -> Option<ValidatorIndex> {
-        self.takeovers.replaced_leader.or(self.leader)
+        self.takeovers.former_leaders.first().copied().or(self.leader)
     }
 
     /// Returns the round of the tip's child, unless that ends the term.
@@ -145,7 +154,9 @@ impl Leadership {
     }
 
     pub fn install_standby(&mut self, standby: ValidatorIndex, first_round: Round) {
-        self.takeovers.replaced_leader = self.get_first_leader().filter(|first| *first != standby);
+        let former_leaders = &mut self.takeovers.former_leaders;
+        let is_new = |leader: &_| *leader != standby && !former_leaders.contains(leader);
+        former_leaders.extend(self.leader.filter(is_new));
         (self.takeovers.claim, self.takeovers.first_round) = (None, first_round);
         (self.leader, self.successor) = (Some(standby), None);
     }
@@ -181,7 +192,7 @@ impl Leadership {
     /// Follows the `leader` of a certified block in `round`. Returns whether it replaces another.
     pub fn follow_certified_leader(&mut self, leader: ValidatorIndex, round: Round) -> bool {
         let is_replacement = self.leader.is_some_and(|previous| previous != leader);
-        if self.timeout_count > 0 && self.takeovers.replaced_leader.is_none() {
+        if self.timeout_count > 0 && self.takeovers.former_leaders.is_empty() {
             // This node followed a losing candidate, which never led the term.
             self.leader = None;
         }

@@ -63,6 +63,8 @@ pub(crate) struct LeaderMonitor {
     last_heard_at: Duration,
     /// The gap that the last proposal announced. It is `None` until the present leader proposes.
     announced_gap: Option<Duration>,
+    /// Whether the leader of the epoch's first block also leads the tail, and so knows of its turn.
+    is_leader_continuing: bool,
     /// When the next proposal is due by this node's own pacing, unless a commit is outstanding.
     next_block_at: Duration,
     /// The total lateness of the present leader's proposals, less their allowances.
@@ -90,6 +92,7 @@ impl LeaderMonitor {
             inherited: VecDeque::new(),
             last_heard_at: now,
             announced_gap: None,
+            is_leader_continuing: false,
             next_block_at: now,
             lateness: Duration::ZERO,
             overrun_at: None,
@@ -103,6 +106,14 @@ impl LeaderMonitor {
         (self.retained_factor, self.commit_delay) =
             (previous.retained_factor, previous.commit_delay);
         self.backoff_factor = self.retained_factor;
+    }
+
+    /// The epoch's first block follows the last message of the `tail`, if both have the same leader.
+    pub fn follow_tail(&mut self, tail: &Self, is_leader_continuing: bool) {
+        self.is_leader_continuing = is_leader_continuing;
+        if is_leader_continuing {
+            self.last_heard_at = self.last_heard_at.max(tail.last_heard_at);
+        }
     }
 
     /// Timeouts double at the third consecutive one, and then at every second, since a faulty leader
@@ -164,7 +175,7 @@ impl LeaderMonitor {
 
     /// Starts the wait for a leader that this node follows without having its latest proposal.
     pub fn record_new_leader(&mut self, chain_time_ms: u64, now: Duration) {
-        (self.last_heard_at, self.announced_gap) = (now, None);
+        (self.last_heard_at, self.announced_gap, self.is_leader_continuing) = (now, None, false);
         self.chain_time_ms = self.chain_time_ms.max(chain_time_ms);
     }
 
@@ -249,7 +260,10 @@ impl LeaderMonitor {
         condition: &NetworkCondition,
         leader_round_trip: Duration,
     ) -> Duration {
-        let first_gap = leader_round_trip + 2 * condition.get_stage_timeout();
+        let first_gap = match self.is_leader_continuing {
+            true => condition.get_stage_timeout(),
+            false => leader_round_trip + 2 * condition.get_stage_timeout(),
+        };
         self.last_heard_at + self.announced_gap.unwrap_or(first_gap * self.backoff_factor)
     }
 

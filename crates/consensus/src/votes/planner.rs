@@ -90,10 +90,6 @@ impl RoutePlanner {
         self.routing = Routing { standbys, ..Routing::default() };
     }
 
-    pub fn iter_slots(&self) -> impl Iterator<Item = (ValidatorIndex, usize)> {
-        self.assignments.iter().map(|(index, assignment)| (*index, assignment.slot))
-    }
-
     /// `signers` are those of a partial aggregate or a certificate that `aggregator` sent. They
     /// also show that the group gets its proposals, for which its active gateways are credited.
     pub fn record_delivery(

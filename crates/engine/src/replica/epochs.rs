@@ -9,10 +9,10 @@ use handoff_consensus::{Consensus, EpochConfig, Proposal, Recipients, Schedule, 
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_types::{
     Block, ChainHead, Domain, Epoch, EpochState, Height, Lineage, Parameters, PublicKey, Round,
-    Transport, ValidatorIndex,
+    Time, Transport, ValidatorIndex,
 };
 
-use crate::{Delivery, Message};
+use crate::{Delivery, Host, Message};
 
 /// The most relays to which a leader can have this node pass on one proposal.
 const MAX_ONWARD_RELAY_COUNT: usize = 64;
@@ -28,6 +28,12 @@ pub(super) struct LiveEpoch {
 impl LiveEpoch {
     pub fn get_identity(&self, index: ValidatorIndex) -> PublicKey {
         self.state.get_validators()[index].keys.identity_key
+    }
+
+    fn poll_consensus(&mut self, safety: &mut SafetyRules, host: &dyn Host, now: Time) {
+        self.consensus.is_storage_backlogged = host.is_storage_backlogged();
+        let get_round_trip = self.bind_round_trips(host);
+        self.consensus.poll(safety, &get_round_trip, now);
     }
 
     /// Returns the base timeout with the stall margin in place of the processing margin.
@@ -150,6 +156,15 @@ impl LiveEpochs {
             let origin = (tuning, &mut self.later_blocks, Some(&current.consensus));
             let head = ChainHead { height, round: Round(0), ..head };
             self.next = Some(start_epoch(next, head, origin, environment));
+        }
+    }
+
+    /// Polls each instance. The next epoch sees what the poll of the current one has changed.
+    pub fn poll_consensus(&mut self, safety: &mut SafetyRules, host: &dyn Host, now: Time) {
+        self.current.poll_consensus(safety, host, now);
+        if let Some(next) = &mut self.next {
+            next.consensus.follow_tail(&self.current.consensus, now.monotonic);
+            next.poll_consensus(safety, host, now);
         }
     }
 

@@ -180,12 +180,8 @@ impl Replica {
     /// proposal is due.
     fn drive_consensus(&mut self, host: &mut dyn Host) -> Option<Duration> {
         loop {
-            for live in self.epochs.iter_mut() {
-                live.consensus.is_storage_backlogged = host.is_storage_backlogged();
-                let get_round_trip = live.bind_round_trips(host);
-                let now = self.network_time.get_time(host);
-                live.consensus.poll(&mut self.safety, &get_round_trip, now);
-            }
+            let now = self.network_time.get_time(host);
+            self.epochs.poll_consensus(&mut self.safety, host, now);
             self.apply_effects(host);
             if let Some((record, sync_id)) = self.safety.take_sync_request() {
                 self.unposted_witness =
