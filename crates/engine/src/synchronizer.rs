@@ -37,6 +37,9 @@ impl SyncActor {
             options.trusted_hash,
             randomness,
         );
+        if options.verifier_thread_count > 1 {
+            synchronizer.enable_restore_threads();
+        }
         if let Some(retained_log_entries) = options.retained_log_entries {
             let archives = options.archives.clone();
             synchronizer.enable_pruning(PruningPolicy { retained_log_entries, archives });

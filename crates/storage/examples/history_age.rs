@@ -140,7 +140,8 @@ fn append_entry(history: &History, position: u64) -> Fallible {
 
 /// The layout `sparse` keeps the files of every fourth shard, and of the last ones.
 fn has_files(position: u64, size: u64) -> bool {
-    (position / SHARD_LENGTH).is_multiple_of(4) || position + 2 * SHARD_LENGTH >= size
+    let index = position / SHARD_LENGTH;
+    index.is_multiple_of(4) || index + 3 >= size / SHARD_LENGTH
 }
 
 fn generate_history(directory: &Path, size: u64, layout: &str) -> Fallible {

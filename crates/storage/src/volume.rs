@@ -146,17 +146,22 @@ impl Volume {
         path: &str,
         parts: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<File, StorageError> {
+        let file = self.stage_file(path, parts)?.rename_to(self, path)?;
+        self.sync_directory(get_directory(path))?;
+        Ok(file)
+    }
+
+    /// Writes and syncs the concatenation of `parts` under a temporary name that begins with `path`.
+    pub fn stage_file(
+        &self,
+        path: &str,
+        parts: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<StagedFile, StorageError> {
         let temporary_path = format!("{path}.{}{TEMPORARY_SUFFIX}", self.sample_salt());
         let file = self.mutate(path, || self.disk.create_file(&temporary_path))?;
         let file = File { file, path: path.to_owned(), volume: self.clone() };
-        let rename = || self.rename_file(&temporary_path, path);
-        if let Err(error) = self.write_parts(&file, parts).and_then(|()| rename()) {
-            // If this fails too, the next start removes the file.
-            self.remove_file(&temporary_path).ok();
-            return Err(error);
-        }
-        self.sync_directory(get_directory(path))?;
-        Ok(file)
+        let staged = StagedFile { file, temporary_path: Some(temporary_path) };
+        self.write_parts(&staged.file, parts).map(|()| staged)
     }
 
     fn write_parts(
@@ -239,6 +244,29 @@ pub fn format_path(directory: &str, number: u64, extension: &str) -> String {
 /// Returns the number in a `name` of the form `NUMBER.extension`.
 pub fn parse_number(name: &str, extension: &str) -> Option<u64> {
     name.strip_suffix(extension)?.strip_suffix('.')?.parse().ok()
+}
+
+/// A synced file with a temporary name. A drop removes it.
+pub struct StagedFile {
+    file: File,
+    /// `None` after the rename.
+    temporary_path: Option<String>,
+}
+
+impl StagedFile {
+    /// Replaces `path`. A crash may undo the rename.
+    pub fn rename_to(mut self, volume: &Volume, path: &str) -> Result<File, StorageError> {
+        volume.rename_file(self.temporary_path.as_ref().expect("it is renamed once"), path)?;
+        self.temporary_path = None;
+        Ok(File { file: self.file.file.clone(), path: path.to_owned(), volume: volume.clone() })
+    }
+}
+
+impl Drop for StagedFile {
+    fn drop(&mut self) {
+        // If this fails too, the next start removes the file.
+        self.temporary_path.iter().for_each(|path| _ = self.file.volume.remove_file(path));
+    }
 }
 
 #[derive(Clone)]

@@ -2,7 +2,8 @@
 //!
 //! Log pages are verified against this node's own log root, that of a handoff or that of whole
 //! subtrees, and blobs against the hashes in its epoch summaries. At most one page is requested in
-//! each [`PAGE_INTERVAL`]. Blobs are small, so [`MAX_BLOB_REQUESTS`] of them are requested at a time,
+//! each [`PAGE_INTERVAL`], until a peer delivers the start of a long gap and a [`Restore`] takes it over.
+//! Blobs are small, so [`MAX_BLOB_REQUESTS`] of them are requested at a time,
 //! and each one that arrives frees a slot.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use handoff_types::*;
 use crate::gap_search::GapSearch;
 use crate::message::{HistoryExtent, LOG_PAGE_BYTES};
 use crate::requests::{Context, Requests, SentRequest};
+use crate::restore::{MIN_RESTORED_LENGTH, Progress, Restore};
 use crate::subtree_backfill::SubtreeBackfill;
 use crate::synchronizer::LocalState;
 use crate::{HistoryReport, Request, Response};
@@ -47,6 +49,13 @@ pub struct Backfill {
     page_request_count: usize,
     /// Blob requests since the last blob arrived.
     blob_attempt_count: usize,
+    restore: Option<Restore>,
+    /// Whether a restore has threads of its own.
+    pub has_restore_threads: bool,
+    /// A restore begins only among this many newest entries, since it would outrun pruning.
+    pub max_restored_count: u64,
+    /// The last restore stalled below this position, so no other one begins there.
+    stalled_end: u64,
     subtrees: SubtreeBackfill,
     scrubber: Scrubber,
     next_scrub_at: Duration,
@@ -74,6 +83,10 @@ impl Backfill {
         Self {
             scrubber: Scrubber::new(storage.history.clone()),
             subtrees: SubtreeBackfill::new(storage.history.clone()),
+            restore: None,
+            has_restore_threads: false,
+            max_restored_count: u64::MAX,
+            stalled_end: 0,
             next_scrub_at: Duration::ZERO,
             searches: BTreeMap::new(),
             preferred_peer: None,
@@ -144,6 +157,58 @@ impl Backfill {
 
     /// Looks for missing data and, unless `is_paused`, requests some. Returns when to call again.
     pub fn run_pass(
+        &mut self,
+        is_paused: bool,
+        local: &LocalState,
+        requests: &mut Requests,
+        context: &mut Context,
+    ) -> Result<Duration, StorageError> {
+        let step = |restore: &mut Restore| restore.run_step(is_paused, requests, context);
+        let mut restore_deadline = Duration::MAX;
+        match self.restore.as_mut().map(step).transpose()? {
+            Some(Progress::Running(deadline)) => restore_deadline = deadline,
+            Some(Progress::Ended(stalled_end)) => {
+                (self.restore, self.stalled_end) = (None, stalled_end);
+                (self.has_unsynced_pages, self.next_pass_at) = (true, Duration::ZERO);
+            }
+            None => {}
+        }
+        Ok(self.scan_history(is_paused, local, requests, context)?.min(restore_deadline))
+    }
+
+    pub fn handle_timeout(&mut self, sent: &SentRequest) {
+        self.restore.iter_mut().for_each(|restore| restore.handle_timeout(sent));
+    }
+
+    /// Begins a restore of the gap from `position`, if it is long. `sent` has delivered the page before it.
+    fn start_restore(
+        &mut self,
+        position: u64,
+        sent: &SentRequest,
+        local: &LocalState,
+        now: Duration,
+    ) -> Result<(), StorageError> {
+        let history = &self.storage.history;
+        let first_retained = history.get_stored_size().saturating_sub(self.max_restored_count);
+        if self.restore.is_some()
+            || sent.has_timed_out
+            || position < self.stalled_end.max(first_retained)
+        {
+            return Ok(());
+        }
+        let is_long = |Gap { positions, .. }: &Gap| {
+            positions.start == position && positions.end - position >= MIN_RESTORED_LENGTH
+        };
+        // The entries of a damaged segment return to their file, one page at a time.
+        let is_in_file = history.list_stored().iter().any(|stored| stored.contains(&position));
+        if let Some(gap) = history.list_gaps()?.into_iter().find(is_long).filter(|_| !is_in_file) {
+            let target = (history.clone(), local.view.session.chain_id);
+            self.restore = Some(Restore::new(target, gap, sent, self.has_restore_threads, now));
+        }
+        Ok(())
+    }
+
+    fn scan_history(
         &mut self,
         is_paused: bool,
         local: &LocalState,
@@ -232,7 +297,10 @@ impl Backfill {
     fn request_page(&mut self, local: &LocalState, requests: &mut Requests, context: &mut Context) {
         let is_exhausted = self.searches.values().all(|search| search.is_exhausted);
         let due = self.iter_searches().filter(|(_, search)| search.is_exhausted == is_exhausted);
-        let gaps: Vec<_> = due.map(|(gap, _)| gap).collect();
+        let mut gaps: Vec<_> = due.map(|(gap, _)| gap).collect();
+        if let Some(restored) = self.restore.as_ref().map(Restore::get_positions) {
+            gaps.retain(|gap| !restored.contains(&gap.positions.start));
+        }
         if gaps.is_empty()
             || requests
                 .iter_outstanding()
@@ -321,6 +389,12 @@ impl Backfill {
     ) -> Result<(), StorageError> {
         let now = context.now.monotonic;
         let is_valid = match (sent.request, response) {
+            (Request::LogRange { .. }, response) => {
+                if let Some(restore) = &mut self.restore {
+                    restore.handle_response(sent, response, requests, now);
+                }
+                return Ok(());
+            }
             (request, response @ (Response::Unavailable | Response::Busy)) => {
                 if let (Request::LogPage { from, .. }, Response::Unavailable) = (request, response)
                 {
@@ -342,7 +416,12 @@ impl Backfill {
             (Request::LogPage { size, .. }, Response::LogPage(page)) => {
                 let gap = self.requested_gap.as_ref().filter(|gap| gap.trusted_size == size);
                 let Some(root) = gap.map(|gap| gap.trusted_root) else { return Ok(()) };
-                self.store_page((peer, sent), &page, (size, root), local)?
+                let is_valid = self.store_page((peer, sent), &page, (size, root), local)?;
+                if is_valid && sent.response_bytes >= LOG_PAGE_BYTES / 2 {
+                    let end = page.frontier.get_size() + page.entries.len() as u64;
+                    self.start_restore(end, sent, local, now)?;
+                }
+                is_valid
             }
             (Request::LogPage { .. }, Response::HandoffLogPage { epoch, page }) => {
                 let summary = local.snapshot.get_epoch_summary(epoch);

@@ -17,6 +17,7 @@ mod log_check;
 mod message;
 mod pruning;
 mod requests;
+mod restore;
 mod retention;
 mod retirement;
 mod server;
@@ -24,6 +25,7 @@ mod status;
 mod subtree_backfill;
 mod synchronizer;
 mod trust;
+mod worker_pool;
 
 pub use evidence::ProgressEvidence;
 pub use message::{

@@ -97,6 +97,13 @@ pub enum Request {
         end: u64,
         subtree_count: u64,
     },
+    /// Like an exact [`Request::LogPage`] that ends at position `end` at the latest, so that further
+    /// pages can be requested before it arrives. The only page that answers it is a [`Response::LogPage`].
+    LogRange {
+        from: Position,
+        end: u64,
+        size: u64,
+    },
 }
 
 /// Where the sender stands. The receiver answers with whatever gets it to the head sooner.
@@ -175,7 +182,7 @@ impl Request {
     /// The size of the largest message that can answer this request.
     pub(crate) fn get_max_response_bytes(&self) -> usize {
         match self {
-            Self::LogPage { .. } => 2 * LOG_PAGE_BYTES,
+            Self::LogPage { .. } | Self::LogRange { .. } => 2 * LOG_PAGE_BYTES,
             Self::SubtreeRoots { .. } => 2 * SUBTREE_PAGE_LENGTH as usize * size_of::<Hash>(),
             // A transcript fits in a payload, and a validator set is smaller.
             Self::Blob(_) => 2 * MAX_PAYLOAD_BYTES,

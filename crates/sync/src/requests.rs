@@ -68,7 +68,7 @@ pub struct SentRequest {
     /// Whether a page of blocks may still answer this request. A disconnection ends that, and so does
     /// the response to a later request, since a peer answers in order.
     is_page_pending: bool,
-    sent_at: Duration,
+    pub sent_at: Duration,
 }
 
 #[derive(Clone, Copy, Default)]

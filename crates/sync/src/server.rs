@@ -141,8 +141,14 @@ impl Server {
         let message = Message::Response { id, response }.to_bytes();
         if is_admitted {
             // The search for a page may read a whole log page and return nothing.
-            let is_page = matches!(request, Request::LogPage { .. } | Request::SubtreeRoots { .. });
-            let read_bytes = if is_page { LOG_PAGE_BYTES } else { 0 };
+            let read_bytes = match request {
+                Request::LogPage { .. } | Request::SubtreeRoots { .. } => LOG_PAGE_BYTES,
+                Request::LogRange { from, end, .. } => (end.saturating_sub(from.0))
+                    .saturating_mul(TRANSACTION_BYTES)
+                    .min(LOG_PAGE_BYTES as u64)
+                    as usize,
+                _ => 0,
+            };
             self.charge_bytes(peer, message.len().max(read_bytes), local, context);
         }
         context.transport.send(&[peer.get_identity()], Channel::Sync, message);
@@ -180,6 +186,9 @@ impl Server {
             }
             Request::LogPage { from, size, is_exact } => {
                 self.build_log_page(from, size, is_exact, &local.snapshot)?
+            }
+            Request::LogRange { from, end, size } => {
+                history.read_range(from.0..end, size, LOG_PAGE_BYTES)?.map(Response::LogPage)
             }
             Request::SubtreeRoots { start, end, subtree_count } => {
                 history.read_subtree_page(start..end, subtree_count)?.map(Response::SubtreeRoots)

@@ -153,9 +153,15 @@ impl Synchronizer {
     /// Makes this node prune its log. It then confirms nothing as an archive, and validators that
     /// prune can count as holders of its history when it leaves.
     pub fn enable_pruning(&mut self, policy: PruningPolicy) {
+        self.backfill.max_restored_count = policy.retained_log_entries;
         let pruner = Pruner::new(policy, self.server.storage.history.clone());
         self.retirement.prunable_end_position = Some(Position(pruner.get_prunable_end_position()));
         self.log_role = LogRole::Pruning(Box::new(pruner));
+    }
+
+    /// Lets the restore of a long gap verify and write on further threads, which is not deterministic.
+    pub fn enable_restore_threads(&mut self) {
+        self.backfill.has_restore_threads = true;
     }
 
     /// Reports that a snapshot of `log_size` entries is durable. Only those entries are pruned.
@@ -333,7 +339,10 @@ impl Synchronizer {
         let context = &mut Context { now, transport, validators: view.get_validators() };
         let Self { local, requests, .. } = self;
         self.server.release_resources(now.monotonic);
-        requests.take_timeouts(context).iter().for_each(|sent| self.catch_up.handle_timeout(sent));
+        for sent in requests.take_timeouts(context) {
+            self.catch_up.handle_timeout(&sent);
+            self.backfill.handle_timeout(&sent);
+        }
         if let Some(page) = self.local_blocks.read_page(local.head.height)? {
             self.catch_up.events.push(SyncEvent::Blocks(Box::new(page)));
         }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::Hash;
 
-use super::segment::{OpenIndex, Summary};
+use super::segment::Summary;
 use super::shards::get_segment_path;
 use crate::StorageError;
 use crate::frame::{FRAME_OVERHEAD, Format, append_frame, parse_frame};
@@ -63,18 +63,23 @@ fn get_page_seed(summary: &Summary, page_index: usize) -> u32 {
     summary.positions.start as u32 ^ page_index as u32
 }
 
-pub fn encode_index(summary: &Summary, open: &OpenIndex) -> Vec<u8> {
+pub fn encode_index(
+    summary: &Summary,
+    nodes: &[Hash],
+    group_offsets: &[u32],
+    id_keys: &[u32],
+) -> Vec<u8> {
     let mut boundaries = [0u32; BUCKET_COUNT + 1];
-    open.id_keys.iter().for_each(|key| boundaries[*key as usize % BUCKET_COUNT + 1] += 1);
+    id_keys.iter().for_each(|key| boundaries[*key as usize % BUCKET_COUNT + 1] += 1);
     (1..=BUCKET_COUNT).for_each(|bucket| boundaries[bucket] += boundaries[bucket - 1]);
 
-    let words = boundaries.iter().chain(&open.group_offsets).chain([&summary.file_length]);
+    let words = boundaries.iter().chain(group_offsets).chain([&summary.file_length]);
     let mut bytes: Vec<u8> = words.flat_map(|word| word.to_le_bytes()).collect();
     let nodes_offset = bytes.len() as u32;
-    bytes.extend(open.nodes.iter().flat_map(|node| node.0));
+    bytes.extend(nodes.iter().flat_map(|node| node.0));
     let pairs_offset = bytes.len();
-    bytes.resize((pairs_offset + 8 * open.id_keys.len()).next_multiple_of(PAGE_BYTES), 0);
-    for (key, index) in open.id_keys.iter().zip(0u64..) {
+    bytes.resize((pairs_offset + 8 * id_keys.len()).next_multiple_of(PAGE_BYTES), 0);
+    for (key, index) in id_keys.iter().zip(0u64..) {
         let next = &mut boundaries[*key as usize % BUCKET_COUNT];
         let pair = (index << 32 | u64::from(*key)).to_le_bytes();
         bytes[pairs_offset + 8 * *next as usize..][..8].copy_from_slice(&pair);
@@ -90,7 +95,7 @@ pub fn encode_index(summary: &Summary, open: &OpenIndex) -> Vec<u8> {
     file
 }
 
-/// The arrays of an index, as in [`OpenIndex`].
+/// The arrays of an index, as in [`super::segment::OpenIndex`].
 pub struct IndexContent {
     pub summary: Summary,
     pub nodes: Vec<Hash>,

@@ -11,6 +11,7 @@
 //! segments. Only those keep a file open.
 
 mod comparison;
+mod import;
 mod index;
 mod multiproof;
 mod page;
@@ -33,6 +34,7 @@ use handoff_types::merkle::Frontier;
 use handoff_types::{ChainId, Hash, LogEntry, Position, TransactionId};
 use parking_lot::{Mutex, RwLock};
 
+pub use import::VerifiedPage;
 pub use page::{LogPage, PageError};
 pub use root_file::SUBTREE_LENGTH;
 pub use scrubber::Scrubber;
@@ -41,6 +43,7 @@ pub use subtrees::{SUBTREE_PAGE_LENGTH, SubtreeGap, SubtreePage};
 
 use crate::volume::{File, Volume};
 use crate::{ReadError, StorageError};
+use import::MIN_IMPORTED_PAGE_LENGTH;
 use reader::{Damage, Reader, State};
 use segment::{GroupError, Record};
 use writer::Writer;
@@ -381,7 +384,7 @@ impl History {
     ) -> Result<Option<LogPage>, StorageError> {
         let (mut from, end) = (from.0.max(self.get_first_retained().0), self.get_stored_size());
         while from < size && size <= end {
-            match self.run_query(|reader| reader.read_page(from, size, max_bytes)) {
+            match self.run_query(|reader| reader.read_page(from..size, size, max_bytes)) {
                 Ok(page) => return Ok(Some(page)),
                 Err(ReadError::Storage(error)) => return Err(error),
                 Err(ReadError::Gap { position }) => {
@@ -393,7 +396,22 @@ impl History {
         Ok(None)
     }
 
-    /// Verifies a peer's page against the trusted `size` and `root`, and stores what it adds.
+    /// Like [`History::read_page`], but the page starts at the first of `positions` and stays within
+    /// them. It is `None` if any entry that it would hold is withheld, or if it cannot be proved.
+    pub fn read_range(
+        &self,
+        positions: Range<u64>,
+        size: u64,
+        max_bytes: usize,
+    ) -> Result<Option<LogPage>, StorageError> {
+        if positions.end > size.min(self.get_size()) || size > self.get_stored_size() {
+            return Ok(None);
+        }
+        self.run_optional_query(|reader| reader.read_page(positions.clone(), size, max_bytes))
+    }
+
+    /// Verifies a peer's page against the trusted `size` and `root`, and stores what it adds. Several
+    /// threads store long pages in parallel, if those are in a gap.
     pub fn insert_page(
         &self,
         chain_id: &ChainId,
@@ -403,6 +421,11 @@ impl History {
     ) -> Result<(), PageError> {
         // The page may otherwise replace a file that is readable again and holds more than the peer.
         self.lock_writer()?.reload_segment_before(page.frontier.get_size())?;
+        if page.entries.len() >= MIN_IMPORTED_PAGE_LENGTH
+            && self.import_pages(&[VerifiedPage::new(chain_id, page, size, root)?])?
+        {
+            return Ok(());
+        }
         let leaf_hashes = self.compare_page(page, size, root)?;
         let ids: Vec<_> =
             page.entries.iter().map(|entry| entry.transaction.body.compute_id(chain_id)).collect();

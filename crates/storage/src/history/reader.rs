@@ -25,6 +25,8 @@ pub struct State {
     pub segments: SegmentMap,
     /// The first positions of the shards that have no catalog.
     pub uncataloged_shards: BTreeSet<u64>,
+    /// The first positions of the shards in which an import has renamed files since their last sync.
+    pub unsynced_shards: BTreeSet<u64>,
     /// The starts of the segments that the start took from catalogs, and whose files are unchecked.
     pub unchecked_starts: Range<u64>,
     /// Positions below this one are pruned.
@@ -78,6 +80,17 @@ impl State {
         let mut ranges = self.segments.iter_from(start).map(|segment| &segment.summary.positions);
         let stored = ranges.find(|positions| !positions.is_empty())?;
         Some(position.max(stored.start)..stored.end)
+    }
+
+    /// Whether `positions` are unpruned, precede a segment, and are in no file.
+    pub fn is_vacant(&self, positions: &Range<u64>) -> bool {
+        let previous = self.find_preceding(positions.start).map(|last| &last.summary.positions);
+        let previous_start = previous.map_or(0, |previous| previous.start);
+        self.floor <= positions.start
+            && previous
+                .is_none_or(|last| last.start < positions.start && last.end <= positions.start)
+            && (positions.end..u64::MAX).contains(&self.find_next_start(positions.start))
+            && self.unread_starts.range(previous_start..positions.end).next().is_none()
     }
 
     /// Lists the unpruned damaged groups. Adjacent groups of one segment form one range.
@@ -361,14 +374,14 @@ impl<'a> Reader<'a> {
 
     pub fn read_page(
         &mut self,
-        from: u64,
+        Range { start: from, end }: Range<u64>,
         size: u64,
         max_bytes: usize,
     ) -> Result<LogPage, ReadError> {
-        if from >= size {
+        if from >= end {
             return Err(ReadError::PastEnd { position: Position(from), size });
         }
-        let mut entries = self.read_entries(from..size, max_bytes)?;
+        let mut entries = self.read_entries(from..end, max_bytes)?;
         let end = from + entries.len() as u64;
         let group_start = end >> GROUP_LEVEL << GROUP_LEVEL;
         let right_siblings = match self.read_right_siblings(end - 1, size) {

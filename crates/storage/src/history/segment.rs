@@ -49,10 +49,15 @@ pub struct Record<'a> {
 
 impl Record<'_> {
     pub fn append_to(&self, bytes: &mut Vec<u8>) {
-        append_frame(bytes, self.entry.position.0 as u32, |body| {
-            encode_into(&(get_id_key(self.id), self.entry), body);
-        });
+        append_entry(bytes, get_id_key(self.id), self.entry);
     }
+}
+
+/// Appends the frame of `entry`, and returns the encoding of the entry within it.
+pub fn append_entry<'a>(bytes: &'a mut Vec<u8>, id_key: u32, entry: &LogEntry) -> &'a [u8] {
+    let offset = bytes.len() + FRAME_OVERHEAD + KEY_BYTES;
+    append_frame(bytes, entry.position.0 as u32, |body| encode_into(&(id_key, entry), body));
+    &bytes[offset..]
 }
 
 /// What memory holds of every segment.

@@ -8,6 +8,7 @@ mod detached_files;
 mod directory;
 mod fixtures;
 mod history;
+mod imports;
 mod index_backups;
 mod inspection;
 mod journal;

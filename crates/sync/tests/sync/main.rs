@@ -7,5 +7,6 @@ mod cluster;
 mod evidence;
 mod limits;
 mod pruning;
+mod restore;
 mod serving;
 mod trust;

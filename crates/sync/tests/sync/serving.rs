@@ -98,6 +98,7 @@ fn server_answers_exactly_the_mutated_requests_that_decode() {
             Request::Chunk { height, id },
             Request::LogPage { from: Position(number), size: 80, is_exact: number == 1 },
             Request::LogPage { from: Position(0), size: number, is_exact: false },
+            Request::LogRange { from: Position(0), end: number, size: 80 },
         ]);
     }
     for request in requests {

@@ -5,8 +5,11 @@ use std::ops::Range;
 use handoff_types::merkle::Frontier;
 
 use super::{Writer, ignore_damage};
+use crate::history::import::StagedSegment;
+use crate::history::index::{get_backup_path, get_index_path};
 use crate::history::reader::Reader;
-use crate::history::segment::{Record, Segment, get_id_key};
+use crate::history::segment::{Record, Segment, get_entries_path, get_id_key};
+use crate::history::shards::Shard;
 use crate::{ReadError, StorageError};
 
 impl Writer<'_> {
@@ -89,6 +92,29 @@ impl Writer<'_> {
         self.seal_complete_segments()?;
         self.write_catalogs();
         self.limit_open_segments(start)
+    }
+
+    /// Gives the files of `segment` their names and publishes it, if its positions are still vacant.
+    pub(in crate::history) fn insert_segment(
+        &mut self,
+        StagedSegment { summary, entries, index, backup }: StagedSegment,
+    ) -> Result<bool, StorageError> {
+        let start = summary.positions.start;
+        if !self.state.read().is_vacant(&summary.positions) {
+            return Ok(false);
+        }
+        self.prepare_shard(start)?;
+        // After a crash, a start rebuilds a missing index, and takes missing entries for damage.
+        entries.rename_to(self.volume, &get_entries_path(self.volume, start))?;
+        index.rename_to(self.volume, &get_index_path(self.volume, start))?;
+        if let Some(backup) = backup {
+            backup.rename_to(self.volume, &get_backup_path(self.volume, start))?;
+        }
+        self.state.write().unsynced_shards.insert(Shard::find(self.volume, start).starts.start);
+        self.publish_segment(start, Some(Segment { summary, open: None }));
+        self.seal_complete_segments()?;
+        self.write_catalogs();
+        Ok(true)
     }
 
     /// Appends to an open segment until it is full. Returns the number of records appended.

@@ -49,8 +49,9 @@ impl Writer<'_> {
             if shard.starts.start == first {
                 let Some(summaries) = self.list_complete_segments(&shard) else { continue };
                 let volume = self.volume.isolate_failures();
-                // A crash must not undo a removal of a file that the catalog omits.
-                let result = volume.sync_directory(&shard.get_directory()).and_then(|()| {
+                // A crash must not undo a removal of a file that the catalog omits, or a rename of one that it lists.
+                let result = self.sync_imports().and_then(|()| {
+                    volume.sync_directory(&shard.get_directory())?;
                     volume.write_value(&get_catalog_path(&shard), Format::Catalog, &summaries)
                 });
                 if let Err(error) = result {

@@ -50,7 +50,7 @@ impl Writer<'_> {
             return Ok(());
         };
         let (file, is_empty) = (open.file.clone(), summary.positions.is_empty());
-        let index = encode_index(summary, open);
+        let index = encode_index(summary, &open.nodes, &open.group_offsets, &open.id_keys);
         drop(state);
         if is_empty {
             return self.remove_segment(start);

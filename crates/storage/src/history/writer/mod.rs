@@ -19,6 +19,7 @@ use crate::history::index::{get_backup_path, get_index_path};
 use crate::history::prefix::PrefixIndex;
 use crate::history::reader::State;
 use crate::history::segment::{Segment, get_entries_path};
+use crate::history::shards::Shard;
 use crate::volume::{File, Volume};
 
 /// Lists the starts of the segments with damaged groups, which a start verifies again.
@@ -75,6 +76,7 @@ impl Writer<'_> {
     }
 
     fn remove_segment(&mut self, start: u64) -> Result<(), StorageError> {
+        self.sync_imports()?;
         self.remove_catalog(start)?;
         self.publish_segment(start, None);
         self.set_unread(start, false);
@@ -100,7 +102,17 @@ impl Writer<'_> {
     }
 
     pub fn sync(&mut self) -> Result<(), StorageError> {
+        self.sync_imports()?;
         self.list_open_files().iter().try_for_each(File::sync)
+    }
+
+    /// Makes the names of the imported files durable. Their temporary names were in shard 0.
+    fn sync_imports(&self) -> Result<(), StorageError> {
+        let mut first_positions = std::mem::take(&mut self.state.write().unsynced_shards);
+        first_positions.extend((!first_positions.is_empty()).then_some(0));
+        (first_positions.into_iter()).try_for_each(|first| {
+            self.volume.sync_directory(&Shard::find(self.volume, first).get_directory())
+        })
     }
 
     pub fn sync_with_index(&mut self) -> Result<(), StorageError> {
