@@ -64,6 +64,27 @@ groups:
         annotations:
           summary: Only {{ $value | humanizePercentage }} of the data directory's disk is free
           runbook: docs/runbook.md#a-filling-disk
+      - alert: HandoffResourceLow
+        expr: handoff_resource_used / handoff_resource_limit >= 0.9
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the limit of {{ $labels.resource }} is in use"
+          runbook: docs/runbook.md#a-scarce-resource
+      - alert: HandoffResourceFilling
+        expr: predict_linear(handoff_resource_used[6h], 86400) > handoff_resource_limit and handoff_resource_used > handoff_resource_limit / 2
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.resource }} will reach its limit within a day"
+          runbook: docs/runbook.md#a-scarce-resource
+      - alert: HandoffAddressUnreachable
+        expr: handoff_is_address_unreachable == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The validator's registered address does not lead to it
+          runbook: docs/runbook.md#an-unreachable-address
       - alert: HandoffPruningSuspended
         expr: handoff_is_pruning_suspended == 1
         for: 10m

@@ -188,3 +188,35 @@ tests:
             exp_annotations:
               summary: No majority of the stake has confirmed this validator's time
               runbook: docs/runbook.md#clock-fault
+
+  - name: Memory grows toward its limit, and the address is unreachable
+    interval: 1m
+    input_series:
+      - { series: 'handoff_resource_used{resource="cgroup_memory_bytes"}', values: 600+1x350 }
+      - { series: 'handoff_resource_limit{resource="cgroup_memory_bytes"}', values: 1000x350 }
+      - { series: 'handoff_resource_used{resource="threads"}', values: 80x350 }
+      - { series: 'handoff_resource_limit{resource="threads"}', values: 100x350 }
+      - { series: handoff_is_address_unreachable, values: 1x350 }
+    alert_rule_test:
+      - { eval_time: 2h, alertname: HandoffResourceLow }
+      - eval_time: 2h
+        alertname: HandoffResourceFilling
+        exp_alerts:
+          - exp_labels: { severity: warning, resource: cgroup_memory_bytes }
+            exp_annotations:
+              summary: cgroup_memory_bytes will reach its limit within a day
+              runbook: docs/runbook.md#a-scarce-resource
+      - eval_time: 5h1m
+        alertname: HandoffResourceLow
+        exp_alerts:
+          - exp_labels: { severity: critical, resource: cgroup_memory_bytes }
+            exp_annotations:
+              summary: 90.1% of the limit of cgroup_memory_bytes is in use
+              runbook: docs/runbook.md#a-scarce-resource
+      - eval_time: 10m
+        alertname: HandoffAddressUnreachable
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The validator's registered address does not lead to it
+              runbook: docs/runbook.md#an-unreachable-address

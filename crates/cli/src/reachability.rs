@@ -6,7 +6,9 @@ use anyhow::{Context, Result};
 use handoff_network::{Network, Settings};
 use handoff_node::files::Seed;
 use handoff_signer::Keyring;
-use handoff_types::{Action, ChainId, PublicKey, Transaction, TransactionBody, Transport};
+use handoff_types::{
+    AccountId, Action, ChainId, PublicKey, Transaction, TransactionBody, Transport,
+};
 
 use crate::exit::Exit;
 use crate::nodes::Nodes;
@@ -14,36 +16,63 @@ use crate::nodes::Nodes;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Connects to `address` as an observer with a throwaway identity.
+/// Starts an observer with a throwaway identity.
+fn start_network(chain_id: ChainId, seeds: Vec<String>) -> Result<Network> {
+    let keyring = Keyring::from_iter([Seed::generate().derive_online_keys()]);
+    let settings = Settings::new(chain_id, keyring, ([127, 0, 0, 1], 0).into());
+    Ok(Network::start(Settings { seeds, ..settings }, drop)?)
+}
+
+/// Polls `find_value` for at most [`CONNECT_TIMEOUT`].
+async fn wait_for_value<T>(find_value: impl Fn() -> Option<T>, failure: String) -> Result<T> {
+    let started_at = Instant::now();
+    while started_at.elapsed() < CONNECT_TIMEOUT {
+        if let Some(value) = find_value() {
+            return Ok(value);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Err(Exit::Unavailable.create_error(format!("{failure} in {CONNECT_TIMEOUT:?}")))
+}
+
 pub async fn measure_round_trip(
     chain_id: ChainId,
     identity_key: PublicKey,
     address: &str,
 ) -> Result<Duration> {
-    let keyring = Keyring::from_iter([Seed::generate().derive_online_keys()]);
-    let settings = Settings::new(chain_id, keyring, ([127, 0, 0, 1], 0).into());
-    let network = Network::start(settings, drop)?;
+    let network = start_network(chain_id, Vec::new())?;
     network.set_peers(vec![(identity_key, address.into())]);
-    let started_at = Instant::now();
-    while started_at.elapsed() < CONNECT_TIMEOUT {
-        if let Some(round_trip) = network.get_round_trip(&identity_key) {
-            return Ok(round_trip);
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
+    let failure = format!("{address} did not prove identity {identity_key}");
+    wait_for_value(|| network.get_round_trip(&identity_key), failure).await
+}
+
+/// Passes if a node of the chain answers at `address`, and is not that of another validator. It may
+/// have new keys, whose rotation follows.
+async fn check_new_address(
+    chain_id: ChainId,
+    address: &str,
+    other_validators: &[(PublicKey, AccountId)],
+) -> Result<()> {
+    let network = start_network(chain_id, vec![address.into()])?;
+    let find_peer = || network.find_peer(&network.find_seed(address)?);
+    let peer =
+        wait_for_value(find_peer, format!("no node of this chain answered at {address}")).await?;
+    match other_validators.iter().find(|(identity, _)| peer.get_identities().contains(identity)) {
+        Some((_, account)) => Err(Exit::Unavailable
+            .create_error(format!("the node at {address} is that of validator {account}"))),
+        None => Ok(()),
     }
-    let message = format!("{address} did not prove identity {identity_key} in {CONNECT_TIMEOUT:?}");
-    Err(Exit::Unavailable.create_error(message))
 }
 
 #[derive(clap::Args)]
 pub struct ReachabilityCheck {
-    /// Submit a join or a key rotation even if this machine cannot reach a node with its keys
+    /// Submit a join, a key rotation or an address even if this machine cannot reach its node
     #[arg(long)]
     skip_reachability_check: bool,
 }
 
 impl ReachabilityCheck {
-    /// Passes unless `body` is an uncommitted join or rotation whose keys no node proves.
+    /// Passes unless `body` is an uncommitted join, rotation or change of address whose node does not answer.
     /// The transactions of `batch` are submitted with it, and may commit first.
     pub async fn check_transaction(
         &self,
@@ -52,40 +81,58 @@ impl ReachabilityCheck {
         chain_id: ChainId,
         nodes: &Nodes,
     ) -> Result<()> {
-        let (keys, address) = match &body.action {
-            _ if self.skip_reachability_check => return Ok(()),
-            Action::Join { keys, address, .. } => (keys, address.clone()),
-            Action::RotateKeys { keys } => {
-                let sets = nodes.query(async |node| node.get_next_validators().await).await?;
-                let find_address = |account| {
-                    let mut members = sets.pending.validators.iter();
-                    members.find(|member| member.account == account).map(|member| &member.address)
-                };
-                let mut own_bodies = batch
-                    .iter()
-                    .map(|other| &other.body)
-                    .filter(|other| other.sender == body.sender);
-                let future_address = own_bodies.find_map(|other| match &other.action {
-                    Action::AcceptOwnership { account } => find_address(*account),
-                    Action::Join { address, .. } => Some(address),
-                    _ => None,
-                });
-                // The ledger rejects the rotation of any other sender.
-                let Some(address) = find_address(body.sender).or(future_address) else {
-                    return Ok(());
-                };
-                (keys, address.clone())
-            }
-            _ => return Ok(()),
-        };
-        // A node that has pruned recent entries cannot tell, and then the keys are checked anyway.
-        let status = nodes.select_chain()?.find_transaction(&body.compute_id(&chain_id)).await;
-        if !status.is_ok_and(|status| status.get_commit().is_some()) {
-            measure_round_trip(chain_id, keys.keys.identity_key, &address).await.context(
-                "nothing was submitted; start the node with these keys, or pass \
-                 --skip-reachability-check if only its peers can reach it",
-            )?;
+        let is_checked = matches!(
+            body.action,
+            Action::Join { .. } | Action::RotateKeys { .. } | Action::SetAddress { .. }
+        );
+        if self.skip_reachability_check || !is_checked {
+            return Ok(());
         }
-        Ok(())
+        // A node that has pruned recent entries cannot tell, and then the address is checked anyway.
+        let status = nodes.select_chain()?.find_transaction(&body.compute_id(&chain_id)).await;
+        if status.is_ok_and(|status| status.get_commit().is_some()) {
+            return Ok(());
+        }
+        let advice = "nothing was submitted; start the validator's node at that address, or pass \
+                      --skip-reachability-check if only its peers can reach it or it moves later";
+        if let Action::Join { keys, address, .. } = &body.action {
+            let round_trip = measure_round_trip(chain_id, keys.keys.identity_key, address).await;
+            return round_trip.map(drop).context(advice);
+        }
+        let sets = nodes.query(async |node| node.get_next_validators().await).await?;
+        let own_actions = batch
+            .iter()
+            .filter(|other| other.body.sender == body.sender)
+            .map(|other| &other.body.action);
+        let is_own = |account: &AccountId| {
+            *account == body.sender
+                || own_actions.clone().any(|action| {
+                    matches!(action, Action::AcceptOwnership { account: previous } if previous == account)
+                })
+        };
+        let (own_members, other_members): (Vec<_>, Vec<_>) =
+            sets.pending.validators.iter().partition(|member| is_own(&member.account));
+        let future_address = own_actions.clone().rev().find_map(|action| match action {
+            Action::Join { address, .. } | Action::SetAddress { address } => Some(address),
+            _ => None,
+        });
+        let is_joining = own_actions.clone().any(|action| matches!(action, Action::Join { .. }));
+        let result = match (
+            &body.action,
+            future_address.or(own_members.first().map(|member| &member.address)),
+        ) {
+            // The ledger rejects the change of any other sender.
+            _ if own_members.is_empty() && !is_joining => Ok(()),
+            (Action::RotateKeys { keys }, Some(address)) => {
+                measure_round_trip(chain_id, keys.keys.identity_key, address).await.map(drop)
+            }
+            (Action::SetAddress { address }, _) => {
+                let others =
+                    other_members.iter().map(|member| (member.keys.identity_key, member.account));
+                check_new_address(chain_id, address, &Vec::from_iter(others)).await
+            }
+            _ => Ok(()),
+        };
+        result.context(advice)
     }
 }

@@ -24,6 +24,7 @@ use crate::handshake::{Binding, Proofs, Session, SoftwareVersion};
 use crate::heartbeats::{Liveness, RoundTrips};
 use crate::inbound::Quota;
 use crate::presence::{Activity, Presence};
+use crate::reachability::MissingReports;
 use crate::tcp::BbrRestarter;
 
 /// Plaintext that is encrypted for one system call.
@@ -41,6 +42,8 @@ pub(crate) enum Control {
     Pong,
     /// Validators that have not answered the sender.
     Suspects(Vec<PublicKey>),
+    /// See [`crate::Network::set_missing_validators`].
+    MissingValidators(Option<Vec<PublicKey>>),
 }
 
 pub(crate) struct Wire {
@@ -72,6 +75,7 @@ pub(crate) struct Connection {
     pub(crate) held_byte_ticks: AtomicU64,
     pub(crate) peer_activity: Mutex<Option<Activity>>,
     sent_activity: Mutex<Option<Activity>>,
+    pub(crate) missing_reports: Mutex<MissingReports>,
     backlog: Notify,
     created_at: Instant,
     round_trips: Mutex<RoundTrips>,
@@ -117,6 +121,7 @@ impl Connection {
             held_byte_ticks: AtomicU64::new(0),
             peer_activity: Mutex::new(None),
             sent_activity: Mutex::new(None),
+            missing_reports: Mutex::default(),
             backlog: Notify::new(),
             created_at: Instant::now(),
             round_trips: Mutex::default(),

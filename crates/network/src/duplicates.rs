@@ -21,6 +21,7 @@ use crate::Network;
 use crate::dialer::{Target, dial_addresses};
 use crate::handshake::{read_message, write_message};
 use crate::mesh::Mesh;
+use crate::reachability::ProbeRecord;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The process that keeps running reports the other until it has missed this many probes.
@@ -93,11 +94,14 @@ impl Mesh {
 
     /// Dials the address at which a validator set lists one of this node's identities.
     pub(crate) async fn probe_own_address(self: Arc<Self>, target: Target) {
+        let record = ProbeRecord(&self, &target);
         loop {
+            let started_at = Instant::now();
+            let result = Box::pin(dial_addresses(&self, &target.address, target.identity)).await;
+            let result = result.map(|session| session.map(drop));
+            record.record_probe(started_at, result.as_ref().err());
             // `None` is a process with this node's key. Another one has been recorded by now.
-            if let Ok(None) =
-                Box::pin(dial_addresses(&self, &target.address, target.identity)).await
-            {
+            if let Ok(None) = result {
                 let state = &mut self.duplicates.lock();
                 state.priority.is_at_listed_address |= state.last_duplicate.is_none();
             }

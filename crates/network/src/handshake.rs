@@ -267,6 +267,9 @@ pub(crate) async fn accept(mesh: &Mesh, socket: TcpStream) -> io::Result<Option<
                 mesh.get_limits().max_observers
             )));
         }
+        if !is_own && hello.expected_identity.is_some() && mesh.is_listed(&peer) {
+            mesh.reachability.lock().dialed_at = Some(Instant::now());
+        }
         Ok((peer, hello))
     });
     let reply = match &admission {

@@ -23,6 +23,7 @@ mod inbound;
 mod listener;
 mod mesh;
 mod presence;
+mod reachability;
 mod read_turns;
 mod reader;
 mod relay;

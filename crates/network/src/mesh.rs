@@ -31,6 +31,7 @@ use crate::handshake::Session;
 use crate::handshake_thread::HandshakeThread;
 use crate::heartbeats::{FailureDetector, TICKS_PER_INTERVAL, sample_items};
 use crate::inbound::{Quota, SharedBudgets};
+use crate::reachability::ReachabilityState;
 use crate::read_turns::ReadTurns;
 use crate::reader::Reader;
 use crate::relay::{RelayHandle, RelayInput};
@@ -75,7 +76,7 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    fn is_listed(&self, identity: &PublicKey) -> bool {
+    pub(crate) fn is_listed(&self, identity: &PublicKey) -> bool {
         self.listed_addresses.contains_key(identity)
             || self.seed_identities.values().any(|(seed, _)| seed == identity)
     }
@@ -119,6 +120,7 @@ pub(crate) struct Mesh {
     /// Why the last handshake failed, for each identity that is being dialed.
     pub(crate) refusals: Mutex<HashMap<PublicKey, String>>,
     pub(crate) duplicates: Mutex<DuplicateState>,
+    pub(crate) reachability: Mutex<ReachabilityState>,
     /// Notified when another process takes one of this node's keys.
     pub(crate) key_loss: Notify,
     /// Cancelled once this node has probed its own address, or knows that it has none.
@@ -158,6 +160,7 @@ impl Mesh {
             timed_out_identities: ArcSwap::default(),
             refusals: Mutex::default(),
             duplicates: Mutex::new(DuplicateState::new(instance_id)),
+            reachability: Mutex::default(),
             key_loss: Notify::new(),
             has_probed: CancellationToken::new(),
             table: Mutex::default(),
@@ -390,6 +393,7 @@ impl Mesh {
             sleep(self.settings.heartbeat_interval / TICKS_PER_INTERVAL).await;
             let mut connections: Vec<_> =
                 self.table.lock().slots.iter().map(|slot| slot.connection.clone()).collect();
+            self.report_missing_validators(&connections);
             failure_detector.run_tick(&connections, &mut randomness);
             let activity = *self.activity.lock();
             if let Some(activity) = activity {

@@ -153,6 +153,9 @@ impl<'a> Reader<'a> {
                     identities.iter().filter_map(|identity| self.mesh.find_connection(identity));
                 suspects.for_each(|suspect| suspect.liveness.lock().is_suspected = true);
             }
+            Control::MissingValidators(identities) => {
+                self.connection.missing_reports.lock().received = identities.map(Into::into)
+            }
             Control::Activity(activity) => *self.connection.peer_activity.lock() = Some(activity),
             Control::Identities(proofs) => {
                 self.identity_update_count += 1;

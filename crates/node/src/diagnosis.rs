@@ -18,6 +18,7 @@ use handoff_types::{
 
 use crate::disk_usage::is_disk_filling;
 use crate::handle::Node;
+use crate::resources::Usage;
 
 /// The shortest time without a commit that counts as a stop. It also applies after a start.
 pub(crate) const MIN_STOP_DURATION: Duration = Duration::from_secs(3);
@@ -46,6 +47,7 @@ pub(crate) struct Diagnosis {
     pub total_stake: Amount,
     pub late_handoff: Option<LateHandoff>,
     pub disk: Option<DiskUsage>,
+    pub is_address_unreachable: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,6 +63,8 @@ enum WarningKind {
     PermanentGap,
     NoOwnVotes,
     DuplicateProcess,
+    UnreachableAddress,
+    ScarceResource,
 }
 
 /// Whether a peer advertises blocks that do not arrive by themselves.
@@ -268,6 +272,56 @@ fn list_signing_warnings(node: &Node, own_activity: Activity) -> Vec<(WarningKin
     warnings
 }
 
+/// Examines the address that is in effect, or that of a joiner. A validator may move to its next
+/// address at any time before the switch.
+fn describe_unreachable_address(
+    node: &Node,
+    replica: &ReplicaStatus,
+    own_identities: &[PublicKey],
+) -> Option<String> {
+    let mut sets =
+        [replica.view.get_validators()].into_iter().chain(replica.view.get_next_validators());
+    let Validator { keys, address, .. } = sets.find_map(|set| {
+        own_identities.iter().find_map(|identity| Some(&set[set.find_identity(identity)?]))
+    })?;
+    let error = node.network.find_address_error(keys.identity_key, address)?;
+    Some(format!(
+        "neither this node nor a peer has reached this validator at its address {address}: \
+         {error}. Open that port, or send `handoff validator set-address`"
+    ))
+}
+
+/// An observer has no relays and nobody dials it, so it misses validators that vote. While it
+/// commits, it therefore omits each that most of the stake connected to it does not miss.
+fn apply_peer_reports(
+    node: &Node,
+    set: &ValidatorSet,
+    presences: &mut HashMap<PublicKey, Presence>,
+) {
+    let (unreachable, connected): (Vec<_>, Vec<_>) = (set.get_members().iter())
+        .partition(|member| presences[&member.keys.identity_key] == Presence::Unreachable);
+    if unreachable.is_empty() {
+        return;
+    }
+    let get_report = |member: &Validator| {
+        (
+            u128::from(member.stake.0),
+            node.network.find_missing_validators(&member.keys.identity_key),
+        )
+    };
+    let reports: Vec<_> = connected.into_iter().map(get_report).collect();
+    let connected_stake: u128 = reports.iter().map(|(stake, _)| stake).sum();
+    for identity in unreachable.into_iter().map(|member| member.keys.identity_key) {
+        let refutations = (reports.iter())
+            .filter(|(_, missing)| missing.as_ref().is_some_and(|list| !list.contains(&identity)));
+        let refuting_stake: u128 = refutations.map(|(stake, _)| stake).sum();
+        // Behind another observer, a node knows only that a quorum runs.
+        if reports.is_empty() || 2 * refuting_stake > connected_stake {
+            presences.insert(identity, Presence::Connected(Some(Activity::Committing)));
+        }
+    }
+}
+
 fn list_history_warnings(sync: &SyncStatus) -> Vec<(WarningKind, String)> {
     let gap_warning = sync.permanent_gaps.first().map(|first| {
         let message = format!(
@@ -420,7 +474,7 @@ impl DiagnosisMonitor {
         let own_activity = get_own_activity(node, replica, lacks_votes);
         node.network.set_activity(own_activity);
         let is_quiet = own_activity == Activity::Committing
-            && self.logged_kinds.is_empty()
+            && self.logged_kinds.iter().all(|kind| *kind == WarningKind::ScarceResource)
             && node.latest.diagnosis.borrow().epoch == replica.view.get_epoch();
         if is_quiet && now.monotonic < self.next_update_at {
             return;
@@ -438,6 +492,9 @@ impl DiagnosisMonitor {
         let sets = [set].into_iter().chain(state.get_next_validators());
         let mut presences: HashMap<_, _> =
             sets.flat_map(|set| set.iter_identities()).map(get_presence).collect();
+        if replica.is_current && replica.own_index.is_none() {
+            apply_peer_reports(node, set, &mut presences);
+        }
         let unreported_validators = (set.get_members().iter())
             .filter(|member| presences[&member.keys.identity_key] == Presence::Connected(None))
             .map(|member| member.account)
@@ -478,7 +535,10 @@ impl DiagnosisMonitor {
         let observation =
             Observation { node, replica, now, loaded_at, own_activity, presences, missing_since };
         let missing_validators = observation.list_missing_validators(set, |_| None);
+        let address_warning = describe_unreachable_address(node, replica, &own_identities)
+            .filter(|_| own_activity != Activity::CatchingUp);
         let mut diagnosis = Diagnosis {
+            is_address_unreachable: address_warning.is_some(),
             epoch: state.get_epoch(),
             warnings: Vec::new(),
             unreported_validators,
@@ -494,10 +554,18 @@ impl DiagnosisMonitor {
         let is_informed = own_activity != Activity::CatchingUp
             && running_duration >= MIN_STOP_DURATION
             && node.network.find_duplicate_process().is_none_or(|other| !other.has_priority);
+        node.network.set_missing_validators((is_informed && own_identity.is_some()).then(|| {
+            let absent = set.iter_identities().filter(|key| self.missing_since.contains_key(key));
+            absent.collect()
+        }));
         let mut warnings = list_warnings(&diagnosis);
         warnings.retain(|(kind, _)| is_informed || *kind == WarningKind::FillingDisk);
         warnings.extend(list_history_warnings(&node.latest.sync_status.borrow()));
         warnings.extend(list_signing_warnings(node, own_activity));
+        warnings.extend(address_warning.map(|message| (WarningKind::UnreachableAddress, message)));
+        let resources = node.latest.resources.borrow().clone();
+        let shortages = resources.iter().filter_map(Usage::describe_shortage);
+        warnings.extend(shortages.map(|message| (WarningKind::ScarceResource, message)));
         self.log_warnings(&warnings, &diagnosis, now.monotonic);
         diagnosis.warnings = warnings.into_iter().map(|(_, message)| message).collect();
         node.latest.diagnosis.send_replace(diagnosis);

@@ -27,6 +27,7 @@ use crate::health::Findings;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::participation::ParticipationStore;
+use crate::resources::Usage;
 use crate::submissions::{Submission, Submissions};
 use crate::votes::VoteTimes;
 
@@ -61,6 +62,7 @@ pub struct Latest {
     pub(crate) vote_times: watch::Sender<VoteTimes>,
     pub(crate) findings: watch::Sender<Findings>,
     pub(crate) diagnosis: watch::Sender<Diagnosis>,
+    pub(crate) resources: watch::Sender<Vec<Usage>>,
 }
 
 #[derive(Default)]

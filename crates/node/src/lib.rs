@@ -22,6 +22,7 @@ pub mod metrics;
 mod participation;
 mod preflight;
 mod process;
+mod resources;
 mod runtime;
 mod signer_process;
 mod spiller;

@@ -153,6 +153,7 @@ impl Metrics {
         }
         register_traffic(registry, node);
         register_diagnosis(registry, node);
+        register_resources(registry, node);
         register_participation(registry, node, &status);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &root)
@@ -238,6 +239,7 @@ fn register_diagnosis(registry: &mut Registry, node: &Node) {
     let gauges = [
         ("chain_stopped_seconds", "Since the last commit of a stopped chain, or 0", Some(diagnosis.chain_stopped_for_ms.map_or(0.0, convert_to_seconds))),
         ("missing_stake_ratio", "The part of the stake that is unheard or cannot vote", Some(diagnosis.missing_stake.0 as f64 / diagnosis.total_stake.0 as f64)),
+        ("is_address_unreachable", "1 if neither this validator nor another has reached its registered address", Some(diagnosis.is_address_unreachable.into())),
         ("is_late", "1 if the running handoff is late", Some(late.is_some().into())),
         ("disk_available_bytes", "Free space for the data directory", disk.map(|it| it.available_bytes as f64)),
         ("disk_total_bytes", "The size of the data directory's file system", disk.map(|it| it.total_bytes as f64)),
@@ -249,6 +251,17 @@ fn register_diagnosis(registry: &mut Registry, node: &Node) {
     registry.register("missing_validator_stake", help, build_stake_family(&diagnosis.missing_validators));
     let help = "The stake of each validator that a late handoff waits for";
     registry.register("late_validator_stake", help, build_stake_family(late.map_or(&[], |it| &it.missing_validators)));
+}
+
+fn register_resources(registry: &mut Registry, node: &Node) {
+    let [used, limits] = [(); 2].map(|()| Family::<_, Gauge<f64, AtomicU64>>::default());
+    for usage in node.latest.resources.borrow().iter() {
+        let labels = [("resource", usage.resource.name)];
+        used.get_or_create(&labels).set(usage.used as f64);
+        limits.get_or_create(&labels).set(usage.limit as f64);
+    }
+    registry.register("resource_used", "The use of each resource that has a limit", used);
+    registry.register("resource_limit", "The limit of that resource", limits);
 }
 
 #[rustfmt::skip]

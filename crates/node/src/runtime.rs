@@ -42,6 +42,7 @@ use crate::key_source::{KeySource, SignerHost};
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::participation::ParticipationStore;
+use crate::resources::ResourceMonitor;
 use crate::spiller::run_spiller;
 use crate::{NodeHandle, http, process};
 
@@ -233,6 +234,8 @@ pub fn run_application_node<A: Application>(
     )?;
     let monitor = HealthMonitor::new(node.clone(), &directory_monitor);
     spawn_thread("disk-health".into(), &failures, move || directory_monitor.run_checks())?;
+    let resource_monitor = ResourceMonitor::new(node.clone(), config);
+    spawn_thread("resources".into(), &failures, move || resource_monitor.run_checks())?;
     spawn_thread("health".into(), &failures, move || monitor.run_checks())?;
     let (api_node, cors_origins) = (node.clone(), config.cors_origins.clone());
     spawn_thread("http".into(), &failures, move || {

@@ -206,3 +206,28 @@ async fn the_load_time_of_a_node_does_not_count_as_a_stop_of_the_chain() -> Resu
     assert!(status.chain_stopped_for_ms <= Some(running_ms), "{running_ms} ms: {status:?}");
     Ok(())
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_warns_before_it_reaches_a_limit() -> Result<()> {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
+    let cluster = Cluster::start(LONG_EPOCH_MS).await?;
+    let read_usage = async |name: &str| {
+        read_metric(&cluster, &format!("handoff_resource_used{{resource=\"{name}\"}}")).await
+    };
+    wait_until(async || read_usage("file_descriptors").await.is_ok()).await?;
+    for name in ["file_descriptors", "system_memory_bytes", "memory_maps", "system_threads"] {
+        assert!(read_usage(name).await? > 0.0, "{name}");
+    }
+    // A running node needs no further thread, so this limit is harmless.
+    let pid = cluster.nodes[0].get_process().context("the node runs")?.get_pid();
+    let (pid, original) = (Pid::from_raw(pid.try_into()?), getrlimit(Resource::Nproc));
+    prlimit(pid, Resource::Nproc, Rlimit { current: Some(10), ..original })?;
+    let warning = "of the 10 threads of this user's limit are in use: raise LimitNPROC";
+    wait_for_status(&cluster, |status| crate::health::has_warning(status, warning)).await?;
+    assert_eq!(read_metric(&cluster, "handoff_resource_limit{resource=\"threads\"}").await?, 10.0);
+    prlimit(pid, Resource::Nproc, original)?;
+    wait_for_status(&cluster, |status| !crate::health::has_warning(status, warning)).await?;
+    Ok(())
+}

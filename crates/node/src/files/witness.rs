@@ -115,6 +115,10 @@ impl WitnessFiles {
         })
     }
 
+    pub fn get_directory(&self) -> &Path {
+        &self.path
+    }
+
     /// Returns the path of the witness of `identity`, which may not exist.
     pub fn get_path(&self, identity: &PublicKey) -> PathBuf {
         self.path.join(self.get_file_name(identity))

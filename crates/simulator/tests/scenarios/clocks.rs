@@ -101,7 +101,9 @@ fn handoffs_continue_after_a_jump_of_all_clocks_is_corrected() {
 
 #[test]
 fn chain_time_slews_during_a_jump_of_all_clocks_and_returns_after_its_correction() -> Outcome {
-    let mut simulation = start_configured_network(create_config(4))?;
+    let mut config = create_config(4);
+    config.chain.epoch_duration_ms = 30_000;
+    let mut simulation = start_configured_network(config)?;
     for node in 0..4 {
         let duration = (70 + 5 * node as u32) * SECOND;
         simulation.inject_fault(&[node], Fault::ClockSkew { skew_ms: HOUR_MS }, duration)?;
