@@ -42,6 +42,7 @@ mod simulation;
 mod staking;
 mod study;
 mod study_report;
+mod traffic;
 mod violation;
 mod witnesses;
 

@@ -1,22 +1,19 @@
 //! The reference run in simulation: one handoff with churn, load and a fault, across several regions,
 //! on nodes with limited [`Hardware`].
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_engine::{Message, ReplicaStatus};
-use handoff_types::{Epoch, PublicKey, Randomness, ReconfigurationCommand};
-use parking_lot::Mutex;
+use handoff_engine::ReplicaStatus;
+use handoff_types::{Epoch, Randomness, ReconfigurationCommand};
 
 use crate::machine::parse_positive_number;
 use crate::round_trips::RoundTripJitter;
 use crate::study_report::{Phase, StudyReport, Timeline};
 use crate::violation::require;
 use crate::{
-    Conditions, Config, Content, Fault, Hardware, NodeIndex, Regions, Report, Simulation, Stage,
-    StakeChange, Verdict, Violation,
+    Conditions, Config, Fault, Hardware, NodeIndex, Regions, Report, Simulation, Stage,
+    StakeChange, Violation,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -154,7 +151,7 @@ pub fn run_study(
         max_jitter: Duration::from_millis(study.hardware.jitter_ms.into()),
         sample_count: study.round_trip_samples,
     };
-    let anchors = simulation.track_anchors();
+    let traffic = simulation.track_traffic();
     simulation.submit_churn()?;
     simulation.run_for(WARM_UP)?;
     let nodes = Vec::from_iter(0..simulation.get_node_count());
@@ -166,9 +163,11 @@ pub fn run_study(
     let mut run = StudyRun { simulation, timeline, nodes, study, regions };
 
     run.finish_phase("warm-up", Duration::ZERO);
+    traffic.lock().clear_counts();
     run.run_until(|run| run.timeline.freeze.is_some())?;
     let steady_phase = run.finish_phase("steady", run.timeline.start);
-    let (frozen_at, locality_sizes) = (run.simulation.now, list_locality_sizes(&anchors.lock()));
+    let (frozen_at, locality_sizes) = (run.simulation.now, traffic.lock().list_locality_sizes());
+    let role_loads = traffic.lock().describe_roles(&run.simulation, &steady_phase);
     run.run_fault(fault, Duration::from_millis(sample_offset(seed, study.fault_spread_ms)))?;
     run.run_until(|run| run.timeline.gate_end.is_some())?;
     run.run_for(COOL_DOWN)?;
@@ -185,6 +184,7 @@ pub fn run_study(
         timeout_count,
         takeover_count,
         locality_sizes,
+        role_loads,
         transfers: std::mem::take(&mut simulation.probes.answered_transfers),
         timeline,
         phases,
@@ -192,29 +192,7 @@ pub fn run_study(
     Ok((report, simulation.get_report()))
 }
 
-/// Returns the number of nodes with each anchor, in descending order.
-fn list_locality_sizes(anchors: &BTreeMap<NodeIndex, PublicKey>) -> Vec<usize> {
-    let mut sizes = BTreeMap::<_, usize>::new();
-    anchors.values().for_each(|anchor| *sizes.entry(anchor).or_default() += 1);
-    let mut sizes = Vec::from_iter(sizes.into_values());
-    sizes.sort_unstable_by(|left, right| right.cmp(left));
-    sizes
-}
-
 impl Simulation {
-    /// Sets a filter that records the last anchor that each node has announced.
-    fn track_anchors(&mut self) -> Arc<Mutex<BTreeMap<NodeIndex, PublicKey>>> {
-        let anchors = Arc::new(Mutex::new(BTreeMap::new()));
-        let filter_anchors = anchors.clone();
-        self.set_filter(move |packet| {
-            if let Content::Consensus(Message::Locality(anchor)) = packet.content {
-                filter_anchors.lock().insert(packet.sender, *anchor);
-            }
-            Verdict::Deliver
-        });
-        anchors
-    }
-
     fn sample_validators(&mut self, count: usize) -> Vec<NodeIndex> {
         let mut nodes = Vec::from_iter(0..self.config.chain.stakes.len());
         (0..count).map(|_| nodes.swap_remove(self.randomness.sample_index(nodes.len()))).collect()

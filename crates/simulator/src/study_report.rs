@@ -64,6 +64,8 @@ pub struct StudyReport {
     pub takeover_count: u64,
     /// The number of nodes in each locality at the freeze, in descending order.
     pub locality_sizes: Vec<usize>,
+    /// One line for each role, with its CPU time and its messages before the freeze.
+    pub(crate) role_loads: String,
     /// From the submission to the answer of each transfer, in the order of the answers.
     pub(crate) transfers: Vec<Range<Duration>>,
     pub(crate) timeline: Timeline,
@@ -120,7 +122,7 @@ impl StudyReport {
 
 impl fmt::Display for StudyReport {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self { fault, summary, timeout_count, takeover_count, timeline, .. } = self;
+        let Self { fault, summary, timeout_count, takeover_count, timeline, role_loads, .. } = self;
         let ([steady, handoff], locality_sizes) = (&self.phases, &self.locality_sizes);
         let (frozen_at, gap) = (self.get_freeze_time(), self.find_longest_gap());
         let get_offset_ms = |time: Duration| time.as_millis() as i64 - frozen_at.as_millis() as i64;
@@ -152,7 +154,7 @@ impl fmt::Display for StudyReport {
              gap {gap_start}; leaders {leaders}\n  \
              p99 of each {SERIES_STEP:?} from 1 s before the freeze: {series:?}\n  \
              nodes in each locality at the freeze: {locality_sizes:?}\n  \
-             {steady}\n  {handoff}"
+             {steady}\n  {handoff}{role_loads}"
         )
     }
 }
