@@ -70,7 +70,7 @@ pub struct TuningProfile {
     /// A validator shortens at most one term in this time, which bounds what a false claim gains.
     pub abstention_interval: Duration,
 
-    /// The validators within this round trip of a node form its locality.
+    /// The validators within this round trip of a node form its locality. A distant quorum raises it.
     pub max_near_round_trip: Duration,
     /// Up to this many validators in one locality vote directly to the leader, which saves two hops.
     pub max_direct_voters: usize,

@@ -210,7 +210,7 @@ impl Replica {
             // A joiner's locality must be known when its first proposal is due.
             Message::Locality(anchor) => {
                 for identity in sender.peer.get_identities() {
-                    self.localities.record_anchor(*identity, anchor);
+                    self.localities.record_anchor(*identity, anchor, now);
                 }
             }
             Message::Command(command) if sender.is_validator() => {

@@ -9,6 +9,9 @@ use super::Replica;
 use crate::{Host, Message};
 
 pub(super) const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
+/// A validator is near within this fraction of the round trip to a quorum, or within the tuning's
+/// limit. A locality then tolerates as much jitter as is small beside a commit's message delays.
+const NEAR_ROUND_TRIP_DIVISOR: u32 = 5;
 
 impl Replica {
     pub(super) fn measure_network(&mut self, host: &mut dyn Host) {
@@ -25,7 +28,7 @@ impl Replica {
         let mut connected: Vec<_> = round_trips
             .iter()
             .zip(indices)
-            .filter_map(|(it, index)| Some(((*it)?, index)))
+            .filter_map(|(round_trip, index)| Some(((*round_trip)?, index)))
             .collect();
         connected.sort_unstable();
         let mut missing_stake = validators.get_required_stake(Threshold::TwoThirds);
@@ -49,17 +52,23 @@ impl Replica {
         let round_trips: Vec<_> = (round_trips.iter().zip(0..))
             .map(|(round_trip, index)| round_trip.filter(|_| !consensus.is_silent(index, now)))
             .collect();
-        let by_identity =
-            connected.iter().map(|(it, index)| (validators[*index].keys.identity_key, *it));
-        let max_round_trip = self.epochs.current.consensus.get_tuning().max_near_round_trip;
+        let by_identity = connected
+            .iter()
+            .map(|(round_trip, index)| (validators[*index].keys.identity_key, *round_trip));
+        let max_round_trip = (consensus.get_quorum_round_trip() / NEAR_ROUND_TRIP_DIVISOR)
+            .max(consensus.get_tuning().max_near_round_trip);
+        let (proposers, mut peers) = (self.list_proposers(true), host.list_peers());
+        peers.sort_by_key(|peer| !proposers.contains(peer));
         let Some((anchor, peers)) =
-            self.localities.update_own_anchor(by_identity, max_round_trip, host.list_peers(), now)
+            self.localities.update_own_anchor(by_identity, max_round_trip, &peers, now)
         else {
             // In one locality, a placement serves only to show which validators are inactive.
             let has_absent = round_trips.contains(&None);
             if self.commands.is_absence_reportable(&state, has_absent, now) {
-                let presence: Vec<_> =
-                    round_trips.iter().map(|it| it.and(Some(Duration::ZERO))).collect();
+                let presence: Vec<_> = round_trips
+                    .iter()
+                    .map(|round_trip| round_trip.and(Some(Duration::ZERO)))
+                    .collect();
                 self.report_round_trips(&presence, host);
             }
             return;
@@ -82,10 +91,10 @@ impl Replica {
             return;
         }
         let convert_to_ms =
-            |it: &Option<Duration>| it.and_then(|it| it.as_millis().try_into().ok());
+            |round_trip: &Option<Duration>| (*round_trip)?.as_millis().try_into().ok();
         let round_trips_ms: Vec<_> = round_trips
             .iter()
-            .map(|it| convert_to_ms(it).unwrap_or(UNKNOWN_ROUND_TRIP_MS))
+            .map(|round_trip| convert_to_ms(round_trip).unwrap_or(UNKNOWN_ROUND_TRIP_MS))
             .collect();
         let member = &voter.membership;
         let report =

@@ -332,7 +332,12 @@ impl Actor for Replica {
             }
             ReplicaInput::RecordConfirmed => self.resumption.record_confirmation(),
             // The poll that follows notices a disconnected leader, and releases signed votes.
-            ReplicaInput::Disconnected { peer } => self.generations.remove_peer(&peer),
+            ReplicaInput::Disconnected { peer } => {
+                self.generations.remove_peer(&peer);
+                peer.get_identities()
+                    .iter()
+                    .for_each(|identity| self.localities.record_disconnection(identity));
+            }
             ReplicaInput::SignerAnswered => {}
         }
         Ok(())
