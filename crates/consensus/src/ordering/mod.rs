@@ -17,7 +17,7 @@ use handoff_types::{
 
 pub(crate) use certificates::CertificateStore;
 pub(crate) use tree::{BlockId, Node, PathError, Verification};
-pub(crate) use voting::{MAX_SYNC_DELAY, OwnVotes};
+pub(crate) use voting::{MAX_SYNC_DELAY, OwnVotes, is_common_vote};
 
 use crate::context::EpochContext;
 use crate::{Certificates, ConsensusError};

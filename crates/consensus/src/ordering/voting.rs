@@ -25,7 +25,7 @@ const SIGNER_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A validator that has several blocks to vote for signs the newest, and every third one. So
 /// validators that lag by different amounts still sign some blocks in common.
-fn is_common_vote(round: Round) -> bool {
+pub(crate) fn is_common_vote(round: Round) -> bool {
     round.get_index().is_multiple_of(3)
 }
 

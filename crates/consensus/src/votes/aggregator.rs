@@ -1,8 +1,8 @@
 //! Turning votes and partial aggregates into certificates, at an aggregator or at the leader.
 //!
-//! An aggregator sends the sum of its group's votes to the other groups' aggregators and to the
-//! leader as soon as the expected votes are in, and again if more follow. It verifies each sum
-//! first, so an invalid one is its sender's fault.
+//! An aggregator sends the sum of its group's votes to the other groups' aggregators as soon as the
+//! expected votes are in, and again if more follow. It verifies each sum first, so an invalid one
+//! is its sender's fault. The leader gets the sums that its routing asks for.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -135,6 +135,7 @@ impl Aggregator {
             let (route, round) = (tally.route.clone(), target.round);
             let group =
                 outbox.own_index.and_then(|index| route.routing.find_served_group(index, round));
+            let is_reported = route.routing.is_reported(kind, round);
             let sum_votes = |selection: &[&Contribution]| {
                 let message = target.encode_message(kind, &context.domains);
                 sum_verified(&context.validators, &message, selection)
@@ -159,7 +160,8 @@ impl Aggregator {
                     let peers = peers.filter(|peer| !group.aggregators.contains(peer));
                     let partial = PartialAggregate { kind, target, votes };
                     let message = ConsensusMessage::PartialAggregate(partial);
-                    outbox.send_message(peers.chain([route.proposer]), message);
+                    outbox
+                        .send_message(peers.chain(is_reported.then_some(route.proposer)), message);
                 }
             }
             let contributions = tally.votes.values().chain(tally.partials.values());
@@ -178,7 +180,9 @@ impl Aggregator {
                 let peers =
                     route.routing.iter_collectors(round).filter(|_| has_bypass || has_unsent);
                 let message = ConsensusMessage::Certificate(certificate.clone());
-                let is_reported = has_unsent || round.0 % REPORT_PERIOD < 2;
+                let is_periodic = round.0 % REPORT_PERIOD < 2
+                    && (kind == VoteKind::Commit || !route.routing.samples_sums);
+                let is_reported = (has_unsent && is_reported) || is_periodic;
                 outbox.send_message(peers.chain(is_reported.then_some(route.proposer)), message);
                 certificates.push(certificate);
             }

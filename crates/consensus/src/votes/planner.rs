@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_types::{Round, Signers, Threshold, ValidatorIndex};
+use handoff_types::{Round, Signers, Threshold, ValidatorIndex, VoteKind};
 
 use super::routing::{MAX_AGGREGATORS, MAX_GROUPS, REDUNDANCY};
 use crate::condition::NetworkCondition;
@@ -122,17 +122,32 @@ impl RoutePlanner {
             let aggregators: Vec<_> = self.routing.iter_aggregators().collect();
             tracing::debug!(?aggregators, "naming the aggregators");
         }
+        self.routing.samples_sums = self.can_sample_sums(view, health);
+        let is_reported = self.routing.is_reported(VoteKind::Prepare, view.round);
         let previous = std::mem::take(&mut self.assignments);
         for (index, slot) in self.routing.iter_slots() {
             let new = Assignment { slot, named_at: view.now, awaited_since: None };
             let assignment = previous.get(&index).copied().unwrap_or(new);
-            let has_turn =
-                slot < REDUNDANCY || self.routing.find_served_group(index, view.round).is_some();
+            let has_turn = is_reported
+                && (slot < REDUNDANCY
+                    || self.routing.find_served_group(index, view.round).is_some());
             let awaited_since = assignment.awaited_since.or(has_turn.then_some(view.now));
             self.assignments.insert(index, Assignment { slot, awaited_since, ..assignment });
         }
         self.routing.standbys = self.select_standbys(view, health);
         self.routing.clone()
+    }
+
+    /// A leader to which a validator votes directly needs every sum, to add that vote to it.
+    fn can_sample_sums(&self, view: &PlanningView, health: &PeerHealth) -> bool {
+        let lifetime = view.condition.get_commit_timeout();
+        let votes_directly = |index| {
+            is_within(health[index].bypassed_at, lifetime, view.now)
+                || (self.routing.find_group(index).is_none()
+                    && (view.get_round_trip)(index).is_some())
+        };
+        self.routing.has_redundant_group(view.leader)
+            && !self.context.iter_indices().any(votes_directly)
     }
 
     /// Aggregators can feign delivery, so they also fail when most of their group bypasses them.

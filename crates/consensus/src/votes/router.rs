@@ -11,13 +11,12 @@ use std::time::Duration;
 
 use handoff_types::{Certificate, Round, Term, ValidatorIndex, VoteKind};
 
-use super::routing::REDUNDANCY;
 use crate::condition::NetworkCondition;
 use crate::context::EpochContext;
 use crate::effect::Outbox;
 use crate::health::PeerHealth;
 use crate::ordering::CertificateStore;
-use crate::{ConsensusMessage, Effect, Recipients, Routing, Vote, VoteGroup};
+use crate::{ConsensusMessage, Effect, Recipients, Routing, Vote};
 
 pub(crate) struct Route {
     pub proposer: ValidatorIndex,
@@ -26,7 +25,8 @@ pub(crate) struct Route {
 
 impl Route {
     pub fn has_role(&self, index: ValidatorIndex) -> bool {
-        self.proposer == index || self.routing.iter_aggregators().any(|it| it == index)
+        self.proposer == index
+            || self.routing.iter_aggregators().any(|aggregator| aggregator == index)
     }
 
     /// Lists the validators that sum the votes of `voter`.
@@ -39,10 +39,7 @@ impl Route {
     /// carries them if it is in no group. If its group has no other voter that could bypass faulty
     /// aggregators, it would not send its certificates to the other groups either.
     fn needs_proposer_broadcast(&self) -> bool {
-        self.routing.find_group(self.proposer).is_none_or(|VoteGroup { members, aggregators }| {
-            aggregators.len() < REDUNDANCY
-                || *members == aggregators.iter().copied().chain([self.proposer]).collect()
-        })
+        !self.routing.has_redundant_group(self.proposer)
     }
 }
 

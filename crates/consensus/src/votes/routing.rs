@@ -3,10 +3,11 @@
 use std::cmp::Reverse;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_types::{Round, Signers, ValidatorIndex, ValidatorSet};
+use handoff_types::{Round, Signers, ValidatorIndex, ValidatorSet, VoteKind};
 
 use crate::ConsensusError;
 use crate::context::EpochContext;
+use crate::ordering::is_common_vote;
 
 /// The validators of any further groups vote directly to the leader.
 pub(super) const MAX_GROUPS: usize = 32;
@@ -58,9 +59,26 @@ pub struct Routing {
     pub standbys: Vec<ValidatorIndex>,
     /// In a term's last block, the restarted validators for whose sake the term ends.
     pub abstainers: Signers,
+    /// Whether the leader needs the groups' sums only to judge their aggregators. It then gets its
+    /// certificates from its own group's collectors.
+    pub samples_sums: bool,
 }
 
 impl Routing {
+    /// Whether the collectors send the leader their sums of this kind and round.
+    pub(crate) fn is_reported(&self, kind: VoteKind, round: Round) -> bool {
+        !self.samples_sums || (kind == VoteKind::Prepare && is_common_vote(round))
+    }
+
+    /// Whether `leader` has two aggregators, and its group has another voter. That voter bypasses
+    /// faulty aggregators, which makes the leader form the certificates itself.
+    pub(super) fn has_redundant_group(&self, leader: ValidatorIndex) -> bool {
+        self.find_group(leader).is_some_and(|VoteGroup { members, aggregators }| {
+            aggregators.len() >= REDUNDANCY
+                && *members != aggregators.iter().copied().chain([leader]).collect()
+        })
+    }
+
     pub fn find_group(&self, member: ValidatorIndex) -> Option<&VoteGroup> {
         self.groups.iter().find(|group| group.members.contains(member))
     }
