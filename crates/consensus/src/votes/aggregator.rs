@@ -19,6 +19,7 @@ use crate::condition::NetworkCondition;
 use crate::context::EpochContext;
 use crate::effect::Outbox;
 use crate::health::{PeerHealth, is_within};
+use crate::ordering::is_common_vote;
 use crate::{ConsensusMessage, OrderingCore, PartialAggregate, VoteGroup};
 
 /// A partial aggregate leaves out the smallest votes, up to this fraction of their stake. So many
@@ -123,7 +124,7 @@ impl Aggregator {
         outbox: &mut Outbox,
         now: Duration,
     ) -> Vec<Certificate> {
-        let (context, mut certificates) = (&*self.context, Vec::new());
+        let (context, mut certificates) = (&*self.context, Vec::<Certificate>::new());
         let threshold =
             if planted_bug!("majority-quorum") { Threshold::OneHalf } else { Threshold::TwoThirds };
         let quorum = context.validators.get_required_stake(threshold);
@@ -131,8 +132,16 @@ impl Aggregator {
             core.store.is_new(*kind, target.round)
                 && (*kind == VoteKind::Commit || core.is_known_target(target))
         });
-        for (&(kind, target), tally) in &mut self.tallies {
+        // A certificate covers the earlier rounds. So a node that has fallen behind sums the newest
+        // round first, and of the others only those for which every lagging validator votes.
+        let mut newer_stakes = BTreeMap::<VoteKind, u128>::new();
+        for (&(kind, target), tally) in self.tallies.iter_mut().rev() {
             let (route, round) = (tally.route.clone(), target.round);
+            let is_skippable = !is_common_vote(round);
+            let has_newer_certificate = certificates.iter().any(|newer| newer.kind == kind);
+            if is_skippable && has_newer_certificate {
+                continue;
+            }
             let group =
                 outbox.own_index.and_then(|index| route.routing.find_served_group(index, round));
             let is_reported = route.routing.is_reported(kind, round);
@@ -148,8 +157,12 @@ impl Aggregator {
                 let stake: u128 = tally.iter_votes(group).map(|vote| vote.stake).sum();
                 tally.sent_stake = stake;
                 let stakes = (1, stake - stake / NEGLIGIBLE_FRACTION);
-                if let Some(votes) = sum_largest(health, tally.iter_votes(group), stakes, sum_votes)
+                let newer_stake = newer_stakes.entry(kind).or_default();
+                if (stake > *newer_stake || !is_skippable)
+                    && let Some(votes) =
+                        sum_largest(health, tally.iter_votes(group), stakes, sum_votes)
                 {
+                    *newer_stake = stake.max(*newer_stake);
                     tracing::trace!(epoch = %target.epoch, round = %target.round, ?kind, stake = %stake, "summed");
                     // The certificate then decodes one signature for the whole group.
                     let signers = votes.signers.list(&context.validators).unwrap_or_default();
@@ -187,6 +200,7 @@ impl Aggregator {
                 certificates.push(certificate);
             }
         }
+        certificates.reverse();
         certificates
     }
 }
