@@ -62,6 +62,9 @@ pub(crate) struct RoutePlanner {
     max_small_stake: u128,
     routing: Routing,
     assignments: BTreeMap<ValidatorIndex, Assignment>,
+    /// For each validator, whether its group's last sum lacked it. It may have stopped together with
+    /// the aggregator that is being replaced, and counts as active for a commit timeout after that.
+    is_missing_vote: Vec<bool>,
 }
 
 impl RoutePlanner {
@@ -74,7 +77,9 @@ impl RoutePlanner {
             remaining_stake == 0
         });
         let (routing, assignments) = Default::default();
-        Self { max_small_stake: last_stake.unwrap_or_default(), context, routing, assignments }
+        let is_missing_vote = vec![false; validators.get_members().len()];
+        let max_small_stake = last_stake.unwrap_or_default();
+        Self { max_small_stake, context, routing, assignments, is_missing_vote }
     }
 
     /// Starts from these roles: none in a new term, and the present ones after a takeover or a switch.
@@ -91,20 +96,26 @@ impl RoutePlanner {
     }
 
     /// `signers` are those of a partial aggregate or a certificate that `aggregator` sent. They
-    /// also show that the group gets its proposals, for which its active gateways are credited.
+    /// also show that the group gets its proposals, for which the gateways among them are credited.
     pub fn record_delivery(
         &mut self,
         aggregator: ValidatorIndex,
         signers: &Signers,
         is_active: impl Fn(ValidatorIndex) -> bool,
     ) {
-        if self.assignments.get(&aggregator).is_some_and(|it| it.awaited_since.is_some())
+        if self.assignments.contains_key(&aggregator)
             && let Some(group) = self.routing.find_group(aggregator)
             && !is_majority(&self.context, group, &is_active, |index| !signers.contains(index))
         {
-            let gateways = group.get_gateways().iter().copied().filter(|index| is_active(*index));
-            for index in gateways.chain([aggregator]) {
-                self.assignments.entry(index).and_modify(|it| it.awaited_since = None);
+            let gateways = group.get_gateways().iter().filter(|index| signers.contains(**index));
+            for index in gateways.chain([&aggregator]) {
+                self.assignments
+                    .entry(*index)
+                    .and_modify(|assignment| assignment.awaited_since = None);
+            }
+            for index in self.context.iter_indices().filter(|index| group.members.contains(*index))
+            {
+                self.is_missing_vote[usize::from(index)] = !signers.contains(index);
             }
         }
     }
@@ -200,8 +211,9 @@ impl RoutePlanner {
     ) -> Vec<ValidatorIndex> {
         let is_shared = members.len() >= self.context.tuning.min_shared_group_size;
         let find_holder = |slot| {
-            let is_holder =
-                |index: &_| self.assignments.get(index).is_some_and(|it| it.slot == slot);
+            let is_holder = |index: &_| {
+                self.assignments.get(index).is_some_and(|assignment| assignment.slot == slot)
+            };
             members.iter().copied().find(is_holder)
         };
         let slot_count = if is_shared { MAX_AGGREGATORS } else { REDUNDANCY };
@@ -214,7 +226,8 @@ impl RoutePlanner {
                 members.iter().copied().filter(is_free).min_by_key(|&index| {
                     let is_busy = self.routing.standbys.contains(&index);
                     let rank = view.schedule.rank_validator(view.round.get_term(), index);
-                    let preference = (has_large && self.is_large(index), is_busy, rank);
+                    let is_missing = self.is_missing_vote[usize::from(index)];
+                    let preference = (has_large && self.is_large(index), is_missing, is_busy, rank);
                     (!view.is_active(health, index), health[index].failed_at, preference)
                 })
             });
