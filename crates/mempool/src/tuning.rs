@@ -59,7 +59,8 @@ pub struct FlowTuning {
     /// The time between two batches of a gateway. It limits a proposer to 250 messages a second
     /// from each gateway, and the earlier of two gateways adds 1.3 ms on average.
     pub gateway_interval: Duration,
-    /// Up to this rate of all streams, each takes two gateways and also reaches the standbys.
+    /// Up to this rate of all streams, each takes all of its gateways and also reaches the standbys.
+    /// The rate is 18,000 transfers/s, so the backlog after a takeover at 12,000/s does not exceed it.
     pub max_redundant_bytes_per_second: f64,
     /// A node's own backlog extends the inclusion bound by at most this.
     pub max_backlog_allowance: Duration,
@@ -110,7 +111,7 @@ impl FlowTuning {
         batch_delay_per_item: Duration::from_micros(100),
         max_batch_delay: Duration::from_millis(15),
         gateway_interval: Duration::from_millis(10),
-        max_redundant_bytes_per_second: 2e6,
+        max_redundant_bytes_per_second: 3e6,
         max_backlog_allowance: Duration::from_millis(1500),
         max_proposal_age: Duration::from_secs(3),
         appeal_length: 4,

@@ -46,7 +46,7 @@ pub struct ConsensusView {
     pub is_current: bool,
     pub is_aggregating: bool,
     pub is_leading: bool,
-    /// Whether the load is too high for a stream to take two gateways.
+    /// Whether the load is too high for a stream to take several gateways.
     pub is_loaded: bool,
     /// It is false at a node that gets no proposals, which cannot tell which leader is at fault.
     pub can_complain: bool,

@@ -40,12 +40,12 @@ impl Replica {
         let open_epochs = self
             .epochs
             .iter()
-            .filter(|it| self.epochs.next.is_none() || !it.consensus.has_reached_boundary());
+            .filter(|live| self.epochs.next.is_none() || !live.consensus.has_reached_boundary());
         let indices = open_epochs.flat_map(|live| {
             live.consensus
                 .list_expected_proposers(with_standbys)
                 .into_iter()
-                .map(|it| live.get_identity(it))
+                .map(|index| live.get_identity(index))
         });
         let mut proposers: Vec<_> = indices.chain(self.predicted_leader).collect();
         proposers.sort_unstable();
@@ -80,8 +80,7 @@ impl Replica {
         let nonce = self.resumption.sample_nonce(&self.safety, &mut self.randomness);
         self.payloads.events.extend(nonce.map(ReplicaEvent::NonceSampled));
         // Under load, redundant copies would cost capacity. A standby gets its own when it leads.
-        self.payloads.is_loaded =
-            self.is_loaded() || self.block_sizer.is_loaded(host.get_time().monotonic);
+        self.payloads.is_loaded = self.block_sizer.is_loaded(host.get_time().monotonic);
         let mut proposers = self.list_proposers(!self.payloads.is_loaded);
         self.observers.announce_proposers(&proposers, host);
         let own_identity = proposers.extract_if(.., |peer| self.keyring.has_identity(peer)).last();
@@ -106,7 +105,7 @@ impl Replica {
     pub(super) fn post_update(&mut self, host: &mut dyn Host) {
         let commit_timeout =
             self.get_base_timeout() + self.epochs.current.consensus.get_load_allowance();
-        let is_loaded = self.payloads.is_loaded;
+        let (is_loaded, has_large_blocks) = (self.payloads.is_loaded, self.is_loaded());
         let live = self.epochs.get_open_mut();
         let consensus = &live.consensus;
         let leader = consensus.get_leader().filter(|_| consensus.is_receiving_proposals());
@@ -115,7 +114,7 @@ impl Replica {
         let bound = InclusionBound {
             timeout: consensus.get_inclusion_timeout() + round_trip.unwrap_or(commit_timeout),
             block_interval: consensus.get_tuning().block_interval,
-            expects_backlog: is_loaded || consensus.follows_timeout(),
+            expects_backlog: is_loaded || has_large_blocks || consensus.follows_timeout(),
             term_started_at: round_trip.map_or(Duration::ZERO, |_| consensus.get_term_start_time()),
         };
         let is_leading = consensus.get_leader() == consensus.get_own_index();
