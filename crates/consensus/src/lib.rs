@@ -41,4 +41,4 @@ pub use message::{
 };
 pub use ordering::{MissingBlock, OrderingCore};
 pub use tuning::TuningProfile;
-pub use votes::{Routing, VoteGroup};
+pub use votes::{Fanout, Role, Routing, Shares, VoteGroup};

@@ -49,7 +49,8 @@ pub struct TuningProfile {
     /// A late proposal counts against its leader with at most this, so one stall deposes nobody. A
     /// quarter of it is free for each proposal, and a total of four times it causes a complaint.
     pub pace_margin: Duration,
-    /// An aggregator waits this long for a group's last votes, which is about their spread.
+    /// An aggregator waits this long for a group's last votes, which is about their spread. It waits
+    /// as long for a partner's confirmation before it serves that partner's members.
     pub vote_linger: Duration,
     /// A validator measures one round trip through a mailbox in each such interval.
     pub ping_interval: Duration,

@@ -56,9 +56,11 @@ pub struct FlowTuning {
     /// loaded node thus sends at once, and a busy one sends batches.
     pub batch_delay_per_item: Duration,
     pub max_batch_delay: Duration,
-    /// The time between two batches of a gateway. It limits a proposer to 250 messages a second
-    /// from each gateway, and the earlier of two gateways adds 1.3 ms on average.
+    /// The gateways of a group send their batches in turn, this far apart, which adds half of it on
+    /// average. A proposer gets a batch from each group in this time.
     pub gateway_interval: Duration,
+    /// More groups than this extend that time, so a proposer gets at most 1,000 batches a second.
+    pub gateway_group_count: usize,
     /// Up to this rate of all streams, each takes all of its gateways and also reaches the standbys.
     /// The rate is 18,000 transfers/s, so the backlog after a takeover at 12,000/s does not exceed it.
     pub max_redundant_bytes_per_second: f64,
@@ -110,7 +112,8 @@ impl FlowTuning {
         max_congested_queue_length: 1024,
         batch_delay_per_item: Duration::from_micros(100),
         max_batch_delay: Duration::from_millis(15),
-        gateway_interval: Duration::from_millis(10),
+        gateway_interval: Duration::from_millis(5),
+        gateway_group_count: 5,
         max_redundant_bytes_per_second: 3e6,
         max_backlog_allowance: Duration::from_millis(1500),
         max_proposal_age: Duration::from_secs(3),

@@ -34,6 +34,7 @@ impl Consensus {
                 let result = self.handle_certificate(&certificate, now);
                 if let Some(sender) = sender {
                     self.health[sender].is_distrusted |= result.is_err();
+                    self.router.record_certificate_copy(sender, &certificate);
                     let signers = &certificate.quorum.votes.signers;
                     self.record_delivery(sender, certificate.get_round(), signers, now);
                 }

@@ -196,8 +196,10 @@ impl Consensus {
                 certificate,
                 &voters,
                 &mut self.outbox,
+                now,
             );
         }
+        self.router.send_overdue_certificates(&mut self.outbox, now);
         self.router.remove_decided_routes(self.core.store.get_commit_round());
         if let Some(voter) = self.voter.as_ref().filter(|_| !self.is_storage_backlogged) {
             self.own_votes.reserve_commit_votes(&self.core, (safety, voter), &certificates, now);

@@ -121,6 +121,8 @@ impl Consensus {
         // leader for the next epoch's first term.
         let can_hand_over = parent.round.get_term() == term
             && !(self.core.boundary.is_some() || has_command(&path) || payload.command.is_some());
+        let ends_epoch =
+            self.core.find_boundary(&path).is_some_and(|boundary| parent.height.next() >= boundary);
         let mut round = self.leadership.get_next_round();
         let view = PlanningView {
             schedule: &self.leadership.schedule,
@@ -139,6 +141,7 @@ impl Consensus {
             round = term.get_last_round();
             routing.abstainers = self.succession.abstainers.iter().copied().collect();
         }
+        routing.minimizes_messages &= !ends_epoch && round != term.get_last_round();
         let header = Header {
             epoch,
             round,

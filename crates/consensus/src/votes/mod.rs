@@ -2,6 +2,7 @@
 
 mod aggregator;
 mod conflicts;
+mod fanout;
 mod planner;
 mod router;
 mod routing;
@@ -9,6 +10,7 @@ mod signatures;
 
 pub(crate) use aggregator::Aggregator;
 pub(crate) use conflicts::ConflictDetector;
+pub use fanout::{Fanout, Role, Shares};
 pub(crate) use planner::{PlanningView, RoutePlanner};
 pub(crate) use router::VoteRouter;
 pub use routing::{Routing, VoteGroup};

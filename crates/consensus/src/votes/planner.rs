@@ -1,8 +1,8 @@
 //! A leader's choice of aggregators and standbys, and the replacement of those that fail.
 //!
 //! Roles are random by stake, so many small validators gain none. A *large* validator is one of
-//! those that hold the first third of the stake. When they stop, a quorum needs every region. So a
-//! pair of aggregators has at most one of them, and none is a standby while another can be.
+//! those that hold the first third of the stake. When they stop, a quorum needs every region. So
+//! each role has at most one of them, and none is a standby while another can be.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use handoff_types::{Round, Signers, Threshold, ValidatorIndex, VoteKind};
 
-use super::routing::{MAX_AGGREGATORS, MAX_GROUPS, REDUNDANCY};
+use super::routing::{MAX_AGGREGATORS, MAX_GROUPS, REDUNDANCY, ROLE_SLOTS};
 use crate::condition::NetworkCondition;
 use crate::context::EpochContext;
 use crate::health::{PeerHealth, is_within};
@@ -133,14 +133,14 @@ impl RoutePlanner {
             let aggregators: Vec<_> = self.routing.iter_aggregators().collect();
             tracing::debug!(?aggregators, "naming the aggregators");
         }
-        self.routing.samples_sums = self.can_sample_sums(view, health);
+        self.routing.minimizes_messages = self.can_minimize_messages(view, health);
         let is_reported = self.routing.is_reported(VoteKind::Prepare, view.round);
         let previous = std::mem::take(&mut self.assignments);
         for (index, slot) in self.routing.iter_slots() {
             let new = Assignment { slot, named_at: view.now, awaited_since: None };
             let assignment = previous.get(&index).copied().unwrap_or(new);
             let has_turn = is_reported
-                && (slot < REDUNDANCY
+                && (self.routing.find_gateway_group(index).is_some()
                     || self.routing.find_served_group(index, view.round).is_some());
             let awaited_since = assignment.awaited_since.or(has_turn.then_some(view.now));
             self.assignments.insert(index, Assignment { slot, awaited_since, ..assignment });
@@ -150,7 +150,7 @@ impl RoutePlanner {
     }
 
     /// A leader to which a validator votes directly needs every sum, to add that vote to it.
-    fn can_sample_sums(&self, view: &PlanningView, health: &PeerHealth) -> bool {
+    fn can_minimize_messages(&self, view: &PlanningView, health: &PeerHealth) -> bool {
         let lifetime = view.condition.get_commit_timeout();
         let votes_directly = |index| {
             is_within(health[index].bypassed_at, lifetime, view.now)
@@ -209,7 +209,10 @@ impl RoutePlanner {
         health: &PeerHealth,
         members: &[ValidatorIndex],
     ) -> Vec<ValidatorIndex> {
-        let is_shared = members.len() >= self.context.tuning.min_shared_group_size;
+        let eligible_count =
+            members.iter().filter(|index| view.is_eligible(health, **index)).count();
+        let is_shared = members.len() >= self.context.tuning.min_shared_group_size
+            && eligible_count >= MAX_AGGREGATORS;
         let find_holder = |slot| {
             let is_holder = |index: &_| {
                 self.assignments.get(index).is_some_and(|assignment| assignment.slot == slot)
@@ -219,7 +222,10 @@ impl RoutePlanner {
         let slot_count = if is_shared { MAX_AGGREGATORS } else { REDUNDANCY };
         let mut slots: Vec<_> = (0..slot_count).map(find_holder).collect();
         for slot in 0..slot_count {
-            let has_large = slots[slot ^ 1].is_some_and(|partner| self.is_large(partner));
+            let role_slots = ROLE_SLOTS.into_iter().find(|role_slots| role_slots.contains(&slot));
+            let mut partners =
+                role_slots.into_iter().flatten().filter_map(|slot| *slots.get(slot)?);
+            let has_large = partners.any(|partner| self.is_large(partner));
             let is_free =
                 |index: &_| !slots.contains(&Some(*index)) && view.is_eligible(health, *index);
             slots[slot] = slots[slot].or_else(|| {

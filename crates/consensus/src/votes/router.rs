@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use handoff_types::{Certificate, Round, Term, ValidatorIndex, VoteKind};
 
+use super::{Fanout, Role, Shares};
 use crate::condition::NetworkCondition;
 use crate::context::EpochContext;
 use crate::effect::Outbox;
@@ -51,6 +52,8 @@ pub(crate) struct VoteRouter {
     sent: VecDeque<(Vote, Duration)>,
     /// After a vote had to be resent, the next ones also go to the leader until this time.
     bypass_until: Duration,
+    /// The prepare and the commit certificates that this node passes on as a collector.
+    fanouts: [Fanout<Certificate>; 2],
 }
 
 impl VoteRouter {
@@ -133,27 +136,53 @@ impl VoteRouter {
         }
     }
 
+    pub fn record_certificate_copy(&mut self, sender: ValidatorIndex, certificate: &Certificate) {
+        self.fanouts[certificate.kind as usize].record_copy(sender, certificate.get_round());
+    }
+
+    /// Sends the certificates that this node's partner has not confirmed to that partner's members.
+    pub fn send_overdue_certificates(&mut self, outbox: &mut Outbox, now: Duration) {
+        for fanout in &mut self.fanouts {
+            for (members, certificate) in fanout.take_overdue_messages(now) {
+                outbox.send_message(members, ConsensusMessage::Certificate(certificate));
+            }
+            if let Some(deadline) = fanout.get_deadline() {
+                outbox.poll_deadline(deadline, now);
+            }
+        }
+    }
+
     /// Passes a new certificate on to the validators that vote through this node, whoever formed
     /// it, and to `bypassing_voters`.
     pub fn distribute_certificate(
-        &self,
+        &mut self,
         context: &EpochContext,
         certificate: &Certificate,
         bypassing_voters: &[ValidatorIndex],
         outbox: &mut Outbox,
+        now: Duration,
     ) {
         let Some((route, own_index)) =
-            self.find_route(certificate.get_round()).zip(outbox.own_index)
+            self.find_route(certificate.get_round()).cloned().zip(outbox.own_index)
         else {
             return;
         };
         let (message, routing) =
             (ConsensusMessage::Certificate(certificate.clone()), &route.routing);
-        let (group, is_proposer) = (
-            routing.find_served_group(own_index, certificate.get_round()),
-            route.proposer == own_index,
-        );
-        let members = group.map(|group| group.list_members(&context.validators, own_index));
+        let (role, is_proposer) =
+            ((Role::Collector, certificate.get_round()), route.proposer == own_index);
+        let members =
+            Shares::new(&context.validators, routing, role, own_index).map(|mut shares| {
+                let (members, delay) =
+                    (std::mem::take(&mut shares.recipients), context.tuning.vote_linger);
+                self.fanouts[certificate.kind as usize].defer_message(
+                    certificate,
+                    shares,
+                    delay,
+                    now,
+                );
+                members
+            });
         let is_direct = |index: &ValidatorIndex| {
             (is_proposer && routing.find_group(*index).is_none())
                 || bypassing_voters.binary_search(index).is_ok()

@@ -1,9 +1,9 @@
 //! The roles that a leader assigns with each proposal.
 
-use std::cmp::Reverse;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_types::{Round, Signers, ValidatorIndex, ValidatorSet, VoteKind};
+use handoff_types::{Round, Signers, ValidatorIndex, VoteKind};
 
 use crate::ConsensusError;
 use crate::context::EpochContext;
@@ -13,8 +13,10 @@ use crate::ordering::is_common_vote;
 pub(super) const MAX_GROUPS: usize = 32;
 /// This many validators share each role, so the failure of one costs no time.
 pub(super) const REDUNDANCY: usize = 2;
-/// A large group has a pair for proposals, one for even rounds' votes, and one for odd rounds'.
-pub(super) const MAX_AGGREGATORS: usize = 3 * REDUNDANCY;
+/// The slots of a large group's roles: the gateways, and the collectors of even and of odd rounds. A
+/// later round covers for both collectors of a pair, but nothing covers for the gateways.
+pub(super) const ROLE_SLOTS: [Range<usize>; 3] = [0..3, 3..5, 5..7];
+pub(super) const MAX_AGGREGATORS: usize = ROLE_SLOTS[2].end;
 
 /// Validators that are near each other. Their aggregators pass proposals and certificates on to
 /// them, and sum their votes.
@@ -25,29 +27,26 @@ pub struct VoteGroup {
 }
 
 impl VoteGroup {
+    /// Whether each role has its own holders. Otherwise the first two aggregators have all roles.
+    pub(super) fn has_separate_roles(&self) -> bool {
+        self.aggregators.len() == MAX_AGGREGATORS
+    }
+
+    fn get_holders(&self, role_index: usize) -> &[ValidatorIndex] {
+        match self.has_separate_roles() {
+            true => &self.aggregators[ROLE_SLOTS[role_index].clone()],
+            false => &self.aggregators[..self.aggregators.len().min(REDUNDANCY)],
+        }
+    }
+
     /// Returns the aggregators that pass on the proposals, and the members' transactions.
     pub fn get_gateways(&self) -> &[ValidatorIndex] {
-        self.aggregators.chunks(REDUNDANCY).next().unwrap_or_default()
+        self.get_holders(0)
     }
 
     /// Returns the aggregators that sum the votes of `round`, and pass on its certificates.
     pub fn get_collectors(&self, round: Round) -> &[ValidatorIndex] {
-        let pair = self.aggregators.chunks(REDUNDANCY).nth(1 + (round.0 % 2) as usize);
-        pair.unwrap_or(self.get_gateways())
-    }
-
-    /// Lists the members in the order in which `aggregator` serves them. The copies leave one after
-    /// another, so each aggregator begins with another half, and with the largest in it.
-    pub fn list_members(
-        &self,
-        validators: &ValidatorSet,
-        aggregator: ValidatorIndex,
-    ) -> Vec<ValidatorIndex> {
-        let mut members = self.members.list(validators).unwrap_or_default();
-        let is_first = self.aggregators.iter().step_by(REDUNDANCY).any(|it| *it == aggregator);
-        members
-            .sort_by_key(|index| ((index % 2 == 0) == is_first, Reverse(validators[*index].stake)));
-        members
+        self.get_holders(1 + (round.0 % 2) as usize)
     }
 }
 
@@ -59,15 +58,15 @@ pub struct Routing {
     pub standbys: Vec<ValidatorIndex>,
     /// In a term's last block, the restarted validators for whose sake the term ends.
     pub abstainers: Signers,
-    /// Whether the leader needs the groups' sums only to judge their aggregators. It then gets its
-    /// certificates from its own group's collectors.
-    pub samples_sums: bool,
+    /// Whether the leader gets only a sample of the sums, and the aggregators divide the copies for
+    /// their groups. It is false while any vote needs the leader, and if no proposal may follow.
+    pub minimizes_messages: bool,
 }
 
 impl Routing {
     /// Whether the collectors send the leader their sums of this kind and round.
     pub(crate) fn is_reported(&self, kind: VoteKind, round: Round) -> bool {
-        !self.samples_sums || (kind == VoteKind::Prepare && is_common_vote(round))
+        !self.minimizes_messages || (kind == VoteKind::Prepare && is_common_vote(round))
     }
 
     /// Whether `leader` has two aggregators, and its group has another voter. That voter bypasses
@@ -81,6 +80,10 @@ impl Routing {
 
     pub fn find_group(&self, member: ValidatorIndex) -> Option<&VoteGroup> {
         self.groups.iter().find(|group| group.members.contains(member))
+    }
+
+    pub fn find_gateway_group(&self, gateway: ValidatorIndex) -> Option<&VoteGroup> {
+        self.groups.iter().find(|group| group.get_gateways().contains(&gateway))
     }
 
     /// Returns the group whose votes of `round` the `collector` sums.

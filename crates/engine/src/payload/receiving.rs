@@ -11,6 +11,7 @@ use handoff_mempool::{Purpose, Route, Segment};
 use handoff_types::{Peer, PublicKey, Time, decode};
 
 use super::PayloadActor;
+use super::update::GatewayTurn;
 use crate::penalties::Sender;
 use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message, VerifiedBatches, VerifierInput};
 
@@ -54,6 +55,21 @@ impl PayloadActor {
         Route { peer, is_staked: true, origin, purpose: Purpose::Propose }
     }
 
+    /// Returns the time of the job after one at `now`. The gateways of a group take turns by their wall
+    /// clocks. Clocks that disagree only move the turns closer together.
+    fn plan_next_job(&self, now: Time) -> Duration {
+        let tuning = &self.mempool.tuning;
+        let Some(GatewayTurn { rank, gateway_count, group_count }) = self.view.find_gateway_turn()
+        else {
+            return now.monotonic + 2 * tuning.gateway_interval;
+        };
+        let factor = (group_count as f64 / tuning.gateway_group_count as f64).max(1.0);
+        let turn_ms = (tuning.gateway_interval.mul_f64(factor).as_millis() as u64).max(1);
+        let period_ms = turn_ms * gateway_count as u64;
+        let elapsed_ms = (now.wall_ms % period_ms + period_ms - turn_ms * rank as u64) % period_ms;
+        now.monotonic + Duration::from_millis(period_ms - elapsed_ms)
+    }
+
     /// Has the received items verified, and returns when to continue. A node collects a batch
     /// first, unless it leads and its verifier is idle.
     pub(super) fn request_verification(&mut self, host: &mut dyn Host) -> Option<Duration> {
@@ -71,7 +87,7 @@ impl PayloadActor {
             if batches.is_empty() {
                 break;
             }
-            self.next_job_at = now.monotonic + self.mempool.tuning.gateway_interval;
+            self.next_job_at = self.plan_next_job(now);
             self.job_count += 1;
             host.post(VerifierInput::VerifyBatches(batches));
         }

@@ -22,12 +22,16 @@ impl ConsensusView {
             .collect()
     }
 
-    /// Lists the gateways through which this node sends. A gateway sends its own stream directly.
+    /// Lists the gateways through which this node sends. A large group's gateway is among its own.
+    /// A gateway sends directly in a small group, and under load, when it sends batches anyway.
     fn list_own_gateways(&self, resend_count: usize, host: &dyn Host) -> Vec<PublicKey> {
         let mut gateways: Vec<_> =
             self.own_identities.iter().flat_map(|own| self.iter_gateways(*own)).collect();
-        let is_gateway = gateways.iter().any(|gateway| self.own_identities.contains(gateway));
-        gateways.retain(|gateway| !is_gateway && host.is_connected(gateway));
+        let is_own = |gateway: &PublicKey| self.own_identities.contains(gateway);
+        if gateways.iter().any(is_own) && (self.is_loaded || gateways.len() <= 2) {
+            return Vec::new();
+        }
+        gateways.retain(|gateway| is_own(gateway) || host.is_connected(gateway));
         if self.is_loaded && gateways.len() > 1 {
             let offset = usize::from(self.own_identities[0].0[0]) + resend_count;
             gateways = vec![gateways[offset % gateways.len()]];
@@ -44,12 +48,28 @@ impl PayloadActor {
         });
         if !items.is_empty() {
             self.enqueue_own_items(&items, host);
-            let gateways = self.view.list_own_gateways(self.resend_count, host);
-            let proposers =
-                if gateways.is_empty() { self.view.targets.proposers.as_slice() } else { &[] };
+            let mut gateways = self.view.list_own_gateways(self.resend_count, host);
+            let is_direct = gateways.is_empty();
+            let own_gateway = gateways
+                .extract_if(.., |gateway| self.view.own_identities.contains(gateway))
+                .last();
+            own_gateway
+                .into_iter()
+                .for_each(|identity| self.relay_own_items(identity, &items, host));
+            let proposers = if is_direct { self.view.targets.proposers.as_slice() } else { &[] };
             self.send_items(items, proposers, gateways, host);
         }
         deadline
+    }
+
+    /// Adds `items` to this gateway's next batch, since a message for each would burden the proposers.
+    fn relay_own_items(&mut self, peer: PublicKey, items: &[(Class, Item)], host: &dyn Host) {
+        let route = Route { peer, is_staked: true, origin: Some(peer), purpose: Purpose::Relay };
+        let mut segment = Segment::default();
+        segment.extend(items.iter().cloned());
+        self.use_mempool(host.get_time(), |mempool, conditions| {
+            mempool.receive_segment(route, segment, conditions)
+        });
     }
 
     /// Gives everything that is in flight to the targets that are not among `previous`.

@@ -66,7 +66,25 @@ pub struct StreamTargets {
     pub upstream_gateway: Option<PublicKey>,
 }
 
+/// This node's position among the gateways of its group.
+pub(super) struct GatewayTurn {
+    pub rank: usize,
+    pub gateway_count: usize,
+    pub group_count: usize,
+}
+
 impl ConsensusView {
+    /// Returns this node's turn in the newest live epoch in which it is a gateway.
+    pub(super) fn find_gateway_turn(&self) -> Option<GatewayTurn> {
+        self.groups.iter().find_map(|(validators, groups)| {
+            let index = self.own_identities.iter().find_map(|own| validators.find_identity(own))?;
+            groups.iter().map(VoteGroup::get_gateways).find_map(|gateways| {
+                let rank = gateways.iter().position(|gateway| *gateway == index)?;
+                Some(GatewayTurn { rank, gateway_count: gateways.len(), group_count: groups.len() })
+            })
+        })
+    }
+
     /// Yields the gateways of `origin` in the newest live epoch that gives it any.
     pub(super) fn iter_gateways(&self, origin: PublicKey) -> impl Iterator<Item = PublicKey> {
         let gateways = self.groups.iter().find_map(|(validators, groups)| {

@@ -192,6 +192,10 @@ impl Replica {
         let proposer = Sender::new(Peer::new([member.keys.identity_key]), &live.state);
         let is_direct = sender.peer.get_identities().contains(&proposer.identity);
         let acceptance = live.consensus.screen_header(header);
+        let sender_index = live.state.get_validators().find_peer(&sender.peer);
+        sender_index
+            .into_iter()
+            .for_each(|index| live.proposal_fanout.record_copy(index, header.round));
         if self.penalties.is_penalized(&proposer, now)
             || proposal.justification.is_some()
             || (acceptance == Acceptance::Ignored && !is_direct)
@@ -210,12 +214,15 @@ impl Replica {
         }
         // The block tree accepts a header once, and has limited room, which bounds the relaying.
         let is_new = matches!(acceptance, Acceptance::Accepted(_));
-        let recipients =
-            if is_new { live.list_relay_recipients(&proposal, &payload) } else { Vec::new() };
+        let shares = is_new.then(|| live.find_gateway_shares(&proposal)).flatten();
+        let recipients = if is_new {
+            live.list_relay_recipients(&proposal, &payload, shares.as_ref())
+        } else {
+            Vec::new()
+        };
         let own_index = live.consensus.get_own_index().filter(|_| is_new);
         let is_standby = own_index.is_some_and(|index| proposal.routing.standbys.contains(&index));
         // The connection authenticates a direct proposal, but a relay answers for what it passes on.
-        let sender_index = live.state.get_validators().find_peer(&sender.peer);
         if (!is_direct || is_standby || !recipients.is_empty())
             && let Err(error) = verify_relayed(
                 live.consensus.get_domains(),
@@ -241,6 +248,11 @@ impl Replica {
             signature,
         });
         relayed.iter().for_each(|message| message.send(&recipients, host));
+        if let Some((shares, message)) = shares.zip(relayed.clone()) {
+            let (message, delay) =
+                ((header.proposer, message), live.consensus.get_tuning().vote_linger);
+            live.proposal_fanout.defer_message(&message, shares, delay, now);
+        }
         if is_new {
             live.inherited_proposal = relayed.filter(|_| is_standby);
         }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_chain::Snapshot;
-use handoff_consensus::{Consensus, EpochConfig, Proposal, Recipients, Schedule, TuningProfile};
+use handoff_consensus::{
+    Consensus, EpochConfig, Fanout, Proposal, Recipients, Role, Schedule, Shares, TuningProfile,
+};
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_types::{
     Block, ChainHead, Domain, Epoch, EpochState, Height, Lineage, Parameters, PublicKey, Round,
@@ -23,6 +25,8 @@ pub(super) struct LiveEpoch {
     /// The leader's latest signed proposal, while this node is its standby. A leader that stops in
     /// the middle of a broadcast leaves aggregators without it, so a takeover sends it again.
     pub inherited_proposal: Option<Message>,
+    /// The signed proposals that this node passes on as a gateway, each with its proposer.
+    pub proposal_fanout: Fanout<(ValidatorIndex, Message)>,
 }
 
 impl LiveEpoch {
@@ -49,22 +53,45 @@ impl LiveEpoch {
         identities.filter(|it| self.state.get_validators().find_identity(it).is_none()).collect()
     }
 
-    /// Returns the nodes to which this node passes on a proposal: its group if it is an aggregator,
-    /// and the relays to which it sends a shard.
-    pub fn list_relay_recipients(
+    /// Returns the members to which this node passes on a proposal, if it is a gateway.
+    pub fn find_gateway_shares(
         &self,
         Proposal { header, routing, .. }: &Proposal,
+    ) -> Option<Shares> {
+        let role = (Role::Gateway, header.round);
+        Shares::new(self.state.get_validators(), routing, role, self.consensus.get_own_index()?)
+    }
+
+    fn list_identities(
+        &self,
+        members: &[ValidatorIndex],
+        proposer: ValidatorIndex,
+    ) -> Vec<PublicKey> {
+        let others = members.iter().filter(|index| **index != proposer);
+        others.map(|index| self.get_identity(*index)).collect()
+    }
+
+    /// Sends the proposals that another gateway has not confirmed to that gateway's members. Returns
+    /// when to call this again.
+    pub fn send_overdue_proposals(&mut self, host: &mut dyn Host) -> Option<Duration> {
+        let overdue = self.proposal_fanout.take_overdue_messages(host.get_time().monotonic);
+        for (members, (proposer, message)) in overdue {
+            message.send(&self.list_identities(&members, proposer), host);
+        }
+        self.proposal_fanout.get_deadline()
+    }
+
+    /// Returns the nodes to which this node passes on a proposal at once: those of its `shares`, and
+    /// the relays to which it sends a shard.
+    pub fn list_relay_recipients(
+        &self,
+        Proposal { header, .. }: &Proposal,
         payload: &Delivery,
+        shares: Option<&Shares>,
     ) -> Vec<PublicKey> {
         let (validators, own_index) = (self.state.get_validators(), self.consensus.get_own_index());
-        let members = own_index.and_then(|index| {
-            let group = routing.groups.iter().find(|it| it.get_gateways().contains(&index))?;
-            Some(group.list_members(validators, index))
-        });
-        let mut members = members.unwrap_or_default();
-        members.retain(|index| *index != header.proposer && Some(*index) != own_index);
-        let mut recipients: Vec<_> =
-            members.into_iter().map(|index| self.get_identity(index)).collect();
+        let members = shares.map_or(&[][..], |shares| &shares.recipients);
+        let mut recipients = self.list_identities(members, header.proposer);
         if let (Delivery::Shards { manifest, plan }, Some(own_index)) = (payload, own_index)
             && let Some(assignment) = plan.assign_relays(manifest, validators)
         {
@@ -229,5 +256,10 @@ fn start_epoch(
     blocks
         .filter(|block| block.header.epoch == epoch)
         .for_each(|it| consensus.core.add_journaled_block(it));
-    LiveEpoch { state: state.clone(), consensus, inherited_proposal: None }
+    LiveEpoch {
+        state: state.clone(),
+        consensus,
+        inherited_proposal: None,
+        proposal_fanout: Fanout::default(),
+    }
 }

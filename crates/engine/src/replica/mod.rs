@@ -369,7 +369,10 @@ impl Actor for Replica {
         self.resumption.resume_if_stalled(&mut self.epochs, &mut self.safety, &self.keyring, host);
         let proposal_deadline = self.drive_consensus(host);
         self.update_payload_actor(host);
-        let deadlines = [self.next_tick_at, proposal_deadline, self.fetch_missing_blocks(host)];
+        let relay_deadline =
+            self.epochs.iter_mut().filter_map(|live| live.send_overdue_proposals(host)).min();
+        let deadlines =
+            [self.next_tick_at, proposal_deadline, relay_deadline, self.fetch_missing_blocks(host)];
         let consensus_deadlines = self.epochs.iter().map(|live| live.consensus.get_deadline());
         Ok(deadlines.into_iter().chain(consensus_deadlines).flatten().min())
     }

@@ -135,7 +135,9 @@ impl Replica {
         recipients.sort_by_cached_key(|peer| Reverse(get_stake(peer)));
         let max_inline_bytes = FlowTuning::new(self.options.has_shared_cores).max_inline_bytes;
         let payload_bytes = get_encoded_size(&payload);
-        let (delivery, shards) = if payload_bytes * (aggregators.len() + recipients.len())
+        // The copies for the non-voters leave last, and delay no vote.
+        let voter_count = recipients.iter().filter(|peer| get_stake(peer).is_some()).count();
+        let (delivery, shards) = if payload_bytes * (aggregators.len() + voter_count)
             <= max_inline_bytes
             && (aggregators.is_empty() || payload_bytes <= MAX_RELAYED_INLINE_BYTES)
         {
