@@ -96,7 +96,8 @@ impl Replica {
             self.generations.record_proven_lineage(fetched.lineage.clone());
         }
         self.adopt_proven_lineage(host);
-        if self.forks.has_conflict() {
+        // A snapshot waits too, since each installation appends records to the journal.
+        if self.forks.has_conflict() || host.is_storage_backlogged() {
             return false;
         }
         if let Some(fetched) = self.execution.fetched_chain.take() {
@@ -110,9 +111,6 @@ impl Replica {
                 return true;
             }
             self.report_progress(host);
-        }
-        if host.is_storage_backlogged() {
-            return false;
         }
         let now = host.get_time();
         while let Some((page, origin, bytes)) = self.execution.pages.pop_front() {
