@@ -204,7 +204,8 @@ impl Handoff {
         status.session_id = Some(self.session.get_id());
         status.dealer_stake_received = sum_stake(dealers, &received);
         status.dealer_stake_required = Amount(dealers.get_required_stake(Threshold::OneHalf));
-        status.missing_dealers = list_accounts(dealers, |index| !received.contains(&index));
+        status.missing_dealers =
+            list_accounts(dealers, |index| received.binary_search(&index).is_err());
         status.attested_stake = sum_stake(dealers, &merge(dealers, |progress| &progress.attesters));
         status.attested_stake_required = Amount(dealers.get_required_stake(Threshold::OneThird));
         status.endorsed_weight_required = key.get_threshold();
@@ -219,9 +220,10 @@ impl Handoff {
                 if status.attested_stake >= status.attested_stake_required {
                     let ready = merge(recipients, |progress| &progress.ready);
                     status.not_ready =
-                        list_accounts(recipients, |index| !prepared.contains(&index));
+                        list_accounts(recipients, |index| prepared.binary_search(&index).is_err());
                     status.awaiting_connections = list_accounts(recipients, |index| {
-                        prepared.contains(&index) && !ready.contains(&index)
+                        prepared.binary_search(&index).is_ok()
+                            && ready.binary_search(&index).is_err()
                     });
                 }
                 return;
@@ -240,7 +242,7 @@ impl Handoff {
         let endorsers = merge(dealers, |progress| &progress.endorsers);
         status.endorsed_weight = endorsers.iter().map(|index| key.get_weight(*index)).sum();
         status.missing_endorsers = list_accounts(dealers, |index| {
-            key.get_weight(index) > 0 && !endorsers.contains(&index)
+            key.get_weight(index) > 0 && endorsers.binary_search(&index).is_err()
         });
     }
 }

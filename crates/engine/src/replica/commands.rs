@@ -28,6 +28,8 @@ pub(super) struct CommandPool {
     pub pending: Option<ReconfigurationCommand>,
     /// The epoch and the sequence number of the placement that the reports are for.
     placement_id: (Epoch, u64),
+    /// The landmarks of that placement, once a report has arrived.
+    landmarks: Option<Landmarks>,
     reports: BTreeMap<ValidatorIndex, RoundTripReport>,
     placement_due_at: Option<Duration>,
     next_report_at: Duration,
@@ -48,6 +50,7 @@ impl CommandPool {
         let placement_id = (state.get_epoch(), state.get_placement_sequence());
         if std::mem::replace(&mut self.placement_id, placement_id) != placement_id {
             self.reports.clear();
+            self.landmarks = None;
             (self.placement_due_at, self.next_report_at) = (None, Duration::ZERO);
         }
     }
@@ -88,7 +91,8 @@ impl CommandPool {
         now: Duration,
     ) -> Result<(), PlacementError> {
         if let Entry::Vacant(entry) = self.reports.entry(report.reporter) {
-            let landmarks = Landmarks::for_next_placement(state);
+            let landmarks =
+                self.landmarks.get_or_insert_with(|| Landmarks::for_next_placement(state));
             if landmarks.get_weight(report.reporter) == 0 {
                 return Err(PlacementError::Landmark { reporter: report.reporter });
             }
