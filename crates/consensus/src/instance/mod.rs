@@ -173,6 +173,8 @@ impl Consensus {
         let deadline = self.outbox.deadline.take().unwrap_or(now);
         self.condition.record_lateness(now.saturating_sub(deadline));
         if self.core.is_finished() {
+            // The caller may have committed the last block since its certificate arrived.
+            self.distribute_certificates(now);
             return;
         }
         for vote in self.own_votes.release_votes(&self.core, safety, now) {
@@ -188,18 +190,7 @@ impl Consensus {
         self.follow_certified_block(now);
         self.poll_takeover(safety, get_round_trip, now);
         self.poll_view_change(safety, get_round_trip, time);
-        let certificates = std::mem::take(&mut self.new_certificates);
-        for certificate in &certificates {
-            let voters = self.list_bypassing_voters(now);
-            self.router.distribute_certificate(
-                &self.context,
-                certificate,
-                &voters,
-                &mut self.outbox,
-                now,
-            );
-        }
-        self.router.send_overdue_certificates(&mut self.outbox, now);
+        let certificates = self.distribute_certificates(now);
         self.router.remove_decided_routes(self.core.store.get_commit_round());
         if let Some(voter) = self.voter.as_ref().filter(|_| !self.is_storage_backlogged) {
             self.own_votes.reserve_commit_votes(&self.core, (safety, voter), &certificates, now);
@@ -216,6 +207,23 @@ impl Consensus {
         let (store, leader) = (&self.core.store, self.get_leader());
         self.router.resend_votes(store, &self.condition, leader, &mut self.outbox, now);
         self.send_pings(safety, get_round_trip, now);
+    }
+
+    /// Passes on the certificates that were adopted since the last poll, and returns them.
+    fn distribute_certificates(&mut self, now: Duration) -> Vec<Certificate> {
+        let certificates = std::mem::take(&mut self.new_certificates);
+        for certificate in &certificates {
+            let voters = self.list_bypassing_voters(now);
+            self.router.distribute_certificate(
+                &self.context,
+                certificate,
+                &voters,
+                &mut self.outbox,
+                now,
+            );
+        }
+        self.router.send_overdue_certificates(&mut self.outbox, now);
+        certificates
     }
 
     pub fn pop_effect(&mut self) -> Option<Effect> {
