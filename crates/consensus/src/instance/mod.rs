@@ -209,9 +209,16 @@ impl Consensus {
         self.send_pings(safety, get_round_trip, now);
     }
 
+    /// Returns how long an aggregator waits for a partner's confirmation. Further copies would only
+    /// lengthen the queues that delay it.
+    pub fn get_confirmation_delay(&self) -> Duration {
+        self.context.tuning.vote_linger + self.condition.get_queue_delay()
+    }
+
     /// Passes on the certificates that were adopted since the last poll, and returns them.
     fn distribute_certificates(&mut self, now: Duration) -> Vec<Certificate> {
         let certificates = std::mem::take(&mut self.new_certificates);
+        let due = (self.get_confirmation_delay(), now);
         for certificate in &certificates {
             let voters = self.list_bypassing_voters(now);
             self.router.distribute_certificate(
@@ -219,7 +226,7 @@ impl Consensus {
                 certificate,
                 &voters,
                 &mut self.outbox,
-                now,
+                due,
             );
         }
         self.router.send_overdue_certificates(&mut self.outbox, now);

@@ -153,14 +153,14 @@ impl VoteRouter {
     }
 
     /// Passes a new certificate on to the validators that vote through this node, whoever formed
-    /// it, and to `bypassing_voters`.
+    /// it, and to `bypassing_voters`. A partner's confirmation is due after `delay`.
     pub fn distribute_certificate(
         &mut self,
         context: &EpochContext,
         certificate: &Certificate,
         bypassing_voters: &[ValidatorIndex],
         outbox: &mut Outbox,
-        now: Duration,
+        (delay, now): (Duration, Duration),
     ) {
         let Some((route, own_index)) =
             self.find_route(certificate.get_round()).cloned().zip(outbox.own_index)
@@ -173,8 +173,7 @@ impl VoteRouter {
             ((Role::Collector, certificate.get_round()), route.proposer == own_index);
         let members =
             Shares::new(&context.validators, routing, role, own_index).map(|mut shares| {
-                let (members, delay) =
-                    (std::mem::take(&mut shares.recipients), context.tuning.vote_linger);
+                let members = std::mem::take(&mut shares.recipients);
                 self.fanouts[certificate.kind as usize].defer_message(
                     certificate,
                     shares,

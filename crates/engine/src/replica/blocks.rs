@@ -250,7 +250,7 @@ impl Replica {
         relayed.iter().for_each(|message| message.send(&recipients, host));
         if let Some((shares, message)) = shares.zip(relayed.clone()) {
             let (message, delay) =
-                ((header.proposer, message), live.consensus.get_tuning().vote_linger);
+                ((header.proposer, message), live.consensus.get_confirmation_delay());
             live.proposal_fanout.defer_message(&message, shares, delay, now);
         }
         if is_new {
