@@ -86,7 +86,8 @@ fn transfers_in_the_shards_of_a_failed_leader_commit_under_the_next() -> Outcome
         Verdict::Deliver
     });
     let leader = simulation.find_leader().unwrap();
-    let ids = simulation.submit_transfers((leader + 1) % VALIDATOR_COUNT, 1000);
+    // One segment of 512 transfers still travels inline, so at least two must remain after it.
+    let ids = simulation.submit_transfers((leader + 1) % VALIDATOR_COUNT, 2000);
     simulation.run_until(TIMEOUT, |_| *shard_count.borrow() > 0)?;
     simulation.inject_fault(&[leader], Fault::PowerLoss, INDEFINITELY)?;
     wait_for_commits(&mut simulation, ids)?;
