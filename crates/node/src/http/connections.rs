@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::body::Body;
 use axum::http::{HeaderValue, Method, Request, StatusCode, Version, header};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
+use futures_util::FutureExt;
 use handoff_api::MAX_WAIT_MS;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
@@ -20,7 +21,7 @@ use hyper_util::server::conn::auto::Builder;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
-use tower::ServiceBuilder;
+use tower::{Layer, Service};
 
 use super::memory::{Account, ReceiveBuffer};
 use super::read_buffer::ReadMeter;
@@ -28,7 +29,7 @@ use super::request::handle_request;
 use super::scheduler::{Executor, Schedule, StreamExecutor};
 use super::socket::Socket;
 use super::unread_body::UnreadBody;
-use super::{Api, Error, Limit};
+use super::{Api, Error, Limit, Result};
 use crate::process::get_socket_limit;
 
 /// A low limit on open files lowers this and [`MAX_REFUSED_CONNECTIONS`].
@@ -75,7 +76,7 @@ pub(super) async fn accept_connections(listener: TcpListener, router: Router, ap
             let connection = serve_connection(stream, schedule.clone(), router, api, None, permit);
             schedule.spawn_connection(Executor::Main, Box::pin(connection));
         } else if let Ok(permit) = refused_connections.acquire_permits(1) {
-            let refusal = Some(Arc::new(connections.describe_overload()));
+            let refusal = Some(connections.describe_overload());
             let connection = serve_connection(stream, schedule, router, api, refusal, permit);
             tokio::spawn(tokio::time::timeout(REFUSED_CONNECTION_LIFETIME, connection));
         }
@@ -93,92 +94,123 @@ impl Drop for OpenConnection {
     }
 }
 
-/// With a `refusal`, only health checks and metrics are served, and keep-alive is off.
-async fn serve_connection(
-    stream: TcpStream,
-    schedule: Arc<Schedule>,
-    router: Router,
+/// What the requests of one connection share.
+struct Connection {
     api: Arc<Api>,
-    refusal: Option<Arc<Error>>,
-    _permit: OwnedSemaphorePermit,
-) {
-    if stream.set_nodelay(true).is_err() {
-        return;
-    }
-    let is_active = Arc::new(AtomicBool::new(false));
-    let (activity, is_refused) = (is_active.clone(), refusal.is_some());
-    let connection = OpenConnection(api.memory.open_account());
-    let (admitted_account, admitting_api) = (connection.0.clone(), api.clone());
-    let admit_request = move |request: Request<Body>| {
-        let (account, api, mut router) =
-            (admitted_account.clone(), admitting_api.clone(), router.clone());
-        let is_exempt = |path: &str| path.starts_with("/health/") || path == "/metrics";
-        // A refusal frees the body at once. The second check sees the responses of earlier streams.
-        let request = match refusal.as_deref().filter(|_| !is_exempt(request.uri().path())) {
-            Some(refusal) => Err(refusal.clone()),
-            None => account.check_admission().map(|()| request),
+    router: Router,
+    account: Account,
+    meter: ReadMeter,
+    /// If it is set, only health checks and metrics are served, and keep-alive is off.
+    refusal: Option<Error>,
+}
+
+impl Connection {
+    /// A refusal keeps the head for CORS, and frees the body at once.
+    fn admit_request(&self, request: &mut Request<Body>) -> Result<()> {
+        let path = request.uri().path();
+        let result = match &self.refusal {
+            Some(refusal) if !path.starts_with("/health/") && path != "/metrics" => {
+                Err(refusal.clone())
+            }
+            _ => self.account.check_admission(),
         };
-        async move {
-            Ok::<_, Infallible>(match account.check_admission().and(request) {
-                Ok(request) => handle_request(&api, &mut router, request).await.into_response(),
-                Err(overload) => overload.into_response(),
-            })
+        result.inspect_err(|_| *request.body_mut() = Body::empty())
+    }
+
+    async fn respond_to_request(&self, request: Request<Body>, admission: Result<()>) -> Response {
+        // This second check sees the responses of earlier streams.
+        match admission.and_then(|()| self.account.check_admission()) {
+            Ok(()) => handle_request(&self.api, &self.router, request).await.into_response(),
+            Err(overload) => overload.into_response(),
         }
-    };
-    // CORS is outside the admission, so that a page can read a 429 too. It answers preflight
-    // requests itself, so it is inside the accounting.
-    let cors = ServiceBuilder::new().option_layer(api.cors.clone());
-    let service = cors.service_fn(admit_request);
-    let receive_buffer = ReceiveBuffer::new(&connection.0, RECEIVE_WINDOW_BYTES as usize);
-    let read_buffer = OpenConnection(api.read_buffers.open_account());
-    let meter = ReadMeter::new(&read_buffer.0);
-    let socket = Socket::new(stream, schedule.clone(), meter.clone());
-    let (connection_account, request_api) = (connection.0.clone(), api.clone());
-    let request_schedule = schedule.clone();
-    let start_request = move |request: Request<Incoming>| {
-        activity.store(true, Ordering::Relaxed);
-        let (account, api) = (connection_account.clone(), request_api.clone());
+    }
+
+    /// Runs in the connection's task. With HTTP/2, the result runs in a task of its own.
+    fn start_request(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+        schedule: &Schedule,
+        receive_buffer: &ReceiveBuffer,
+    ) -> impl Future<Output = std::result::Result<Response, Infallible>> + use<> {
         let is_http2 = request.version() == Version::HTTP_2;
-        let meter = meter.clone();
-        meter.start_request(is_http2);
-        let previous_executor = request_schedule.get_executor();
+        self.meter.start_request(is_http2);
+        let previous_executor = schedule.get_executor();
         match *request.method() {
-            Method::POST => request_schedule.record_submission(is_http2, Instant::now()),
-            _ => request_schedule.record_read(Instant::now()),
+            Method::POST => schedule.record_submission(is_http2, Instant::now()),
+            _ => schedule.record_read(Instant::now()),
         }
-        let executor = request_schedule.get_executor();
-        let token = is_http2.then(|| api.unstarted_streams[executor as usize].clone());
-        let request_charge = account.charge_request(&request);
+        let executor = schedule.get_executor();
+        let token = is_http2.then(|| self.api.unstarted_streams[executor as usize].clone());
+        let request_charge = self.account.charge_request(&request);
         let (mut request, unread_body) = UnreadBody::watch_request(request);
         if is_http2 {
             request = request.map(|body| receive_buffer.charge_body(body));
         }
-        // The service is always ready.
-        let handler = tower::Service::call(&mut service.clone(), request);
-        async move {
+        let admission = self.admit_request(&mut request);
+        // hyper and tokio move the future several times.
+        Box::pin(async move {
             if !is_http2 && executor != previous_executor {
                 // The handler is a part of the connection's task, which moves when it yields.
                 tokio::task::yield_now().await;
             }
             drop(token);
             let _request_charge = request_charge;
-            let mut response = handler.await.into_response();
-            api.insert_headers(response.headers_mut());
-            if response.status() == StatusCode::TOO_MANY_REQUESTS {
-                api.node.metrics.overloaded_responses.inc();
-            }
-            let mut response = account.charge_response(response).await.into_response();
-            if is_refused || meter.has_large_buffer() {
-                response
-                    .headers_mut()
-                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
-            }
+            let response = match &self.api.cors {
+                // CORS is outside the admission, so that a page can read a 429 too. It answers
+                // preflight requests itself, so it is inside the accounting.
+                Some(cors) => {
+                    let respond = |request| {
+                        self.respond_to_request(request, admission.clone()).map(Ok::<_, Infallible>)
+                    };
+                    let mut service = cors.layer(tower::service_fn(respond));
+                    Box::pin(service.call(request)).await.into_response()
+                }
+                None => self.respond_to_request(request, admission).await,
+            };
+            let response = self.finish_response(response).await;
             unread_body.discard_bytes().await;
-            meter.finish_request();
-            Ok::<_, Infallible>(response)
+            self.meter.finish_request();
+            Ok(response)
+        })
+    }
+
+    async fn finish_response(&self, mut response: Response) -> Response {
+        self.api.insert_headers(response.headers_mut());
+        if response.status() == StatusCode::TOO_MANY_REQUESTS {
+            self.api.node.metrics.overloaded_responses.inc();
         }
-    };
-    let service = service_fn(start_request);
+        let mut response = self.account.charge_response(response).await.into_response();
+        if self.refusal.is_some() || self.meter.has_large_buffer() {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    schedule: Arc<Schedule>,
+    router: Router,
+    api: Arc<Api>,
+    refusal: Option<Error>,
+    _permit: OwnedSemaphorePermit,
+) {
+    if stream.set_nodelay(true).is_err() {
+        return;
+    }
+    let is_active = Arc::new(AtomicBool::new(false));
+    let activity = is_active.clone();
+    let connection = OpenConnection(api.memory.open_account());
+    let receive_buffer = ReceiveBuffer::new(&connection.0, RECEIVE_WINDOW_BYTES as usize);
+    let read_buffer = OpenConnection(api.read_buffers.open_account());
+    let meter = ReadMeter::new(&read_buffer.0);
+    let socket = Socket::new(stream, schedule.clone(), meter.clone());
+    let (account, schedule_copy) = (connection.0.clone(), schedule.clone());
+    let shared = Arc::new(Connection { api: api.clone(), router, account, meter, refusal });
+    let service = service_fn(move |request: Request<Incoming>| {
+        activity.store(true, Ordering::Relaxed);
+        shared.clone().start_request(request, &schedule_copy, &receive_buffer)
+    });
     let wait_until_idle = async {
         sleep(IDLE_PERIOD).await;
         while is_active.swap(false, Ordering::Relaxed) {

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tower::Service;
 
+use super::routes::route_request;
 use super::shares::{REQUEST_CLASS, RequestClass};
 use super::{Api, Error, Result};
 
@@ -159,13 +161,13 @@ pub(super) async fn refuse_method(method: Method) -> Error {
 
 /// Applies the limits and the checks that all routes share, before any body is read.
 pub(super) async fn handle_request(
-    api: &Api,
-    router: &mut Router,
+    api: &Arc<Api>,
+    router: &Router,
     request: Request,
 ) -> Result<Response> {
     // Health checks and metrics never wait, and must work under overload.
     if !request.uri().path().starts_with("/v1/") {
-        return Ok(router.call(request).await.into_response());
+        return Ok(Box::pin(router.clone().call(request)).await.into_response());
     }
     api.check_genesis_hash(request.headers())?;
     api.check_generation(request.headers())?;
@@ -174,9 +176,9 @@ pub(super) async fn handle_request(
     let permit = api.shares.get_share(class).requests.acquire_permits(1);
     let _permit = permit.map_err(|error| api.add_retry_delay(class, error))?;
     if let Some(position) = query.min_position {
-        api.wait_for_min_position(position).await?;
+        Box::pin(api.wait_for_min_position(position)).await?;
     }
-    Ok(REQUEST_CLASS.scope(class, router.call(request)).await.into_response())
+    Ok(REQUEST_CLASS.scope(class, route_request(api, router, request)).await)
 }
 
 pub(super) fn parse_header<T: FromStr<Err: Display>>(

@@ -60,7 +60,7 @@ impl UnreadBody {
     /// Call it after the request is dropped. It keeps no bytes, and has the limits of [`read_body`].
     pub async fn discard_bytes(self) {
         if let Some(body) = self.0.and_then(|mut receiver| receiver.try_recv().ok()) {
-            read_body(body, 0).await.ok();
+            Box::pin(read_body(body, 0)).await.ok();
         }
     }
 }

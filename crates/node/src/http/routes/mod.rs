@@ -15,13 +15,15 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{MatchedPath, Query, Request, State};
+use axum::http::Method;
 use axum::middleware::{map_request_with_state, map_response_with_state};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use handoff_api::ApiError;
 use handoff_chain::Snapshot;
 use handoff_ledger::Ledger;
 use handoff_types::Height;
+use tower::Service;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::{Content, Paths, Ref, RefOr, ResponseBuilder};
 use utoipa::{OpenApi, PartialSchema, ToSchema};
@@ -96,14 +98,30 @@ async fn require_confirmed_history(
     State(api): State<Arc<Api>>,
     response: Response,
 ) -> Result<Response> {
+    check_confirmed_history(&api).map(|()| response)
+}
+
+fn check_confirmed_history(api: &Api) -> Result<()> {
     let is_unconfirmed = (api.node.latest.replica_status.borrow().as_ref())
         .is_some_and(|status| status.is_history_unconfirmed && status.head.height > Height(0));
     match is_unconfirmed {
         true => Err(api.describe_stale(
             "this node began with an empty data directory, and its nonce has not committed yet",
         )),
-        false => Ok(response),
+        false => Ok(()),
     }
+}
+
+/// Responds like the router. A peak consists of `POST /v1/transactions` without a query, so that
+/// request skips the router's boxed layers.
+pub(super) async fn route_request(api: &Arc<Api>, router: &Router, request: Request) -> Response {
+    let target = request.uri().path_and_query();
+    if request.method() != Method::POST || target.is_none_or(|target| target != "/v1/transactions")
+    {
+        return Box::pin(router.clone().call(request)).await.into_response();
+    }
+    let result = transactions::run_submission(api, request.into_body(), true).await;
+    check_confirmed_history(api).and(result).into_response()
 }
 
 /// Returns the routes that read the application's state. Those of the ledger panic on any other.

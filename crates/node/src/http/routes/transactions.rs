@@ -39,19 +39,23 @@ const TRANSFER_JSON_BYTES: usize = 400;
 /// Transactions of a batch, each with its index in the request.
 type IndexedTransactions = Vec<(usize, HashedTransaction)>;
 
+async fn wait_for_submission(submission: &Submission, should_wait: bool) {
+    // An admission waits for a barrier if the sender is unknown, or while chain time lags.
+    let (stage, timeout) = match should_wait {
+        true => (Stage::Resolution, COMMIT_TIMEOUT),
+        false => (Stage::Admission, BARRIER_TIMEOUT),
+    };
+    submission.wait_for_stage(stage, timeout).await;
+}
+
 impl Api {
     /// Returns one result for each transaction of `submissions`, of which there is at least one.
+    /// Call it after [`wait_for_submission`] for each.
     async fn finish_submission(
         self: &Arc<Self>,
         submissions: &[&Submission],
         should_wait: bool,
     ) -> Vec<Result<TransactionStatus>> {
-        let stage = if should_wait { Stage::Resolution } else { Stage::Admission };
-        // An admission waits for a barrier if the sender is unknown, or while chain time lags.
-        let timeout = if should_wait { COMMIT_TIMEOUT } else { BARRIER_TIMEOUT };
-        for submission in submissions {
-            submission.wait_for_stage(stage, timeout).await;
-        }
         let submitted_at = submissions[0].submitted_at;
         let iter_states = || submissions.iter().flat_map(|submission| submission.get_states());
 
@@ -273,10 +277,20 @@ pub async fn submit_transaction(
     query: Query,
     body: Body,
 ) -> Result<(StatusCode, Json<TransactionStatus>)> {
+    run_submission(&api, body, query.wait != Some(false)).await
+}
+
+pub(super) async fn run_submission(
+    api: &Arc<Api>,
+    body: Body,
+    should_wait: bool,
+) -> Result<(StatusCode, Json<TransactionStatus>)> {
     let transaction = parse_json(&read_body(body, MAX_TRANSACTION_BYTES).await?)?;
     let submission = api.signatures.submit_transaction(transaction).await;
     let submission = submission.map_err(|error| api.delay_submission(error))?;
-    let mut results = api.finish_submission(&[&submission], query.wait != Some(false)).await;
+    wait_for_submission(&submission, should_wait).await;
+    // The box keeps the future of a waiting request small.
+    let mut results = Box::pin(api.finish_submission(&[&submission], should_wait)).await;
     let status = results.pop().expect("there is one transaction")?;
     let is_committed = status.get_commit().is_some();
     Ok((if is_committed { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(status)))
@@ -318,6 +332,9 @@ async fn run_batch(api: &Arc<Api>, body: Body, should_wait: bool) -> Result<Batc
         && matches!(part.submission.get_states()[..], [SubmissionState::Resolved(_)])
     {
         return Err(refusal.clone());
+    }
+    for submission in &submissions {
+        wait_for_submission(submission, should_wait).await;
     }
     let mut statuses = api.finish_submission(&submissions, should_wait).await.into_iter();
     let mut results = vec![None; count];
