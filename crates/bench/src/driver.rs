@@ -148,7 +148,7 @@ impl<'a> Driver<'a> {
         let driver = DriverReport {
             index: self.share.index,
             submissions: self.network.submissions.lock().len(),
-            request_count: self.network.client.get_submission_count(),
+            request_count: self.network.get_submission_count(),
             cpu_seconds: read_own_usage().cpu_seconds - start_usage.cpu_seconds,
             send_delay: self.probes.load.summarize_send_delays(),
             clock_error_ms: 0,

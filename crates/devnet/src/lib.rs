@@ -21,6 +21,7 @@ mod signer;
 mod test_directory;
 mod timeline;
 mod usage;
+mod workers;
 
 pub use accounts::KeySource;
 pub use churn::{ChurnSettings, LeaveOrder, NodePool, run_churn};

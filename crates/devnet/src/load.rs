@@ -4,29 +4,30 @@
 //! late, and its latency still counts from its scheduled time. One that would leave with less than
 //! half of its validity is recorded as unacknowledged instead, so that a backlog always drains.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use handoff_api::{ErrorCode, MAX_BATCH_SIZE};
-use handoff_client::ClientError;
+use handoff_client::{Client, ClientError};
 use handoff_types::{
     AccountId, Action, Amount, Epoch, Nonce, Transaction, TransactionBody, TransactionId,
 };
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand_distr::{Exp1, Zipf};
+use rayon::prelude::{IntoParallelIterator, ParallelIterator};
 use serde::Deserialize;
-use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use crate::distribution::check_exponent;
 use crate::load_key::LoadKey;
+use crate::workers::{Worker, start_workers};
 use crate::{Event, EventKind, Generator, Network, Percentiles, SubmissionKind, derive_generator};
 
 const MAX_RATE: f64 = 1e7;
 const MAX_ACCOUNTS: u64 = 100_000_000;
-/// The keys of the most popular accounts are derived only once.
+/// The keys of the most popular accounts are derived before the load starts.
 const CACHED_KEY_COUNT: u64 = 1 << 17;
 /// The transfers in flight are limited to this many seconds of the highest rate, or to the count.
 const IN_FLIGHT_SECONDS: f64 = 4.0;
@@ -95,6 +96,10 @@ fn check_range(name: &str, value: f64, min: f64, max: f64) -> Result<()> {
 }
 
 impl LoadSettings {
+    fn get_max_rate(&self) -> f64 {
+        self.bursts.iter().map(|burst| burst.rate).fold(self.rate, f64::max)
+    }
+
     pub fn validate(&self, handoff_count: u64) -> Result<()> {
         check_range("load.rate", self.rate, 0.0, MAX_RATE)?;
         check_range("load.read_rate", self.read_rate, 0.0, MAX_RATE)?;
@@ -150,9 +155,13 @@ pub struct Load {
     share_index: u16,
     senders: Zipf<f64>,
     recipients: Zipf<f64>,
-    key_cache: Vec<OnceLock<LoadKey>>,
+    key_cache: Vec<LoadKey>,
     /// From a request's last arrival to its sending, for a sample of the requests.
     send_delays_us: Mutex<Vec<u64>>,
+}
+
+fn derive_key(network: &Network, account_index: u64) -> LoadKey {
+    LoadKey::from_seed(&network.keys.derive_load_seed(account_index))
 }
 
 impl Load {
@@ -163,23 +172,22 @@ impl Load {
     ) -> Result<Self> {
         settings.rate /= f64::from(share.count);
         settings.bursts.iter_mut().for_each(|burst| burst.rate /= f64::from(share.count));
+        let cached_indices = (0..settings.accounts.min(CACHED_KEY_COUNT)).into_par_iter();
+        let key_cache = cached_indices.map(|index| derive_key(&network, index)).collect();
         Ok(Self {
             network,
             share_index: share.index,
             senders: Zipf::new(settings.accounts as f64, settings.sender_zipf)?,
             recipients: Zipf::new(settings.accounts as f64, settings.recipient_zipf)?,
-            key_cache: vec![OnceLock::new(); settings.accounts.min(CACHED_KEY_COUNT) as usize],
+            key_cache,
             settings,
             send_delays_us: Mutex::default(),
         })
     }
 
     fn get_key(&self, account_index: u64) -> LoadKey {
-        let derive_key = || LoadKey::from_seed(&self.network.keys.derive_load_seed(account_index));
-        match self.key_cache.get(account_index as usize) {
-            Some(cell) => *cell.get_or_init(derive_key),
-            None => derive_key(),
-        }
+        let cached_key = self.key_cache.get(account_index as usize).copied();
+        cached_key.unwrap_or_else(|| derive_key(&self.network, account_index))
     }
 
     /// Samples an account with the popularity that it has as a recipient.
@@ -241,11 +249,12 @@ impl Load {
 
     async fn submit_with_failover(
         &self,
+        client: &Client,
         arrivals: impl Iterator<Item = &Arrival>,
         transfers: &[Transaction],
     ) {
         let network = &self.network;
-        let results = network.client.submit_batch(transfers).await;
+        let results = client.submit_batch(transfers).await;
         let records = arrivals.zip(transfers).zip(results).map(|((arrival, transfer), result)| {
             let id = transfer.body.compute_id(&network.chain_id);
             network.build_record(id, arrival.kind, arrival.scheduled_us, result.ok())
@@ -255,21 +264,20 @@ impl Load {
     }
 
     /// Sends one request, and takes `overloaded` as final. Only other failures are retried.
-    async fn submit_once(&self, arrivals: &[Arrival], transfers: &[Transaction]) {
+    async fn submit_once(&self, client: &Client, arrivals: &[Arrival], transfers: &[Transaction]) {
         let network = &self.network;
-        let mut results: Vec<Result<_, ClientError>> =
-            match (network.client.select_node(), transfers) {
-                (None, _) => Vec::new(),
-                (Some(client), [transfer]) => {
-                    vec![client.submit_transaction(transfer).await.map(Some)]
+        let mut results: Vec<Result<_, ClientError>> = match (client.select_node(), transfers) {
+            (None, _) => Vec::new(),
+            (Some(node), [transfer]) => {
+                vec![node.submit_transaction(transfer).await.map(Some)]
+            }
+            (Some(node), _) => match node.submit_batch(transfers.to_vec()).await {
+                Ok(items) => {
+                    items.into_iter().map(|it| Ok(it.into_result()?.get_commit())).collect()
                 }
-                (Some(client), _) => match client.submit_batch(transfers.to_vec()).await {
-                    Ok(items) => {
-                        items.into_iter().map(|it| Ok(it.into_result()?.get_commit())).collect()
-                    }
-                    Err(error) => vec![Err(error); transfers.len()],
-                },
-            };
+                Err(error) => vec![Err(error); transfers.len()],
+            },
+        };
         results.resize(transfers.len(), Ok(None));
         let (mut open_arrivals, mut open_transfers) = (Vec::new(), Vec::new());
         for ((arrival, transfer), result) in arrivals.iter().zip(transfers).zip(results) {
@@ -288,12 +296,12 @@ impl Load {
             let id = transfer.body.compute_id(&network.chain_id);
             network.record_submission(id, kind, arrival.scheduled_us, commit);
         }
-        self.submit_with_failover(open_arrivals.into_iter(), &open_transfers).await;
+        self.submit_with_failover(client, open_arrivals.into_iter(), &open_transfers).await;
     }
 
     /// Half of the resubmissions race with the original, and half follow its acknowledgement.
     /// `arrivals` is not empty.
-    async fn submit_arrivals(&self, arrivals: Vec<Arrival>) {
+    async fn submit_arrivals(&self, client: &Client, arrivals: Vec<Arrival>) {
         let network = &self.network;
         let (now_us, oldest_us) = (network.clock.get_time_us(), arrivals[0].scheduled_us);
         let newest_us = arrivals[arrivals.len() - 1].scheduled_us;
@@ -312,20 +320,27 @@ impl Load {
             for (arrival, transfer) in arrivals.iter().zip(&transfers) {
                 if arrival.is_resubmitted && arrival.nonce.0 % 2 == parity {
                     let kind = SubmissionKind::Resubmission;
-                    Box::pin(network.submit_transaction(transfer, kind, arrival.scheduled_us))
-                        .await;
+                    Box::pin(network.submit_with_client(
+                        client,
+                        transfer,
+                        kind,
+                        arrival.scheduled_us,
+                    ))
+                    .await;
                 }
             }
         };
         let submit = async {
             if !self.settings.retry_overloaded {
-                return Box::pin(self.submit_once(&arrivals, &transfers)).await;
+                return Box::pin(self.submit_once(client, &arrivals, &transfers)).await;
             }
             if let ([arrival], [transfer]) = (&arrivals[..], &transfers[..]) {
-                network.submit_transaction(transfer, arrival.kind, arrival.scheduled_us).await;
+                network
+                    .submit_with_client(client, transfer, arrival.kind, arrival.scheduled_us)
+                    .await;
                 return;
             }
-            Box::pin(self.submit_with_failover(arrivals.iter(), &transfers)).await;
+            Box::pin(self.submit_with_failover(client, arrivals.iter(), &transfers)).await;
         };
         tokio::join!(biased; submit, resubmit(0));
         resubmit(1).await;
@@ -380,7 +395,9 @@ impl Load {
     ) -> Result<oneshot::Receiver<Result<()>>> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         let (sender, receiver) = oneshot::channel();
-        let generate = self.generate_arrivals(Handle::current(), start_us, changes);
+        let request_rate = self.settings.get_max_rate() / self.settings.batch_size as f64;
+        let workers = start_workers(&self.network, request_rate)?;
+        let generate = self.generate_arrivals(workers, start_us, changes);
         let run = move || sender.send(runtime.block_on(generate));
         std::thread::Builder::new().name("arrivals".into()).spawn(run)?;
         Ok(receiver)
@@ -388,12 +405,11 @@ impl Load {
 
     async fn generate_arrivals(
         self: Arc<Self>,
-        workers: Handle,
+        workers: Vec<Worker>,
         start_us: u64,
         mut changes: mpsc::UnboundedReceiver<RateChange>,
     ) -> Result<()> {
-        let burst_rates = self.settings.bursts.iter().map(|burst| burst.rate);
-        let max_rate = burst_rates.fold(self.settings.rate, f64::max);
+        let max_rate = self.settings.get_max_rate();
         let in_flight_limit = MIN_IN_FLIGHT_LIMIT.max((max_rate * IN_FLIGHT_SECONDS) as u32);
         let in_flight = Arc::new(Semaphore::new(in_flight_limit as usize));
         let clock = self.network.clock;
@@ -401,6 +417,7 @@ impl Load {
             derive_generator(self.network.keys.seed, "load", self.share_index.into());
         let (mut time_us, mut rate) = (start_us as f64, Some(self.settings.rate));
         let (mut next_change, mut batch) = (None, Vec::new());
+        let mut workers = workers.iter().cycle();
         while let Some(current_rate) = rate {
             let arrival_us = time_us + 1e6 * generator.sample::<f64, _>(Exp1) / current_rate;
             if next_change.is_none() {
@@ -423,8 +440,10 @@ impl Load {
             if !batch.is_empty() {
                 let permit = in_flight.clone().acquire_many_owned(batch.len() as u32).await?;
                 let (load, arrivals) = (self.clone(), std::mem::take(&mut batch));
-                workers.spawn(async move {
-                    load.submit_arrivals(arrivals).await;
+                let worker = workers.next().context("the load has no worker")?;
+                let client = worker.client.clone();
+                worker.handle.spawn(async move {
+                    load.submit_arrivals(&client, arrivals).await;
                     drop(permit);
                 });
             }

@@ -119,18 +119,25 @@ pub struct Network {
     /// Each change of that leader, and when it was observed.
     pub leader_changes: Mutex<Vec<(u64, AccountId)>>,
     nodes: RwLock<BTreeMap<usize, Arc<Node>>>,
+    /// `client`, and those of [`Network::add_client`].
+    clients: Mutex<Vec<Client>>,
+}
+
+fn create_client(genesis: &Genesis) -> Result<Client> {
+    let genesis_hash = Some(genesis.compute_hash());
+    Ok(Client::with_options([""; 0], ClientOptions { genesis_hash, protocol: Protocol::Http2 })?)
 }
 
 impl Network {
     pub fn new(genesis: Genesis, keys: KeySource) -> Result<Self> {
-        let genesis_hash = Some(genesis.compute_hash());
-        let options = ClientOptions { genesis_hash, protocol: Protocol::Http2 };
+        let client = create_client(&genesis)?;
         Ok(Self {
             chain_id: genesis.spec.get_chain_id(),
             genesis,
             keys,
             clock: Clock::start(),
-            client: Client::with_options([""; 0], options)?,
+            clients: Mutex::new(vec![client.clone()]),
+            client,
             timeline: watch::Sender::default(),
             submissions: Mutex::default(),
             failed_attempts: Mutex::default(),
@@ -157,7 +164,20 @@ impl Network {
         let mut nodes = self.nodes.write();
         update(&mut nodes);
         let targets = nodes.values().filter(|node| node.is_submit_target);
-        Ok(self.client.set_nodes(targets.map(|node| node.client.get_url()))?)
+        let urls = targets.map(|node| node.client.get_url());
+        Ok(self.clients.lock().iter().try_for_each(|client| client.set_nodes(urls.clone()))?)
+    }
+
+    /// Returns another client of the same nodes, with connections of its own.
+    pub(crate) fn add_client(&self) -> Result<Client> {
+        let client = create_client(&self.genesis)?;
+        self.clients.lock().push(client.clone());
+        self.update_nodes(|_| {}).map(|()| client)
+    }
+
+    /// Returns how many transactions all clients have sent, with hedges and retries.
+    pub fn get_submission_count(&self) -> u64 {
+        self.clients.lock().iter().map(Client::get_submission_count).sum()
     }
 
     pub fn get_epoch(&self) -> Epoch {
@@ -262,9 +282,19 @@ impl Network {
         kind: SubmissionKind,
         scheduled_us: u64,
     ) -> Option<Acknowledgement> {
+        self.submit_with_client(&self.client, transaction, kind, scheduled_us).await
+    }
+
+    pub(crate) async fn submit_with_client(
+        &self,
+        client: &Client,
+        transaction: &Transaction,
+        kind: SubmissionKind,
+        scheduled_us: u64,
+    ) -> Option<Acknowledgement> {
         let id = transaction.body.compute_id(&self.chain_id);
         let result =
-            self.client.submit_with_observer(transaction, |attempt| self.count_attempt(attempt));
+            client.submit_with_observer(transaction, |attempt| self.count_attempt(attempt));
         self.record_submission(id, kind, scheduled_us, result.await.ok())
     }
 }
