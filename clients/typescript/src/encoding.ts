@@ -1,7 +1,7 @@
 /** The canonical encoding. Byte strings are lower-case hex outside this module. */
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { VerificationError } from "./errors.js";
 
@@ -11,9 +11,27 @@ export type Hex = string;
 /** An integer that any sender chooses. It is a decimal string from 2^53 on, and a number below. */
 export type Uint64 = number | string;
 
-export { bytesToHex, concatBytes };
+export { concatBytes };
 
 const UTF8_DECODER = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+const HEX_DIGITS = "0123456789abcdef";
+/** It holds the input of a hash, since allocating an array takes as long as hashing it. */
+const HASH_INPUT = new Uint8Array(1024);
+/** The most bytes that one call of `String.fromCharCode` converts. */
+const MAX_HEX_CHUNK_BYTES = 1024;
+
+/** Builds a flat string. Concatenating the digits would leave a tree of strings to the garbage collector. */
+export function bytesToHex(bytes: Uint8Array, start = 0, end = bytes.length): Hex {
+  const chunkEnd = Math.min(end, start + MAX_HEX_CHUNK_BYTES);
+  const codes = new Array<number>(2 * (chunkEnd - start));
+  for (let index = start; index < chunkEnd; index++) {
+    const byte = bytes[index] ?? 0;
+    codes[2 * (index - start)] = HEX_DIGITS.charCodeAt(byte >> 4);
+    codes[2 * (index - start) + 1] = HEX_DIGITS.charCodeAt(byte & 15);
+  }
+  const text = String.fromCharCode.apply(null, codes);
+  return chunkEnd === end ? text : text + bytesToHex(bytes, chunkEnd, end);
+}
 
 /** Like `JSON.parse`, but an integer that a number would round becomes a decimal string. */
 export function parseExactJson(text: string): unknown {
@@ -58,8 +76,10 @@ export function encodeInteger(
     );
   }
   const bytes = new Uint8Array(byteCount);
-  for (let [index, rest] = [0, integer]; rest > 0n; index++, rest >>= 8n) {
-    bytes[index] = Number(rest & 0xffn);
+  for (let index = 0, rest = integer; rest > 0n; rest >>= 32n) {
+    const word = Number(rest & 0xffffffffn);
+    for (let shift = 0; shift < 32 && index < byteCount; shift += 8)
+      bytes[index++] = word >>> shift;
   }
   return bytes;
 }
@@ -78,9 +98,18 @@ export function parseJsonFile(name: string, text: string): unknown {
   }
 }
 
-/** Returns `SHA-256(tag ‖ parts)`. */
+/** Returns `SHA-256(tag ‖ parts)`. `tag` is ASCII. */
 export function hashTagged(tag: string, ...parts: Uint8Array[]): Uint8Array {
-  return sha256(concatBytes(utf8ToBytes(tag), ...parts));
+  const length = parts.reduce((sum, part) => sum + part.length, tag.length);
+  const input =
+    length <= HASH_INPUT.length ? HASH_INPUT.subarray(0, length) : new Uint8Array(length);
+  let offset = 0;
+  for (; offset < tag.length; offset++) input[offset] = tag.charCodeAt(offset);
+  for (const part of parts) {
+    input.set(part, offset);
+    offset += part.length;
+  }
+  return sha256(input);
 }
 
 /** Reads fields in order. Every failure is a `malformed` error. */
@@ -108,16 +137,20 @@ export class Reader {
     return value;
   }
 
-  readBytes(byteCount: number): Uint8Array {
+  /** Skips `byteCount` bytes, and returns the offset of the first. */
+  #consumeBytes(byteCount: number): number {
     const end = this.#offset + byteCount;
     if (end > this.bytes.length) {
       throw createMalformedError(
         `${this.name} has ${this.bytes.length} bytes, expected at least ${end}`,
       );
     }
-    const bytes = this.bytes.subarray(this.#offset, end);
     this.#offset = end;
-    return bytes;
+    return end - byteCount;
+  }
+
+  readBytes(byteCount: number): Uint8Array {
+    return this.bytes.subarray(this.#consumeBytes(byteCount), this.#offset);
   }
 
   /** Returns the result of `readValue`, and the bytes that it has read. */
@@ -127,20 +160,33 @@ export class Reader {
   }
 
   readHex(byteCount: number): Hex {
-    return bytesToHex(this.readBytes(byteCount));
+    return bytesToHex(this.bytes, this.#consumeBytes(byteCount), this.#offset);
+  }
+
+  /** Returns the little-endian integer from `start` to `end`, which is rounded from 2^53 on. */
+  #sumBytes(start: number, end: number): number {
+    let sum = 0;
+    for (let index = end - 1; index >= start; index--) sum = 256 * sum + (this.bytes[index] ?? 0);
+    return sum;
   }
 
   readInteger(byteCount: number): bigint {
-    return this.readBytes(byteCount).reduceRight((sum, byte) => (sum << 8n) | BigInt(byte), 0n);
+    const start = this.#consumeBytes(byteCount);
+    let sum = 0n;
+    for (let end = this.#offset; end > start; end -= 4) {
+      const wordStart = Math.max(end - 4, start);
+      sum = (sum << BigInt(8 * (end - wordStart))) | BigInt(this.#sumBytes(wordStart, end));
+    }
+    return sum;
   }
 
   /** Reads a counter, a length or a time. Values of 2^53 and above are refused, never rounded. */
   readNumber(byteCount = 8): number {
-    const value = this.readInteger(byteCount);
-    if (value > Number.MAX_SAFE_INTEGER) {
-      throw createMalformedError(`${this.name} has the counter ${value}, expected less than 2^53`);
-    }
-    return Number(value);
+    const value = this.#sumBytes(this.#consumeBytes(byteCount), this.#offset);
+    if (value <= Number.MAX_SAFE_INTEGER) return value;
+    this.#offset -= byteCount;
+    const counter = this.readInteger(byteCount);
+    throw createMalformedError(`${this.name} has the counter ${counter}, expected less than 2^53`);
   }
 
   readString(): string {

@@ -1,8 +1,6 @@
 /** Log entries and their inclusion proofs in the Merkle tree of RFC 6962. */
 
-import { sha256 } from "@noble/hashes/sha2.js";
-
-import { type Hex, Reader, bytesToHex, concatBytes, decodeHex } from "./encoding.js";
+import { type Hex, Reader, bytesToHex, decodeHex, hashTagged } from "./encoding.js";
 import { type Transaction, readIdentifiedTransaction } from "./transaction.js";
 
 const OUTCOME_TYPES = [
@@ -109,7 +107,7 @@ export function hashLeaf(leaf: Hex): Hex {
 }
 
 export function hashLeafBytes(leaf: Uint8Array): Uint8Array {
-  return sha256(concatBytes(Uint8Array.of(0), leaf));
+  return hashTagged("\x00", leaf);
 }
 
 /** Returns `undefined` if `position` is not below `logSize` or `proof` has the wrong length. */
@@ -156,5 +154,5 @@ function foldProof(leafHash: Hex, leafIndex: bigint, lastIndex: bigint, proof: r
 }
 
 export function hashNode(left: Uint8Array, right: Uint8Array): Uint8Array {
-  return sha256(concatBytes(Uint8Array.of(1), left, right));
+  return hashTagged("\x01", left, right);
 }

@@ -1,7 +1,7 @@
 /** Transactions: encoding, ids and offline signing. The types are the JSON of the HTTP API. */
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { parseAccount } from "./account.js";
 import { isDialableAddress } from "./address.js";
@@ -239,7 +239,7 @@ export function computeDigest(chainId: Hex, body: TransactionBody): Uint8Array {
 
 function buildId(digest: Uint8Array, body: TransactionBody): Hex {
   const expiry = encodeInteger("expires_at_ms", body.expires_at_ms, EXPIRY_BYTES).reverse();
-  return bytesToHex(concatBytes(expiry, digest.subarray(0, 32 - EXPIRY_BYTES)));
+  return bytesToHex(expiry) + bytesToHex(digest, 0, 32 - EXPIRY_BYTES);
 }
 
 export function computeTransactionId(chainId: Hex, body: TransactionBody): Hex {
@@ -324,9 +324,19 @@ export function signTransfer(
   return signTransaction(domain, seed, buildTransferBody(deriveAccount(seed), options));
 }
 
+/** One call of the random generator yields many nonces, since a call costs a tenth of a signature. */
+let unusedNonces: bigint[] = [];
+
+function sampleNonce(): bigint {
+  const nonce = unusedNonces.pop();
+  if (nonce !== undefined) return nonce;
+  unusedNonces = [...crypto.getRandomValues(new BigUint64Array(64))];
+  return sampleNonce();
+}
+
 export function buildTransferBody(sender: Hex, options: TransferOptions): TransactionBody {
   const { recipient, amount, reference = "" } = options;
-  const nonce = options.nonce ?? BigInt(`0x${bytesToHex(randomBytes(8))}`);
+  const nonce = options.nonce ?? sampleNonce();
   // A JavaScript caller may pass a `number`, which `String` rounds from 2^53 on.
   encodeInteger("amount", amount, 16);
   encodeInteger("nonce", nonce, 8);

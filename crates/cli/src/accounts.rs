@@ -4,10 +4,10 @@ use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use handoff_client::api::{Cursor, ErrorCode, parse_account};
+use handoff_client::api::{Cursor, Entry, ErrorCode, parse_account};
 use handoff_client::{LightClient, LightClientError, NodeClient};
 use handoff_types::{AccountId, Action, BalanceProof, Position};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::light_client::Providers;
 use crate::nodes::{NodeList, Nodes};
@@ -18,55 +18,76 @@ use crate::proofs::TrustSource;
 pub const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(65);
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Where a stream of entries continues, and how long to wait for it.
 #[derive(clap::Args)]
-pub struct ListEntries {
-    #[arg(value_parser = parse_account)]
-    account: AccountId,
+pub struct PageStart {
     /// The first log position: 0, or the next_position of the previous page
     #[arg(long, value_name = "POSITION", default_value = "0")]
     from: Position,
     /// The generation of the previous page, which detects a recovery that has replaced its entries
     #[arg(long, value_name = "NUMBER", default_value = "0")]
     generation: u64,
-    /// The most entries in the page. A node returns at most 1,000
-    #[arg(long, value_name = "COUNT", default_value = "100")]
-    limit: NonZeroUsize,
     /// How long to wait for the first entry. A node waits at most 30 seconds
     #[arg(long, value_name = "SECONDS", default_value = "0")]
     wait_seconds: u32,
+}
+
+impl PageStart {
+    pub fn get_cursor(&self) -> Cursor {
+        Cursor { position: self.from, generation: self.generation }
+    }
+
+    pub fn get_wait(&self) -> Duration {
+        Duration::from_secs(self.wait_seconds.into())
+    }
+}
+
+/// Returns the table of text output.
+pub fn summarize_entries(entries: &[Entry]) -> Value {
+    let rows = entries.iter().map(|entry| {
+        let body = &entry.transaction.body;
+        let (recipient, amount, reference) = match &body.action {
+            Action::Transfer { recipient, amount, reference } => {
+                (Some(recipient), Some(amount), Some(reference))
+            }
+            _ => (None, None, None),
+        };
+        json!({
+            "position": entry.commit.position,
+            "type": json!(body.action)["type"],
+            "outcome": entry.commit.outcome,
+            "sender": body.sender,
+            "recipient": recipient,
+            "amount": amount,
+            "fee": entry.fee,
+            "reference": reference,
+        })
+    });
+    rows.collect()
+}
+
+#[derive(clap::Args)]
+pub struct ListEntries {
+    #[arg(value_parser = parse_account)]
+    account: AccountId,
+    #[command(flatten)]
+    start: PageStart,
+    /// The most entries in the page. A node returns at most 1,000
+    #[arg(long, value_name = "COUNT", default_value = "100")]
+    limit: NonZeroUsize,
     #[command(flatten)]
     nodes: Nodes,
 }
 
 impl ListEntries {
     pub async fn run_command(self, output: &Output) -> Result<()> {
-        let wait = Duration::from_secs(self.wait_seconds.into());
-        let cursor = Cursor { position: self.from, generation: self.generation };
+        let (cursor, wait) = (self.start.get_cursor(), self.start.get_wait());
         let fetch_page = async |node: &NodeClient| {
             node.get_account_entries(&self.account, cursor, self.limit.get(), wait).await
         };
         let page = self.nodes.query(fetch_page).await?;
-        let rows = page.entries.iter().map(|entry| {
-            let body = &entry.transaction.body;
-            let (recipient, amount, reference) = match &body.action {
-                Action::Transfer { recipient, amount, reference } => {
-                    (Some(recipient), Some(amount), Some(reference))
-                }
-                _ => (None, None, None),
-            };
-            json!({
-                "position": entry.commit.position,
-                "type": json!(body.action)["type"],
-                "outcome": entry.commit.outcome,
-                "sender": body.sender,
-                "recipient": recipient,
-                "amount": amount,
-                "fee": entry.fee,
-                "reference": reference,
-            })
-        });
         let summary = json!({
-            "entries": rows.collect::<Vec<_>>(),
+            "entries": summarize_entries(&page.entries),
             "next_position": page.next_position,
             "generation": page.generation,
         });

@@ -25,6 +25,7 @@ mod status;
 mod transactions;
 mod upgrade;
 mod validator;
+mod verified_entries;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -135,6 +136,8 @@ enum ClientCommand {
     },
     /// List the log entries that an account sent or received
     Entries(accounts::ListEntries),
+    /// Fetch and verify the entries or the deposits of an account, up to the end of the log
+    VerifyEntries(verified_entries::VerifyEntries),
     /// Show the balance of an account at a stated log size
     Balance(accounts::ShowBalance),
     /// Fetch the balance of an account with its proof, and verify it
@@ -202,6 +205,7 @@ async fn run_client_command(command: ClientCommand, output: &Output) -> Result<(
             queries::show_account(account, &nodes, output).await
         }
         ClientCommand::Entries(command) => command.run_command(output).await,
+        ClientCommand::VerifyEntries(command) => command.run_command(output).await,
         ClientCommand::Balance(command) => command.run_command(output).await,
         ClientCommand::VerifyBalance(command) => command.run_command(output).await,
         ClientCommand::Epoch { epoch, nodes } => queries::show_epoch(epoch, &nodes, output).await,

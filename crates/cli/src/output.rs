@@ -5,7 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::path::Path;
 
 use anyhow::Result;
-use handoff_client::ClientError;
+use handoff_client::{ClientError, LightClientError};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
@@ -174,7 +174,10 @@ impl Output {
         let message = describe_error(error);
         if self.json {
             let mut fields = json!({ "code": exit, "message": message });
-            if let Some(cursor) = error.downcast_ref().and_then(ClientError::get_resume_cursor) {
+            let cursor = error.downcast_ref().and_then(ClientError::get_resume_cursor);
+            if let Some(cursor) = cursor
+                .or_else(|| error.downcast_ref().and_then(LightClientError::get_resume_cursor))
+            {
                 fields["resume_from"] = json!(cursor);
             }
             if let Some(replacement) = find_replacement(error) {

@@ -22,6 +22,9 @@ pub use error::ClientError;
 pub use failover::{Attempt, AttemptResult, Client, ClientOptions, SubmitError};
 pub use handoff_api as api;
 pub use handoff_verifier as verifier;
-pub use light::{LightClient, LightClientError, PageReader, ProvenPrefixes, UncomparedProvider};
+pub use light::{
+    Deposit, LightClient, LightClientError, PageReader, ProvenPrefixes, UncomparedProvider,
+    VerifiedPage,
+};
 pub use node::{NodeClient, Protocol};
 pub use signing::{DEFAULT_EXPIRY, get_unix_time_ms, sign_action};

@@ -10,7 +10,7 @@ use handoff_api::{
     AccountEntries, AccountInfo, ApiError, BalanceInfo, BalanceProofInfo, Batch, BatchItem,
     BatchResults, COMMIT_TIMEOUT_MS, CheckpointInfo, Commit, Cursor, Entry, EpochInfo,
     EpochTranscript, EpochWeights, ErrorCode, HandoffPage, Health, LatencySamples, LogPage,
-    NextValidators, Participation, ReceiptInfo, Status, TransactionStatus, headers,
+    NextValidators, Participation, ReceiptInfo, ReceiptPage, Status, TransactionStatus, headers,
 };
 use handoff_types::{AccountId, Epoch, Genesis, Hash, Position, Transaction, TransactionId};
 use http_body_util::{BodyExt, Full, Limited};
@@ -316,6 +316,18 @@ impl NodeClient {
         self.get_json(&format!("/v1/receipts/{position}?log_size={log_size}")).await
     }
 
+    /// Returns an unverified page of the entries of `account`, or of the log without one, with its proof.
+    pub async fn get_receipt_page(
+        &self,
+        account: Option<AccountId>,
+        from: Cursor,
+        limit: usize,
+        wait: Duration,
+    ) -> Result<ReceiptPage> {
+        let prefix = account.map(|account| format!("/accounts/{account}")).unwrap_or_default();
+        self.poll_page(&format!("/v1{prefix}/receipts"), from, limit, wait).await
+    }
+
     /// Returns the unverified proof that the log of `new_size` entries extends that of `old_size`.
     pub async fn get_consistency_proof(
         &self,
@@ -359,7 +371,8 @@ impl NodeClient {
         account: &AccountId,
         min_position: Option<Position>,
     ) -> Result<BalanceProofInfo> {
-        let query = min_position.map(|it| format!("?min_position={it}")).unwrap_or_default();
+        let query =
+            min_position.map(|position| format!("?min_position={position}")).unwrap_or_default();
         self.get_json(&format!("/v1/accounts/{account}/proof{query}")).await
     }
 

@@ -57,7 +57,7 @@ impl<'a> Exchange<'a> {
         (balance, credits)
     }
 
-    /// Repeats a command while its exit code says so. Returns the final code and the JSON output.
+    /// Repeats a command while its exit code says so. Returns the final code and the first JSON result.
     async fn run_command(&self, arguments: &str) -> Result<(i32, Value)> {
         let urls: Vec<_> = (0..4).map(|index| self.cluster.get_node(index).get_url()).collect();
         let mut command = build_command(self.cluster.directory.path(), arguments);
@@ -73,7 +73,8 @@ impl<'a> Exchange<'a> {
         })
         .await?;
         let output = output.context("the command did not start")?;
-        let result = serde_json::from_slice(&output.stdout).with_context(|| format!("{output:?}"));
+        let result = serde_json::Deserializer::from_slice(&output.stdout).into_iter().next();
+        let result = result.with_context(|| format!("{output:?}"))?;
         Ok((output.status.code().context("the command was killed")?, result?))
     }
 
@@ -110,10 +111,43 @@ impl<'a> Exchange<'a> {
         Ok(!page.entries.is_empty())
     }
 
+    /// Asserts that `verify-entries` yields the same books as a receipt for each entry.
+    async fn check_verified_pages(&self) -> Result<()> {
+        let (account, mut cursor) = (self.account, Cursor::default());
+        let format_command = |Cursor { position, generation }| {
+            format!(
+                "verify-entries {account} --state light.json --from {position} --generation {generation}"
+            )
+        };
+        let (mut entries, mut deposits) = (Vec::new(), Vec::new());
+        loop {
+            let command = format_command(cursor);
+            let page: AccountEntries =
+                serde_json::from_value(self.expect_success(&command).await?)?;
+            let result = self.expect_success(&format!("{command} --deposits")).await?;
+            deposits.extend(result["deposits"].as_array().context("no deposits")?.clone());
+            if page.entries.is_empty() {
+                break;
+            }
+            cursor = page.get_next_cursor();
+            entries.extend(page.entries);
+        }
+        entries.retain(|entry| entry.commit.outcome == OutcomeKind::Success);
+        assert!(entries.iter().eq(self.entries.values()));
+        let incoming = entries.iter().filter(|entry| entry.transaction.body.sender != account);
+        let expected = Vec::from_iter(incoming.map(|entry| entry.commit.position.0));
+        assert_eq!(
+            Vec::from_iter(deposits.iter().map(|deposit| deposit["position"].clone())),
+            expected
+        );
+        Ok(())
+    }
+
     async fn reconcile_books(&mut self) -> Result<()> {
         self.expect_success("light-client --state light.json --genesis genesis.json --once")
             .await?;
         while self.book_page().await? {}
+        self.check_verified_pages().await?;
         let (account, last_position) = (self.account, self.cursor.position.0 - 1);
         let command =
             format!("verify-balance {account} --state light.json --min-position {last_position}");
@@ -233,11 +267,13 @@ async fn no_cursor_skips_a_deposit_after_a_recovery_with_a_loss() -> Result<()> 
     // The request of 0.5.0 has no generation. Its cursor is first beyond the log's end, and then below it.
     for nonces in [10..11, 11..40] {
         cluster.commit_transfers(nonces).await?;
-        let command =
-            format!("entries {account} --from {} --wait-seconds 30", lost_cursor.position);
-        let (code, result) = exchange.run_command(&command).await?;
-        assert_eq!(code, EXIT_HISTORY_REPLACED, "{result}");
-        assert_eq!(result["error"]["resume_from"], serde_json::to_value(resume_cursor)?);
+        for name in ["entries", "verify-entries --state light.json"] {
+            let command =
+                format!("{name} {account} --from {} --wait-seconds 30", lost_cursor.position);
+            let (code, result) = exchange.run_command(&command).await?;
+            assert_eq!(code, EXIT_HISTORY_REPLACED, "{result}");
+            assert_eq!(result["error"]["resume_from"], serde_json::to_value(resume_cursor)?);
+        }
         let error = node.get_log(lost_cursor, 1, Duration::ZERO).await.err();
         assert_eq!(error.and_then(|error| error.get_resume_cursor()), Some(resume_cursor));
     }

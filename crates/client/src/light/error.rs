@@ -1,6 +1,6 @@
 //! Why a call of the light client failed.
 
-use handoff_api::{ApiError, ErrorCode};
+use handoff_api::{ApiError, Cursor, ErrorCode};
 use handoff_types::{AccountId, DecodeError, Epoch, Position};
 use handoff_verifier::{Evidence, Replacement, VerifyError};
 
@@ -51,6 +51,11 @@ impl LightClientError {
             Self::Conflict(evidence) | Self::HistoryReplaced { evidence, .. } => Some(evidence),
             _ => None,
         }
+    }
+
+    /// See [`ClientError::get_resume_cursor`].
+    pub fn get_resume_cursor(&self) -> Option<Cursor> {
+        if let Self::Request(error) = self { error.get_resume_cursor() } else { None }
     }
 
     pub fn get_replacement(&self) -> Option<Replacement> {

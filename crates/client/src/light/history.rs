@@ -148,6 +148,7 @@ impl LightClient {
             match self.find_trusted_statement(&provider, trusted_hash).await {
                 Ok(state) => {
                     (self.history, self.state) = (state.history.clone(), state);
+                    self.is_compared = false;
                     return Ok(());
                 }
                 Err(LightClientError::Request(ClientError::Silent { .. })) => {

@@ -7,6 +7,7 @@
 //! Only proofs whose signatures this client has verified are returned or compared.
 
 mod collection;
+mod entries;
 mod error;
 mod generations;
 mod history;
@@ -23,6 +24,7 @@ use handoff_verifier::{Evidence, HandoffHistory, Replacement, TrustedState};
 use serde::Serialize;
 
 use self::collection::count_urls;
+pub use self::entries::{Deposit, VerifiedPage};
 pub use self::error::LightClientError;
 use self::error::Result;
 pub use self::pages::PageReader;
@@ -60,6 +62,10 @@ pub struct LightClient {
     proven_checkpoints: BTreeMap<Hash, TreeHead>,
     /// Saved prefixes of another log. They count once the trusted log is proved to extend that log.
     pending_prefixes: ProvenPrefixes,
+    /// Whether the last comparison of the providers has succeeded.
+    is_compared: bool,
+    /// The provider of the last valid page, which is asked first for the next.
+    page_provider_url: String,
 }
 
 pub(crate) fn get_thread_count() -> NonZeroUsize {
@@ -83,6 +89,8 @@ impl LightClient {
             uncompared_providers: Vec::new(),
             proven_checkpoints: BTreeMap::new(),
             pending_prefixes: ProvenPrefixes::default(),
+            is_compared: false,
+            page_provider_url: String::new(),
         }
     }
 
@@ -92,13 +100,13 @@ impl LightClient {
             self.proven_checkpoints
                 .retain(|hash, _| providers.iter().any(|provider| hash_url(provider) == *hash));
         }
-        self.providers = providers;
+        (self.providers, self.is_compared) = (providers, false);
     }
 
     /// Makes a call fail unless it has compared at least `count` providers. The default is 1.
     #[must_use]
     pub fn with_min_providers(self, count: NonZeroUsize) -> Self {
-        Self { min_provider_count: count, ..self }
+        Self { min_provider_count: count, is_compared: false, ..self }
     }
 
     /// Returns the providers that the last call did not compare: those that failed, were silent or are
@@ -175,6 +183,7 @@ impl LightClient {
     ) -> Result<(Vec<SignedHandoff>, T)> {
         self.check_conflict()?;
         self.uncompared_providers.clear();
+        self.is_compared = false;
         self.history.retain_trusted(&self.state, get_unix_time_ms());
         let unlinked_providers: Vec<_> =
             self.providers.iter().map(|provider| provider.with_alternatives(&[])).collect();
@@ -195,6 +204,7 @@ impl LightClient {
         }
         self.history = self.extend_history(&update);
         self.state = TrustedState { history: self.history.clone(), ..update.state };
+        self.is_compared = true;
         Ok((update.handoffs, proof))
     }
 

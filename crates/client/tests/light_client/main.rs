@@ -2,6 +2,7 @@
 
 mod anchors;
 mod comparison;
+mod entries;
 mod generations;
 mod mock;
 mod prefixes;

@@ -9,6 +9,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use handoff_api::{
     ApiError, BalanceProofInfo, CheckpointInfo, ConsistencyProof, ErrorCode, Handoff, HandoffPage,
+    ReceiptPage,
 };
 use handoff_client::{LightClient, LightClientError, NodeClient, get_unix_time_ms};
 use handoff_ledger::prove_balance;
@@ -39,6 +40,8 @@ pub struct Proofs {
     pub genesis: Genesis,
     /// If it is set, each page has one handoff and takes this long.
     pub page_delay: Option<Duration>,
+    /// It is served for every account and cursor.
+    pub receipt_page: Option<ReceiptPage>,
 }
 
 /// Returns a chain in epoch 2, its genesis state and its proofs.
@@ -73,6 +76,7 @@ pub fn build_chain() -> (TestChain, TrustedState, Proofs) {
             preimages: Vec::new(),
             genesis,
             page_delay: None,
+            receipt_page: None,
         },
     )
 }
@@ -163,7 +167,9 @@ pub async fn start_silent_provider(
     let serve_checkpoint =
         async |proofs: State<SharedProofs>| Json(CheckpointInfo::from(&proofs.lock().checkpoint));
     let serve_genesis = async |proofs: State<SharedProofs>| Json(proofs.lock().genesis.clone());
+    let serve_page = async |proofs: State<SharedProofs>| Json(proofs.lock().receipt_page.clone());
     let router = Router::new()
+        .route("/v1/accounts/{id}/receipts", get(serve_page))
         .route("/health/live", get(async || ()))
         .route("/v1/genesis", get(serve_genesis))
         .route("/v1/handoffs", get(serve_handoffs))
