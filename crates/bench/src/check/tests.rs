@@ -67,7 +67,7 @@ fn wrong_page_or_status_is_a_violation() {
         fixture.history.served_leaves.insert(99, Hash::default());
     });
     assert_violation(P3, "a checkpoint of epoch", |fixture| {
-        let mut signed = fixture.history.checkpoints[0].clone();
+        let mut signed = fixture.history.receipts[0].receipt.checkpoint.clone();
         signed.checkpoint.timestamp_ms += 1;
         fixture.history.page_checkpoints.push(signed);
     });
