@@ -95,7 +95,7 @@ async fn a_full_queue_refuses_transactions_and_loses_none() -> Result<()> {
     let cluster = Cluster::start_with_config(LONG_EPOCH_MS, limit_queue).await?;
     let transactions = sign_transfers(0..100);
     let items = cluster.get_node(0).submit_batch(transactions.clone()).await?;
-    let is_overloaded = |item: &BatchItem| matches!(item, BatchItem::Error { error } if error.code == ErrorCode::Overloaded);
+    let is_overloaded = |item: &BatchItem| matches!(item, BatchItem::Error { error } if error.code == ErrorCode::Overloaded && error.retry_after_ms.is_some());
     assert!(items[10..].iter().all(is_overloaded), "{items:?}");
 
     let mut positions = Vec::new();

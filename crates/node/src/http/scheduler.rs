@@ -6,6 +6,7 @@
 //! refusing a request costs about as much as answering it. `journal/decisions/http-scheduling.md`
 //! has the measurements.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -16,16 +17,21 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::process::lower_thread_priority;
+use crate::process::{get_thread_cpu_time, lower_thread_priority};
 
 /// Reads may use a tenth of one core at the normal priority.
 const READ_SHARE_DIVISOR: u32 = 10;
 /// The CPU time of a read, without its blocking jobs.
 const READ_COST: Duration = Duration::from_micros(25);
-/// Above 32,000 requests a second, one thread has no reserve for a burst.
-const SUBMISSION_COST: Duration = Duration::from_micros(31);
-/// A [`Backlog`] above this duration exceeds its share.
-const BURST_DURATION: Duration = Duration::from_millis(200);
+/// A [`Backlog`] of reads above this duration exceeds their share.
+const READ_BURST_DURATION: Duration = Duration::from_millis(200);
+/// Submissions may use this percentage of the main thread, which leaves it a reserve for bursts.
+const SUBMISSION_SHARE_PERCENT: u32 = 80;
+const SUBMISSION_BURST_DURATION: Duration = Duration::from_millis(100);
+/// The main thread measures its CPU time over this many submissions.
+const COST_SAMPLE_LENGTH: u32 = 256;
+/// At a low rate, that time is mostly the thread's other work.
+const MAX_SUBMISSION_COST: Duration = Duration::from_micros(100);
 /// So a share is no longer exceeded at most a second after its load ends.
 const MAX_BACKLOG: Duration = Duration::from_millis(1200);
 /// A connection's read score falls by this much in a second, and with each submission.
@@ -45,14 +51,15 @@ pub(super) enum Executor {
 
 /// A leaky bucket of time: the costs that were added, less the time that has passed.
 struct Backlog {
+    burst_duration: Duration,
     origin: Instant,
     /// From `origin`.
     drained_at_us: AtomicU64,
 }
 
 impl Backlog {
-    fn new(origin: Instant) -> Self {
-        Self { origin, drained_at_us: AtomicU64::new(0) }
+    fn new(burst_duration: Duration) -> Self {
+        Self { burst_duration, origin: Instant::now(), drained_at_us: AtomicU64::new(0) }
     }
 
     fn add_cost(&self, cost: Duration, now: Instant) {
@@ -64,7 +71,7 @@ impl Backlog {
 
     fn is_excessive(&self, now: Instant) -> bool {
         let drained_at = Duration::from_micros(self.drained_at_us.load(Ordering::Relaxed));
-        drained_at > now - self.origin + BURST_DURATION
+        drained_at > now - self.origin + self.burst_duration
     }
 }
 
@@ -75,7 +82,14 @@ pub(super) struct Scheduler {
     submission_pool: OnceLock<Option<&'static Runtime>>,
     read_pool: OnceLock<Option<&'static Runtime>>,
     submissions: Backlog,
+    /// The main thread's CPU time for each submission, when it last served them.
+    submission_cost_us: AtomicU64,
     reads: Backlog,
+}
+
+thread_local! {
+    /// Only on the main thread: its submissions since the last sample, and its CPU time at that sample.
+    static COST_SAMPLE: Cell<Option<(u32, Duration)>> = const { Cell::new(None) };
 }
 
 fn start_pool(builder: &mut Builder) -> Option<&'static Runtime> {
@@ -89,16 +103,17 @@ fn start_pool(builder: &mut Builder) -> Option<&'static Runtime> {
 }
 
 impl Scheduler {
-    /// The current runtime becomes [`Executor::Main`].
+    /// The current runtime has one thread, and becomes [`Executor::Main`].
     pub fn new(core_count: usize) -> Self {
-        let now = Instant::now();
+        COST_SAMPLE.set(Some((0, get_thread_cpu_time())));
         Self {
             core_count,
             main: Handle::current(),
             submission_pool: OnceLock::new(),
             read_pool: OnceLock::new(),
-            submissions: Backlog::new(now),
-            reads: Backlog::new(now),
+            submissions: Backlog::new(SUBMISSION_BURST_DURATION),
+            submission_cost_us: AtomicU64::new(0),
+            reads: Backlog::new(READ_BURST_DURATION),
         }
     }
 
@@ -118,6 +133,20 @@ impl Scheduler {
             }),
         };
         pool.map_or(&self.main, Runtime::handle)
+    }
+
+    /// The rate that one thread sustains depends on the host, so the cost is measured.
+    fn measure_submission_cost(&self) -> Duration {
+        COST_SAMPLE.set(COST_SAMPLE.get().map(|(count, previous_time)| {
+            if count + 1 < COST_SAMPLE_LENGTH {
+                return (count + 1, previous_time);
+            }
+            let cpu_time = get_thread_cpu_time();
+            let cost = ((cpu_time - previous_time) / COST_SAMPLE_LENGTH).min(MAX_SUBMISSION_COST);
+            self.submission_cost_us.store(cost.as_micros() as u64, Ordering::Relaxed);
+            (0, cpu_time)
+        }));
+        Duration::from_micros(self.submission_cost_us.load(Ordering::Relaxed))
     }
 
     pub fn record_read_time(&self, cpu_time: Duration, now: Instant) {
@@ -179,7 +208,8 @@ impl Schedule {
 
     /// An HTTP/1.1 connection has no other request, so its earlier reads do not count.
     pub fn record_submission(&self, is_multiplexed: bool, now: Instant) {
-        self.scheduler.submissions.add_cost(SUBMISSION_COST, now);
+        let cost = self.scheduler.measure_submission_cost();
+        self.scheduler.submissions.add_cost(cost * 100 / SUBMISSION_SHARE_PERCENT, now);
         self.update_score(
             now,
             |score| if is_multiplexed { score - SUBMISSION_CREDIT } else { 0.0 },
@@ -236,6 +266,9 @@ mod tests {
 
     fn create_schedules<const COUNT: usize>(core_count: usize) -> [Arc<Schedule>; COUNT] {
         let scheduler = Arc::new(Scheduler::new(core_count));
+        // A submission has a fixed cost, so one thread serves 32,000 a second.
+        COST_SAMPLE.set(None);
+        scheduler.submission_cost_us.store(25, Ordering::Relaxed);
         [(); COUNT].map(|()| Schedule::new(scheduler.clone()))
     }
 
@@ -269,6 +302,15 @@ mod tests {
         }
         (0..7).for_each(|_| connection.record_submission(true, now));
         assert_eq!(connection.get_executor(), Executor::Main);
+    }
+
+    #[tokio::test]
+    async fn the_cost_of_a_submission_is_the_cpu_time_of_the_main_thread() {
+        let scheduler = Scheduler::new(4);
+        let end = get_thread_cpu_time() + Duration::from_micros(40) * COST_SAMPLE_LENGTH;
+        while get_thread_cpu_time() < end {}
+        let cost = (0..COST_SAMPLE_LENGTH).map(|_| scheduler.measure_submission_cost()).max();
+        assert!(cost >= Some(Duration::from_micros(40)), "{cost:?}");
     }
 
     #[tokio::test]
