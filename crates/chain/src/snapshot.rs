@@ -12,6 +12,7 @@ use handoff_types::{
 
 use crate::application::{Restorer, check_transaction};
 use crate::replay::Buckets;
+use crate::segment::ITEM_BYTES;
 use crate::{
     Application, ApplicationLayout, ExecutionContext, Hashed, MerkleVector, Refusal, Spending,
 };
@@ -69,6 +70,11 @@ impl Snapshot {
 
     pub fn get_log_size(&self) -> u64 {
         self.frontier.get_size()
+    }
+
+    /// Returns the size of the replay window's ids and positions.
+    pub fn get_replay_window_bytes(&self) -> usize {
+        self.replay_buckets.values().map(|bucket| bucket.get_length() * ITEM_BYTES).sum()
     }
 
     /// Returns `None` if the chain runs an application of another type.

@@ -76,6 +76,9 @@ pub enum Message {
     },
     /// An observer asks for [`Message::Committed`] for the next few seconds.
     Subscribe,
+    /// The same, for a second copy that the receiver may omit.
+    SubscribeAsBackup,
+    Unsubscribe,
     Committed(Box<CommittedBlocks>),
     /// The lowest identity near the sender. Peers that name the same one are near each other.
     Locality(PublicKey),

@@ -49,7 +49,8 @@ pub struct Server {
 fn is_far_behind(request: &CatchUpRequest, snapshot: &Snapshot) -> bool {
     let missed_bytes = snapshot.get_log_size().saturating_sub(request.log_size) * TRANSACTION_BYTES
         + snapshot.get_head().height.0.saturating_sub(request.height.0) * EMPTY_BLOCK_BYTES;
-    let snapshot_bytes = snapshot.get_application_layout().table_length as u64 * ACCOUNT_BYTES;
+    let snapshot_bytes = snapshot.get_application_layout().table_length as u64 * ACCOUNT_BYTES
+        + snapshot.get_replay_window_bytes() as u64;
     missed_bytes > snapshot_bytes + BLOCK_PAGE_BYTES as u64
         || snapshot.get_view().get_epoch() > request.epoch.next()
 }

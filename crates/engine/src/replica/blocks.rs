@@ -1,6 +1,5 @@
-//! Receiving proposals and their payloads, and fetching and serving the blocks that nodes missed.
+//! Receiving proposals and their payloads, and blocks that this node has missed.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,36 +7,18 @@ use handoff_consensus::{Acceptance, ConsensusError, Proposal};
 use handoff_crypto::Signature;
 use handoff_dissemination::{Event, decompress_payload};
 use handoff_epoch::predict_first_leader;
-use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
-    Barrier, Block, Domain, Hash, Height, Payload, Peer, PublicKey, compute_transfer_time, decode,
-    get_encoded_size,
+    Barrier, Block, Domain, Hash, Height, Payload, Peer, PublicKey, decode, get_encoded_size,
 };
 
 use super::Replica;
-use super::progress::sample_peer;
+use super::block_fetcher::FetchContext;
+use super::block_server::MAX_FETCHED_BLOCKS;
 use super::proposing::MAX_RELAYED_INLINE_BYTES;
 use crate::payload::ReplicaEvent;
 use crate::penalties::Sender;
 use crate::{Delivery, Host, Message, hash_proposal};
 
-/// Committed blocks stay in memory, up to both limits, for peers that just missed them.
-const MAX_RECENT_BLOCKS: usize = 64;
-const MAX_RECENT_BYTES: usize = 8 << 20;
-/// The most blocks in an answer.
-const MAX_FETCHED_BLOCKS: usize = 64;
-/// A proposal that its successor has overtaken is fetched after this long.
-const OVERTAKEN_PROPOSAL_DELAY: Duration = Duration::from_millis(15);
-/// If every node asked the leader, its link would fill and make the next blocks overdue too. So a
-/// repeated request goes to it with a probability that gives it about this many, times the attempts.
-const LEADER_REQUEST_COUNT: usize = 8;
-/// It gets fewer requests for large blocks, whose answers would exceed this.
-const LEADER_REQUEST_BYTES: usize = 1 << 20;
-/// A node whose head is further behind the highest commit has one request for ancestors at a time.
-const MAX_LAG_ROUNDS: u64 = 16;
-/// The first wait for that request's answer, beyond a round trip. It doubles up to 2 s.
-const MIN_ANCESTOR_TIMEOUT: Duration = Duration::from_millis(250);
-const MAX_ANCESTOR_TIMEOUT_DOUBLINGS: u32 = 3;
 /// A relayed proposal has room for the largest manifest or inline payload, and for its routing.
 const MAX_RELAYED_BYTES: usize = MAX_RELAYED_INLINE_BYTES + (24 << 10);
 
@@ -72,68 +53,7 @@ fn verify_relayed(
     proposer.verify(&message, signature).map_err(|_| RelayError::Signature)
 }
 
-#[derive(Default)]
-pub(super) struct RecentBlocks {
-    /// Oldest first, each with its hash and its size.
-    blocks: VecDeque<(Hash, usize, Block)>,
-    bytes: usize,
-}
-
-impl RecentBlocks {
-    pub fn add_block(&mut self, block: Block) {
-        let bytes = get_encoded_size(&block);
-        self.blocks.push_back((block.header.compute_hash(), bytes, block));
-        self.bytes += bytes;
-        while self.blocks.len() > MAX_RECENT_BLOCKS || self.bytes > MAX_RECENT_BYTES {
-            self.bytes -= self.blocks.pop_front().map_or(0, |(_, bytes, _)| bytes);
-        }
-    }
-
-    fn find_block(&self, hash: &Hash) -> Option<Block> {
-        self.blocks.iter().rev().find(|(other, ..)| other == hash).map(|(.., block)| block.clone())
-    }
-}
-
-/// The request for ancestors of a lagging node. Each new certificate names another missing block, so
-/// without this limit, overlapping answers could fill the node's link and keep it behind.
-#[derive(Default)]
-pub(super) struct AncestorFetch {
-    hash: Hash,
-    deadline: Duration,
-    /// The number of consecutive requests without an answer, including the outstanding one.
-    unanswered_count: u32,
-}
-
-impl AncestorFetch {
-    /// An idle peer would answer at `expected_at`.
-    fn record_request(&mut self, hash: Hash, expected_at: Duration) {
-        let factor = 1 << self.unanswered_count.min(MAX_ANCESTOR_TIMEOUT_DOUBLINGS);
-        let deadline = expected_at + MIN_ANCESTOR_TIMEOUT * factor;
-        *self = Self { hash, deadline, unanswered_count: self.unanswered_count.saturating_add(1) };
-    }
-
-    /// An answer whose blocks are discarded does not count, since the next would be as useless.
-    fn record_stored_block(&mut self, hash: Hash) {
-        if hash == self.hash {
-            *self = Self::default();
-        }
-    }
-}
-
 impl Replica {
-    /// Whether the chain has committed much more than this node. Rounds of different terms do not
-    /// show that, but the time since the last commit does.
-    fn is_lagging(&self, now: Duration) -> bool {
-        let core = &self.epochs.current.consensus.core;
-        let Some(commit) = &core.get_certificates().commit else { return false };
-        let (head_round, commit_round) = (core.get_head().round, commit.get_round());
-        let is_distant = commit_round.next().get_term() == head_round.next().get_term()
-            && commit_round.0 > head_round.0.saturating_add(MAX_LAG_ROUNDS);
-        let is_stalled =
-            self.progress.last_live_commit_at.is_none_or(|at| now >= at + self.get_base_timeout());
-        is_distant || (commit_round > head_round && is_stalled)
-    }
-
     pub(super) fn receive_proposal(
         &mut self,
         sender: &Sender,
@@ -309,7 +229,7 @@ impl Replica {
             let Some(live) = self.epochs.find_epoch(block.header.epoch) else { break };
             if live.consensus.add_missing_block(block, now)? {
                 let hash = block.header.compute_hash();
-                self.ancestor_fetch.record_stored_block(hash);
+                self.block_fetcher.record_stored_block(hash);
                 self.assembler.finish_assembly(&hash);
                 self.record_proposed_block(block, now);
             }
@@ -317,76 +237,19 @@ impl Replica {
         Ok(())
     }
 
-    /// Asks a near validator first, then any peer, and more and more often the leader as well.
     /// Returns when to try again.
     pub(super) fn fetch_missing_blocks(&mut self, host: &mut dyn Host) -> Option<Duration> {
-        let now = host.get_time().monotonic;
-        if let Some(deadline) = self.observers.find_fetch_deadline(now) {
-            return Some(deadline);
-        }
-        let list_missing = self.epochs.iter().flat_map(|live| {
-            live.consensus.list_missing_blocks().into_iter().map(move |it| (live, it))
-        });
-        let is_lagging = self.is_lagging(now);
-        if !is_lagging && now >= self.ancestor_fetch.deadline {
-            self.ancestor_fetch = AncestorFetch::default();
-        }
-        let mut can_request_ancestors = now >= self.ancestor_fetch.deadline;
-        let missing: Vec<_> = list_missing
-            .filter(|(_, block)| {
-                !is_lagging || block.has_header || std::mem::take(&mut can_request_ancestors)
-            })
-            .collect();
-        let block_bytes = self.epochs.current.consensus.get_block_bytes();
-        let leader_request_count =
-            LEADER_REQUEST_COUNT.min(1 + LEADER_REQUEST_BYTES / block_bytes.max(1));
-        let request_block = |hash, attempt_count: u32| {
-            let (live, block) =
-                missing.iter().find(|(_, it)| it.hash == hash).expect("the hash is from the list");
-            let is_limited = is_lagging && !block.has_header;
-            let attempt_count =
-                if is_limited { self.ancestor_fetch.unanswered_count } else { attempt_count };
-            let (validators, randomness) = (live.state.get_validators(), &mut self.randomness);
-            let near_peers =
-                self.localities.get_near_validators().iter().filter(|it| host.is_connected(it));
-            let near_peers: Vec<_> = near_peers.copied().collect();
-            let peer = match attempt_count == 0 && !near_peers.is_empty() {
-                true => Some(near_peers[randomness.sample_index(near_peers.len())]),
-                false => sample_peer(validators, randomness, host),
-            };
-            let request_count = leader_request_count * attempt_count.min(1 << 10) as usize;
-            let asks_leader =
-                randomness.sample_index(validators.get_members().len()) < request_count;
-            let leader =
-                live.consensus.get_leader().filter(|_| asks_leader).map(|it| live.get_identity(it));
-            let recipients: Vec<_> =
-                peer.into_iter().chain(leader.filter(|it| Some(*it) != peer)).collect();
-            peer.inspect(|peer| self.observers.record_fetch(*peer, now));
-            tracing::debug!(%hash, attempt_count, "fetching a block");
-            let above = (!block.has_header).then_some(live.consensus.core.get_head().height);
-            Message::FetchBlocks { hash, above }.send(&recipients, host);
-            let round_trip = peer.and_then(|peer| host.get_round_trip(&peer)).unwrap_or_default();
-            if is_limited {
-                self.ancestor_fetch.record_request(hash, now + round_trip);
-            }
-            round_trip
+        let context = FetchContext {
+            epochs: &self.epochs,
+            assembler: &self.assembler,
+            near_validators: self.localities.get_near_validators(),
+            last_commit_at: self.progress.last_live_commit_at,
+            may_link_be_full: self.streams.upstreams.lacks_backup(),
         };
-        // A relay may be in another locality, but a quorum already has a certified block.
-        let hashes =
-            missing.iter().map(|(live, block)| match (block.is_certified, block.has_header) {
-                (true, _) => (block.hash, Duration::ZERO),
-                (false, true) => (block.hash, live.consensus.get_quorum_round_trip()),
-                (false, false) => {
-                    (block.hash, OVERTAKEN_PROPOSAL_DELAY + compute_transfer_time(block_bytes))
-                }
-            });
-        let consensus = &self.epochs.current.consensus;
-        let load = (block_bytes, consensus.get_quorum_round_trip(), consensus.get_load_allowance());
-        self.fetcher.request_overdue_blocks(hashes, &self.assembler, load, now, request_block)
+        self.block_fetcher.request_missing_blocks(context, &mut self.randomness, host)
     }
 
-    /// A peer that asks for an older block learns this node's height, and turns to its synchronizer.
-    /// So does a peer whose head one answer cannot reach, since it would discard the blocks.
+    /// A peer that gets no blocks learns this node's height, and turns to its synchronizer.
     pub(super) fn serve_blocks(
         &mut self,
         sender: &Sender,
@@ -394,33 +257,12 @@ impl Replica {
         above: Option<Height>,
         host: &mut dyn Host,
     ) {
-        let lag = above.map_or(0, |above| self.chain.get_head().height.0.saturating_sub(above.0));
-        if lag > MAX_FETCHED_BLOCKS as u64 {
-            return self.answer_probe(sender, Barrier::default(), host);
-        }
-        let find_block = |hash: &Hash| {
-            let uncommitted =
-                self.epochs.iter().find_map(|live| live.consensus.core.get_block(hash));
-            uncommitted.or_else(|| self.recent_blocks.find_block(hash))
-        };
-        let find_parent = |Block { header, .. }: &Block| {
-            above
-                .filter(|above| header.height > above.next())
-                .and_then(|_| find_block(&header.get_parent_hash()))
-        };
-        let (mut blocks, mut bytes) = (Vec::new(), 0);
-        for block in std::iter::successors(find_block(&hash), find_parent).take(MAX_FETCHED_BLOCKS)
-        {
-            bytes += get_encoded_size(&block);
-            if bytes > MAX_PAYLOAD_BYTES && !blocks.is_empty() {
-                break;
-            }
-            blocks.push(block);
-        }
+        let head_height = self.chain.get_head().height;
+        let blocks = self.block_server.list_blocks((hash, above), &self.epochs, head_height);
         if blocks.is_empty() {
             return self.answer_probe(sender, Barrier::default(), host);
         }
-        self.limits.record_answer(sender.source, bytes);
+        self.limits.record_answer(sender.source, get_encoded_size(&blocks));
         Message::Blocks(blocks).send(&[sender.identity], host);
     }
 }

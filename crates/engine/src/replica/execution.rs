@@ -31,6 +31,7 @@ pub(super) enum Origin {
     Consensus,
     /// The validator to which this observer subscribes.
     Upstream(PublicKey),
+    BackupUpstream(PublicKey),
     /// A former upstream, or the source of a validator's feed.
     OtherPeer(PublicKey),
     /// Its blocks may have committed long ago.
@@ -125,7 +126,10 @@ impl Replica {
                     self.execute_committed(committed, origin, host);
                     return true;
                 }
-                (Err(error), Origin::Upstream(peer) | Origin::OtherPeer(peer)) => {
+                (
+                    Err(error),
+                    Origin::Upstream(peer) | Origin::BackupUpstream(peer) | Origin::OtherPeer(peer),
+                ) => {
                     self.execution.pages.retain(|(_, other, _)| *other != origin);
                     self.penalize_identity(peer, &error, now.monotonic)
                 }
@@ -209,10 +213,10 @@ impl Replica {
             let validators = self.get_state().get_validators().clone();
             host.notify(Notification::CommitSigners(validators, signers));
         }
-        self.observers.feed_subscribers(&committed, host);
+        self.streams.subscribers.send_commit(&committed, host);
         for block in &committed.blocks {
-            self.recent_blocks.add_block(block.clone());
-            if matches!(origin, Origin::Upstream(_) | Origin::OtherPeer(_)) {
+            self.block_server.add_block(block.clone());
+            if !matches!(origin, Origin::Consensus | Origin::Synchronizer) {
                 self.block_sizer
                     .record_block(block.payload.transactions.len(), host.get_time().monotonic);
             }
@@ -333,7 +337,7 @@ impl Replica {
             self.publish_peers(host);
             self.commands.follow_state(&state);
             self.predicted_leader = None;
-            self.renew_subscription(host);
+            self.renew_subscriptions(host);
         }
         self.update_sync_status(host);
         self.report_status(host);

@@ -4,11 +4,11 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use handoff_consensus::{ConsensusError, ConsensusMessage};
-use handoff_types::{Epoch, Peer, Term, ValidatorIndex, decode};
+use handoff_types::{Block, Epoch, Peer, Term, ValidatorIndex, decode};
 
 use super::Replica;
 use super::epochs::LiveEpoch;
-use super::execution::Origin;
+use super::streaming::{Role, is_feed_candidate};
 use crate::penalties::Sender;
 use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message, SyncInput};
 
@@ -85,7 +85,7 @@ impl Replica {
             || matches!(message, Message::Progress { .. } | Message::Committed(_));
         // Identities are free, so an unstaked peer gets certificates verified only on request.
         let is_requested = sender.is_validator()
-            || self.observers.is_upstream(&sender.peer)
+            || self.streams.upstreams.is_upstream(&sender.peer)
             || (matches!(message, Message::Progress { .. })
                 && self.limits.take_probe(&sender.peer));
         if has_certificates && (!is_requested || self.has_trust_expired(now)) {
@@ -123,7 +123,7 @@ impl Replica {
                 if !self.limits.can_answer(source) => {}
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
             Message::Blocks(blocks) => {
-                self.observers.record_fetch_answer(&sender.peer);
+                self.block_fetcher.record_answer(&sender.peer);
                 self.receive_fetched_blocks(blocks, now)?
             }
             Message::Probe { challenge } => self.answer_probe(sender, challenge, host),
@@ -150,8 +150,9 @@ impl Replica {
                     |live: &LiveEpoch| vote_domains.contains(&live.consensus.get_domains().newest);
                 let is_same_epoch = certificates.get_epoch() == self.get_state().get_epoch()
                     && is_shared(&self.epochs.current);
-                let is_feed_candidate =
-                    is_same_epoch && self.is_feed_candidate(sender, &certificates);
+                let is_feed_candidate = is_same_epoch
+                    && sender.is_validator()
+                    && is_feed_candidate(&self.epochs.current.consensus, &certificates);
                 for certificates in std::iter::once(&certificates).chain(&next_certificates) {
                     if let Some(live) = self.epochs.find_epoch(certificates.get_epoch())
                         && is_shared(live)
@@ -159,11 +160,8 @@ impl Replica {
                         live.consensus.handle_certificates(certificates, now)?;
                     }
                 }
-                if is_feed_candidate
-                    && self.can_use_feeds(now)
-                    && self.feeds.try_add_subscription(identity, now)
-                {
-                    Message::Subscribe.send(&[identity], host);
+                if is_feed_candidate && self.can_use_feed(now) {
+                    self.streams.feed.offer_source(identity, host);
                 }
                 let state = &self.epochs.current.state;
                 let index = state.get_validators().find_peer(&sender.peer);
@@ -190,22 +188,32 @@ impl Replica {
                     self.resumption.record_answer(&sender.peer, state, record_state, now);
                 }
             }
-            Message::Proposers(proposers) if self.observers.is_upstream(&sender.peer) => {
-                self.observers.set_upstream_proposers(proposers)
+            Message::Proposers(proposers) => {
+                self.streams.upstreams.set_proposers(&sender.peer, proposers)
             }
-            Message::Subscribe => {
+            Message::Subscribe | Message::SubscribeAsBackup => {
                 let validators = self.epochs.current.state.get_validators();
                 let is_validator = |peer: &_| validators.find_identity(peer).is_some();
-                self.observers.add_subscriber(identity, is_validator, now, host)
+                let role = if matches!(message, Message::Subscribe) {
+                    Role::Primary
+                } else {
+                    Role::Backup
+                };
+                self.streams.subscribers.add_subscriber((identity, role), is_validator, now, host)
             }
-            Message::Committed(page) if self.observers.is_upstream(&sender.peer) => {
-                self.execution.add_page(*page, Origin::Upstream(identity))
-            }
-            Message::Committed(page)
-                if self.observers.is_present_or_former_upstream(&sender.peer)
-                    || self.feeds.is_source(&identity) =>
-            {
-                self.execution.add_page(*page, Origin::OtherPeer(identity))
+            Message::Unsubscribe => self.streams.subscribers.remove_subscriber(&identity),
+            Message::Committed(page) => {
+                let core = &self.epochs.current.consensus.core;
+                let has_new_block = || {
+                    page.blocks.last().is_some_and(|Block { header, .. }| {
+                        header.height > core.get_head().height
+                            && core.get_block(&header.compute_hash()).is_none()
+                    })
+                };
+                if let Some(origin) = self.streams.classify_page(sender, &page, has_new_block, now)
+                {
+                    self.execution.add_page(*page, origin);
+                }
             }
             // A joiner's locality must be known when its first proposal is due.
             Message::Locality(anchor) => {
@@ -239,8 +247,6 @@ impl Replica {
             | Message::GatewayStream(_)
             | Message::RelayedStreams(_)
             | Message::Appeal(_)
-            | Message::Proposers(_)
-            | Message::Committed(_)
             | Message::Command(_)
             | Message::RoundTrips { .. } => {}
         }

@@ -3,6 +3,8 @@
 //! It never blocks and never touches the disk. Its components own their state and know nothing of
 //! each other, so the methods of [`Replica`] only carry messages and effects between them.
 
+mod block_fetcher;
+mod block_server;
 mod block_sizer;
 mod blocks;
 mod commands;
@@ -10,18 +12,17 @@ mod conflict_guard;
 mod epochs;
 mod evidence;
 mod execution;
-mod feeds;
 mod fork_detector;
 mod generations;
 mod ingress;
 mod measurement;
 mod network_time;
-mod observers;
 mod payloads;
 mod peer_limits;
 mod progress;
 mod proposing;
 mod resumption;
+mod streaming;
 mod verification;
 
 use std::sync::Arc;
@@ -30,7 +31,7 @@ use std::time::Duration;
 
 use handoff_chain::ChainReader;
 use handoff_consensus::Effect;
-use handoff_dissemination::{Assembler, Fetcher, Localities};
+use handoff_dissemination::{Assembler, Localities};
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_storage::JournalRecord;
 use handoff_types::{
@@ -61,8 +62,8 @@ pub(crate) struct Replica {
     epochs: LiveEpochs,
     safety: SafetyRules,
     assembler: Assembler,
-    fetcher: Fetcher,
-    ancestor_fetch: blocks::AncestorFetch,
+    block_fetcher: block_fetcher::BlockFetcher,
+    block_server: block_server::BlockServer,
     localities: Localities,
     block_sizer: block_sizer::BlockSizer,
     network_time: network_time::NetworkTime,
@@ -72,12 +73,10 @@ pub(crate) struct Replica {
     forks: fork_detector::ForkDetector,
     floor_evidence: evidence::FloorEvidence,
     limits: peer_limits::PeerLimits,
-    observers: observers::Observers,
-    feeds: feeds::Feeds,
+    streams: streaming::BlockStreams,
     generations: generations::Generations,
     penalties: Penalties,
     progress: progress::Progress,
-    recent_blocks: blocks::RecentBlocks,
     resumption: resumption::Resumption,
     verification: verification::VerificationQueue,
 
@@ -122,7 +121,9 @@ impl Replica {
         commands.follow_state(chain.get_view());
         let epochs = LiveEpochs::new(&chain, blocks, options.has_shared_cores, environment);
         Self {
-            fetcher: Fetcher::new(epochs.current.consensus.get_tuning().stage_margin / 4),
+            block_fetcher: block_fetcher::BlockFetcher::new(
+                epochs.current.consensus.get_tuning().stage_margin / 4,
+            ),
             epochs,
             generations: generations::Generations::new(lineage, &options),
             verification: Default::default(),
@@ -135,7 +136,7 @@ impl Replica {
             safety,
             commands,
             assembler: Default::default(),
-            ancestor_fetch: Default::default(),
+            block_server: Default::default(),
             localities: Default::default(),
             block_sizer: Default::default(),
             network_time: Default::default(),
@@ -146,11 +147,9 @@ impl Replica {
             pending_count: Arc::default(),
             journaled_commit: None,
             limits: Default::default(),
-            observers: Default::default(),
-            feeds: Default::default(),
+            streams: Default::default(),
             penalties: Default::default(),
             progress: Default::default(),
-            recent_blocks: Default::default(),
             leaderships: Default::default(),
             predicted_leader: None,
             unposted_records: Vec::new(),
@@ -261,7 +260,7 @@ impl Replica {
             self.generations.request_proof(host);
         }
         self.probe_peers(host);
-        self.renew_subscription(host);
+        self.renew_subscriptions(host);
         self.limits.start_tick(now);
         self.penalties.remove_expired(&self.epochs.current.state, now);
         self.assembler.remove_expired_shards(now);

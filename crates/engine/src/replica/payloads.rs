@@ -82,9 +82,9 @@ impl Replica {
         // Under load, redundant copies would cost capacity. A standby gets its own when it leads.
         self.payloads.is_loaded = self.block_sizer.is_loaded(host.get_time().monotonic);
         let mut proposers = self.list_proposers(!self.payloads.is_loaded);
-        self.observers.announce_proposers(&proposers, host);
+        self.streams.subscribers.announce_proposers(&proposers, host);
         let own_identity = proposers.extract_if(.., |peer| self.keyring.has_identity(peer)).last();
-        for proposer in self.observers.get_upstream_proposers() {
+        for proposer in self.streams.upstreams.iter_proposers() {
             if !proposers.contains(proposer) && !self.keyring.has_identity(proposer) {
                 proposers.push(*proposer);
             }
@@ -94,7 +94,8 @@ impl Replica {
             self.payloads.next_payload = NextPayload::Unrequested;
         }
         let unreachable_count = proposers.extract_if(.., |peer| !host.is_connected(peer)).count();
-        let upstream_gateway = self.observers.get_upstream().filter(|_| unreachable_count > 0);
+        let upstream_gateway =
+            self.streams.upstreams.get_primary().filter(|_| unreachable_count > 0);
         let targets = StreamTargets { proposers, own_identity, upstream_gateway };
         if targets != self.payloads.targets || !self.payloads.events.is_empty() {
             self.payloads.targets = targets;
@@ -125,7 +126,7 @@ impl Replica {
             own_identities: self.keyring.iter_identities().collect(),
             targets: self.payloads.targets.clone(),
             groups: groups.collect(),
-            subscribers: self.observers.list_subscribers(),
+            subscribers: self.streams.subscribers.list_identities(),
             is_current: self.progress.is_current,
             is_aggregating: self.epochs.iter().any(|live| live.consensus.is_aggregating()),
             is_leading,

@@ -173,8 +173,9 @@ impl Replica {
             self.report_progress(host);
         }
         let max_lag = self.epochs.current.consensus.get_tuning().stall_margin;
-        let needs_feed = self.feeds.poll_probe(self.chain.get_head().timestamp_ms, max_lag, now);
-        if is_stalled || (needs_feed && self.can_use_feeds(now)) {
+        let needs_feed =
+            self.streams.feed.poll_probe(self.chain.get_head().timestamp_ms, max_lag, now);
+        if is_stalled || (needs_feed && self.can_use_feed(now)) {
             let live = &self.epochs.current;
             let mut peers = self.resumption.list_challenged_peers(live, &self.safety, host);
             let validators = live.state.get_validators();

@@ -4,8 +4,9 @@ use handoff_engine::Message;
 
 use crate::admission::create_lan_config;
 use crate::{
-    Config, Content, Fault, Hardware, INDEFINITELY, Outcome, Regions, SECOND, Study, StudyFault,
-    Verdict, run_study, start_configured_network, wait_for_commits, wait_for_handoffs,
+    Config, Content, Fault, Hardware, INDEFINITELY, Outcome, Regions, SECOND, Simulation, Study,
+    StudyFault, Verdict, filter_with_state, run_study, start_configured_network, wait_for_commits,
+    wait_for_handoffs,
 };
 
 /// Cuts the leader from one node and stops a third. The fourth connects the remaining 3/4 of stake.
@@ -109,6 +110,35 @@ fn an_observer_leaves_an_upstream_that_passes_on_the_commits_at_half_speed() -> 
         if slow_nodes.contains(&packet.sender) { Verdict::Delay(age) } else { Verdict::Deliver }
     });
     simulation.check_latency(&[observer], 6 * SECOND, SECOND * 3 / 2).map(drop)
+}
+
+#[test]
+fn an_observer_does_not_wait_for_a_paused_upstream() -> Outcome {
+    let mut simulation = start_configured_network(create_lan_config(10))?;
+    let observer = simulation.add_observer()?;
+    let primary = filter_with_state(&mut simulation, move |primary: &mut usize, packet| {
+        if packet.sender == observer
+            && matches!(packet.content, Content::Consensus(Message::Subscribe))
+        {
+            *primary = packet.recipient;
+        }
+        Verdict::Deliver
+    });
+    simulation.run_for(3 * SECOND)?;
+    let get_height = |simulation: &Simulation| simulation.get_status(observer).unwrap().head.height;
+    // The backup takes over each time, and another validator takes its role.
+    for _ in 0..3 {
+        let upstream = *primary.borrow();
+        simulation.inject_fault(&[upstream], Fault::Pause, 2 * SECOND)?;
+        for _ in 0..30 {
+            let committed_height = simulation.get_model().get_height();
+            simulation.submit_transfers(observer, 1);
+            simulation.run_for(SECOND / 10)?;
+            let height = get_height(&simulation);
+            assert!(height >= committed_height, "at {height}, 100 ms after {committed_height}");
+        }
+    }
+    Ok(())
 }
 
 const SLOW_OBSERVER: usize = 4;

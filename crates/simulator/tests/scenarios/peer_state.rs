@@ -240,7 +240,10 @@ fn an_observer_that_every_validator_refuses_still_answers() -> Outcome {
     let observer = simulation.add_observer()?;
     simulation.run_for(3 * SECOND)?;
     simulation.set_filter(|packet| {
-        drop_if(matches!(packet.content, Content::Consensus(Message::Subscribe)))
+        drop_if(matches!(
+            packet.content,
+            Content::Consensus(Message::Subscribe | Message::SubscribeAsBackup)
+        ))
     });
     simulation.check_latency(&[observer], 20 * SECOND, 2 * SECOND).map(drop)
 }

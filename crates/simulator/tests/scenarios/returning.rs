@@ -146,7 +146,6 @@ fn a_link_of_6500_kbit_recovers_from_an_outage_under_load() {
 }
 
 #[test]
-#[should_panic(expected = "after the outage, the link has a backlog")]
 fn a_link_of_5500_kbit_recovers_from_an_outage_under_load() {
     assert_link_recovers(5500);
 }
