@@ -6,7 +6,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use handoff_types::PeerSource;
+use handoff_types::{PeerSource, TokenBucket};
 use parking_lot::Mutex;
 
 const BUCKET_COUNT: usize = 4096;
@@ -17,14 +17,14 @@ const MAX_BURST_COUNT: u32 = 256;
 pub(crate) struct Throttle {
     seed: RandomState,
     created_at: Instant,
-    /// When each bucket is full again, since `created_at`.
-    full_times: Mutex<Vec<Duration>>,
+    /// Their time counts from `created_at`.
+    buckets: Mutex<Vec<TokenBucket>>,
 }
 
 impl Throttle {
     pub(crate) fn new() -> Self {
-        let full_times = Mutex::new(vec![Duration::ZERO; BUCKET_COUNT]);
-        Self { seed: RandomState::new(), created_at: Instant::now(), full_times }
+        let buckets = Mutex::new(vec![TokenBucket::default(); BUCKET_COUNT]);
+        Self { seed: RandomState::new(), created_at: Instant::now(), buckets }
     }
 
     fn select_bucket(&self, source: PeerSource) -> usize {
@@ -34,17 +34,12 @@ impl Throttle {
     /// Returns whether the handshake may start.
     pub(crate) fn charge_handshake(&self, source: PeerSource, now: Instant) -> bool {
         let now = now.saturating_duration_since(self.created_at);
-        let full_time = &mut self.full_times.lock()[self.select_bucket(source)];
-        let is_allowed = *full_time < now + HANDSHAKE_INTERVAL * MAX_BURST_COUNT;
-        if is_allowed {
-            *full_time = now.max(*full_time) + HANDSHAKE_INTERVAL;
-        }
-        is_allowed
+        let bucket = &mut self.buckets.lock()[self.select_bucket(source)];
+        bucket.try_charge_cost(HANDSHAKE_INTERVAL, HANDSHAKE_INTERVAL * MAX_BURST_COUNT, now)
     }
 
     pub(crate) fn refund_handshake(&self, source: PeerSource) {
-        let full_time = &mut self.full_times.lock()[self.select_bucket(source)];
-        *full_time = full_time.saturating_sub(HANDSHAKE_INTERVAL);
+        self.buckets.lock()[self.select_bucket(source)].refund_cost(HANDSHAKE_INTERVAL);
     }
 }
 
@@ -67,7 +62,7 @@ mod tests {
         throttle.refund_handshake(source);
         assert_eq!(count_allowed(source, 1), 1);
         let other =
-            sources.find(|it| throttle.select_bucket(*it) != throttle.select_bucket(source));
+            sources.find(|other| throttle.select_bucket(*other) != throttle.select_bucket(source));
         assert_eq!((count_allowed(other.unwrap(), 1), count_allowed(source, 1000)), (256, 256));
     }
 }

@@ -15,10 +15,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use handoff_types::{Channel, PublicKey};
+use handoff_types::{Channel, PublicKey, TokenBucket};
 
 const BYTES_PER_SECOND: u64 = 16 << 20;
-/// A packet is admitted while its budget is less than this far in debt.
+/// A packet is admitted while the deficit of its budget is below this.
 const BURST_DURATION: Duration = Duration::from_millis(500);
 /// Added for each signature, which limits a budget to 2,048 verifications a second.
 const SIGNATURE_COST_BYTES: u64 = 8 << 10;
@@ -27,7 +27,7 @@ const COMMON_SIGNATURE_COST_BYTES: u64 = 1 << 10;
 /// The cost in the budget of a pair, which covers 32 packets a second. An honest member sends up to
 /// six probes a second to each of a peer's identities, and has up to three that are members.
 const PAIR_PACKET_COST_BYTES: usize = 512 << 10;
-/// Past this, packets on further paths are dropped until a budget is repaid.
+/// Past this, packets on further paths are dropped until a budget is full again.
 const MAX_BUDGET_COUNT: usize = 1 << 16;
 
 /// Returns the interval at which each of `member_count` members may send probes with
@@ -54,24 +54,20 @@ pub(crate) enum BudgetOwner {
     },
 }
 
-/// Token buckets, each stored as the time at which it is full again. Each channel has its own, so a
+/// Each channel has its own token buckets, so a
 /// snapshot transfer does not displace votes. Probes and acknowledgements have the key `None`, so an
 /// excess of messages does not make routes time out.
 #[derive(Default)]
 pub(crate) struct Budgets {
-    repaid_at: BTreeMap<(BudgetOwner, Option<Channel>), Duration>,
-    common_repaid_at: Duration,
+    buckets: BTreeMap<(BudgetOwner, Option<Channel>), TokenBucket>,
+    common_bucket: TokenBucket,
     next_pruning_at: Duration,
 }
 
-/// Returns whether the bucket had room.
-fn charge_bucket(repaid_at: &mut Duration, cost_bytes: u64, now: Duration) -> bool {
-    let has_room = *repaid_at < now + BURST_DURATION;
-    if has_room {
-        let cost = Duration::from_nanos(cost_bytes * 1_000_000_000 / BYTES_PER_SECOND);
-        *repaid_at = now.max(*repaid_at) + cost;
-    }
-    has_room
+/// Returns whether `bucket` had capacity.
+fn charge_bucket(bucket: &mut TokenBucket, cost_bytes: u64, now: Duration) -> bool {
+    let cost = Duration::from_nanos(cost_bytes * 1_000_000_000 / BYTES_PER_SECOND);
+    bucket.try_charge_cost(cost, BURST_DURATION, now)
 }
 
 impl Budgets {
@@ -84,14 +80,14 @@ impl Budgets {
         now: Duration,
     ) -> bool {
         if now >= self.next_pruning_at {
-            self.repaid_at.retain(|_, repaid_at| *repaid_at > now);
+            self.buckets.retain(|_, bucket| !bucket.is_full(now));
             self.next_pruning_at = now + BURST_DURATION;
         }
-        if self.repaid_at.len() >= MAX_BUDGET_COUNT && !self.repaid_at.contains_key(&key) {
+        if self.buckets.len() >= MAX_BUDGET_COUNT && !self.buckets.contains_key(&key) {
             return false;
         }
         let cost_bytes = packet_bytes as u64 + signature_count as u64 * SIGNATURE_COST_BYTES;
-        charge_bucket(self.repaid_at.entry(key).or_default(), cost_bytes, now)
+        charge_bucket(self.buckets.entry(key).or_default(), cost_bytes, now)
     }
 
     /// Returns whether a probe or an acknowledgement is admitted.
@@ -102,6 +98,6 @@ impl Budgets {
     /// Returns whether the common budget covers `signature_count` verifications.
     pub fn charge_common_budget(&mut self, signature_count: usize, now: Duration) -> bool {
         let cost_bytes = signature_count as u64 * COMMON_SIGNATURE_COST_BYTES;
-        charge_bucket(&mut self.common_repaid_at, cost_bytes, now)
+        charge_bucket(&mut self.common_bucket, cost_bytes, now)
     }
 }
