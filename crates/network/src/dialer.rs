@@ -78,7 +78,8 @@ pub(crate) async fn dial_addresses(
             Ok(Some(session)) => return Ok(Some((session, address))),
             Ok(None) => {}
             Err(error) => {
-                let refusal = failure.filter(|it| it.kind() == ErrorKind::PermissionDenied);
+                let refusal =
+                    failure.filter(|failure| failure.kind() == ErrorKind::PermissionDenied);
                 failure = refusal.or(Some(error));
             }
         }

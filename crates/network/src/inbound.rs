@@ -36,7 +36,9 @@ pub(crate) struct Quota {
 
 impl Quota {
     pub(crate) fn new(is_observer: bool) -> Arc<Self> {
-        let get_bytes = |it: Stream| it.get_channel().map_or(0, |it| QUOTA_BYTES[it as usize]);
+        let get_bytes = |stream: Stream| {
+            stream.get_channel().map_or(0, |channel| QUOTA_BYTES[channel as usize])
+        };
         Arc::new(Self { budgets: STREAMS.map(get_bytes).map(Budget::new), is_observer })
     }
 }

@@ -41,7 +41,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use handoff_signer::Keyring;
 use handoff_types::limits::MAX_VALIDATORS;
-use handoff_types::{ChainId, Channel, Hash, Peer, PeerSource, PublicKey, Transport};
+use handoff_types::{ChainId, Channel, Hash, Peer, PeerSource, PublicKey, Transport, ValidatorSet};
 use tokio::sync::{mpsc, watch};
 
 use crate::budget::Budget;
@@ -247,6 +247,11 @@ impl Network {
         self.mesh.relay.round_trips.load().len()
     }
 
+    /// Whether `validators` reach their quorums through this node, which should then keep running.
+    pub fn is_needed_as_relay(&self, validators: &ValidatorSet) -> bool {
+        handoff_relay::does_quorum_depend_on(&self.mesh.relay.forwarded_routes.load(), validators)
+    }
+
     /// Counts the direct connections.
     pub fn get_peer_count(&self) -> usize {
         self.mesh.routes.load().peers.len()
@@ -276,7 +281,13 @@ impl Transport for Network {
     }
 
     fn get_round_trip(&self, peer: &PublicKey) -> Option<Duration> {
-        let direct = self.mesh.routes.load().by_identity.get(peer).map(|it| it.get_round_trip());
+        let direct = self
+            .mesh
+            .routes
+            .load()
+            .by_identity
+            .get(peer)
+            .map(|connection| connection.get_round_trip());
         direct.or_else(|| self.mesh.relay.round_trips.load().get(peer).copied())
     }
 

@@ -4,7 +4,7 @@
 //! no shared lock. An identity is routed to the newest connection that proved it, so a restarted
 //! peer replaces its dead connection at once.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -71,13 +71,16 @@ pub(crate) struct Table {
     slots: Vec<Slot>,
     listed_addresses: HashMap<PublicKey, Vec<String>>,
     seed_identities: HashMap<String, SeedIdentity>,
-    /// Of listed identities and seeds. A quota outlives its connections.
+    /// A former validator counts as listed while routes need it. It dials this node itself.
+    needed_relays: Arc<BTreeSet<PublicKey>>,
+    /// The quotas of listed identities and seeds. A quota outlives its connections.
     quotas: HashMap<PublicKey, Arc<Quota>>,
 }
 
 impl Table {
     pub(crate) fn is_listed(&self, identity: &PublicKey) -> bool {
         self.listed_addresses.contains_key(identity)
+            || self.needed_relays.contains(identity)
             || self.seed_identities.values().any(|(seed, _)| seed == identity)
     }
 
@@ -213,6 +216,7 @@ impl Mesh {
     pub(crate) fn update_table(&self, change: impl FnOnce(&mut Table)) {
         let mut table = self.table.lock();
         change(&mut table);
+        table.needed_relays = self.relay.needed_relays.load_full();
         self.follow_seed_rotations(&mut table);
         let by_identity = HashMap::with_capacity(table.slots.len());
         let mut routes = Routes { by_identity, peers: Vec::new() };
@@ -221,7 +225,9 @@ impl Mesh {
         for Slot { connection, .. } in table.slots.iter().rev() {
             let mut identities = connection.get_peer().get_identities().to_vec();
             identities.retain(|identity| !routes.by_identity.contains_key(identity));
-            routes.by_identity.extend(identities.iter().map(|it| (*it, connection.clone())));
+            routes
+                .by_identity
+                .extend(identities.iter().map(|identity| (*identity, connection.clone())));
             // Only the connection that an identity is routed to gets its status and its quota.
             if let Some(listed) = identities.iter().find(|identity| table.is_listed(identity)) {
                 let quota = quotas.entry(*listed).or_insert_with(|| Quota::new(false));
@@ -241,7 +247,8 @@ impl Mesh {
         let mut observers: Vec<_> =
             table.iter_observers().filter(|observer| !observer.closed.is_cancelled()).collect();
         while observers.len() > table.get_limits(&self.settings).max_observers
-            && let Some(index) = select_evicted_index(observers.iter().map(|it| it.source))
+            && let Some(index) =
+                select_evicted_index(observers.iter().map(|observer| observer.source))
         {
             observers.remove(index).close("max_observers");
         }
@@ -280,7 +287,7 @@ impl Mesh {
         let mut listed = table
             .listed_addresses
             .iter()
-            .filter(|(_, listed)| listed.iter().any(|it| it == address));
+            .filter(|(_, listed)| listed.iter().any(|listed| listed == address));
         listed.any(|(key, _)| keyring.has_identity(key) || self.find_connection(key).is_some())
     }
 
@@ -391,6 +398,9 @@ impl Mesh {
         let mut failure_detector = FailureDetector::default();
         loop {
             sleep(self.settings.heartbeat_interval / TICKS_PER_INTERVAL).await;
+            if !Arc::ptr_eq(&self.table.lock().needed_relays, &self.relay.needed_relays.load()) {
+                self.update_table(|_| {});
+            }
             let mut connections: Vec<_> =
                 self.table.lock().slots.iter().map(|slot| slot.connection.clone()).collect();
             self.report_missing_validators(&connections);
@@ -506,9 +516,14 @@ mod tests {
         let find_duplicate = || server.mesh.table.lock().slots.first()?.duplicate.upgrade();
         let fill_duplicate = async {
             let mut duplicate = None;
-            while !duplicate.as_ref().is_some_and(|it: &Arc<Connection>| it.closed.is_cancelled()) {
+            while !duplicate
+                .as_ref()
+                .is_some_and(|connection: &Arc<Connection>| connection.closed.is_cancelled())
+            {
                 duplicate = duplicate.or_else(find_duplicate);
-                duplicate.iter().for_each(|it| it.partial_message_bytes.store(129 << 20, Relaxed));
+                duplicate.iter().for_each(|connection| {
+                    connection.partial_message_bytes.store(129 << 20, Relaxed)
+                });
                 sleep(Duration::from_millis(10)).await;
             }
         };

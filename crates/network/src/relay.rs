@@ -2,7 +2,7 @@
 //!
 //! Each packet and message in its queue holds a [`Permit`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -48,6 +48,10 @@ pub(crate) struct RelayHandle {
     inputs: Sender<RelayInput>,
     /// The round trip to each member that a route reaches.
     pub(crate) round_trips: ArcSwap<BTreeMap<PublicKey, Duration>>,
+    /// See [`Router::list_needed_relays`].
+    pub(crate) needed_relays: ArcSwap<BTreeSet<PublicKey>>,
+    /// See [`Router::iter_forwarded_routes`].
+    pub(crate) forwarded_routes: ArcSwap<Vec<(PublicKey, PublicKey)>>,
     send_budgets: [Arc<Budget>; 3],
     unsent_budget: Arc<Budget>,
     /// A [`RelayInput::LinksChanged`] is in the queue.
@@ -60,6 +64,8 @@ impl RelayHandle {
         let handle = Self {
             inputs,
             round_trips: ArcSwap::default(),
+            needed_relays: ArcSwap::default(),
+            forwarded_routes: ArcSwap::default(),
             send_budgets: [MAX_QUEUED_BYTES; 3].map(Budget::new),
             unsent_budget: Budget::new(MAX_UNSENT_BYTES),
             has_link_change: AtomicBool::new(false),
@@ -75,6 +81,13 @@ impl RelayHandle {
         if !self.has_link_change.swap(true, Ordering::AcqRel) {
             self.post_input(RelayInput::LinksChanged);
         }
+    }
+}
+
+/// A store visits every thread, so an unchanged `value` is not stored.
+fn publish_change<T: PartialEq>(published: &ArcSwap<T>, value: T) {
+    if **published.load() != value {
+        published.store(Arc::new(value));
     }
 }
 
@@ -130,7 +143,9 @@ impl Mesh {
                     packet_permit = Some(permit);
                 }
                 Some(RelayInput::Send { recipients, channel, message, .. }) => {
-                    recipients.iter().for_each(|it| router.send_message(it, channel, &message));
+                    recipients
+                        .iter()
+                        .for_each(|recipient| router.send_message(recipient, channel, &message));
                 }
                 Some(RelayInput::Members(members)) => router.set_members(members),
                 Some(RelayInput::Keyring(keyring)) => router.set_keyring(keyring),
@@ -140,14 +155,20 @@ impl Mesh {
                 Some(RelayInput::Stop) => return,
                 None => {}
             }
-            if is_change || poll_at.is_some_and(|time| now >= time) {
+            let has_forwarded = router.iter_forwarded_routes().len() > 0;
+            if is_change || poll_at.map_or(has_forwarded, |time| now >= time) {
                 let routes = self.routes.load();
                 let first_dials = self.first_dials.lock().clone();
                 let is_linked = |member: &_| {
                     routes.by_identity.contains_key(member) || first_dials.contains(member)
                 };
                 poll_at = router.poll(is_linked, now);
-                self.relay.round_trips.store(Arc::new(router.iter_routes().collect()));
+                publish_change(&self.relay.needed_relays, router.list_needed_relays());
+                publish_change(&self.relay.round_trips, router.iter_routes().collect());
+                publish_change(
+                    &self.relay.forwarded_routes,
+                    router.iter_forwarded_routes().collect(),
+                );
             }
             for output in router.take_outputs() {
                 self.handle_router_output(output, &mut packet_permit);

@@ -105,7 +105,7 @@ pub(crate) fn select_path(
         else {
             continue;
         };
-        for neighbor in destination.neighbors.iter().filter(|it| visited.insert(**it)) {
+        for neighbor in destination.neighbors.iter().filter(|neighbor| visited.insert(**neighbor)) {
             let failure_count = failure_counts.get(neighbor).copied().unwrap_or(0);
             let range = RELAY_COST << (3 * failure_count.min(MAX_COUNTED_FAILURES));
             let cost = cost + RELAY_COST + randomness.sample_index(range);

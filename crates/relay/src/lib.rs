@@ -13,9 +13,10 @@
 //! message also carries a session that the destination's process sampled, and a sequence number, so
 //! it is delivered at most once. Relays can read messages, as every peer message is public data.
 //!
-//! A router with a link to every member sends nothing and needs no timer.
+//! A router that has a link to every member and relays nothing sends nothing and needs no timer.
 
 mod budget;
+mod dependence;
 mod discovery;
 mod packet;
 mod queue;
@@ -23,6 +24,7 @@ mod replay;
 mod route;
 mod router;
 
+pub use crate::dependence::does_quorum_depend_on;
 pub use crate::packet::{MAX_PACKET_BYTES, MAX_RELAYS};
 pub use crate::queue::{FairQueue, Flow};
 pub use crate::router::{Output, Router};

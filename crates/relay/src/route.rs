@@ -82,6 +82,8 @@ pub(crate) struct Destination {
     pub failure_counts: BTreeMap<PublicKey, u32>,
     /// The targets of the next probe on the active route.
     pub next_targets: Vec<PublicKey>,
+    /// The relays of the route that was verified last, even if it has failed since.
+    pub last_relays: Vec<PublicKey>,
     search_until: Duration,
     active: Option<ActiveRoute>,
     candidate: Option<Route>,
@@ -165,7 +167,9 @@ impl Destination {
             route.probes.push_back((probe.clone(), now));
             probes.push((route.relays.clone(), probe));
         };
-        if let Some(active) = self.active.as_mut().filter(|it| now >= it.route.next_probe_at) {
+        if let Some(active) =
+            self.active.as_mut().filter(|active| now >= active.route.next_probe_at)
+        {
             // A probe may overtake messages of a lower priority, so it checks only older ones.
             let end = std::mem::replace(&mut active.sequence_at_last_probe, self.next_sequence);
             let targets = std::mem::take(&mut self.next_targets);
@@ -185,8 +189,10 @@ impl Destination {
         shared_interval: Duration,
         now: Duration,
     ) -> Option<Probe> {
-        let candidate_probe =
-            self.candidate.as_mut().and_then(|it| it.take_probe(reply.nonce, shared_interval, now));
+        let candidate_probe = self
+            .candidate
+            .as_mut()
+            .and_then(|route| route.take_probe(reply.nonce, shared_interval, now));
         if let Some((probe, round_trip, _)) = candidate_probe {
             self.adopt_session(reply);
             self.active = self.candidate.take().map(|route| ActiveRoute {
@@ -196,6 +202,7 @@ impl Destination {
                 sequence_at_last_probe: self.next_sequence,
                 is_lossy: false,
             });
+            self.last_relays = self.active.as_ref()?.route.relays.clone();
             return Some(probe);
         }
         let active = self.active.as_mut()?;

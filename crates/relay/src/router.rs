@@ -22,6 +22,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const SEARCH_DELAY: Duration = Duration::from_millis(500);
 /// How long the packets of a link are ignored after an invalid one.
 const PENALTY_DURATION: Duration = Duration::from_secs(5);
+/// A route counts as forwarded for this long after a probe. Further routes are not recorded.
+const FORWARDED_ROUTE_LIFETIME: Duration = Duration::from_secs(5);
+const MAX_FORWARDED_ROUTES: usize = 1 << 16;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Output {
@@ -37,7 +40,10 @@ pub struct Router {
     genesis_hash: Hash,
     keyring: Keyring,
     randomness: Randomness,
+    /// The identities of [`Router::set_members`], and `former_members`.
     members: BTreeSet<PublicKey>,
+    /// The identities that remain members only because routes need them as relays.
+    former_members: BTreeSet<PublicKey>,
     /// The members that had a direct link at the last poll.
     linked: BTreeSet<PublicKey>,
     /// The other members, unless this node is no member itself.
@@ -49,6 +55,8 @@ pub struct Router {
     highest_sequences: HighestSequences,
     /// Increases with each packet that this node signs. Nonces and first sequence numbers derive from it.
     packet_counter: u64,
+    /// When this node last forwarded a probe, by its origin and its destination.
+    forwarded_routes: BTreeMap<(PublicKey, PublicKey), Duration>,
     budgets: Budgets,
     penalized_until: BTreeMap<PublicKey, Duration>,
     outputs: Vec<Output>,
@@ -61,12 +69,14 @@ impl Router {
             keyring,
             randomness,
             members: BTreeSet::new(),
+            former_members: BTreeSet::new(),
             linked: BTreeSet::new(),
             destinations: BTreeMap::new(),
             discovery: Discovery::default(),
             windows: BTreeMap::new(),
             highest_sequences: HighestSequences::default(),
             packet_counter: 0,
+            forwarded_routes: BTreeMap::new(),
             budgets: Budgets::default(),
             penalized_until: BTreeMap::new(),
             outputs: Vec::new(),
@@ -83,9 +93,33 @@ impl Router {
         self.keyring = keyring;
     }
 
-    /// Replaces the identities that may send, relay and receive, including those of this node.
+    /// Replaces the identities that may send, relay and receive, including those of this node. A
+    /// former member stays while it is one of [`Router::list_needed_relays`].
     pub fn set_members(&mut self, members: impl IntoIterator<Item = PublicKey>) {
-        self.members = members.into_iter().collect();
+        let members: BTreeSet<_> = members.into_iter().collect();
+        self.former_members = &self.members - &members;
+        self.members.extend(members);
+        self.remove_unneeded_members();
+    }
+
+    /// Lists the relays of the last verified route to each member that has no link.
+    pub fn list_needed_relays(&self) -> BTreeSet<PublicKey> {
+        let destinations = self.destinations.iter();
+        let current = destinations.filter(|(member, _)| !self.former_members.contains(member));
+        current.flat_map(|(_, destination)| &destination.last_relays).copied().collect()
+    }
+
+    /// Yields the origin and the destination of each route that this node has recently relayed.
+    pub fn iter_forwarded_routes(&self) -> impl ExactSizeIterator<Item = (PublicKey, PublicKey)> {
+        self.forwarded_routes.keys().copied()
+    }
+
+    fn remove_unneeded_members(&mut self) {
+        let needed_relays = self.list_needed_relays();
+        let is_unneeded = |member: &PublicKey| !needed_relays.contains(member);
+        for member in self.former_members.extract_if(.., is_unneeded) {
+            self.members.remove(&member);
+        }
         let members = &self.members;
         self.windows.retain(|(origin, _), _| members.contains(origin));
         self.highest_sequences.retain_members(members);
@@ -113,7 +147,8 @@ impl Router {
 
     /// Sends `message` on the route to `recipient`. Without a route, it is dropped.
     pub fn send_message(&mut self, recipient: &PublicKey, channel: Channel, message: &[u8]) {
-        let allocation = self.destinations.get_mut(recipient).and_then(|it| it.allocate_sequence());
+        let allocation =
+            self.destinations.get_mut(recipient).and_then(Destination::allocate_sequence);
         if let Some((relays, session, sequence)) = allocation {
             let body = Body::Message { session, sequence, channel, bytes: message.to_vec() };
             self.send_packet(relays, *recipient, body);
@@ -130,14 +165,18 @@ impl Router {
     }
 
     /// Maintains the routes, and returns the time of the next poll. The host also calls this after
-    /// a change of the links, the members or the keyring.
+    /// a change of the links, the members or the keyring, and after the first forwarded route.
     pub fn poll(
         &mut self,
         is_linked: impl Fn(&PublicKey) -> bool,
         now: Duration,
     ) -> Option<Duration> {
+        if !self.former_members.is_empty() {
+            self.remove_unneeded_members();
+        }
         self.update_links(is_linked, now);
-        if self.destinations.is_empty() {
+        self.forwarded_routes.retain(|_, probed_at| now < *probed_at + FORWARDED_ROUTE_LIFETIME);
+        if self.destinations.is_empty() && self.forwarded_routes.is_empty() {
             return None;
         }
         let targets: Vec<_> = self.destinations.keys().copied().collect();
@@ -150,13 +189,13 @@ impl Router {
 
     fn update_links(&mut self, is_linked: impl Fn(&PublicKey) -> bool, now: Duration) {
         let others = self.members.iter().filter(|member| !self.keyring.has_identity(member));
-        let (linked, mut unlinked): (BTreeSet<_>, _) = others.partition(|it| is_linked(it));
+        let (linked, mut unlinked): (Vec<_>, _) = others.partition(|member| is_linked(member));
         if linked.len() + unlinked.len() == self.members.len() {
             // Relays would refuse the packets of a node that is no member.
             unlinked.clear();
         }
         self.destinations.retain(|member, destination| {
-            let is_kept = unlinked.contains(member);
+            let is_kept = unlinked.binary_search(member).is_ok();
             if !is_kept && destination.get_round_trip().is_some() && !is_linked(member) {
                 self.outputs.push(Output::Unreachable(*member));
             }
@@ -168,7 +207,9 @@ impl Router {
                 Destination::new(now + SEARCH_DELAY, self.packet_counter)
             });
         }
-        self.linked = linked;
+        if !self.linked.iter().eq(&linked) {
+            self.linked = linked.into_iter().collect();
+        }
     }
 
     fn maintain_routes(&mut self, target: PublicKey, now: Duration) {
@@ -296,6 +337,12 @@ impl Router {
         }
         match next_hop {
             Some(next_hop) => {
+                let route = destination.map(|destination| (origin, destination));
+                if let Some(route) = route.filter(|_| matches!(packet.body, Body::Probe(_)))
+                    && self.forwarded_routes.len() < MAX_FORWARDED_ROUTES
+                {
+                    self.forwarded_routes.insert(route, now);
+                }
                 self.outputs.push(Output::Packet { next_hop, channel, bytes: bytes.clone() });
             }
             None => self.consume_packet(origin, packet, now),
@@ -334,7 +381,9 @@ impl Router {
                 self.send_packet(relays, origin, Body::Acknowledgement(reply));
             }
             Body::Acknowledgement(reply) => {
-                identities.iter().for_each(|it| self.handle_acknowledgement(it, &reply, now));
+                identities
+                    .iter()
+                    .for_each(|identity| self.handle_acknowledgement(identity, &reply, now));
             }
         }
     }

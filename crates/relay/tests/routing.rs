@@ -5,9 +5,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use handoff_relay::{FairQueue, MAX_RELAYS, Output, Router};
-use handoff_signer::Keyring;
-use handoff_types::{Channel, Hash, Peer, PublicKey, Randomness};
+use handoff_relay::{FairQueue, MAX_RELAYS, Output, Router, does_quorum_depend_on};
+use handoff_signer::{Keyring, OnlineKeys};
+use handoff_types::{Channel, Hash, Peer, PublicKey, Randomness, Stake, Validator, ValidatorSet};
 
 const GENESIS_HASH: Hash = Hash([1; 32]);
 /// The time step, and the delay of each link.
@@ -572,4 +572,42 @@ fn an_origin_that_restarts_with_an_earlier_clock_keeps_its_routes() {
     }
     graph.run_for(Duration::from_secs(20));
     assert_eq!(graph.send_messages(0, 5, 50), 50);
+}
+
+#[test]
+fn a_former_member_relays_until_the_link_is_repaired() {
+    let mut graph = Graph::start_triple();
+    let members = [graph.identities[0], graph.identities[2]];
+    graph.routers.iter_mut().for_each(|router| router.set_members(members));
+    // Routes fail during an outage of the relay, and return with it.
+    let links = std::mem::take(&mut graph.links);
+    graph.run_for(Duration::from_secs(10));
+    graph.links = links;
+    graph.run_for(Duration::from_secs(3));
+    assert_eq!(graph.send_messages(0, 2, 5), 5);
+    assert_eq!(graph.routers[0].list_needed_relays(), [graph.identities[1]].into());
+    assert_eq!(graph.routers[1].iter_forwarded_routes().len(), 2);
+    graph.links.extend([(0, 2), (2, 0)]);
+    graph.run_for(Duration::from_secs(6));
+    assert_eq!(graph.routers[1].iter_forwarded_routes().len(), 0);
+    graph.links.retain(|(from, to)| from + to != 2);
+    graph.run_for(Duration::from_secs(5));
+    assert_eq!(graph.send_messages(0, 2, 5), 0);
+}
+
+#[test]
+fn a_quorum_depends_on_a_relay_only_if_neither_side_has_one() {
+    let create_validator = |index: u8| {
+        let keys = OnlineKeys::from_seed(&[index; 32]).public;
+        let (account, address) = (keys.identity_key, format!("node{index}:7400"));
+        Validator { account, stake: Stake(1), keys, address }
+    };
+    let validators = ValidatorSet::new((0..7).map(create_validator).collect()).unwrap();
+    let identities: Vec<_> = validators.iter_identities().collect();
+    for (group_size, expected) in [(1, false), (2, false), (3, true)] {
+        let (first, second) = identities.split_at(group_size);
+        let pairs = first.iter().flat_map(|one| second.iter().map(|other| (*one, *other)));
+        let routes: Vec<_> = pairs.flat_map(|(one, other)| [(one, other), (other, one)]).collect();
+        assert_eq!(does_quorum_depend_on(&routes, &validators), expected, "{group_size}");
+    }
 }

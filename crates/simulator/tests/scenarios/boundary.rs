@@ -134,7 +134,6 @@ fn peers_on_slow_links_still_vote_after_several_handoffs() -> Outcome {
 
 /// Nodes 0 and 1 reach nodes 2 and 3 only through node 4, which leaves but keeps running.
 #[test]
-#[should_panic(expected = "a handoff has removed the only relay, and no block commits")]
 fn blocks_commit_after_the_only_relay_between_two_groups_has_left() {
     let mut config = Config::with_default_parameters(1, vec![1; 5]);
     config.chain.epoch_duration_ms = 8000;

@@ -66,7 +66,8 @@ impl Api {
             is_next_validator,
             has_retired: is_ready
                 && checkpoint_epoch == Some(view.get_epoch())
-                && !self.node.is_in_any_set(replica),
+                && !self.node.is_in_any_set(replica)
+                && !self.node.network.is_needed_as_relay(view.get_validators()),
         }
     }
 
