@@ -66,7 +66,7 @@ pub struct CatchUp {
     claimant: Option<PublicKey>,
     /// Whom to ask next instead of a sample.
     preferred_peer: Option<PublicKey>,
-    /// A timeout divides it by 4, and a page that arrives in time doubles it.
+    /// A timeout sets it to [`MIN_PAGE_BYTES`], and a page that arrives in time doubles it.
     max_page_bytes: usize,
     /// The chunks of a download that stalled.
     spare_builder: Option<SnapshotBuilder>,
@@ -210,7 +210,7 @@ impl CatchUp {
     pub fn handle_timeout(&mut self, sent: &SentRequest) {
         match (&mut self.state, sent.request) {
             (State::Requesting { peer, .. }, Request::CatchUp(_)) if *peer == sent.peer => {
-                self.max_page_bytes = MIN_PAGE_BYTES.max(self.max_page_bytes / 4);
+                self.max_page_bytes = MIN_PAGE_BYTES;
                 self.restart_attempt();
             }
             (State::Downloading { download, .. }, Request::Chunk { .. }) => {

@@ -21,7 +21,7 @@ const MAX_LAG_ROUNDS: u64 = 16;
 /// The first wait for that request's answer, beyond a round trip. It doubles up to 2 s.
 const MIN_ANCESTOR_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_ANCESTOR_TIMEOUT_DOUBLINGS: u32 = 3;
-/// An answer may have megabytes and the link may be full, so a node with one upstream sends no further
+/// An answer may have megabytes and the link may be full, so a node with one subscription sends no further
 /// request within this time of an unanswered one. The synchronizer covers a lost request.
 const FULL_LINK_TIMEOUT: Duration = Duration::from_secs(2);
 

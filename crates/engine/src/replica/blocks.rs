@@ -244,7 +244,7 @@ impl Replica {
             assembler: &self.assembler,
             near_validators: self.localities.get_near_validators(),
             last_commit_at: self.progress.last_live_commit_at,
-            may_link_be_full: self.streams.upstreams.lacks_backup(),
+            may_link_be_full: self.streams.may_link_be_full(),
         };
         self.block_fetcher.request_missing_blocks(context, &mut self.randomness, host)
     }

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use handoff_consensus::ConsensusError;
 use handoff_storage::{Conflict, JournalRecord};
 use handoff_types::{
-    Block, ChainHead, CommitProof, CommittedBlocks, PublicKey, Time, get_encoded_size,
+    Block, ChainHead, CommitProof, CommittedBlocks, Epoch, Height, PublicKey, Time,
+    get_encoded_size,
 };
 
 use super::Replica;
@@ -48,7 +49,8 @@ pub(super) struct ExecutionQueue {
     pub lacks_commit_record: bool,
     /// The pages that wait for the executor or the storage, each with its size in bytes.
     pages: VecDeque<(CommittedBlocks, Origin, usize)>,
-    /// The newest pages of later epochs, which may continue the snapshot that is being fetched.
+    /// The newest streamed pages that follow a gap. They may continue what is being fetched, which
+    /// would otherwise always end a round trip behind the stream.
     early_pages: VecDeque<(CommittedBlocks, Origin, usize)>,
     pub fetched_chain: Option<Box<FetchedChain>>,
 }
@@ -76,6 +78,19 @@ impl ExecutionQueue {
         }
     }
 
+    /// Returns a waiting page, or else an early one that the head at `height` in `epoch` has reached.
+    fn take_page(
+        &mut self,
+        epoch: Epoch,
+        height: Height,
+    ) -> Option<(CommittedBlocks, Origin, usize)> {
+        self.pages.pop_front().or_else(|| {
+            let index =
+                self.early_pages.iter().position(|(page, ..)| !is_early(page, epoch, height));
+            self.early_pages.remove(index?)
+        })
+    }
+
     /// Returns the blocks that have left consensus and are not yet in the state.
     pub fn get_running_blocks(&self) -> &[Block] {
         self.running.as_ref().map_or(&[], |(_, blocks)| blocks)
@@ -84,6 +99,11 @@ impl ExecutionQueue {
     pub fn has_running_command(&self) -> bool {
         self.get_running_blocks().iter().any(|block| block.payload.command.is_some())
     }
+}
+
+fn is_early(page: &CommittedBlocks, epoch: Epoch, head_height: Height) -> bool {
+    page.proof.certificate.target.epoch > epoch
+        || page.blocks.first().is_some_and(|block| block.header.height > head_height.next())
 }
 
 impl Replica {
@@ -114,14 +134,18 @@ impl Replica {
             self.report_progress(host);
         }
         let now = host.get_time();
-        while let Some((page, origin, bytes)) = self.execution.pages.pop_front() {
-            if origin != Origin::Synchronizer
-                && page.proof.certificate.target.epoch > self.get_state().get_epoch()
-            {
-                self.execution.hold_early_page((page, origin, bytes));
-                continue;
-            }
-            match (self.verify_page(page, origin, now), origin) {
+        let core = &self.epochs.current.consensus.core;
+        let (epoch, height) = (core.get_epoch(), core.get_head().height);
+        while let Some((page, origin, bytes)) = self.execution.take_page(epoch, height) {
+            let result = if origin != Origin::Synchronizer && is_early(&page, epoch, height) {
+                let result = self.receive_early_page(&page, now);
+                result
+                    .map(|()| self.execution.hold_early_page((page, origin, bytes)))
+                    .map(|()| None)
+            } else {
+                self.verify_page(page, now)
+            };
+            match (result, origin) {
                 (Ok(Some(committed)), _) => {
                     self.execute_committed(committed, origin, host);
                     return true;
@@ -131,6 +155,7 @@ impl Replica {
                     Origin::Upstream(peer) | Origin::BackupUpstream(peer) | Origin::OtherPeer(peer),
                 ) => {
                     self.execution.pages.retain(|(_, other, _)| *other != origin);
+                    self.execution.early_pages.retain(|(_, other, _)| *other != origin);
                     self.penalize_identity(peer, &error, now.monotonic)
                 }
                 (_, Origin::Synchronizer) => self.report_progress(host),
@@ -143,28 +168,32 @@ impl Replica {
             .is_some()
     }
 
-    /// Returns the page's blocks above the head. After a gap, an upstream's blocks wait in the tree
-    /// while the missing ones are fetched, since the synchronizer would stay a round trip behind.
+    /// Its certificate makes this node fetch the blocks of a short gap by hash.
+    fn receive_early_page(
+        &mut self,
+        page: &CommittedBlocks,
+        now: Time,
+    ) -> Result<(), ConsensusError> {
+        let (certificate, _) = page.proof.get_commit();
+        if self.has_trust_expired(now)
+            || certificate.get_target().epoch != self.get_state().get_epoch()
+        {
+            return Ok(());
+        }
+        self.epochs.current.consensus.handle_certificate(&certificate, now.monotonic)?;
+        self.receive_fetched_blocks(page.blocks.iter().rev().cloned().collect(), now.monotonic)
+    }
+
+    /// Returns the page's blocks above the head.
     fn verify_page(
         &mut self,
         page: CommittedBlocks,
-        origin: Origin,
         now: Time,
     ) -> Result<Option<CommittedBlocks>, ConsensusError> {
-        let (certificate, _) = page.proof.get_commit();
         if self.has_trust_expired(now) {
             return Ok(None);
         }
         let (consensus, now) = (&mut self.epochs.current.consensus, now.monotonic);
-        let next_height = consensus.core.get_head().height.next();
-        if origin != Origin::Synchronizer
-            && page.blocks.first().is_some_and(|block| block.header.height > next_height)
-            && certificate.get_target().epoch == consensus.core.get_epoch()
-        {
-            consensus.handle_certificate(&certificate, now)?;
-            self.receive_fetched_blocks(page.blocks.into_iter().rev().collect(), now)?;
-            return Ok(None);
-        }
         match consensus.handle_committed_blocks(page, now) {
             // An honest peer may be at another height or in another epoch.
             Err(error @ (ConsensusError::Epoch { .. } | ConsensusError::BrokenChain)) => {

@@ -159,7 +159,12 @@ impl Replica {
         let (head, now) = (self.chain.get_head(), host.get_time().monotonic);
         let advertised = &mut self.progress.advertised;
         advertised.take_if(|it| it.height <= head.height || now >= it.expires_at);
-        let peer_ahead = advertised.as_ref().map(|it| it.peer);
+        // A page would be a further copy of the blocks that the feed is about to bring.
+        let is_fed = |claim: &&AdvertisedHeight| {
+            self.streams.feed.is_delivering(now)
+                && claim.height.0 <= head.height.0 + FAR_AHEAD_BLOCKS
+        };
+        let peer_ahead = advertised.as_ref().filter(|claim| !is_fed(claim)).map(|claim| claim.peer);
         host.post(SyncInput::Progress { epoch_state: self.get_state().clone(), head, peer_ahead });
     }
 

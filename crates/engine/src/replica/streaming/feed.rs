@@ -57,6 +57,17 @@ impl Feed {
         })
     }
 
+    pub(super) fn has_source(&self) -> bool {
+        self.source.is_some()
+    }
+
+    /// Whether a source sends new blocks at the chain's pace.
+    pub fn is_delivering(&self, now: Duration) -> bool {
+        let source = self.source.as_ref();
+        source.is_some_and(|source| source.last_block_at > source.selected_at)
+            && !self.needs_source(now)
+    }
+
     /// Returns the source that `identity` replaces.
     fn replace_source(&mut self, identity: PublicKey, now: Duration) -> Option<PublicKey> {
         let source = Source { identity, selected_at: now, renewed_at: now, last_block_at: now };

@@ -56,6 +56,11 @@ pub(super) struct BlockStreams {
 }
 
 impl BlockStreams {
+    /// Whether this node has one subscription only because it may lack the bandwidth for more.
+    pub fn may_link_be_full(&self) -> bool {
+        self.upstreams.lacks_backup() || self.feed.has_source()
+    }
+
     /// Returns `None` for a page that this node has not asked `sender` for.
     pub fn classify_page(
         &mut self,

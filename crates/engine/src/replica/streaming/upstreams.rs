@@ -67,8 +67,7 @@ impl Upstreams {
         self.upstreams.first().map(|upstream| upstream.identity)
     }
 
-    /// Whether this node has an upstream but no backup, so that its link may be full.
-    pub fn lacks_backup(&self) -> bool {
+    pub(super) fn lacks_backup(&self) -> bool {
         self.upstreams.len() == 1
     }
 
