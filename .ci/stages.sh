@@ -11,7 +11,7 @@ binary=target/release/handoff
   build_stages=(
     build-tests build-release install lint-rust build-old:{0.5.0,6d5550b,0.4.0,0.3.0}
     lint-crate:{benchmarks/consensus-comparison,benchmarks/dkg-comparison,fuzz}
-    build-planted-bugs build-clients packages python-environment lint-python journal-index
+    build-planted-bugs build-clients packages minio python-environment lint-python journal-index
   )
   background_stages=(lint-shell planted-bugs)
   # The relayer's tests take as long as the Rust tests, and mostly wait.
@@ -20,7 +20,7 @@ binary=target/release/handoff
     clients:{deployment,unit,cluster} checker
     upgrade:0.5.0:{active,frozen,key_committed,switch,lagging}
     upgrade:0.4.0:{switch,lagging} upgrade:0.3.0:{key_committed,switch,lagging} upgrade:6d5550b:active
-    openapi clients:lint simd
+    openapi clients:lint simd s3
   )
   scale_stages=(scale)
 }
@@ -31,6 +31,7 @@ list_prerequisites() {
     planted-bugs) echo build-planted-bugs ;;
     lint-shell) echo packages ;;
     tests | simd) echo build-tests ;;
+    s3) echo build-tests minio ;;
     clients:deployment) echo build-release build-clients packages ;;
     clients:*) echo build-release build-clients ;;
     openapi | scale) echo build-release ;;
@@ -43,6 +44,10 @@ run_packages() {
   type chromium nginx promtool shellcheck && return
   apt-get update -qq
   apt-get install -y -qq --no-install-recommends chromium nginx-light prometheus shellcheck
+}
+
+run_minio() {
+  scripts/test-s3.sh --install
 }
 
 run_build_tests() {
@@ -137,6 +142,10 @@ run_simd() {
   else
     echo "NOTE: this CPU lacks AVX-512 IFMA, so the IFMA backends were not tested"
   fi
+}
+
+run_s3() {
+  scripts/test-s3.sh
 }
 
 run_clients() {

@@ -90,8 +90,22 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: An archive does not confirm old entries, so the node keeps them and its disk fills
+          summary: An archive or a store does not confirm old entries, so the node keeps them and its disk fills
           runbook: docs/operations.md#retention
+      - alert: HandoffStoreFailing
+        expr: handoff_store_has_error == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Requests to the object store {{ $labels.store }} fail
+          runbook: docs/object-stores.md#damage
+      - alert: HandoffStoreDamaged
+        expr: handoff_store_damaged_entries > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The object store {{ $labels.store }} has missing or altered objects that no node has repaired
+          runbook: docs/object-stores.md#damage
       - alert: HandoffLogEntriesLost
         expr: handoff_lost_entries > 0
         for: 1m

@@ -13,6 +13,7 @@ pub mod relay;
 pub mod remote_signer;
 pub mod shards;
 pub mod storage;
+pub mod store;
 pub mod subtrees;
 pub mod text;
 

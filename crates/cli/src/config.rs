@@ -7,7 +7,8 @@ use anyhow::Result;
 use handoff_client::NodeClient;
 use handoff_client::api::Status;
 use handoff_node::files::{
-    Config, FileError, KeyFile, RemoteSignerConfig, SignerConfig, WriteMode, read_genesis,
+    Config, FileError, KeyFile, RemoteSignerConfig, Role, SignerConfig, StoreConfig, WriteMode,
+    read_genesis,
 };
 use serde_json::json;
 
@@ -77,12 +78,45 @@ pub fn check_local_genesis(config: &Config, status: &Status) -> Result<()> {
     Ok(())
 }
 
+/// A day of entries at 4,000 transfers/s.
+const DAY_LOG_ENTRIES: u64 = 346_000_000;
+/// The default trusting period, for which clients need receipts.
+const OBSERVER_RETENTION_DAYS: u64 = 14;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum NodeRole {
+    /// May vote, and keeps a day of the log at 4,000 transfers/s
+    Validator,
+    /// Never votes, and keeps the whole log
+    Archive,
+    /// Never votes, and keeps 14 days of the log, or one day if it has a store
+    Observer,
+}
+
+impl NodeRole {
+    /// Returns `role` and `retained_log_entries`.
+    fn select_settings(self, has_stores: bool) -> (Role, Option<u64>) {
+        match self {
+            Self::Validator => (Role::Validator, Some(DAY_LOG_ENTRIES)),
+            Self::Archive => (Role::Observer, None),
+            Self::Observer if has_stores => (Role::Observer, Some(DAY_LOG_ENTRIES)),
+            Self::Observer => (Role::Observer, Some(OBSERVER_RETENTION_DAYS * DAY_LOG_ENTRIES)),
+        }
+    }
+}
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Write a new configuration. Paths in it are relative to its directory
     Init {
         #[command(flatten)]
         path: ConfigPath,
+        /// What the node is for. Older entries are deleted only once they have two other copies
+        #[arg(long, value_enum, default_value_t = NodeRole::Validator)]
+        role: NodeRole,
+        /// An object store for the log: s3://BUCKET/PREFIX or a directory. May be repeated
+        #[arg(long = "store", value_name = "URL")]
+        stores: Vec<String>,
         /// Where peers connect
         #[arg(long, value_name = "IP:PORT", default_value_t = Config::default().listen_address)]
         listen_address: SocketAddr,
@@ -132,6 +166,8 @@ impl Command {
         match self {
             Self::Init {
                 path,
+                role,
+                stores,
                 listen_address,
                 api_address,
                 seeds,
@@ -140,7 +176,11 @@ impl Command {
                 signer_listen_address,
             } => {
                 let connection_key_file = SignerConfig::default().connection_key_file;
+                let (role, retained_log_entries) = role.select_settings(!stores.is_empty());
                 let config = Config {
+                    role,
+                    retained_log_entries,
+                    stores: stores.into_iter().map(StoreConfig::new).collect(),
                     listen_address,
                     api_address,
                     seeds,

@@ -97,7 +97,9 @@ pub fn classify_error(error: &anyhow::Error) -> Exit {
         classify_file_error(error)
     } else if let Some(NodeError::File(error)) = error.downcast_ref() {
         classify_file_error(error)
-    } else if error.is::<TransactionError>() {
+    } else if error.is::<TransactionError>()
+        || matches!(error.downcast_ref(), Some(NodeError::Store(_)))
+    {
         Exit::InvalidInput
     } else if error.is::<VerifyError>()
         || error.is::<DecodeError>()

@@ -171,6 +171,10 @@ fn documented_commands_run_a_network_from_ceremony_to_receipt() {
     let words = words.filter(|it| {
         !["handoff_signer_is_connected", "handoff_signer_refusals_total"].contains(it)
     });
+    // These need an object store, and `api/stores.rs` reads them.
+    let words = words.filter(|name| {
+        !["handoff_store_has_error", "handoff_store_damaged_entries"].contains(name)
+    });
     for name in words.filter(|it| it.starts_with("handoff_") && !incident_metrics.contains(it)) {
         assert!(metrics.contains(&format!("\n{name}")), "an alert uses the unknown metric {name}");
     }

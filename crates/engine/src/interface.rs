@@ -271,6 +271,8 @@ pub struct Options {
     pub retained_log_entries: Option<u64>,
     /// Who must hold an entry before `retained_log_entries` deletes it.
     pub archives: Archives,
+    /// The runner publishes the log to these stores, and they count toward pruning.
+    pub stores: Option<Arc<dyn handoff_sync::ObjectStores>>,
     /// A snapshot is written to disk before this many transactions follow the last. A block
     /// counts as 20.
     pub snapshot_interval: u64,
@@ -297,6 +299,7 @@ impl Default for Options {
             max_pending_transactions: 20_000,
             retained_log_entries: None,
             archives: Archives::SeedsOrValidators(Vec::new()),
+            stores: None,
             snapshot_interval: 500_000,
             trusted_hash: None,
             has_shared_cores: false,

@@ -224,7 +224,9 @@ fn prune_without_archives(
 ) -> Result<(), StorageError> {
     match (options.retained_log_entries, &options.archives) {
         (Some(retained_count), Archives::Listed(addresses))
-            if addresses.is_empty() && storage.history.is_disk_full() =>
+            if addresses.is_empty()
+                && options.stores.is_none()
+                && storage.history.is_disk_full() =>
         {
             storage.history.prune_below(Position(snapshot_log_size.saturating_sub(retained_count)))
         }

@@ -40,6 +40,7 @@ impl SyncActor {
         if options.verifier_thread_count > 1 {
             synchronizer.enable_restore_threads();
         }
+        synchronizer.set_stores(options.stores.clone());
         if let Some(retained_log_entries) = options.retained_log_entries {
             let archives = options.archives.clone();
             synchronizer.enable_pruning(PruningPolicy { retained_log_entries, archives });

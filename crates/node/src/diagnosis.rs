@@ -61,6 +61,8 @@ enum WarningKind {
     FillingDisk,
     SuspendedPruning,
     PermanentGap,
+    FailingStore,
+    DamagedStore,
     NoOwnVotes,
     DuplicateProcess,
     UnreachableAddress,
@@ -334,7 +336,21 @@ fn list_history_warnings(sync: &SyncStatus) -> Vec<(WarningKind, String)> {
     });
     let pruning_warning =
         sync.pruning_error.clone().map(|error| (WarningKind::SuspendedPruning, error));
-    gap_warning.into_iter().chain(pruning_warning).collect()
+    let mut warnings: Vec<_> = gap_warning.into_iter().chain(pruning_warning).collect();
+    for store in &sync.stores {
+        warnings.extend(store.error.clone().map(|error| (WarningKind::FailingStore, error)));
+        warnings.extend(store.damaged_positions.first().map(|first| {
+            let message = format!(
+                "the store {} has missing or altered objects that this node cannot repair, for {} \
+                 entries beginning at position {}; add the store to a node that holds them",
+                store.name,
+                store.count_damaged_entries(),
+                first.start
+            );
+            (WarningKind::DamagedStore, message)
+        }));
+    }
+    warnings
 }
 
 /// The inputs of one diagnosis.

@@ -9,12 +9,14 @@ use handoff_engine::{Message, load_snapshot, read_chain};
 use handoff_network::{Event, Network, Settings};
 use handoff_signer::Keyring;
 use handoff_storage::{Disk, Storage};
+use handoff_store::StopSignal;
 use handoff_sync::{PruningPolicy, Synchronizer};
 use handoff_types::{Channel, Genesis, Randomness, Time, Transport, encode};
 
 use crate::NodeError;
 use crate::files::{Config, read_balances};
 use crate::runtime::{build_network_settings, select_archives};
+use crate::stores::{create_stored_log, open_stores};
 
 /// A start with less free space prunes first.
 const MIN_AVAILABLE_BYTES: u64 = 1 << 30;
@@ -49,6 +51,9 @@ pub fn prune_full_disk<A: Application>(
     let mut randomness = Randomness::from_os();
     let chain = read_chain::<A>(&storage, genesis, &load_balances, &mut randomness)?;
     let offer = load_snapshot::<A>(&storage, genesis)?;
+    let stores = open_stores(config, genesis)?;
+    let stored_log =
+        stores.clone().map(|stores| create_stored_log(stores, &storage, config, genesis));
     let mut synchronizer = Synchronizer::new(
         genesis,
         storage,
@@ -57,6 +62,7 @@ pub fn prune_full_disk<A: Application>(
         None,
         randomness,
     );
+    synchronizer.set_stores(stores.map(|stores| stores as _));
     let mut offer_description = String::new();
     if let Some((state, checkpoint)) = offer {
         // No API runs yet, and the hash of a later epoch would not verify this offer.
@@ -88,19 +94,31 @@ pub fn prune_full_disk<A: Application>(
     let started_at = Instant::now();
     let get_time =
         || Time { monotonic: started_at.elapsed(), wall_ms: chain.get_head().timestamp_ms };
-    while is_full() && synchronizer.run_pruning_round(get_time(), &mut network)? {
-        // An archive that is behind requests blocks only after a peer has claimed to be ahead.
-        let peers = network.list_peers();
-        network.send(&peers, Channel::Consensus, advertisement.clone());
-        let deadline = Instant::now() + POLL_INTERVAL;
-        while let Some(timeout) = deadline.checked_duration_since(Instant::now())
-            && let Ok(event) = events.recv_timeout(timeout)
-        {
-            // This also serves requests, since an archive may lack entries that only this node has.
-            if let Event::Message { peer, channel: Channel::Sync, bytes, permit: _permit } = event {
-                synchronizer.handle_message(&peer, &bytes, get_time(), &mut network)?;
+    let mut run_rounds = || -> Result<(), NodeError> {
+        while is_full() && synchronizer.run_pruning_round(get_time(), &mut network)? {
+            // An archive that is behind requests blocks only after a peer has claimed to be ahead.
+            let peers = network.list_peers();
+            network.send(&peers, Channel::Consensus, advertisement.clone());
+            let deadline = Instant::now() + POLL_INTERVAL;
+            while let Some(timeout) = deadline.checked_duration_since(Instant::now())
+                && let Ok(event) = events.recv_timeout(timeout)
+            {
+                // This also serves requests, since an archive may lack entries that only this node has.
+                if let Event::Message { peer, channel: Channel::Sync, bytes, permit: _permit } =
+                    event
+                {
+                    synchronizer.handle_message(&peer, &bytes, get_time(), &mut network)?;
+                }
             }
         }
-    }
+        Ok(())
+    };
+    let stop = StopSignal::default();
+    std::thread::scope(|scope| {
+        stored_log.iter().try_for_each(|log| log.spawn_verifiers(scope, &stop))?;
+        let result = run_rounds();
+        stop.stop_tasks();
+        result
+    })?;
     Ok(synchronizer.get_status().pruning_error.map(|error| error + &offer_description))
 }

@@ -101,6 +101,8 @@ pub struct Node {
     pub storage: Storage,
     /// Its calls block on the disk.
     pub accounts: AccountIndex,
+    /// The log in the object stores, if the configuration has any.
+    pub(crate) stored_log: Option<Arc<handoff_store::StoredLog>>,
     /// A random value that names this run in a confirmation.
     pub(crate) run_id: handoff_types::Hash,
     pub(crate) witnesses: Arc<WitnessFiles>,

@@ -27,6 +27,7 @@ mod runtime;
 mod signer_process;
 mod spiller;
 mod stages;
+mod stores;
 mod submissions;
 mod upgrade;
 mod votes;

@@ -154,6 +154,7 @@ impl Metrics {
         register_traffic(registry, node);
         register_diagnosis(registry, node);
         register_resources(registry, node);
+        crate::stores::register_metrics(registry, node);
         register_participation(registry, node, &status);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &root)

@@ -118,6 +118,7 @@ pub fn check_start(
     let genesis = read_application_genesis::<Ledger>(&config.genesis_file)?;
     let identities = list_identities(config, genesis.compute_hash())?;
     let counter_file = check_local_files(config, &genesis)?;
+    crate::stores::open_stores(config, &genesis)?;
     let has_voted = counter_file.get_counter() != Default::default();
     if !is_restored && !has_voted {
         check_safety_record(&config.data_directory, &genesis, &identities)?;

@@ -44,6 +44,7 @@ use crate::metrics::Metrics;
 use crate::participation::ParticipationStore;
 use crate::resources::ResourceMonitor;
 use crate::spiller::run_spiller;
+use crate::stores::{create_stored_log, open_stores};
 use crate::{NodeHandle, http, process};
 
 const VOTE_COUNTER_INTERVAL: Duration = Duration::from_secs(1);
@@ -59,6 +60,8 @@ pub enum NodeError {
     Storage(#[from] StorageError),
     #[error(transparent)]
     Engine(#[from] EngineError),
+    #[error(transparent)]
+    Store(#[from] handoff_store::StoreError),
     #[error("cannot listen on {name} {address}: {cause}")]
     Listen { name: &'static str, address: SocketAddr, cause: io::Error },
     #[error("cannot use the signer at {address}: {cause}")]
@@ -130,6 +133,7 @@ pub fn run_application_node<A: Application>(
     if options.is_restored {
         record_restore(config, &genesis)?;
     }
+    let stores = open_stores(config, &genesis)?;
     let keys = {
         let (config, genesis) = (config.clone(), genesis.clone());
         let load = move || build_runtime()?.block_on(KeySource::open(&config, &genesis));
@@ -146,10 +150,18 @@ pub fn run_application_node<A: Application>(
     let (failures, mut first_failure) = mpsc::unbounded_channel();
     let engine = {
         let (config, genesis, keyring) = (config.clone(), genesis.clone(), keyring.clone());
+        let stores = stores.clone();
         let load = move || {
             // It yields to the nodes that share its cores.
             process::lower_thread_priority();
-            load_engine::<A>(&config, options, (vote_counter, signer_progress), &genesis, &keyring)
+            load_engine::<A>(
+                &config,
+                options,
+                (vote_counter, signer_progress),
+                &genesis,
+                &keyring,
+                stores,
+            )
         };
         signal_runtime.block_on(run_loader(&mut stop_signal, load))?
     };
@@ -164,6 +176,8 @@ pub fn run_application_node<A: Application>(
         network: start_network(config, &genesis, &keyring, mailboxes.clone())?,
         chain_id: genesis.spec.get_chain_id(),
         genesis_hash: genesis.compute_hash(),
+        stored_log: stores
+            .map(|stores| create_stored_log(stores, &storage, config, &genesis).into()),
         genesis,
         accounts: AccountIndex::open(&storage, DEFAULT_RUN_LENGTH)?,
         storage,
@@ -218,6 +232,12 @@ pub fn run_application_node<A: Application>(
     if config.account_index {
         let index = node.accounts.clone();
         spawn_thread("indexer".into(), &failures, move || run_indexer(&index, is_cpu_bound))?;
+    }
+    if let Some(stored_log) = node.stored_log.clone() {
+        let node = node.clone();
+        spawn_thread("stores".into(), &failures, move || {
+            stored_log.run_tasks(&*node, &Default::default())
+        })?;
     }
     let (spiller_node, data_directory) = (node.clone(), config.data_directory.clone());
     spawn_thread("spiller".into(), &failures, move || run_spiller(&spiller_node, &data_directory))?;
@@ -355,6 +375,7 @@ fn load_engine<A: Application>(
     (vote_counter, signer_progress): ((Epoch, Round), Option<(Epoch, Round)>),
     genesis: &Genesis,
     keyring: &Keyring,
+    stores: Option<Arc<handoff_store::Stores>>,
 ) -> Result<(Engine, Arc<WitnessFiles>), NodeError> {
     tracing::info!(data_directory = %config.data_directory.display(), "loading the state");
     let balances_error = Cell::new(None);
@@ -392,6 +413,7 @@ fn load_engine<A: Application>(
             max_pending_transactions: config.limits.max_pending_transactions,
             retained_log_entries: config.retained_log_entries,
             archives: select_archives(config),
+            stores: stores.map(|stores| stores as _),
             snapshot_interval: config.limits.snapshot_interval,
         },
         randomness: Randomness::from_os(),

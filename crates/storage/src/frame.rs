@@ -35,6 +35,8 @@ pub enum Format {
     Roots,
     Scrubber,
     Snapshot,
+    StoreCatalog,
+    StoreProgress,
     Unproven,
     Validator,
 }
@@ -59,6 +61,8 @@ impl Format {
             Self::Roots => b"HOFFroot",
             Self::Scrubber => b"HOFFscrb",
             Self::Snapshot => b"HOFFsnap",
+            Self::StoreCatalog => b"HOFFstct",
+            Self::StoreProgress => b"HOFFstpr",
             Self::Unproven => b"HOFFunpr",
             Self::Validator => b"HOFFvali",
         }

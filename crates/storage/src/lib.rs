@@ -19,6 +19,7 @@ mod inspection;
 mod journal;
 mod recovery;
 mod snapshots;
+mod store_catalog;
 mod validator;
 mod volume;
 
@@ -37,7 +38,7 @@ pub use error::{ReadError, StorageError};
 pub use frame::VERSION as FORMAT_VERSION;
 pub use history::{
     Gap, History, LogPage, PageError, SUBTREE_LENGTH, SUBTREE_PAGE_LENGTH, Scrubber, SubtreeGap,
-    SubtreePage, VerifiedPage,
+    SubtreePage, VerifiedPage, list_siblings,
 };
 pub use inspection::{
     check_stored_genesis, count_conversion_bytes, has_genesis_file, has_journal_file,
@@ -46,6 +47,7 @@ pub use inspection::{
 pub use journal::{Journal, JournalRecord, Recovered, SPLIT_PAGE_BYTES};
 pub use recovery::RecoveryMetadata;
 pub use snapshots::{SnapshotReader, Snapshots};
+pub use store_catalog::StoreCatalog;
 pub use validator::ValidatorRecord;
 
 use frame::Format;

@@ -22,6 +22,7 @@ mod retention;
 mod retirement;
 mod server;
 mod status;
+mod stores;
 mod subtree_backfill;
 mod synchronizer;
 mod trust;
@@ -35,4 +36,5 @@ pub use message::{
 pub use pruning::{Archives, PruningPolicy};
 pub use retention::push_unmatched;
 pub use status::{SyncStage, SyncStatus};
+pub use stores::{ObjectStores, StoreReport, StoreStatus};
 pub use synchronizer::{StateProof, SyncEvent, Synchronizer};

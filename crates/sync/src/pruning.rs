@@ -3,28 +3,31 @@
 //! Confirmations are claims, and identities are free. So they count only from addresses that the
 //! operator has configured, or from more than 1/3 of the stake, which includes an honest validator.
 //! Unless the operator lists the archives, two nodes must confirm, so that one may lose its disk.
-//! A confirmation counts only if its log root is that of this node's log.
+//! A confirmation counts only if its log root is that of this node's log. An object store from which
+//! this node has just read the entries counts like a seed.
 //!
 //! An epoch is due for deletion only as a whole, because a light client in that epoch may need a
 //! consistency proof from any of its checkpoints. A full disk overrides that.
 
 mod audit;
+mod copies;
 mod horizons;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_chain::Snapshot;
-use handoff_storage::{History, StorageError};
-use handoff_types::{Channel, Epoch, Peer, Position, PublicKey, Threshold, ValidatorSet};
+use handoff_storage::{History, SUBTREE_LENGTH, StorageError};
+use handoff_types::{Channel, Epoch, Peer, Position, PublicKey};
 
 use self::audit::Audit;
 use self::horizons::Horizons;
-use crate::Message;
 use crate::message::{ArchiveQuery, ArchiveReport};
 use crate::requests::Context;
 use crate::synchronizer::LocalState;
+use crate::{Message, ObjectStores, StoreReport};
 
 /// Pruning counts as suspended after this many rounds of queries that confirm nothing.
 const MAX_UNCONFIRMED_ROUNDS: u32 = 5;
@@ -40,9 +43,11 @@ pub struct PruningPolicy {
 /// Who must hold an entry before this node deletes it. Each string is the `host:port` of a seed.
 #[derive(Clone, Debug)]
 pub enum Archives {
-    /// Two of these seeds, or two or more seeds and validators that have more than 1/3 of the stake.
+    /// Two among these seeds and the stores, or two or more seeds, stores and validators that have
+    /// more than 1/3 of the stake.
     SeedsOrValidators(Vec<String>),
-    /// Every one of these nodes. An empty list is the operator's choice to keep no archive.
+    /// Every one of these nodes, and every store. An empty list is the operator's choice to rely on
+    /// no other node.
     Listed(Vec<String>),
 }
 
@@ -70,6 +75,9 @@ struct SentQuery {
 pub struct Pruner {
     policy: PruningPolicy,
     history: History,
+    stores: Option<Arc<dyn ObjectStores>>,
+    /// The reports of `stores` at the start of the present round.
+    store_reports: Vec<StoreReport>,
     /// The entries below this position are due for deletion.
     target_position: u64,
     /// The first of the last `retained_log_entries` entries of the durable snapshot.
@@ -99,10 +107,16 @@ fn find_epoch_start(state: &Snapshot, position: u64) -> u64 {
 }
 
 impl Pruner {
-    pub fn new(policy: PruningPolicy, history: History) -> Self {
+    pub fn new(
+        policy: PruningPolicy,
+        history: History,
+        stores: Option<Arc<dyn ObjectStores>>,
+    ) -> Self {
         Self {
             policy,
             history,
+            stores,
+            store_reports: Vec::new(),
             target_position: 0,
             retained_start: 0,
             archived_end: 0,
@@ -119,9 +133,20 @@ impl Pruner {
 
     /// A snapshot of `log_size` entries is durable, so a restart replays none of them.
     pub fn record_snapshot(&mut self, log_size: u64, state: &Snapshot) {
-        self.retained_start = log_size.saturating_sub(self.policy.retained_log_entries);
-        self.target_position =
-            self.target_position.max(find_epoch_start(state, self.retained_start));
+        self.retained_start =
+            self.align_position(log_size.saturating_sub(self.policy.retained_log_entries));
+        self.target_position = self.target_position.max(self.compute_target(log_size, state));
+    }
+
+    /// Returns the position below which a snapshot of `log_size` entries makes deletion due.
+    pub fn compute_target(&self, log_size: u64, state: &Snapshot) -> u64 {
+        let retained_start = log_size.saturating_sub(self.policy.retained_log_entries);
+        self.align_position(find_epoch_start(state, retained_start))
+    }
+
+    /// A node with stores deletes whole subtrees, since it can publish and repair only those.
+    fn align_position(&self, position: u64) -> u64 {
+        if self.stores.is_some() { position - position % SUBTREE_LENGTH } else { position }
     }
 
     /// Whether entries are due for deletion, and pruning is not suspended.
@@ -182,7 +207,9 @@ impl Pruner {
     /// Returns the position below which the policy requires no entry of this node's disk.
     pub fn get_prunable_end_position(&self) -> u64 {
         match &self.policy.archives {
-            Archives::Listed(addresses) if addresses.is_empty() => u64::MAX,
+            Archives::Listed(addresses) if addresses.is_empty() && self.stores.is_none() => {
+                u64::MAX
+            }
             _ => self.archived_end.max(self.history.get_first_retained().0),
         }
     }
@@ -207,12 +234,16 @@ impl Pruner {
             self.target_position = self.retained_start;
         }
         // This deletes no entry. It only ends the backfill of those that the validators have pruned.
-        let skipped_end = self.horizons.get_pruned_end().min(self.target_position);
+        let skipped_end =
+            self.align_position(self.horizons.get_pruned_end()).min(self.target_position);
         if skipped_end > self.history.get_first_retained().0 {
             self.history.prune_below(Position(skipped_end.min(self.find_first_in_file())))?;
         }
         if self.history.get_first_retained().0 >= self.target_position.max(validator_horizon.0) {
             (self.archived_end, self.unconfirmed_round_count, self.error) = (0, 0, None);
+            self.stores
+                .iter()
+                .for_each(|stores| stores.set_verification_demand(Default::default()));
             return Ok(());
         }
         let is_round_due = now >= self.next_round_at;
@@ -227,19 +258,34 @@ impl Pruner {
                 && holder.queried_position <= start
                 && context.transport.is_connected(&holder.peer.get_identity())
         });
-        let confirmed_end = self.compute_confirmed_end(&|holder| holder.prunable_end, context);
+        self.store_reports = self.stores.iter().flat_map(|stores| stores.list_reports()).collect();
+        let store_start = self.find_store_start(start);
+        let confirmed_end = self.compute_confirmed_end(
+            &|holder| holder.prunable_end,
+            &|store| store.find_verified_end(store_start),
+            context,
+        );
         self.audit = self.audit.advance_cursors(start, |cursor| {
             let get_end = |Holder { audited_positions, .. }: &Holder| {
                 if audited_positions.contains(&cursor) { audited_positions.end } else { 0 }
             };
-            self.compute_confirmed_end(&get_end, context)
+            let get_store_end =
+                |store: &StoreReport| store.find_verified_end(cursor.max(store_start));
+            self.compute_confirmed_end(&get_end, &get_store_end, context)
         });
-        let present_end = self.compute_confirmed_end(&|holder| holder.present_end, context);
+        let present_end = self.compute_confirmed_end(
+            &|holder| holder.present_end,
+            &|store| store.find_present_end(store_start),
+            context,
+        );
         self.archived_end = present_end.min(self.audit.get_verified_end()).max(start);
         let unconfirmed_end = start.min(self.find_first_in_file());
         let position = if confirmed_end > start { confirmed_end } else { unconfirmed_end };
-        let position = position.min(self.target_position);
+        let position = position.min(self.target_position).min(self.find_unpublished_start());
         self.history.prune_below(Position(position))?;
+        let needs_audit = position < validator_horizon.0;
+        // This discards the verifications of a completed repetition before the next one begins.
+        self.update_store_demand(position.max(start), needs_audit);
 
         let is_complete = position == self.target_position;
         let is_unconfirmed = !is_complete && confirmed_end <= start;
@@ -249,16 +295,46 @@ impl Pruner {
             .then(|| self.describe_suspension(position, context));
         if is_round_due {
             self.next_round_at = now + context.get_query_interval();
-            let needs_audit = position < validator_horizon.0;
             if let Some(last) = self.sent_queries.back() {
                 let is_current = |holder: &Holder| u64::from(holder.queried_at == last.sent_at);
-                self.audit.record_round(self.compute_confirmed_end(&is_current, context) > 0);
+                let is_reachable = |store: &StoreReport| u64::from(store.is_reachable);
+                self.audit.record_round(
+                    self.compute_confirmed_end(&is_current, &is_reachable, context) > 0,
+                );
             }
             if !is_complete || needs_audit {
                 self.send_queries(self.find_first_obtainable(permanent_gaps), needs_audit, context);
+                self.update_store_demand(position.max(start), needs_audit);
             }
         }
         Ok(())
+    }
+
+    /// Returns the position from which the stores must confirm, if the archives must from `start`.
+    /// Beside listed archives, they need not hold what this node cannot publish.
+    fn find_store_start(&self, start: u64) -> u64 {
+        match self.policy.archives {
+            Archives::SeedsOrValidators(_) => start,
+            Archives::Listed(_) => (self.find_first_in_file().min(self.history.get_size()))
+                .max(start)
+                .next_multiple_of(SUBTREE_LENGTH),
+        }
+    }
+
+    /// Returns the first position that a working store has yet to receive. A full disk ignores that.
+    fn find_unpublished_start(&self) -> u64 {
+        let start = self.store_reports.iter().filter_map(|store| store.unpublished_start).min();
+        start.filter(|_| !self.history.is_disk_full()).unwrap_or(u64::MAX)
+    }
+
+    fn update_store_demand(&self, start: u64, needs_audit: bool) {
+        let Some(stores) = &self.stores else { return };
+        let start = self.find_store_start(start);
+        let [unverified, repeated] = match needs_audit {
+            true => self.audit.list_store_positions(start..self.history.get_size()),
+            false => Default::default(),
+        };
+        stores.set_verification_demand([start..self.target_position, unverified, repeated]);
     }
 
     /// Returns the first unpruned position in a file. A gap there may close when a read error ends.
@@ -308,69 +384,5 @@ impl Pruner {
             held_ranges: self.history.list_stored(),
             pending_recipients: recipients.into_iter().collect(),
         });
-    }
-
-    fn find_listed_holder(&self, address: &str, context: &Context) -> Option<&Holder> {
-        let identity = context.transport.find_seed(address)?;
-        self.holders.iter().find(|holder| holder.peer.get_identities().contains(&identity))
-    }
-
-    /// Returns the highest position that `get_end` reaches for enough holders.
-    fn compute_confirmed_end(&self, get_end: &dyn Fn(&Holder) -> u64, context: &Context) -> u64 {
-        match &self.policy.archives {
-            Archives::Listed(addresses) => (addresses.iter())
-                .map(|address| self.find_listed_holder(address, context).map_or(0, get_end))
-                .fold(u64::MAX, u64::min),
-            Archives::SeedsOrValidators(addresses) => {
-                let find_seed = |address: &String| context.transport.find_seed(address);
-                let seeds: Vec<_> = addresses.iter().filter_map(find_seed).collect();
-                let ends: BTreeSet<_> = self.holders.iter().map(get_end).collect();
-                let is_confirmed = |end: &u64| {
-                    let holders = self.holders.iter().filter(|holder| get_end(holder) >= *end);
-                    Self::has_enough_copies(holders, &seeds, context.validators)
-                };
-                ends.into_iter().rfind(is_confirmed).unwrap_or(0)
-            }
-        }
-    }
-
-    /// Whether `holders` satisfy [`Archives::SeedsOrValidators`].
-    fn has_enough_copies<'a>(
-        holders: impl Iterator<Item = &'a Holder>,
-        seeds: &[PublicKey],
-        validators: &ValidatorSet,
-    ) -> bool {
-        let nodes: Vec<_> = holders.map(|holder| holder.peer.get_identities()).collect();
-        let seed_nodes = nodes.iter().filter(|node| seeds.iter().any(|seed| node.contains(seed)));
-        let identities = nodes.iter().copied().flatten();
-        let members: BTreeSet<_> =
-            identities.filter_map(|identity| validators.find_identity(identity)).collect();
-        let has_honest_validator =
-            validators.sum_stake(members) >= validators.get_required_stake(Threshold::OneThird);
-        seed_nodes.count() >= MIN_COPY_COUNT
-            || (has_honest_validator && nodes.len() >= MIN_COPY_COUNT)
-    }
-
-    fn describe_suspension(&self, position: u64, context: &Context) -> String {
-        let cause = match &self.policy.archives {
-            Archives::Listed(addresses) => {
-                let mut addresses = addresses.clone();
-                addresses.retain(|address| {
-                    self.find_listed_holder(address, context)
-                        .is_none_or(|holder| holder.prunable_end <= position)
-                });
-                format!("these archives have not confirmed them: {}", addresses.join(", "))
-            }
-            Archives::SeedsOrValidators(_) => {
-                "neither two seeds nor two or more nodes with over 1/3 of the stake have confirmed \
-                 them: list the archives' addresses in `archives`, or set `archives = []` to give \
-                 the entries up"
-                    .into()
-            }
-        };
-        let count = self.target_position - position;
-        format!(
-            "pruning is suspended, and keeps {count} entries from position {position}, because {cause}"
-        )
     }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use handoff_types::{Amount, Epoch, Height, TrustedHash};
 use serde::{Deserialize, Serialize};
 
+use crate::StoreStatus;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SyncStage {
@@ -44,6 +46,9 @@ pub struct SyncStatus {
     /// Why this node keeps entries that `retained_log_entries` would let it delete.
     #[serde(default)]
     pub pruning_error: Option<String>,
+    /// The object stores of this node's configuration.
+    #[serde(default)]
+    pub stores: Vec<StoreStatus>,
     /// Validator sets and transcripts of past epochs that backfill has yet to fetch.
     pub missing_blob_count: usize,
     /// The current stake that reports complete history through this node's last epoch as a

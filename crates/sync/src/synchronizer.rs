@@ -20,7 +20,7 @@ use crate::requests::{Context, Requests};
 use crate::retirement::Retirement;
 use crate::server::Server;
 use crate::trust::TrustChain;
-use crate::{Message, Request, SyncStatus};
+use crate::{Message, ObjectStores, Request, SyncStatus};
 
 /// What the replica must apply. It then reports its head to [`Synchronizer::update_head`].
 pub enum SyncEvent {
@@ -114,6 +114,7 @@ pub struct Synchronizer {
     backfill: Backfill,
     retirement: Retirement,
     log_role: LogRole,
+    stores: Option<Arc<dyn ObjectStores>>,
 }
 
 impl Synchronizer {
@@ -147,14 +148,20 @@ impl Synchronizer {
             log_role: LogRole::Archive(DurableRanges::new(storage.history.clone())),
             backfill: Backfill::new(storage),
             retirement: Retirement::default(),
+            stores: None,
         }
+    }
+
+    /// Lets `stores` count toward pruning. Call it before [`Synchronizer::enable_pruning`].
+    pub fn set_stores(&mut self, stores: Option<Arc<dyn ObjectStores>>) {
+        self.stores = stores;
     }
 
     /// Makes this node prune its log. It then confirms nothing as an archive, and validators that
     /// prune can count as holders of its history when it leaves.
     pub fn enable_pruning(&mut self, policy: PruningPolicy) {
         self.backfill.max_restored_count = policy.retained_log_entries;
-        let pruner = Pruner::new(policy, self.server.storage.history.clone());
+        let pruner = Pruner::new(policy, self.server.storage.history.clone(), self.stores.clone());
         self.retirement.prunable_end_position = Some(Position(pruner.get_prunable_end_position()));
         self.log_role = LogRole::Pruning(Box::new(pruner));
     }
@@ -357,6 +364,14 @@ impl Synchronizer {
                 self.backfill.min_position = pruner.horizons.deferred_end.unwrap_or(0);
             }
         }
+        if let Some(stores) = &self.stores {
+            stores.set_retained_start(match &self.log_role {
+                LogRole::Archive(_) => 0,
+                LogRole::Pruning(pruner) => {
+                    pruner.compute_target(local.snapshot.get_log_size(), &local.snapshot)
+                }
+            });
+        }
         let backfill_deadline = self.backfill.run_pass(is_paused, local, requests, context)?;
         self.retirement.query_validators(local, self.server.storage.history.get_size(), context);
         if let LogRole::Pruning(pruner) = &mut self.log_role {
@@ -426,6 +441,12 @@ impl Synchronizer {
         if let LogRole::Pruning(pruner) = &self.log_role {
             status.audit_pass_count =
                 pruner.get_audit_pass_count(self.retirement.get_highest_horizon());
+        }
+        if let Some(stores) = &self.stores {
+            status.stores = stores.list_reports().into_iter().map(|report| report.status).collect();
+            if stores.is_restoring() {
+                status.permanent_gaps.clear();
+            }
         }
         self.catch_up.fill_status(&mut status);
         self.retirement.fill_status(self.local.view.get_validators(), &mut status);

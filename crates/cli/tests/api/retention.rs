@@ -27,7 +27,7 @@ pub fn enable_pruning(local: &LocalNode, archives: Option<Vec<String>>) -> Resul
     Ok(config.write(&path, WriteMode::Replace)?)
 }
 
-async fn stop_node(local: &LocalNode) -> Result<()> {
+pub async fn stop_node(local: &LocalNode) -> Result<()> {
     local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await.map(drop)
 }
 
@@ -213,7 +213,7 @@ impl Disk for FullDisk {
 }
 
 /// Returns the first retained position of the stopped `local` after it has pruned as on a full disk.
-fn prune_as_on_full_disk(local: &LocalNode, archives: Option<Vec<String>>) -> Result<Position> {
+pub fn prune_as_on_full_disk(local: &LocalNode, archives: Option<Vec<String>>) -> Result<Position> {
     Ok(run_full_disk_pruning(local, archives)?.0)
 }
 

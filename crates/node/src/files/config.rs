@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use handoff_store::{StoreConfig, StoreLocation};
 use handoff_types::check_dialable_address;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,7 @@ use super::{
 
 const CONFIG_FORMAT_VERSION: u32 = 1;
 const MAX_SEEDS: usize = 64;
+const MAX_STORES: u64 = 8;
 
 /// Whether a node may vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +91,9 @@ pub struct Config {
     /// See [`Config::get_signer_config`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub signer: Option<SignerConfig>,
+    /// The object stores to which the node publishes its log, and from which it reads what it lacks.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub stores: Vec<StoreConfig>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,6 +167,7 @@ impl Default for Config {
             limits: Limits::default(),
             remote_signer: None,
             signer: None,
+            stores: Vec::new(),
         }
     }
 }
@@ -216,6 +222,21 @@ impl Config {
             check_expansion(file).map_err(|cause| FileError::new(path, cause))?;
             *file = get_directory(path).join(&file);
         }
+        for (index, store) in config.stores.iter_mut().enumerate() {
+            let describe = |cause| FileError::new(path, format!("stores[{index}]: {cause}"));
+            if let StoreLocation::Directory(directory) = store.parse_location().map_err(describe)? {
+                check_expansion(&directory).map_err(|cause| describe(cause.to_string()))?;
+                let directory = normalize_path(&get_directory(path).join(directory));
+                if directory.starts_with(normalize_path(&config.data_directory)) {
+                    return Err(describe(
+                        "url is inside data_directory, so it would be lost with it".into(),
+                    ));
+                }
+                let url = directory.into_os_string().into_string();
+                store.url =
+                    url.map_err(|path| describe(format!("the path {path:?} is not UTF-8")))?;
+            }
+        }
         config.validate().map_err(|cause| FileError::new(path, cause))?;
         Ok(config)
     }
@@ -267,6 +288,7 @@ impl Config {
             ("format_version", self.format_version.into(), version..=version),
             ("the length of seeds", self.seeds.len() as u64, 0..=MAX_SEEDS as u64),
             ("the length of archives", archives.len() as u64, 0..=MAX_SEEDS as u64),
+            ("the length of stores", self.stores.len() as u64, 0..=MAX_STORES),
             ("retained_log_entries", self.retained_log_entries.unwrap_or(1), 1..=1 << 62),
             ("limits.max_pending_transactions", max_pending_transactions as u64, 1..=10_000_000),
             ("limits.max_observers", max_observers as u64, 0..=10_000),
@@ -281,6 +303,11 @@ impl Config {
         for (name, addresses) in [("seeds", &self.seeds[..]), ("archives", archives)] {
             for address in addresses {
                 check_dialable_address(address).map_err(|error| format!("{name}: {error}"))?;
+            }
+        }
+        for (index, store) in self.stores.iter().enumerate() {
+            if self.stores[..index].iter().any(|other| other.format_name() == store.format_name()) {
+                return Err(format!("stores has {} twice", store.format_name()));
             }
         }
         crate::http::build_cors_layer(&self.cors_origins).map(drop)?;

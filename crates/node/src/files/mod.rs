@@ -35,6 +35,7 @@ pub use generated_keys::{
     is_generated_key, record_generated_key, record_generated_signer_key, retain_generated_keys,
 };
 pub use handoff_signer::Seed;
+pub use handoff_store::StoreConfig;
 pub(crate) use key_watcher::{KEY_FILE_POLL_INTERVAL, KeyFileWatcher};
 pub use keys::{ConnectionKeyFile, KeyFile, OwnerKeyFile, change_encryption};
 pub use ownership::{create_directories, propagate_owner};

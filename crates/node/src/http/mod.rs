@@ -25,6 +25,7 @@ mod signatures;
 mod socket;
 mod startup;
 mod status_page;
+mod stored;
 mod unread_body;
 
 use std::sync::Arc;

@@ -16,6 +16,7 @@ use handoff_types::{Epoch, LogEntry, Position, TransactionId};
 use tokio::sync::{OnceCell, watch};
 
 use super::request::Query;
+use super::stored::{LogReader, is_absent_locally};
 use super::{Api, Error, Result, ThreadPermit};
 use crate::diagnosis::is_catching_up;
 use crate::handle::ReadError;
@@ -24,6 +25,12 @@ const MIN_POSITION_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
 const STALENESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_millis(750);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SearchScope {
+    Local,
+    WithStores,
+}
 
 /// Returns whether `predicate` held within `timeout`.
 pub(super) async fn wait_until<T>(
@@ -216,28 +223,42 @@ impl Api {
             let message = format!("position {position} is past the end of the log");
             return Err(Error::new(ErrorCode::NotFound, message));
         }
-        self.run_blocking(move |api| Ok(api.node.storage.history.get_entry(position)?)).await
+        self.read_log(None, move |log| log.read_entry(position)).await
     }
 
     /// Looks up all `ids` in one blocking job, so that a batch needs one turn and not one for each.
     async fn find_commits(
         self: &Arc<Self>,
         ids: Vec<TransactionId>,
+        scope: SearchScope,
     ) -> Vec<Result<Option<Commit>>> {
-        let id_count = ids.len();
-        let commits = self.run_blocking(move |Self { node, .. }| {
-            let max_expiry_ms = node.genesis.spec.parameters.max_expiry_ms;
-            let find_commit = |id| {
-                let entry =
-                    node.storage.history.find_transaction(&node.chain_id, &id, max_expiry_ms);
-                let entry = entry.map_err(|error| {
-                    Error::from(error).classify_gap(&node.latest.sync_status.borrow())
-                })?;
-                Ok(entry.map(|entry| Commit::new(id, entry.position, entry.epoch, entry.outcome)))
+        let find_entries = |ids: Vec<TransactionId>| {
+            move |log: &LogReader| Vec::from_iter(ids.iter().map(|id| log.find_transaction(id)))
+        };
+        let local = match self.read_local_log(None, find_entries(ids.clone())).await {
+            Ok(local) => local,
+            Err(error) => return vec![Err(error); ids.len()],
+        };
+        let absent = ids.iter().zip(&local).filter(|(_, entry)| is_absent_locally(entry));
+        let absent_ids: Vec<_> = absent.map(|(id, _)| *id).collect();
+        let mut stored = Ok(Vec::new().into_iter());
+        if scope == SearchScope::WithStores && !absent_ids.is_empty() {
+            let entries = self.read_stored_log(move |log| Ok(find_entries(absent_ids)(log))).await;
+            stored = entries
+                .transpose()
+                .map(|entries| entries.unwrap_or_default().into_iter())
+                .map_err(Error::from);
+        }
+        let select_commit = |(id, local)| {
+            let stored = match is_absent_locally(&local) {
+                true => stored.as_mut().map_err(|error| error.clone())?.next(),
+                false => None,
             };
-            Ok(ids.into_iter().map(find_commit).collect())
-        });
-        commits.await.unwrap_or_else(|error| vec![Err(error); id_count])
+            let entry = self.select_log_result(local, stored)?;
+            Ok(entry
+                .map(|entry: LogEntry| Commit::new(id, entry.position, entry.epoch, entry.outcome)))
+        };
+        ids.into_iter().zip(local).map(select_commit).collect()
     }
 
     /// Returns one result for each of `ids`. Those that are not in the local log need `barrier`.
@@ -247,7 +268,7 @@ impl Api {
         barrier: &SharedBarrier,
     ) -> Vec<Result<TransactionStatus>> {
         // An error such as `pruned` is premature here, since the entry may be about to arrive.
-        let commits = self.find_commits(ids.to_vec()).await;
+        let commits = self.find_commits(ids.to_vec(), SearchScope::Local).await;
         let commits: Vec<_> = commits.into_iter().map(|commit| commit.ok().flatten()).collect();
         let absent = ids.iter().zip(&commits).filter(|(_, commit)| commit.is_none());
         let absent_ids: Vec<_> = absent.map(|(id, _)| *id).collect();
@@ -274,7 +295,7 @@ impl Api {
         let state = barrier.read_state(self).await?;
         let (log_size, timestamp_ms) = (state.get_log_size(), state.get_head().timestamp_ms);
         self.wait_for_history(log_size).await?;
-        let commits = self.find_commits(ids.to_vec()).await;
+        let commits = self.find_commits(ids.to_vec(), SearchScope::WithStores).await;
         let statuses =
             ids.iter().zip(were_pending).zip(commits).map(|((&id, was_pending), commit)| {
                 Ok(match commit? {

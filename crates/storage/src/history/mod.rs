@@ -14,6 +14,7 @@ mod comparison;
 mod import;
 mod index;
 mod multiproof;
+mod nodes;
 mod page;
 mod prefix;
 mod reader;
@@ -35,7 +36,7 @@ use handoff_types::{ChainId, Hash, LogEntry, Position, TransactionId};
 use parking_lot::{Mutex, RwLock};
 
 pub use import::VerifiedPage;
-pub use page::{LogPage, PageError};
+pub use page::{LogPage, PageError, list_siblings};
 pub use root_file::SUBTREE_LENGTH;
 pub use scrubber::Scrubber;
 pub(crate) use shards::ShardTable;

@@ -60,7 +60,7 @@ pub(super) fn verify_leaves(
 }
 
 /// Yields the leaves under each node of an inclusion proof, lowest node first.
-pub(super) fn list_siblings(index: u64, size: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
+pub fn list_siblings(index: u64, size: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
     (0..u64::BITS).filter_map(move |level| {
         let start = (index >> level ^ 1) << level;
         (start < size).then(|| start..start.saturating_add(1 << level).min(size))

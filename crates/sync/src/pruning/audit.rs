@@ -31,6 +31,16 @@ impl Audit {
         self.verified_end
     }
 
+    /// Returns the positions that a store verifies next: all of `unpruned` that were never verified,
+    /// and the next of the repetition.
+    pub fn list_store_positions(&self, unpruned: Range<u64>) -> [Range<u64>; 2] {
+        let repeated_start = self.repeated_end.max(unpruned.start);
+        [
+            self.verified_end.max(unpruned.start)..unpruned.end,
+            repeated_start..self.pass_end.min(repeated_start + MAX_REPEATED_ENTRIES),
+        ]
+    }
+
     /// `start` is the first unpruned position. `get_confirmed_end` returns how far enough archives
     /// have just verified the entries from the given position.
     pub fn advance_cursors(self, start: u64, get_confirmed_end: impl Fn(u64) -> u64) -> Self {

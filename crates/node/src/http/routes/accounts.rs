@@ -15,6 +15,7 @@ use handoff_types::{AccountId, BalanceProof, Position, SignedCheckpoint};
 use crate::http::activity::wait_for_activity;
 use crate::http::cursors::RequestCursor;
 use crate::http::request::{PathAccount, PathParameter, Query};
+use crate::http::stored::LogReader;
 use crate::http::{Api, ApiState, Error, Result, ThreadPermit};
 
 const SIGNED_STATE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -29,10 +30,7 @@ impl Api {
         permit: Option<ThreadPermit>,
     ) -> Result<AccountPage> {
         let end = *self.node.latest.archived_log_size.borrow();
-        self.run_with_permit(permit, move |api| {
-            Ok(api.node.accounts.read_page(&account, from..end, limit)?)
-        })
-        .await
+        self.read_log(permit, move |log| log.read_account_page(&account, from..end, limit)).await
     }
 
     /// Repeats the read until `page` has an entry. It may be cancelled at any time.
@@ -178,21 +176,25 @@ pub async fn get_balance(
         return Err(Error::new(ErrorCode::NotFound, message));
     }
     api.wait_for_history(present_size).await?;
-    api.run_blocking(move |api| {
+    let read_entries = move |log: &LogReader| {
         let (mut entries, mut from) = (Vec::new(), log_size);
-        while from < present_size {
+        while from < present_size && entries.len() <= MAX_REWOUND_ENTRIES {
             let limit = MAX_REWOUND_ENTRIES + 1 - entries.len();
-            let page = api.node.accounts.read_page(&account, from..present_size, limit)?;
+            let page = log.read_account_page(&account, from..present_size, limit)?;
             from = page.next_position.0;
             entries.extend(page.entries);
-            if entries.len() > MAX_REWOUND_ENTRIES {
-                let message = format!(
-                    "the account has more than {MAX_REWOUND_ENTRIES} entries from position \
-                     {log_size}: choose a larger log_size"
-                );
-                return Err(Error::new(ErrorCode::TooLarge, message));
-            }
         }
+        Ok(entries)
+    };
+    let entries = api.read_log(None, read_entries).await?;
+    if entries.len() > MAX_REWOUND_ENTRIES {
+        let message = format!(
+            "the account has more than {MAX_REWOUND_ENTRIES} entries from position {log_size}: \
+             choose a larger log_size"
+        );
+        return Err(Error::new(ErrorCode::TooLarge, message));
+    }
+    api.run_blocking(move |_| {
         let balance = rewind_balance(&state, &account, &entries).map_err(|cause| {
             let message = format!("the balance at log_size {log_size} is not available: {cause}");
             Error::new(ErrorCode::InvalidRequest, message)

@@ -72,9 +72,8 @@ impl Api {
         generation: u64,
         permit: Option<ThreadPermit>,
     ) -> Result<Bytes> {
-        let read_entries =
-            move |api: &Self| Ok(api.node.storage.history.read_entries(from, limit)?);
-        let entries = self.run_with_permit(permit.clone(), read_entries).await?;
+        let entries =
+            self.read_log(permit.clone(), move |log| log.read_entries(from, limit)).await?;
         let last = entries.last().ok_or(handoff_storage::ReadError::Gap { position: from })?;
         let (next_position, state) = (last.position.next(), self.read_fee_state(&entries).await?);
         self.run_with_permit(permit, move |api| {
@@ -161,8 +160,8 @@ pub async fn get_receipt(
     let checkpoint = api.wait_for_checkpoint(position.next().0).await?;
     let log_size = checkpoint.checkpoint.log_size;
     api.wait_for_history(log_size.max(query.log_size.unwrap_or(0))).await?;
-    api.run_blocking(move |api| {
-        let prove_inclusion = |size| api.node.storage.history.prove_inclusion(position, size);
+    api.read_log(None, move |log| {
+        let prove_inclusion = |size| log.prove_inclusion(position, size);
         let prove_prefix =
             |log_size| prove_inclusion(log_size).map(|proof| PrefixProof { log_size, proof });
         let prefix = query.log_size.map(prove_prefix).transpose()?;
@@ -203,11 +202,8 @@ pub async fn get_consistency_proof(
         return Err(describe_invalid_input("new_size", cause));
     }
     api.wait_for_history(new_size).await?;
-    api.run_blocking(move |api| {
-        let proof = api.node.storage.history.prove_consistency(old_size, new_size)?;
-        Ok(Json(ConsistencyProof { proof }))
-    })
-    .await
+    let proof = api.read_log(None, move |log| log.prove_consistency(old_size, new_size)).await?;
+    Ok(Json(ConsistencyProof { proof }))
 }
 
 /// Returns an account's present balance and stake, and the log size at which they hold.

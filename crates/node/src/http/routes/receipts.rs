@@ -13,12 +13,13 @@ use crate::http::cursors::RequestCursor;
 use crate::http::page_cache::PageKey;
 use crate::http::request::{PathAccount, PathParameter, Query};
 use crate::http::response::encode_json;
+use crate::http::stored::{LogReader, LogResult};
 use crate::http::{Api, ApiState, Result};
 
 /// A page of scattered entries ends early, so that its proof has at most this many hashes.
 const MAX_PROOF_LENGTH: usize = 8192;
 
-impl Api {
+impl LogReader<'_> {
     /// Proves up to `limit` entries of `account` or of the log. The first one is at `first`, which
     /// is in the log of `checkpoint`.
     fn prove_page(
@@ -27,13 +28,12 @@ impl Api {
         first: Position,
         limit: usize,
         checkpoint: SignedCheckpoint,
-    ) -> Result<ProvedPage> {
-        let (history, log_size) = (&self.node.storage.history, checkpoint.checkpoint.log_size);
+    ) -> LogResult<ProvedPage> {
+        let log_size = checkpoint.checkpoint.log_size;
         let AccountPage { mut entries, mut next_position } = match account {
-            Some(account) => self.node.accounts.read_page(&account, first.0..log_size, limit)?,
+            Some(account) => self.read_account_page(&account, first.0..log_size, limit)?,
             None => {
-                let entries =
-                    history.read_entries(first, limit.min((log_size - first.0) as usize))?;
+                let entries = self.read_entries(first, limit.min((log_size - first.0) as usize))?;
                 AccountPage { next_position: Position(first.0 + entries.len() as u64), entries }
             }
         };
@@ -47,10 +47,12 @@ impl Api {
             next_position = Position(positions[entries.len()]);
             subtrees = list_multiproof_subtrees(&positions[..entries.len()], log_size);
         }
-        let proof = history.read_subtree_roots(&subtrees)?;
+        let proof = self.read_subtree_roots(&subtrees)?;
         Ok(ProvedPage { entries, proof, checkpoint, next_position })
     }
+}
 
+impl Api {
     /// Responds with the page whose first entry is at `first`, once a checkpoint covers that.
     async fn send_receipts(
         self: &Arc<Self>,
@@ -66,8 +68,9 @@ impl Api {
         let checkpoint = &checkpoint;
         let encode_page = |generation| async move {
             let checkpoint = checkpoint.clone();
-            let prove_page = move |api: &Self| api.prove_page(account, first, limit, checkpoint);
-            let page = self.run_blocking(prove_page).await?;
+            let prove_page =
+                move |log: &LogReader| log.prove_page(account, first, limit, checkpoint);
+            let page = self.read_log(None, prove_page).await?;
             let state = self.read_fee_state(&page.entries).await?;
             self.run_blocking(move |_| {
                 let mut fees =

@@ -1,0 +1,290 @@
+//! Blocking requests to one store, each with a timeout and a limit on its response.
+
+mod s3;
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt};
+use handoff_types::{Hash, Randomness};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use tokio::runtime::Handle;
+
+use crate::error::Result;
+use crate::{StoreConfig, StoreError, StoreLocation, names};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// For a whole object. A subtree of transfers then needs 120 kB/s.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_CAUSE_LENGTH: usize = 400;
+
+/// Returns the value of an environment variable.
+pub type ReadVariable<'a> = &'a dyn Fn(&str) -> Option<String>;
+
+/// What a store loses all of its objects with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FailureDomain {
+    Memory,
+    Device(u64),
+    Bucket { endpoint: Option<String>, name: String },
+}
+
+enum Backend {
+    Directory(PathBuf),
+    /// `secrets` are removed from every error, since a server may repeat the request in its response.
+    S3 {
+        domain: FailureDomain,
+        secrets: Vec<String>,
+    },
+}
+
+pub struct Bucket {
+    pub config: StoreConfig,
+    pub name: String,
+    backend: Backend,
+    store: Box<dyn ObjectStore>,
+    prefix: Path,
+    genesis_hash: Hash,
+    runtime: Handle,
+    pub read_bytes: AtomicU64,
+    pub written_bytes: AtomicU64,
+}
+
+/// Returns the file system of `directory`, or of its nearest ancestor that exists.
+pub fn find_directory_domain(directory: &std::path::Path) -> io::Result<FailureDomain> {
+    const TMPFS_MAGIC: u32 = 0x0102_1994;
+    let existing = directory.ancestors().find(|path| path.exists()).unwrap_or(directory);
+    if cfg!(target_os = "linux") && rustix::fs::statfs(existing)?.f_type as u32 == TMPFS_MAGIC {
+        return Ok(FailureDomain::Memory);
+    }
+    Ok(FailureDomain::Device(existing.metadata()?.dev()))
+}
+
+impl Bucket {
+    /// Sends no request, so that a store's outage does not prevent a start.
+    pub fn open(
+        config: &StoreConfig,
+        genesis_hash: Hash,
+        runtime: Handle,
+        read_variable: ReadVariable,
+    ) -> Result<Self> {
+        let describe = |cause: String| StoreError::Config { store: config.format_name(), cause };
+        let (backend, store, prefix): (_, Box<dyn ObjectStore>, _) =
+            match config.parse_location().map_err(describe)? {
+                StoreLocation::Directory(path) => {
+                    let path =
+                        std::path::absolute(path).map_err(|error| describe(error.to_string()))?;
+                    let prefix = Path::from_absolute_path(&path)
+                        .map_err(|error| describe(error.to_string()))?;
+                    (
+                        Backend::Directory(path),
+                        Box::new(LocalFileSystem::new().with_fsync(true)),
+                        prefix,
+                    )
+                }
+                StoreLocation::S3 { bucket, prefix } => {
+                    let (backend, store) =
+                        s3::build_client(config, bucket, read_variable).map_err(describe)?;
+                    (backend, Box::new(store), prefix.into())
+                }
+            };
+        let (config, (read_bytes, written_bytes)) = (config.clone(), Default::default());
+        Ok(Self {
+            name: config.format_name(),
+            config,
+            backend,
+            store,
+            prefix,
+            genesis_hash,
+            runtime,
+            read_bytes,
+            written_bytes,
+        })
+    }
+
+    fn get_relative_path(&self, name: &str) -> String {
+        match name {
+            names::IDENTITY => name.into(),
+            _ => format!("{}/{name}", self.genesis_hash),
+        }
+    }
+
+    fn get_path(&self, name: &str) -> Path {
+        self.prefix.parts().chain(Path::from(self.get_relative_path(name)).parts()).collect()
+    }
+
+    pub fn report_alteration(&self, name: &str) -> StoreError {
+        StoreError::Altered { store: self.name.clone(), name: name.into() }
+    }
+
+    fn report_failure(&self, error: &dyn std::error::Error) -> StoreError {
+        let mut cause = error.to_string();
+        let root_cause = std::iter::successors(error.source(), |error| error.source()).last();
+        if let Some(text) = root_cause.map(ToString::to_string).filter(|text| !cause.contains(text))
+        {
+            cause = format!("{text}: {cause}");
+        }
+        if let Backend::S3 { secrets, .. } = &self.backend {
+            // The rest of an error response may quote the request's headers, also in hexadecimal.
+            cause.truncate(cause.find("</Message>").unwrap_or(cause.len()));
+            cause = secrets.iter().fold(cause, |cause, secret| cause.replace(secret, "[redacted]"));
+        }
+        cause = cause.replace(&self.genesis_hash.to_string(), "GENESIS_HASH");
+        let characters = cause.chars().filter(|character| !character.is_control());
+        let cause = characters.take(MAX_CAUSE_LENGTH).collect();
+        StoreError::Unavailable { store: self.name.clone(), cause }
+    }
+
+    fn run_request<T>(
+        &self,
+        name: &str,
+        timeout: Duration,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
+        let store = self.name.clone();
+        match self.runtime.block_on(async { tokio::time::timeout(timeout, request).await }) {
+            Ok(Ok(output)) => Ok(output),
+            Ok(Err(error @ object_store::Error::NotFound { .. }))
+                if !error.to_string().contains("NoSuchBucket") =>
+            {
+                Err(StoreError::Missing { store, name: name.into() })
+            }
+            Ok(Err(error)) => Err(self.report_failure(&error)),
+            Err(_) => Err(StoreError::Unavailable {
+                store,
+                cause: format!("no response within {timeout:?}"),
+            }),
+        }
+    }
+
+    pub fn read_metadata(&self, name: &str) -> Result<ObjectMeta> {
+        self.run_request(name, REQUEST_TIMEOUT, self.store.head(&self.get_path(name)))
+    }
+
+    /// An object of more than `max_bytes` counts as altered.
+    pub fn read_object(&self, name: &str, max_bytes: usize) -> Result<(Bytes, ObjectMeta)> {
+        let response =
+            self.run_request(name, REQUEST_TIMEOUT, self.store.get(&self.get_path(name)))?;
+        let metadata = response.meta.clone();
+        if metadata.size > max_bytes as u64 {
+            return Err(self.report_alteration(name));
+        }
+        let bytes = self.run_request(name, TRANSFER_TIMEOUT, response.bytes())?;
+        self.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        Ok((bytes, metadata))
+    }
+
+    /// Returns exactly the bytes of the nonempty `range`.
+    pub fn read_range(&self, name: &str, range: Range<usize>) -> Result<Bytes> {
+        let (path, end) = (self.get_path(name), range.end as u64);
+        let request = self.store.get_range(&path, range.start as u64..end);
+        let started_at = std::time::Instant::now();
+        match self.run_request(name, REQUEST_TIMEOUT, request) {
+            Ok(bytes) if bytes.len() == range.len() => {
+                self.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                Ok(bytes)
+            }
+            Ok(_) => Err(self.report_alteration(name)),
+            // The library reports a range past the end like any other failure.
+            Err(StoreError::Unavailable { .. })
+                if started_at.elapsed() < REQUEST_TIMEOUT
+                    && self.read_metadata(name).is_ok_and(|metadata| metadata.size < end) =>
+            {
+                Err(self.report_alteration(name))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Creates or replaces an object atomically and durably.
+    pub fn write_object(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let (path, length) = (self.get_path(name), bytes.len() as u64);
+        self.run_request(name, TRANSFER_TIMEOUT, self.store.put(&path, bytes.into()))?;
+        self.written_bytes.fetch_add(length, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Writes an object, unless one of that name and length exists.
+    pub fn publish_object(&self, name: &str, bytes: Bytes) -> Result<()> {
+        match self.read_metadata(name) {
+            Ok(metadata) if metadata.size == bytes.len() as u64 => Ok(()),
+            Err(error) if !error.is_damage() => Err(error),
+            _ => self.write_object(name, bytes),
+        }
+    }
+
+    /// Compares an object with `bytes`, and replaces it if it differs. Returns whether it did.
+    pub fn repair_object(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        let error = match self.read_object(name, bytes.len()) {
+            Ok((stored, _)) if stored == bytes => return Ok(false),
+            Ok(_) => self.report_alteration(name),
+            Err(error) => error,
+        };
+        if self.config.read_only || !error.is_damage() {
+            return Err(error);
+        }
+        self.write_object(name, bytes).map(|()| true)
+    }
+
+    pub fn remove_object(&self, name: &str) -> Result<()> {
+        match self.run_request(name, REQUEST_TIMEOUT, self.store.delete(&self.get_path(name))) {
+            Err(StoreError::Missing { .. }) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Lists the last segment of at most `limit` names in `directory`.
+    pub fn list_names(&self, directory: &str, limit: usize) -> Result<Vec<String>> {
+        let names = (self.store.list(Some(&self.get_path(directory))).take(limit))
+            .map_ok(|metadata| metadata.location.filename().unwrap_or_default().to_owned());
+        self.run_request(directory, REQUEST_TIMEOUT, names.try_collect())
+    }
+
+    /// Syncs the file of an object in a directory, and its ancestors. Its writer may have been killed
+    /// before the sync, or may be a program that copied it.
+    pub fn sync_object(&self, name: &str) -> Result<()> {
+        let Backend::Directory(directory) = &self.backend else { return Ok(()) };
+        let file = directory.join(self.get_relative_path(name));
+        let mut paths = file.ancestors().take_while(|path| path.starts_with(directory));
+        match paths.try_for_each(|path| File::open(path)?.sync_all()) {
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => Ok(()),
+            result => result.map_err(|error| self.report_failure(&error)),
+        }
+    }
+
+    pub fn find_failure_domain(&self) -> Result<FailureDomain> {
+        match &self.backend {
+            Backend::S3 { domain, .. } => Ok(domain.clone()),
+            Backend::Directory(path) => {
+                find_directory_domain(path).map_err(|error| self.report_failure(&error))
+            }
+        }
+    }
+
+    /// Returns the hash of [`names::IDENTITY`], which the first publisher creates.
+    pub fn read_identity(&self) -> Result<Hash> {
+        let read_hash = || {
+            let (bytes, _) = self.read_object(names::IDENTITY, 1024)?;
+            Ok(handoff_crypto::hash_parts(&[&bytes]))
+        };
+        match read_hash() {
+            Err(StoreError::Missing { .. }) if !self.config.read_only => {
+                let path = self.get_path(names::IDENTITY);
+                let text = format!("{}\n", Hash(Randomness::from_os().sample_bytes()));
+                let request = self.store.put_opts(&path, text.into(), PutMode::Create.into());
+                // The creation fails if another node's has succeeded.
+                let creation = self.run_request(names::IDENTITY, REQUEST_TIMEOUT, request);
+                read_hash().map_err(|error| creation.err().unwrap_or(error))
+            }
+            result => result,
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! A node's log in its stores: verified reads with failover, and the limits of queries.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use handoff_storage::{History, ReadError, SUBTREE_LENGTH, Storage, StoreCatalog};
+use handoff_types::{ChainId, Hash, Position};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use tokio::sync::Semaphore;
+
+use crate::bucket::Bucket;
+use crate::catalog::{NodeId, get_subtree_positions};
+use crate::error::Result;
+use crate::stores::Task;
+use crate::subtree::{MAX_SUBTREE_BYTES, Subtree};
+use crate::{StoreError, Stores, names};
+
+const MAX_QUERIES: usize = 32;
+/// Queries download at most this many whole subtrees at once, each of which takes about 40 MB.
+const MAX_DOWNLOADS: usize = 2;
+/// A query that exceeds it continues, so that its repetition finds the cache filled.
+pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+const CACHE_BYTES: u64 = 64 << 20;
+const MAX_PENDING_MERGES: usize = 1 << 18;
+/// The history's lock is released after each read of this many entries.
+const LOCAL_BATCH_LENGTH: u64 = 1024;
+
+#[derive(Clone, Copy, Debug)]
+pub struct LogSettings {
+    pub chain_id: ChainId,
+    /// Whether to merge the account indexes, without which a query visits each subtree's.
+    pub merges_indexes: bool,
+    /// A merged index has `2^fan_out_bits` children. Only tests change it.
+    pub fan_out_bits: u32,
+    pub restore_thread_count: usize,
+}
+
+impl LogSettings {
+    pub fn new(chain_id: ChainId) -> Self {
+        Self { chain_id, merges_indexes: true, fan_out_bits: 6, restore_thread_count: 8 }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct ByteWeighter;
+
+impl quick_cache::Weighter<Hash, Bytes> for ByteWeighter {
+    fn weight(&self, _: &Hash, bytes: &Bytes) -> u64 {
+        bytes.len() as u64
+    }
+}
+
+pub struct StoredLog {
+    pub(crate) stores: Arc<Stores>,
+    pub(crate) storage: Storage,
+    pub(crate) history: History,
+    pub(crate) catalog: StoreCatalog,
+    pub(crate) settings: LogSettings,
+    /// Verified headers, pages and groups, by the hash that verified them.
+    pub(crate) cache: Cache<Hash, Bytes, ByteWeighter>,
+    pub(crate) pending_merges: Mutex<BTreeSet<NodeId>>,
+    queries: Arc<Semaphore>,
+    pub(crate) downloads: Semaphore,
+}
+
+impl StoredLog {
+    /// Reads no file and sends no request.
+    pub fn new(stores: Arc<Stores>, storage: &Storage, settings: LogSettings) -> Self {
+        Self {
+            stores,
+            storage: storage.clone(),
+            history: storage.history.clone(),
+            catalog: StoreCatalog::new(storage),
+            settings,
+            cache: Cache::with_weighter(4096, CACHE_BYTES, ByteWeighter),
+            pending_merges: Mutex::default(),
+            queries: Arc::new(Semaphore::new(MAX_QUERIES)),
+            downloads: Semaphore::new(MAX_DOWNLOADS),
+        }
+    }
+
+    pub fn get_stores(&self) -> &Stores {
+        &self.stores
+    }
+
+    /// Runs `query` on a thread of the stores, so that a slow store delays no other request.
+    pub async fn run_query<T: Send + 'static>(
+        self: &Arc<Self>,
+        query: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let permit =
+            self.queries.clone().try_acquire_owned().map_err(|_| StoreError::Overloaded)?;
+        let log = self.clone();
+        let task = self.stores.get_runtime().spawn_blocking(move || {
+            let _permit = permit;
+            query(&log)
+        });
+        match tokio::time::timeout(QUERY_TIMEOUT, task).await {
+            Ok(result) => {
+                result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+            }
+            Err(_) => Err(StoreError::Timeout { timeout_ms: QUERY_TIMEOUT.as_millis() }),
+        }
+    }
+
+    pub(crate) fn schedule_merge(&self, node: NodeId) {
+        let mut pending = self.pending_merges.lock();
+        if self.settings.merges_indexes && pending.len() < MAX_PENDING_MERGES {
+            pending.insert(node);
+        }
+    }
+
+    /// Returns the first success of `read` on a store, and schedules the repair of `node` in each
+    /// store that has damage. The stores that respond come first.
+    pub(crate) fn read_any_store<T>(
+        &self,
+        node: NodeId,
+        read: impl Fn(&Bucket) -> Result<T>,
+    ) -> Result<T> {
+        let mut stores: Vec<_> = self.stores.stores.iter().collect();
+        stores.sort_by_cached_key(|store| store.state.lock().errors.contains_key(&Task::Verifier));
+        let mut first_error = None;
+        for store in stores {
+            let error = match read(&store.bucket) {
+                Ok(output) => return Ok(output),
+                Err(error @ StoreError::Local(_)) => return Err(error),
+                Err(error) => error,
+            };
+            if error.is_damage() && node.level == 0 {
+                store.state.lock().record_damage(node.index);
+            } else if error.is_damage() && !store.bucket.config.read_only {
+                self.schedule_merge(node);
+            }
+            first_error.get_or_insert(error);
+        }
+        Err(first_error.expect("there is at least one store"))
+    }
+
+    pub(crate) fn read_verified_range<T>(
+        &self,
+        node: NodeId,
+        name: &str,
+        range: Range<usize>,
+        verify: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<T> {
+        self.read_any_store(node, |bucket| {
+            verify(bucket.read_range(name, range.clone())?)
+                .ok_or_else(|| bucket.report_alteration(name))
+        })
+    }
+
+    pub(crate) fn read_cached(
+        &self,
+        hash: Hash,
+        read: impl FnOnce() -> Result<Bytes>,
+    ) -> Result<Bytes> {
+        match self.cache.get(&hash) {
+            Some(bytes) => Ok(bytes),
+            // A slice would keep the rest of its buffer in memory.
+            None => read().inspect(|bytes| self.cache.insert(hash, Bytes::copy_from_slice(bytes))),
+        }
+    }
+
+    /// Lists the maximal ranges of subtrees of which the history has every entry.
+    pub(crate) fn list_local_subtrees(&self) -> Vec<Range<u64>> {
+        let ranges = self.history.list_present().into_iter();
+        let subtrees =
+            ranges.map(|range| range.start.div_ceil(SUBTREE_LENGTH)..range.end / SUBTREE_LENGTH);
+        subtrees.filter(|range| !range.is_empty()).collect()
+    }
+
+    /// Returns `None` if the history lacks an entry of the subtree.
+    pub(crate) fn read_local_subtree(&self, index: u64, root: Hash) -> Result<Option<Subtree>> {
+        let (positions, mut entries) = (get_subtree_positions(index), Vec::new());
+        for start in positions.clone().step_by(LOCAL_BATCH_LENGTH as usize) {
+            match self.history.read_entries(Position(start), LOCAL_BATCH_LENGTH as usize) {
+                Ok(batch) if batch.len() as u64 == LOCAL_BATCH_LENGTH => {
+                    entries.reserve_exact(SUBTREE_LENGTH as usize - entries.len());
+                    entries.extend(batch);
+                }
+                Err(error @ ReadError::Storage(_)) => return Err(error.into()),
+                _ => return Ok(None),
+            }
+        }
+        Subtree::encode(entries, root).map(Some).ok_or_else(|| StoreError::Unpublishable {
+            position: positions.start,
+            cause: format!("they do not hash to {root}, or exceed 4 KiB each"),
+        })
+    }
+
+    /// Reads a whole subtree from the history, or else from any store.
+    pub(crate) fn load_subtree(&self, index: u64, root: Hash) -> Result<Subtree> {
+        match self.read_local_subtree(index, root)? {
+            Some(subtree) => Ok(subtree),
+            None => self.read_any_store(NodeId::from_subtree(index), |bucket| {
+                Ok(download_subtree(bucket, index, root)?.0)
+            }),
+        }
+    }
+}
+
+pub(crate) fn download_subtree(
+    bucket: &Bucket,
+    index: u64,
+    root: Hash,
+) -> Result<(Subtree, object_store::ObjectMeta)> {
+    let name = names::format_subtree(index, root);
+    let (bytes, metadata) = bucket.read_object(&name, MAX_SUBTREE_BYTES)?;
+    Ok((Subtree::verify(bytes, root).ok_or_else(|| bucket.report_alteration(&name))?, metadata))
+}

@@ -1,0 +1,148 @@
+//! Entries and proofs by position. Each reads a subtree's header and the groups that it needs.
+
+use std::num::NonZeroU64;
+use std::ops::Range;
+
+use bytes::Bytes;
+use handoff_storage::{ReadError, SUBTREE_LENGTH, list_siblings};
+use handoff_types::merkle::Frontier;
+use handoff_types::{Hash, LogEntry, Position};
+
+use crate::bucket::Bucket;
+use crate::catalog::{NodeId, get_subtree_positions};
+use crate::error::Result;
+use crate::subtree::{
+    GROUP_LENGTH, GROUP_LEVEL, HEADER_BYTES, SUBTREE_LEVEL, SubtreeHeader, compute_root,
+    decode_group, verify_group,
+};
+use crate::{StoredLog, names};
+
+fn get_group_index(position: u64) -> usize {
+    (position % SUBTREE_LENGTH) as usize / GROUP_LENGTH
+}
+
+impl StoredLog {
+    fn read_header(&self, index: u64, root: Hash) -> Result<SubtreeHeader> {
+        let verify = |bytes: Bytes| SubtreeHeader::verify(bytes.clone(), root).map(|_| bytes);
+        let (node, name) = (NodeId::from_subtree(index), names::format_subtree(index, root));
+        let read = || self.read_verified_range(node, &name, 0..HEADER_BYTES, verify);
+        self.read_cached(root, read).map(SubtreeHeader::from_verified)
+    }
+
+    /// Returns the entries of `groups` in the subtree `index`.
+    fn read_groups(&self, index: u64, groups: Range<usize>) -> Result<Vec<LogEntry>> {
+        let node = NodeId::from_subtree(index);
+        let (root, mut entries) = (self.read_root(node)?, Vec::new());
+        let name = names::format_subtree(index, root);
+        let read_with_header = |bucket: &Bucket, header: &SubtreeHeader| -> Result<_> {
+            let range = header.get_byte_range(groups.clone());
+            let bytes = bucket.read_range(&name, range.clone())?;
+            let mut entries = Vec::new();
+            for group in groups.clone() {
+                let Range { start, end } = header.get_byte_range(group..group + 1);
+                let (bytes, root) =
+                    (&bytes[start - range.start..end - range.start], header.get_group_root(group));
+                entries.extend(
+                    verify_group(bytes, root).ok_or_else(|| bucket.report_alteration(&name))?,
+                );
+                self.cache.insert(root, Bytes::copy_from_slice(bytes));
+            }
+            Ok(entries)
+        };
+        let header = self.read_header(index, root)?;
+        let cached =
+            groups.clone().map_while(|group| self.cache.get(&header.get_group_root(group)));
+        entries.extend(cached.filter_map(|bytes| decode_group(&bytes, |_| {})).flatten());
+        if entries.len() == groups.len() * GROUP_LENGTH {
+            return Ok(entries);
+        }
+        self.read_any_store(node, |bucket| match read_with_header(bucket, &header) {
+            // No root covers the offsets, which may be from an altered object in any store.
+            Err(error) if error.is_damage() => {
+                self.cache.remove(&root);
+                let header =
+                    SubtreeHeader::verify(bucket.read_range(&name, 0..HEADER_BYTES)?, root);
+                read_with_header(bucket, &header.ok_or(error)?)
+            }
+            result => result,
+        })
+    }
+
+    /// Returns the entries at the nonempty `positions` of one subtree.
+    pub(crate) fn read_positions(&self, positions: Range<u64>) -> Result<Vec<LogEntry>> {
+        let count = (positions.end - positions.start) as usize;
+        match self.history.read_entries(Position(positions.start), count) {
+            Ok(entries) if entries.len() == count => return Ok(entries),
+            Err(error @ ReadError::Storage(_)) => return Err(error.into()),
+            _ => {}
+        }
+        let groups = get_group_index(positions.start)..get_group_index(positions.end - 1) + 1;
+        let mut entries = self.read_groups(positions.start / SUBTREE_LENGTH, groups)?;
+        entries.retain(|entry| positions.contains(&entry.position.0));
+        Ok(entries)
+    }
+
+    /// Returns from 1 to `limit` consecutive entries. It stops at the end of a subtree.
+    pub fn read_entries(&self, from: Position, limit: usize) -> Result<Vec<LogEntry>> {
+        let end = get_subtree_positions(from.0 / SUBTREE_LENGTH).end;
+        self.read_positions(from.0..end.min(from.0 + limit.max(1) as u64))
+    }
+
+    pub fn read_entry(&self, position: Position) -> Result<LogEntry> {
+        Ok(self.read_entries(position, 1)?.remove(0))
+    }
+
+    /// Returns the root of the `2^level` entries before position `end`.
+    fn read_node(&self, level: u32, end: u64) -> Result<Hash> {
+        match self.history.read_node(level, end) {
+            Err(ReadError::Pruned { .. } | ReadError::Gap { .. }) if level < SUBTREE_LEVEL => {}
+            result => return Ok(result?),
+        }
+        let (start, index) = (end - (1 << level), (end - 1) / SUBTREE_LENGTH);
+        if level < GROUP_LEVEL {
+            return Ok(compute_root(
+                self.read_positions(start..end)?.iter().map(LogEntry::compute_leaf_hash),
+            ));
+        }
+        let header = self.read_header(index, self.read_root(NodeId::from_subtree(index))?)?;
+        let groups = get_group_index(start)..=get_group_index(end - 1);
+        Ok(compute_root(groups.map(|group| header.get_group_root(group))))
+    }
+
+    /// Returns the root of `leaves`, whose start is a multiple of the largest power of two that `leaves` contains.
+    pub fn read_range_root(&self, leaves: Range<u64>) -> Result<Hash> {
+        let count = leaves.end - leaves.start;
+        let levels = (0..u64::BITS).rev().filter(|level| count >> level & 1 == 1);
+        let peaks =
+            levels.map(|level| self.read_node(level, leaves.start + (count >> level << level)));
+        let frontier = Frontier::from_peaks(count, peaks.collect::<Result<_>>()?);
+        Ok(frontier.expect("there is one peak for each set bit").compute_root())
+    }
+
+    /// Fails unless the history serves a log of `size` entries, with `position` and without unproven ones.
+    fn check_provable(&self, position: u64, size: u64) -> Result<()> {
+        if position >= size || size > self.history.get_size() {
+            return Err(ReadError::PastEnd { position: Position(position), size }.into());
+        }
+        match self.history.get_unproven_positions().filter(|unproven| unproven.contains(&position))
+        {
+            Some(_) => Err(ReadError::Gap { position: Position(position) }.into()),
+            None => Ok(()),
+        }
+    }
+
+    /// Like [`handoff_storage::History::prove_inclusion`].
+    pub fn prove_inclusion(&self, position: Position, size: u64) -> Result<Vec<Hash>> {
+        self.check_provable(position.0, size)?;
+        list_siblings(position.0, size).map(|leaves| self.read_range_root(leaves)).collect()
+    }
+
+    /// Like [`handoff_storage::History::prove_consistency`].
+    pub fn prove_consistency(&self, old_size: NonZeroU64, new_size: u64) -> Result<Vec<Hash>> {
+        let (old_size, level) = (old_size.get(), old_size.trailing_zeros());
+        self.check_provable(old_size - 1, new_size)?;
+        let siblings = list_siblings(old_size - 1, new_size).skip(level as usize);
+        let subtrees = std::iter::once(old_size - (1 << level)..old_size).chain(siblings);
+        subtrees.map(|leaves| self.read_range_root(leaves)).collect()
+    }
+}

@@ -1,0 +1,298 @@
+//! A node's stores, and what its tasks have learned about them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use handoff_storage::SUBTREE_LENGTH;
+use handoff_sync::{ObjectStores, StoreReport, StoreStatus};
+use handoff_types::Hash;
+use object_store::ObjectMeta;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::bucket::{Bucket, FailureDomain, ReadVariable, find_directory_domain};
+use crate::catalog::{find_covering_subtrees, get_subtree_positions};
+use crate::error::Result;
+use crate::{StoreConfig, StoreError};
+
+/// A verification counts for this long after the store last showed the same object.
+const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(5);
+/// At most this many subtrees of each demanded range are verified ahead.
+const VERIFICATION_WINDOW: usize = 16;
+const MAX_DAMAGE_COUNT: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Task {
+    Verifier,
+    Publisher,
+    Scrubber,
+    State,
+}
+
+#[derive(Clone)]
+pub(crate) struct Verification {
+    pub name: String,
+    pub metadata: ObjectMeta,
+    pub read_at: Instant,
+    pub confirmed_at: Instant,
+}
+
+/// A subtree whose entries or indexes a read has found damaged.
+#[derive(Clone, Copy)]
+pub(crate) struct Damage {
+    pub failed_repair_count: u32,
+    pub retry_at: Instant,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Identity {
+    pub hash: Hash,
+    pub domain: FailureDomain,
+}
+
+#[derive(Default)]
+pub(crate) struct StoreState {
+    pub identity: Option<Identity>,
+    pub responded_at: Option<Instant>,
+    pub errors: BTreeMap<Task, String>,
+    /// The subtrees that this node holds and has yet to publish. It is `None` until they are known.
+    pub unpublished: Option<Vec<Range<u64>>>,
+    /// The number of subtrees that the log had when `unpublished` was set.
+    pub examined_count: u64,
+    pub verifications: BTreeMap<u64, Verification>,
+    pub damage: BTreeMap<u64, Damage>,
+    pub repair_count: u64,
+}
+
+impl StoreState {
+    pub fn record_damage(&mut self, index: u64) {
+        self.verifications.remove(&index);
+        if !self.damage.contains_key(&index) {
+            if self.damage.len() == MAX_DAMAGE_COUNT {
+                self.damage.pop_first();
+            }
+            self.damage.insert(index, Damage { failed_repair_count: 0, retry_at: Instant::now() });
+        }
+    }
+
+    /// Counts the write of an object of the subtree `index`, and returns true, unless that was its
+    /// publication.
+    pub fn record_repair(&mut self, index: u64) -> bool {
+        let is_published = index < self.examined_count
+            && (self.unpublished.as_ref())
+                .is_some_and(|ranges| !ranges.iter().any(|range| range.contains(&index)));
+        self.repair_count += u64::from(is_published);
+        is_published
+    }
+
+    pub fn find_first_unpublished(&self) -> Option<u64> {
+        self.unpublished.as_ref().map_or(Some(0), |ranges| ranges.first().map(|range| range.start))
+    }
+}
+
+pub(crate) struct Store {
+    pub bucket: Bucket,
+    pub state: Mutex<StoreState>,
+}
+
+impl Store {
+    /// Logs the first error of `task`, and its first success after that.
+    pub fn record_result<T>(&self, task: Task, result: &Result<T>) {
+        let mut state = self.state.lock();
+        let had_error = !state.errors.is_empty();
+        match result {
+            Ok(_) => state.errors.remove(&task),
+            Err(error) => state.errors.insert(task, error.to_string()),
+        };
+        let has_error = !state.errors.is_empty();
+        drop(state);
+        match result {
+            Err(error) if !had_error => tracing::warn!(%error, "cannot use an object store"),
+            Ok(_) if had_error && !has_error => {
+                tracing::info!(store = self.bucket.name, "an object store works again");
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The bytes of objects since the start.
+pub struct StoreTraffic {
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+}
+
+pub struct Stores {
+    pub(crate) stores: Vec<Store>,
+    data_domain: FailureDomain,
+    /// The subtrees that pruning needs verified, the most urgent first.
+    pub(crate) demand: Mutex<Vec<u64>>,
+    pub(crate) retained_start: AtomicU64,
+    pub(crate) is_restoring: AtomicBool,
+    pub(crate) lower_thread_priority: fn(),
+    /// It is `None` only while this value is dropped.
+    runtime: Option<Runtime>,
+}
+
+impl std::fmt::Debug for Stores {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.debug_list().entries(self.stores.iter().map(|store| &store.bucket.name)).finish()
+    }
+}
+
+/// A runtime that is dropped waits for its threads, which a hung file system may block.
+impl Drop for Stores {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+/// Joins the adjacent ones of the increasing subtree `indices` into ranges of positions.
+fn join_subtrees(indices: impl Iterator<Item = u64>) -> Vec<Range<u64>> {
+    let mut ranges = Vec::<Range<u64>>::new();
+    for positions in indices.map(get_subtree_positions) {
+        match ranges.last_mut() {
+            Some(last) if last.end == positions.start => last.end = positions.end,
+            _ => ranges.push(positions),
+        }
+    }
+    ranges
+}
+
+impl Stores {
+    /// Checks the nonempty `configs` and their credentials, and sends no request. Each thread that works
+    /// for the stores calls `lower_thread_priority`.
+    pub fn open(
+        configs: &[StoreConfig],
+        genesis_hash: Hash,
+        data_directory: &Path,
+        read_variable: ReadVariable,
+        lower_thread_priority: fn(),
+    ) -> Result<Self> {
+        let describe = |error: std::io::Error| StoreError::Config {
+            store: configs[0].format_name(),
+            cause: error.to_string(),
+        };
+        let data_domain = std::path::absolute(data_directory)
+            .and_then(|path| find_directory_domain(&path))
+            .map_err(describe)?;
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(2).thread_name("store-io").on_thread_start(lower_thread_priority);
+        let mut stores = Self {
+            stores: Vec::new(),
+            data_domain,
+            demand: Mutex::default(),
+            retained_start: u64::MAX.into(),
+            is_restoring: false.into(),
+            lower_thread_priority,
+            runtime: Some(builder.enable_all().build().map_err(describe)?),
+        };
+        for config in configs {
+            let bucket =
+                Bucket::open(config, genesis_hash, stores.get_runtime().clone(), read_variable)?;
+            stores.stores.push(Store { bucket, state: Mutex::default() });
+        }
+        Ok(stores)
+    }
+
+    pub(crate) fn get_runtime(&self) -> &Handle {
+        self.runtime.as_ref().expect("only a drop takes the runtime").handle()
+    }
+
+    pub fn iter_traffic(&self) -> impl Iterator<Item = StoreTraffic> {
+        self.stores.iter().map(|Store { bucket, .. }| StoreTraffic {
+            read_bytes: bucket.read_bytes.load(Ordering::Relaxed),
+            written_bytes: bucket.written_bytes.load(Ordering::Relaxed),
+        })
+    }
+
+    /// Returns for each store the index of the first one that shares its objects or its failures.
+    fn group_copies(identities: &[Option<Identity>]) -> Vec<usize> {
+        let mut groups: Vec<_> = (0..identities.len()).collect();
+        for (index, identity) in identities.iter().enumerate() {
+            for (other_index, other) in identities[..index].iter().enumerate() {
+                if let (Some(identity), Some(other)) = (identity, other)
+                    && (identity.hash == other.hash || identity.domain == other.domain)
+                {
+                    let pair = [groups[index], groups[other_index]];
+                    let members = groups.iter_mut().filter(|group| pair.contains(group));
+                    members.for_each(|group| *group = pair[0].min(pair[1]));
+                }
+            }
+        }
+        groups
+    }
+}
+
+impl ObjectStores for Stores {
+    fn set_verification_demand(&self, positions: [Range<u64>; 3]) {
+        let windows = positions
+            .iter()
+            .flat_map(|range| find_covering_subtrees(range).take(VERIFICATION_WINDOW));
+        let indices: Vec<_> = windows.collect();
+        for store in &self.stores {
+            store.state.lock().verifications.retain(|index, _| indices.contains(index));
+        }
+        *self.demand.lock() = indices;
+    }
+
+    fn set_retained_start(&self, position: u64) {
+        self.retained_start.store(position, Ordering::Relaxed);
+    }
+
+    fn list_reports(&self) -> Vec<StoreReport> {
+        let states: Vec<_> = self.stores.iter().map(|store| store.state.lock()).collect();
+        let identities: Vec<_> = states.iter().map(|state| state.identity.clone()).collect();
+        let groups = Self::group_copies(&identities);
+        let is_recent = |time: Instant| time.elapsed() < CONFIRMATION_LIFETIME;
+        let build_report = |(index, state): (usize, &StoreState)| {
+            let local_reason =
+                state.identity.as_ref().and_then(|identity| match &identity.domain {
+                    FailureDomain::Memory => Some("it is in memory".to_owned()),
+                    domain if *domain == self.data_domain => {
+                        Some("it is on the file system of data_directory".into())
+                    }
+                    _ => None,
+                });
+            let first_name = &self.stores[groups[index]].bucket.name;
+            let shared_reason = (groups[index] != index).then(|| {
+                format!(
+                    "it has the bucket, the file system or the `identity` object of {first_name}"
+                )
+            });
+            let verified = state
+                .verifications
+                .iter()
+                .filter(|(_, verification)| is_recent(verification.confirmed_at));
+            let damaged = state.damage.iter().filter(|(_, damage)| damage.failed_repair_count > 0);
+            let unpublished =
+                state.unpublished.iter().flatten().map(|range| range.end - range.start);
+            let is_publishing = state.errors.keys().all(|task| *task > Task::Publisher);
+            StoreReport {
+                copy_index: (state.identity.is_some() && local_reason.is_none())
+                    .then_some(groups[index]),
+                verified_ranges: join_subtrees(verified.map(|(index, _)| *index)),
+                is_reachable: state.responded_at.is_some_and(is_recent),
+                unpublished_start: (state.find_first_unpublished())
+                    .filter(|_| is_publishing)
+                    .map(|index| index * SUBTREE_LENGTH),
+                status: StoreStatus {
+                    name: self.stores[index].bucket.name.clone(),
+                    uncounted_reason: local_reason.or(shared_reason),
+                    error: state.errors.values().next().cloned(),
+                    unpublished_entry_count: unpublished.sum::<u64>() * SUBTREE_LENGTH,
+                    damaged_positions: join_subtrees(damaged.map(|(index, _)| *index)),
+                    repair_count: state.repair_count,
+                },
+            }
+        };
+        states.iter().map(|state| &**state).enumerate().map(build_report).collect()
+    }
+
+    fn is_restoring(&self) -> bool {
+        self.is_restoring.load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,154 @@
+//! Reading back the subtrees that pruning is about to delete, and watching the store's identity.
+
+use std::time::{Duration, Instant};
+
+use handoff_types::Hash;
+
+use super::IDLE_INTERVAL;
+use crate::catalog::NodeId;
+use crate::error::Result;
+use crate::log::download_subtree;
+use crate::stores::{Identity, Store, Verification};
+use crate::subtree::Subtree;
+use crate::threads::map_concurrently;
+use crate::{StoredLog, names};
+
+/// How often the identity and the metadata of each verified object are read again.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// After this time, unchanged metadata no longer replaces a download.
+const MAX_VERIFICATION_AGE: Duration = Duration::from_secs(3600);
+const CONCURRENT_SUBTREE_COUNT: usize = 2;
+
+/// A subtree that a store has just served whole and intact.
+pub struct VerifiedSubtree {
+    pub subtree: Subtree,
+    pub verification: Verification,
+    pub is_repaired: bool,
+}
+
+impl StoredLog {
+    /// Downloads a subtree from `store`. If it is damaged there, this first writes it again from the
+    /// history or another store, and returns the damage as the error if neither has it.
+    pub(super) fn verify_subtree(
+        &self,
+        store: &Store,
+        index: u64,
+        root: Hash,
+    ) -> Result<VerifiedSubtree> {
+        let (bucket, name) = (&store.bucket, names::format_subtree(index, root));
+        let (mut result, mut is_repaired) = (download_subtree(bucket, index, root), false);
+        if let Some(error) =
+            result.as_ref().err().filter(|error| error.is_damage() && !bucket.config.read_only)
+        {
+            let mut others = self.stores.stores.iter().filter(|other| !std::ptr::eq(*other, store));
+            let download_copy =
+                |other: &Store| Some(download_subtree(&other.bucket, index, root).ok()?.0);
+            if let Some(copy) =
+                self.read_local_subtree(index, root)?.or_else(|| others.find_map(download_copy))
+            {
+                bucket.write_object(&name, copy.bytes)?;
+                if store.state.lock().record_repair(index) {
+                    tracing::warn!(%error, "wrote an object again");
+                }
+                (result, is_repaired) = (download_subtree(bucket, index, root), true);
+            }
+        }
+        let (subtree, metadata) = result?;
+        bucket.sync_object(&name)?;
+        let now = Instant::now();
+        let verification = Verification { name, metadata, read_at: now, confirmed_at: now };
+        Ok(VerifiedSubtree { subtree, verification, is_repaired })
+    }
+}
+
+pub struct Verifier<'a> {
+    log: &'a StoredLog,
+    store: &'a Store,
+    next_refresh_at: Instant,
+}
+
+impl<'a> Verifier<'a> {
+    pub fn new(log: &'a StoredLog, store: &'a Store) -> Self {
+        Self { log, store, next_refresh_at: Instant::now() }
+    }
+
+    /// Extends each verification whose object is unchanged.
+    fn refresh_verifications(&self) -> Result<()> {
+        let Store { bucket, state } = self.store;
+        let identity =
+            Some(Identity { hash: bucket.read_identity()?, domain: bucket.find_failure_domain()? });
+        let verifications = {
+            let mut state = state.lock();
+            if state.identity != identity {
+                (state.identity, state.unpublished) = (identity, None);
+                state.verifications.clear();
+            }
+            state.responded_at = Some(Instant::now());
+            state
+                .verifications
+                .retain(|_, verification| verification.read_at.elapsed() < MAX_VERIFICATION_AGE);
+            Vec::from_iter(state.verifications.clone())
+        };
+        let results = map_concurrently(&verifications, 8, |(index, verification)| {
+            let confirmed_at = Instant::now();
+            match bucket.read_metadata(&verification.name) {
+                Ok(metadata) if metadata == verification.metadata => {
+                    state
+                        .lock()
+                        .verifications
+                        .entry(*index)
+                        .and_modify(|entry| entry.confirmed_at = confirmed_at);
+                }
+                Err(error) if !error.is_damage() => return Err(error),
+                _ => _ = state.lock().verifications.remove(index),
+            }
+            Ok(())
+        });
+        results.into_iter().collect()
+    }
+
+    fn verify_demanded_subtree(&self, &(index, root): &(u64, Hash)) -> Result<()> {
+        match self.log.verify_subtree(self.store, index, root) {
+            Ok(verified) => {
+                _ = self.store.state.lock().verifications.insert(index, verified.verification)
+            }
+            Err(error) if error.is_damage() => self.store.state.lock().record_damage(index),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn verify_demand(&mut self) -> Result<Duration> {
+        if Instant::now() >= self.next_refresh_at {
+            self.refresh_verifications()?;
+            self.next_refresh_at = Instant::now() + REFRESH_INTERVAL;
+        }
+        let mut indices = self.log.stores.demand.lock().clone();
+        let state = self.store.state.lock();
+        indices.retain(|index| {
+            !state.verifications.contains_key(index) && !state.damage.contains_key(index)
+        });
+        drop(state);
+        let mut subtrees = Vec::new();
+        for index in indices {
+            if subtrees.len() < CONCURRENT_SUBTREE_COUNT
+                && let Some(root) = self.log.find_root(NodeId::from_subtree(index))?
+                && !subtrees.contains(&(index, root))
+            {
+                subtrees.push((index, root));
+            }
+        }
+        let results = map_concurrently(&subtrees, subtrees.len(), |subtree| {
+            self.verify_demanded_subtree(subtree)
+        });
+        results.into_iter().collect::<Result<()>>()?;
+        Ok(if subtrees.is_empty() { IDLE_INTERVAL } else { Duration::ZERO })
+    }
+
+    pub fn run_step(&mut self) -> Result<Duration> {
+        self.verify_demand().inspect_err(|_| {
+            self.next_refresh_at = Instant::now();
+            self.store.state.lock().responded_at = None;
+        })
+    }
+}

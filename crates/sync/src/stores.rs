@@ -1,0 +1,77 @@
+//! What pruning asks of this node's object stores, and what they report.
+//!
+//! A store counts only for the node that has it in its configuration and has read the entries from
+//! it. No node reports a store's content to a peer, so one bucket is never counted twice.
+
+use std::fmt::Debug;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// No method blocks on a disk or on the network.
+pub trait ObjectStores: Debug + Send + Sync {
+    /// Discards the verifications of all other positions.
+    fn set_verification_demand(&self, positions: [Range<u64>; 3]);
+
+    /// Entries below `position` are not restored.
+    fn set_retained_start(&self, position: u64);
+
+    /// Returns one report for each store.
+    fn list_reports(&self) -> Vec<StoreReport>;
+
+    /// Whether the gaps of the log are being filled from a store.
+    fn is_restoring(&self) -> bool;
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct StoreReport {
+    pub status: StoreStatus,
+    /// Stores with one value are one copy. It is `None` for a store that is no copy.
+    pub copy_index: Option<usize>,
+    /// The maximal ranges that this node has just read from the store and verified.
+    pub verified_ranges: Vec<Range<u64>>,
+    /// Whether the store has just responded.
+    pub is_reachable: bool,
+    /// The first position that this node has yet to publish, unless publishing fails.
+    pub unpublished_start: Option<u64>,
+}
+
+/// Diagnostics of one object store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStatus {
+    pub name: String,
+    /// Why the store is not a further copy of the log.
+    pub uncounted_reason: Option<String>,
+    /// Why requests to the store fail.
+    pub error: Option<String>,
+    /// The entries of whole subtrees that this node holds and has yet to publish.
+    pub unpublished_entry_count: u64,
+    /// The positions of missing or altered objects that this node could not repair.
+    pub damaged_positions: Vec<Range<u64>>,
+    /// The objects that this node has written again since its start.
+    pub repair_count: u64,
+}
+
+impl StoreStatus {
+    pub fn count_damaged_entries(&self) -> u64 {
+        self.damaged_positions.iter().map(|range| range.end - range.start).sum()
+    }
+}
+
+impl StoreReport {
+    /// Returns the end of the verified entries from `position`.
+    pub(crate) fn find_verified_end(&self, position: u64) -> u64 {
+        let range = self.verified_ranges.iter().find(|range| range.contains(&position));
+        range.map_or(position, |range| range.end)
+    }
+
+    /// Returns the first position from `position` that the store is known to lack.
+    pub(crate) fn find_present_end(&self, position: u64) -> u64 {
+        let mut damaged = self.status.damaged_positions.iter();
+        match damaged.find(|range| range.end > position) {
+            _ if !self.is_reachable => 0,
+            Some(range) => range.start,
+            None => u64::MAX,
+        }
+    }
+}
