@@ -36,7 +36,7 @@ struct Assembly {
     block_hash: Hash,
     layout: Layout,
     shard_hashes: Vec<Hash>,
-    /// It is `None` once the payload is rebuilt.
+    /// The shards are `None` once the payload is rebuilt.
     shards: Option<BTreeMap<usize, Vec<u8>>>,
     duties: Vec<RelayDuty>,
     started_at: Duration,
@@ -60,7 +60,7 @@ impl Assembly {
             return;
         }
         for RelayDuty { recipients, .. } in
-            self.duties.extract_if(.., |it| it.shard_index == shard.index)
+            self.duties.extract_if(.., |duty| duty.shard_index == shard.index)
         {
             events.push_back(Event::Relay { recipients, shard: shard.clone() });
         }
@@ -76,7 +76,9 @@ impl Assembly {
 
 fn has_repeated_copy(duties: &[RelayDuty]) -> bool {
     let mut seen = BTreeSet::new();
-    !duties.iter().all(|duty| duty.recipients.iter().all(|it| seen.insert((duty.shard_index, it))))
+    !duties.iter().all(|duty| {
+        duty.recipients.iter().all(|recipient| seen.insert((duty.shard_index, recipient)))
+    })
 }
 
 fn count_early_bytes(shard: &Shard) -> usize {
@@ -121,7 +123,7 @@ impl Assembler {
         let early_shards = std::mem::take(&mut self.early_shards).into_iter();
         let matching: VecDeque<_>;
         (matching, self.early_shards) =
-            early_shards.partition(|(_, it, _)| it.block_hash == block_hash);
+            early_shards.partition(|(_, shard, _)| shard.block_hash == block_hash);
         matching
             .into_iter()
             .for_each(|(_, shard, _)| assembly.add_shard(shard, &mut self.events, now));
@@ -137,8 +139,11 @@ impl Assembler {
 
     /// `peer` must be a member of a validator set.
     pub fn add_shard(&mut self, peer: PublicKey, shard: Shard, now: Duration) {
-        if let Some(assembly) =
-            self.assemblies.iter_mut().rev().find(|it| it.block_hash == shard.block_hash)
+        if let Some(assembly) = self
+            .assemblies
+            .iter_mut()
+            .rev()
+            .find(|assembly| assembly.block_hash == shard.block_hash)
         {
             return assembly.add_shard(shard, &mut self.events, now);
         }
@@ -160,7 +165,8 @@ impl Assembler {
 
     /// Stops collecting the shards of a block that was fetched, but still relays them.
     pub fn finish_assembly(&mut self, block_hash: &Hash) {
-        let matching = self.assemblies.iter_mut().filter(|it| it.block_hash == *block_hash);
+        let matching =
+            self.assemblies.iter_mut().filter(|assembly| assembly.block_hash == *block_hash);
         matching.for_each(|assembly| assembly.shards = None);
     }
 
@@ -169,9 +175,12 @@ impl Assembler {
     /// They count only for the transfer time of `MAX_ASSEMBLY_BYTES`, since a leader could
     /// otherwise postpone a fetch with each of their shards.
     pub fn get_progress(&self, block_hash: &Hash) -> Option<(Duration, usize)> {
-        let index = self.assemblies.iter().rposition(|it| it.block_hash == *block_hash)?;
-        let assembly = Some(&self.assemblies[index]).filter(|it| it.shards.is_some())?;
-        let latest_at = self.assemblies.range(..=index).map(|it| it.progress_at).max()?;
+        let index =
+            self.assemblies.iter().rposition(|assembly| assembly.block_hash == *block_hash)?;
+        let assembly =
+            Some(&self.assemblies[index]).filter(|assembly| assembly.shards.is_some())?;
+        let latest_at =
+            self.assemblies.range(..=index).map(|assembly| assembly.progress_at).max()?;
         let limit_at = assembly.started_at + compute_transfer_time(MAX_ASSEMBLY_BYTES);
         let progress_at = latest_at.min(limit_at).max(assembly.progress_at);
         Some((progress_at, assembly.count_reserved_bytes()))

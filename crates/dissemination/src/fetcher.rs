@@ -14,7 +14,7 @@ const MAX_FETCH_BYTES: usize = 3 << 20;
 const INITIAL_WINDOW_BYTES: usize = 64 << 10;
 
 pub struct Fetcher {
-    /// How long shards or an answer may take beyond the network's delay.
+    /// How long shards or a response may take beyond the network's delay.
     margin: Duration,
     /// For each requested block, the number of attempts and when to make the next.
     attempts: BTreeMap<Hash, (u32, Duration)>,
@@ -57,8 +57,8 @@ impl Fetcher {
             }
             due_at = due_at.max(progress.map_or(Duration::ZERO, |(at, _)| at + timeout + pause));
             if now >= due_at {
-                let answer_time = request_block(hash, attempt_count) * (1 + slow_start_rounds);
-                due_at = now + answer_time + timeout * (attempt_count.min(3) + 1);
+                let response_time = request_block(hash, attempt_count) * (1 + slow_start_rounds);
+                due_at = now + response_time + timeout * (attempt_count.min(3) + 1);
                 attempt_count = attempt_count.saturating_add(1);
             }
             self.attempts.insert(hash, (attempt_count, due_at));

@@ -13,7 +13,7 @@ const MIN_DATA_SHARDS: usize = 4;
 /// Each shard is a packet for every node, and its relay costs the leader another.
 const MAX_DATA_SHARDS: usize = 8;
 
-/// It follows from the payload's size, so that a leader cannot choose an expensive one.
+/// A layout follows from the payload's size, so that a leader cannot choose an expensive one.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Layout {
     payload_bytes: usize,

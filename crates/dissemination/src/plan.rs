@@ -66,9 +66,9 @@ impl Assignment {
             return relays;
         }
         for RelayDuty { shard_index, recipients } in list_duties(relay) {
-            relays.extend(recipients.iter().filter(|it| {
-                list_duties(it).any(|duty| duty.shard_index == *shard_index)
-                    && !self.first_relays[usize::from(*shard_index)].contains(it)
+            relays.extend(recipients.iter().filter(|recipient| {
+                list_duties(recipient).any(|duty| duty.shard_index == *shard_index)
+                    && !self.first_relays[usize::from(*shard_index)].contains(recipient)
             }));
         }
         relays.sort_unstable();
@@ -140,7 +140,7 @@ pub fn assign_relays(
                 group.iter().cycle().skip(index).take(relay_count.min(group.len())).collect();
             for (rank, relay) in relays.iter().enumerate() {
                 let mut recipients: Vec<_> =
-                    group.iter().filter(|it| !relays.contains(it)).copied().collect();
+                    group.iter().filter(|member| !relays.contains(member)).copied().collect();
                 // Two relays start at opposite ends, and cover for each other's link to the leader.
                 if rank % 2 == 1 {
                     recipients.reverse();
@@ -165,7 +165,9 @@ pub fn assign_relays(
                 .expect("each group of three relays every shard");
             recipients.splice(..0, others);
         }
-        for (relay, recipients) in assignments.into_iter().filter(|(_, it)| !it.is_empty()) {
+        for (relay, recipients) in
+            assignments.into_iter().filter(|(_, recipients)| !recipients.is_empty())
+        {
             duties
                 .entry(relay)
                 .or_default()

@@ -37,7 +37,7 @@ pub enum Message {
     /// A gateway's verified parts of streams, each with its origin.
     RelayedStreams(Vec<(PublicKey, Segment)>),
     /// What the leader has left out. The receiver forwards it too, and complains if it stays out.
-    Appeal(Segment),
+    InclusionRequest(Segment),
     /// The number of the sender's generation. A receiver of a newer one answers with its proof.
     Generation {
         number: u64,

@@ -32,11 +32,12 @@ impl RelayPlan {
                 (validators.get_members().len() + non_voters.len() - 1) as u16
             })
         };
-        let localities = localities.iter().map(|it| it.iter().map(&mut get_index).collect());
+        let localities =
+            localities.iter().map(|members| members.iter().map(&mut get_index).collect());
         Self {
             localities: localities.collect(),
             non_voters,
-            near_index: near_index.map(|it| it as u16),
+            near_index: near_index.map(|index| index as u16),
         }
     }
 
@@ -46,7 +47,9 @@ impl RelayPlan {
         manifest: &Manifest,
         validators: &ValidatorSet,
     ) -> Option<Assignment> {
-        if self.localities.iter().map(|it| it.len().max(1)).sum::<usize>() > MAX_RECIPIENT_COUNT {
+        if self.localities.iter().map(|indices| indices.len().max(1)).sum::<usize>()
+            > MAX_RECIPIENT_COUNT
+        {
             return None;
         }
         let members = validators.get_members();
@@ -54,7 +57,8 @@ impl RelayPlan {
             None => Some(validators[*index].keys.identity_key),
             Some(index) => self.non_voters.get(index).copied(),
         };
-        let localities = self.localities.iter().map(|it| it.iter().map(find_identity).collect());
+        let localities =
+            self.localities.iter().map(|indices| indices.iter().map(find_identity).collect());
         let localities: Vec<_> = localities.collect::<Option<_>>()?;
         Some(assign_relays(
             manifest.payload_bytes as usize,

@@ -60,7 +60,7 @@ pub(crate) struct FairQueue<T> {
     tuning: FlowTuning,
     /// No lane is empty. Nothing iterates over the map, so its random order has no effect.
     lanes: HashMap<LaneId, Lane<T>>,
-    /// It is indexed by [`Route::is_staked`].
+    /// The groups are indexed by [`Route::is_staked`].
     groups: [Group; 2],
     turn_count: usize,
 }
@@ -86,9 +86,9 @@ impl<T> FairQueue<T> {
             // These lanes are many, so each is sure of only one value.
             (reserved_bytes, shared_bytes) = (1, shared_bytes / self.tuning.unstaked_share_divisor);
         }
-        let has_room = lane_bytes < reserved_bytes
+        let has_capacity = lane_bytes < reserved_bytes
             || (lane_bytes < self.tuning.max_lane_bytes && group.bytes < shared_bytes);
-        if has_room {
+        if has_capacity {
             let lane = self.lanes.entry(id).or_insert_with(|| {
                 group.lane_ids.push_back(id);
                 Lane { values: VecDeque::new(), bytes: 0 }
@@ -97,7 +97,7 @@ impl<T> FairQueue<T> {
             lane.bytes += weight;
             group.bytes += weight;
         }
-        has_room
+        has_capacity
     }
 
     /// Gives the lanes turns until none makes progress, or `take_turn` returns false because its

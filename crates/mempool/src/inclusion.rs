@@ -2,7 +2,7 @@
 //!
 //! Time counts only up to the arrival of the last block: a leader that proposes nothing is the
 //! concern of consensus. An item that blocks omit is first resent directly to the proposers, then
-//! overdue, and then appealed.
+//! overdue, and then sent to all validators in an inclusion request.
 
 use std::time::Duration;
 
@@ -40,8 +40,8 @@ pub enum Lateness {
     Timely,
     /// The node complains about the leader.
     Overdue,
-    /// The complaint has not replaced the leader, so the node also appeals to the validators.
-    Appealable,
+    /// The complaint has not replaced the leader, so the node sends the validators an inclusion request.
+    Escalated,
 }
 
 /// Follows one item from its first send to its inclusion in a block.
@@ -76,7 +76,7 @@ impl InclusionTimer {
         // missed, and a slow pipeline has had time to drain.
         let resent_at = self.first_resent_at.filter(|at| arrivals.committed_at > *at);
         let lateness = match resent_at.map(measure_wait) {
-            Some(wait) if wait >= bound.timeout + resend_interval => Lateness::Appealable,
+            Some(wait) if wait >= bound.timeout + resend_interval => Lateness::Escalated,
             Some(wait) if wait >= bound.timeout => Lateness::Overdue,
             _ => Lateness::Timely,
         };

@@ -51,7 +51,7 @@ impl From<Barrier> for ItemId {
 /// Each class has its own credit and quota, so a backlog in one does not delay another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Class {
-    /// Barriers, and the transfers that a node has adopted from an appeal.
+    /// Barriers, and the transfers that a node has adopted from an inclusion request.
     Urgent,
     /// Stake changes and governance votes.
     StakeChange,

@@ -7,7 +7,6 @@
 mod barriers;
 mod fair_queue;
 mod inclusion;
-mod intake;
 mod item;
 mod proposed;
 mod queue;
@@ -15,6 +14,7 @@ mod receiving;
 mod stream;
 mod tracking;
 mod tuning;
+mod unverified_queue;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -30,10 +30,10 @@ use barriers::BarrierIndex;
 pub use barriers::Barriers;
 pub use fair_queue::{LaneId, Purpose, Route};
 pub use inclusion::{BlockArrivals, InclusionBound, InclusionTimer, Lateness};
-pub use intake::{Batch, Intake};
 pub use item::{Class, Item, Segment};
 pub use stream::InclusionReport;
 pub use tuning::FlowTuning;
+pub use unverified_queue::{Batch, UnverifiedQueue};
 
 /// The most transactions whose admission waits for a barrier.
 const MAX_UNKNOWN_SENDER_COUNT: usize = 1024;
@@ -46,17 +46,17 @@ pub enum Resolution {
         epoch: Epoch,
         outcome: Outcome,
     },
-    /// It committed earlier. The log has the entry, unless this node has yet to backfill it.
+    /// The transaction committed earlier. The log has the entry, unless this node has yet to backfill it.
     Duplicate {
         position: Position,
     },
     /// The chain's time has passed its expiry. Only the log can tell if it committed before that.
     Expired,
-    /// It expires more than `max_expiry_ms` after the chain's time.
+    /// The transaction expires more than `max_expiry_ms` after the chain's time.
     ExpiryTooFar,
     /// The application refuses it, for example because its sender is unknown or cannot pay.
     Refused(Refusal),
-    /// It was pending when the state began to refuse it. A proposer may still hold it, so it may
+    /// The transaction was pending when the state began to refuse it. A proposer may still hold it, so it may
     /// commit if the sender is credited, or with another signature.
     Evicted,
     /// This node's queue is full.
@@ -151,15 +151,15 @@ pub struct Mempool {
     max_pending_count: usize,
     pub tuning: FlowTuning,
     pub barriers: Barriers,
-    pub intake: Intake,
+    pub unverified_queue: UnverifiedQueue,
     pub arrivals: BlockArrivals,
     stream: stream::Stream,
     queue: queue::ProposalQueue,
     proposed: proposed::ProposedBlocks,
     /// The blocks that commits have passed since the last [`Mempool::follow_state`].
     settled_blocks: Vec<proposed::ProposedBlock>,
-    /// The last appeal of each peer.
-    appeals: BTreeMap<PublicKey, receiving::Appeal>,
+    /// The last inclusion request of each peer.
+    inclusion_requests: BTreeMap<PublicKey, receiving::RecentRequests>,
     /// Another node may have confirmed the sender's first credit already, so a refusal waits until
     /// the barrier shows that this node is not behind. An expiry that is too late only by the head's
     /// timestamp waits too, and for further barriers while [`Conditions::has_recent_head`] holds.
@@ -178,13 +178,13 @@ impl Mempool {
             max_pending_count,
             tuning: tuning.assert_valid(),
             barriers: Barriers::default(),
-            intake: Intake::new(tuning),
+            unverified_queue: UnverifiedQueue::new(tuning),
             arrivals: BlockArrivals::default(),
             stream: stream::Stream::new(tuning),
             queue: queue::ProposalQueue::new(tuning),
             proposed: Default::default(),
             settled_blocks: Vec::new(),
-            appeals: BTreeMap::new(),
+            inclusion_requests: BTreeMap::new(),
             unknown_senders: VecDeque::new(),
             next_sequence: 0,
             admissions: Vec::new(),

@@ -52,7 +52,7 @@ impl ProposedBlocks {
         self.blocks.iter().filter_map(|block| block.command.as_ref())
     }
 
-    pub fn has_room(&self) -> bool {
+    pub fn has_capacity(&self) -> bool {
         self.blocks.iter().map(|block| 1 + block.ids.len()).sum::<usize>() < MAX_ID_COUNT
     }
 

@@ -106,17 +106,17 @@ impl ProposalQueue {
         {
             let turn_bytes = self.tuning.min_block_bytes.div_ceil(queue.count_lanes().max(1));
             queue.serve_lanes(|_, lane| {
-                let (mut used_bytes, mut has_room) = (0, true);
+                let (mut used_bytes, mut has_capacity) = (0, true);
                 while used_bytes < turn_bytes
                     && let Some(id) = lane.pop_if(|id| {
                         let Some(item) = self.items.get(id).map(|queued| &queued.item) else {
                             return true;
                         };
-                        has_room = count_encoded_bytes(item) <= free_bytes
+                        has_capacity = count_encoded_bytes(item) <= free_bytes
                             && ids.len() < max_count
                             && count_key_proofs(item) <= free_proof_count;
                         let is_barrier = matches!(item, Item::Barrier(_));
-                        has_room
+                        has_capacity
                             && !(is_barrier && payload.barriers.len() == MAX_BARRIERS_PER_BLOCK)
                     })
                 {
@@ -134,7 +134,7 @@ impl ProposalQueue {
                         }
                     }
                 }
-                has_room
+                has_capacity
             });
         }
         ids

@@ -1,4 +1,4 @@
-//! Receiving other nodes' streams and appeals.
+//! Receiving other nodes' streams and inclusion requests.
 
 use std::time::Duration;
 
@@ -8,13 +8,13 @@ use crate::fair_queue::Capacity;
 use crate::item::ItemId;
 use crate::{Batch, Class, Conditions, Item, Mempool, Purpose, Route, Segment};
 
-/// A peer's recent appeals. They are forgotten once their items have left the stream and
+/// A peer's recent inclusion requests. They are forgotten once their items have left the stream and
 /// `expires_at` has passed.
-pub(crate) struct Appeal {
+pub(crate) struct RecentRequests {
     ids: Vec<ItemId>,
     expires_at: Duration,
     is_staked: bool,
-    /// A validator may appeal twice, since its second appeal can precede the commit of its first.
+    /// A validator may send two, since its second can precede the commit of its first.
     remaining_count: usize,
 }
 
@@ -28,25 +28,28 @@ impl Mempool {
     pub fn receive_segment(&mut self, route: Route, mut segment: Segment, conditions: Conditions) {
         if route.purpose == Purpose::Adopt {
             let unstaked_count =
-                || self.appeals.values().filter(|appeal| !appeal.is_staked).count();
-            if !route.is_staked && unstaked_count() >= self.tuning.max_unstaked_appeal_count {
+                || self.inclusion_requests.values().filter(|requests| !requests.is_staked).count();
+            if !route.is_staked
+                && unstaked_count() >= self.tuning.max_unstaked_inclusion_request_count
+            {
                 return;
             }
-            let appeal = self.find_appeal(route, conditions.now + conditions.commit_timeout / 2);
-            let Some(remaining_count) = appeal.remaining_count.checked_sub(1) else { return };
-            appeal.remaining_count = remaining_count;
+            let requests =
+                self.find_recent_requests(route, conditions.now + conditions.commit_timeout / 2);
+            let Some(remaining_count) = requests.remaining_count.checked_sub(1) else { return };
+            requests.remaining_count = remaining_count;
             // The counts are of transfers and of stake changes.
-            let mut free_counts = [self.tuning.appeal_length; 2];
+            let mut free_counts = [self.tuning.inclusion_request_length; 2];
             if route.is_staked {
-                free_counts[0] = self.tuning.count_appealed_transfers(conditions.validator_count);
+                free_counts[0] = self.tuning.count_requested_transfers(conditions.validator_count);
             }
             segment.transactions.retain(|transaction| {
                 let count =
                     &mut free_counts[usize::from(transaction.body.action.is_stake_change())];
                 std::mem::replace(count, count.saturating_sub(1)) > 0
             });
-            segment.barriers.truncate(self.tuning.appeal_length);
-            // These are the peer's adopted transfers, for which their origin appeals.
+            segment.barriers.truncate(self.tuning.inclusion_request_length);
+            // These are the peer's adopted transfers, whose inclusion their origin requests.
             segment.urgent.clear();
         }
         // Execution skips a transaction that expires too late, so it would occupy a block without a
@@ -59,12 +62,12 @@ impl Mempool {
         for transactions in [&mut segment.urgent, &mut segment.transactions] {
             transactions.retain(|transaction| transaction.body.expires_at_ms <= max_expiry_ms);
         }
-        self.intake.add_segment(route, segment, self.get_capacity(conditions));
+        self.unverified_queue.add_segment(route, segment, self.get_capacity(conditions));
     }
 
-    pub(crate) fn remove_completed_appeals(&mut self, now: Duration) {
-        self.appeals.retain(|_, appeal| {
-            now < appeal.expires_at || appeal.ids.iter().any(|id| self.stream.contains(id))
+    pub(crate) fn remove_completed_inclusion_requests(&mut self, now: Duration) {
+        self.inclusion_requests.retain(|_, requests| {
+            now < requests.expires_at || requests.ids.iter().any(|id| self.stream.contains(id))
         });
     }
 
@@ -74,7 +77,7 @@ impl Mempool {
         conditions: Conditions,
     ) -> Vec<Batch<HashedTransaction>> {
         let capacity = self.get_capacity(conditions);
-        self.intake.take_job(&self.chain_id, |lane_id, item| {
+        self.unverified_queue.take_job(&self.chain_id, |lane_id, item| {
             let id = item.get_id();
             if lane_id.0.purpose == Purpose::Propose && self.queue.contains(&id) {
                 let weight = item.compute_weight(&self.tuning);
@@ -96,7 +99,7 @@ impl Mempool {
         conditions: Conditions,
     ) -> Option<Batch<VerifiedTransaction>> {
         let (route, class) = batch.lane_id;
-        self.intake.record_valid(&route.peer, batch.transactions.len());
+        self.unverified_queue.record_valid(&route.peer, batch.transactions.len());
         match route.purpose {
             Purpose::Relay => return Some(batch),
             Purpose::Propose => {
@@ -107,14 +110,14 @@ impl Mempool {
         None
     }
 
-    /// `expires_at` applies if the peer has no recent appeal.
-    fn find_appeal(
+    /// `expires_at` applies if the peer has no recent inclusion request.
+    fn find_recent_requests(
         &mut self,
         Route { peer, is_staked, .. }: Route,
         expires_at: Duration,
-    ) -> &mut Appeal {
+    ) -> &mut RecentRequests {
         let remaining_count = 1 + usize::from(is_staked);
-        self.appeals.entry(peer).or_insert(Appeal {
+        self.inclusion_requests.entry(peer).or_insert(RecentRequests {
             ids: Vec::new(),
             expires_at,
             is_staked,
@@ -124,7 +127,7 @@ impl Mempool {
 
     fn adopt_items(&mut self, route: Route, items: impl Iterator<Item = Item>, now: Duration) {
         for item in items {
-            self.find_appeal(route, now).ids.push(item.get_id());
+            self.find_recent_requests(route, now).ids.push(item.get_id());
             self.stream.add_item(item, false, now);
         }
     }

@@ -175,7 +175,7 @@ pub(crate) struct Stream {
     tuning: FlowTuning,
     /// Its order is random, so [`Stream::list_ids`] sorts the keys.
     entries: HashMap<ItemId, Box<Entry>>,
-    /// It is indexed by [`Class`].
+    /// The queues are indexed by [`Class`].
     queues: [ClassQueue; 3],
     /// Each sender's submitted stake changes that have never been sent, oldest first. Only the oldest
     /// is in a subqueue, so they keep their order, and the senders take turns. No list is empty.
@@ -188,7 +188,7 @@ pub(crate) struct Stream {
     stake_change_count: usize,
     /// The most that the submitted transactions may debit from each sender. No value is 0.
     reserved_amounts: HashMap<AccountId, u128>,
-    /// The answers that clients are owed.
+    /// The responses that clients are owed.
     pub resolutions: Vec<(TransactionId, Resolution)>,
 }
 
@@ -300,7 +300,7 @@ impl Stream {
         }
     }
 
-    /// A transaction that no client submitted is adopted from an appeal.
+    /// A transaction that no client submitted is adopted from an inclusion request.
     pub fn add_item(&mut self, item: Item, is_submitted: bool, now: Duration) {
         let (id, class) = (item.get_id(), item.get_class(!is_submitted));
         let is_light = is_submitted && self.is_sender_light(&item);
@@ -383,7 +383,7 @@ impl Stream {
         }
     }
 
-    /// Answers every client with [`Resolution::Stale`], and keeps the transactions.
+    /// Responds to every client with [`Resolution::Stale`], and keeps the transactions.
     pub fn report_stale(&mut self) {
         let ids = self.list_ids().into_iter().filter_map(|id| self.entries[&id].get_submitted_id());
         self.resolutions.extend(ids.map(|id| (id, Resolution::Stale)));
@@ -446,7 +446,8 @@ impl Stream {
 
     /// Puts the items whose blocks are gone at the front of the unsent ones.
     pub fn requeue_dropped(&mut self, is_dropped: impl Fn(&ItemId) -> bool, now: Duration) {
-        let requires_commit = |id: &_| self.entries.get(id).is_some_and(|it| it.requires_commit());
+        let requires_commit =
+            |id: &_| self.entries.get(id).is_some_and(|entry| entry.requires_commit());
         let ids: Vec<_> =
             self.proposed_ids.extract_if(.., |id| is_dropped(id) || requires_commit(id)).collect();
         for id in ids.into_iter().rev() {
@@ -525,9 +526,9 @@ impl Stream {
         // If every node has as much in flight as this one, a new leader must first receive and
         // verify all of it. Replacing that leader would only give the same backlog to the next.
         let own_bytes = self.queues[Class::Transfer as usize].window.in_flight_bytes;
-        let intake_time = compute_transfer_time(2 * own_bytes * validator_count);
+        let receive_time = compute_transfer_time(2 * own_bytes * validator_count);
         if bound.expects_backlog {
-            bound.timeout += intake_time.min(self.tuning.max_backlog_allowance);
+            bound.timeout += receive_time.min(self.tuning.max_backlog_allowance);
         }
         let mut report = InclusionReport::default();
         for index in 0..self.queues.len() {
@@ -553,8 +554,8 @@ impl Stream {
             }
             if is_resend_due || lateness > Lateness::Timely {
                 let length = match is_staked && index == Class::Transfer as usize {
-                    true => self.tuning.count_appealed_transfers(validator_count),
-                    false => self.tuning.appeal_length,
+                    true => self.tuning.count_requested_transfers(validator_count),
+                    false => self.tuning.inclusion_request_length,
                 };
                 let oldest = self.iter_in_flight(&self.queues[index]).take(length);
                 report.overdue.extend(oldest);
@@ -571,6 +572,6 @@ pub struct InclusionReport {
     pub lateness: Lateness,
     /// The items to send directly to the proposers.
     pub resent_items: Vec<(Class, Item)>,
-    /// The oldest resent or overdue items, which an appeal carries.
+    /// The oldest resent or overdue items, which an inclusion request carries.
     pub overdue: Segment,
 }

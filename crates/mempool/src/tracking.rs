@@ -25,7 +25,7 @@ impl Mempool {
         now: Duration,
     ) {
         let Block { header, payload } = block;
-        if self.proposed.has_block(header) || !self.proposed.has_room() {
+        if self.proposed.has_block(header) || !self.proposed.has_capacity() {
             return;
         }
         self.arrivals.record_arrival(payload.is_empty(), now);
@@ -83,8 +83,9 @@ impl Mempool {
         now: Duration,
     ) -> Option<u64> {
         let last = (header.epoch, header.round);
-        let mut settled =
-            self.proposed.remove_blocks(|it| (it.header.epoch, it.header.round) <= last);
+        let mut settled = self
+            .proposed
+            .remove_blocks(|proposed| (proposed.header.epoch, proposed.header.round) <= last);
         let proposal = settled.iter_mut().find(|block| block.header == *header);
         let was_proposed = proposal.is_some();
         if let Some(proposal) = proposal {
@@ -116,7 +117,7 @@ impl Mempool {
         self.stream.evict_invalid(state, now);
         let min_queued_at = self.arrivals.committed_at.saturating_sub(self.tuning.max_proposal_age);
         self.queue.trim_lanes(state, min_queued_at);
-        self.remove_completed_appeals(now);
+        self.remove_completed_inclusion_requests(now);
         while let Some((_, sequence, transaction)) =
             self.unknown_senders.pop_front_if(|(index, ..)| self.barriers.is_complete(*index))
         {
@@ -127,7 +128,9 @@ impl Mempool {
     /// Catches up with a state that skipped blocks, the last of which was `head`.
     pub fn record_snapshot(&mut self, head: (Epoch, Round), conditions: Conditions) {
         self.stream.evict_all_invalid(conditions.state, conditions.now);
-        let settled = self.proposed.remove_blocks(|it| (it.header.epoch, it.header.round) <= head);
+        let settled = self
+            .proposed
+            .remove_blocks(|proposed| (proposed.header.epoch, proposed.header.round) <= head);
         self.return_items(settled, conditions);
         // The skipped blocks may have had the outstanding barriers.
         self.barriers.request_barrier();

@@ -69,13 +69,13 @@ pub struct FlowTuning {
     /// A block that arrived this long before a committed one is orphaned. A forged block may have a
     /// round that no commit passes for a whole term. A queued barrier of this age is dropped.
     pub max_proposal_age: Duration,
-    /// The number of items of each class in an appeal, which every validator then forwards.
-    pub appeal_length: usize,
-    /// A validator may instead appeal its share of this many transfers, which is its quota for half
-    /// a second. An appeal thus restores the rate that the leader owes.
-    pub total_appeal_length: usize,
-    /// The number of unstaked peers with an appeal in the stream, which is twice as many as may connect.
-    pub max_unstaked_appeal_count: usize,
+    /// The number of items of each class in an inclusion request, which every validator then forwards.
+    pub inclusion_request_length: usize,
+    /// A validator may instead request the inclusion of its share of this many transfers, which is its quota for half
+    /// a second. An inclusion request thus restores the rate that the leader owes.
+    pub total_inclusion_request_length: usize,
+    /// The number of unstaked peers with an inclusion request in the stream, which is twice as many as may connect.
+    pub max_unstaked_inclusion_request_count: usize,
     /// The time between two barriers. Reads that arrive within it share one.
     pub barrier_interval: Duration,
     /// The number of uncommitted barriers that a node keeps, which covers a commit of 5 s.
@@ -117,9 +117,9 @@ impl FlowTuning {
         max_redundant_bytes_per_second: 3e6,
         max_backlog_allowance: Duration::from_millis(1500),
         max_proposal_age: Duration::from_secs(3),
-        appeal_length: 4,
-        total_appeal_length: 4000,
-        max_unstaked_appeal_count: 256,
+        inclusion_request_length: 4,
+        total_inclusion_request_length: 4000,
+        max_unstaked_inclusion_request_count: 256,
         barrier_interval: Duration::from_millis(20),
         max_barrier_count: 256,
         initial_bytes_per_second: (6 << 20) as f64,
@@ -139,9 +139,9 @@ impl FlowTuning {
         }
     }
 
-    /// Returns the number of transfers in a validator's appeal.
-    pub(crate) fn count_appealed_transfers(&self, validator_count: usize) -> usize {
-        (self.total_appeal_length / validator_count).max(self.appeal_length)
+    /// Returns the number of transfers in a validator's inclusion request.
+    pub(crate) fn count_requested_transfers(&self, validator_count: usize) -> usize {
+        (self.total_inclusion_request_length / validator_count).max(self.inclusion_request_length)
     }
 
     /// Panics if the numbers contradict each other. For a constant, that is a compile error.
@@ -154,7 +154,11 @@ impl FlowTuning {
         assert!(MAX_STAKE_CHANGES_PER_BLOCK.is_multiple_of(MAX_KEY_PROOFS_PER_BLOCK));
         assert!(2 * self.max_lane_bytes <= self.max_queue_bytes);
         assert!(self.unstaked_share_divisor >= 2 && self.initial_unstaked_allowance > 0);
-        assert!(self.max_job_length > 0 && self.appeal_length > 0 && self.max_barrier_count > 0);
+        assert!(
+            self.max_job_length > 0
+                && self.inclusion_request_length > 0
+                && self.max_barrier_count > 0
+        );
         assert!(self.max_batch_delay.as_nanos() < self.max_queue_delay.as_nanos());
         assert!(
             self.max_job_count > 0 && self.max_rate_growth > 1.0 && !self.peak_half_life.is_zero()

@@ -260,15 +260,15 @@ fn a_flood_from_unstaked_peers_wastes_little_verification_and_leaves_a_validator
     let allowance = TUNING.initial_unstaked_allowance;
     assert_eq!(counts, [(0, 1), (1, allowance), (2, allowance)]);
     assert!(mempool.take_verification_job(FUNDED).is_empty());
-    [1, 2].iter().for_each(|peer| mempool.intake.remove_peer(&PublicKey([*peer; 32])));
-    assert!(mempool.intake.is_empty());
+    [1, 2].iter().for_each(|peer| mempool.unverified_queue.remove_peer(&PublicKey([*peer; 32])));
+    assert!(mempool.unverified_queue.is_empty());
 }
 
 #[test]
-fn false_appeals_cost_bounded_memory_and_do_not_displace_the_nonce_of_a_validator() {
+fn false_inclusion_requests_cost_bounded_memory_and_do_not_displace_the_nonce_of_a_validator() {
     let mut mempool = create_mempool(0);
     let mut randomness = Randomness::from_seed(1);
-    let mut send_appeal = |peer, is_staked| {
+    let mut send_inclusion_request = |peer, is_staked| {
         let barriers = vec![Barrier(randomness.sample_bytes())];
         let route = Route { peer, is_staked, origin: Some(peer), purpose: Purpose::Adopt };
         mempool.receive_segment(
@@ -282,14 +282,14 @@ fn false_appeals_cost_bounded_memory_and_do_not_displace_the_nonce_of_a_validato
         barriers[0]
     };
     for index in 0..1000_u64 {
-        send_appeal(PublicKey(hash_parts(&[&index.to_le_bytes()]).0), false);
-        send_appeal(PublicKey([1; 32]), true);
+        send_inclusion_request(PublicKey(hash_parts(&[&index.to_le_bytes()]).0), false);
+        send_inclusion_request(PublicKey([1; 32]), true);
     }
-    let nonce = send_appeal(PublicKey([2; 32]), true);
+    let nonce = send_inclusion_request(PublicKey([2; 32]), true);
     let barriers = take_segment(&mut mempool, Duration::ZERO).barriers;
     assert_eq!(
         (barriers.len(), barriers.last()),
-        (TUNING.max_unstaked_appeal_count + 3, Some(&nonce))
+        (TUNING.max_unstaked_inclusion_request_count + 3, Some(&nonce))
     );
 }
 
@@ -411,8 +411,8 @@ fn items_are_resent_once_a_commit_passes_their_orphaned_block() {
     }
 }
 
-/// Verifies everything in the intake, and returns the number of transactions.
-fn verify_intake(mempool: &mut Mempool) -> usize {
+/// Verifies everything in the unverified queue, and returns the number of transactions.
+fn verify_unverified_queue(mempool: &mut Mempool) -> usize {
     let mut count = 0;
     for Batch { lane_id, barriers, transactions } in mempool.take_verification_job(FUNDED) {
         let verify_transaction = |hashed: &HashedTransaction| {
@@ -434,7 +434,7 @@ fn an_item_that_arrives_after_its_block_is_proposed_only_if_that_block_is_orphan
         mempool.record_proposal(&block, None, Duration::ZERO);
         let verified_counts = [1, 2].map(|peer| {
             mempool.receive_segment(build_route(peer, true), segment.clone(), FUNDED);
-            verify_intake(&mut mempool)
+            verify_unverified_queue(&mut mempool)
         });
         assert!(!mempool.has_payload());
         match is_orphaned {
@@ -591,7 +591,7 @@ fn a_peer_cannot_queue_transfers_that_expire_too_late() {
             let (mut mempool, route) =
                 (create_mempool(0), Route { purpose, ..build_route(1, is_staked) });
             mempool.receive_segment(route, segment.clone(), Conditions { max_expiry_ms, ..FUNDED });
-            assert_eq!(verify_intake(&mut mempool), expected_count, "{purpose:?}");
+            assert_eq!(verify_unverified_queue(&mut mempool), expected_count, "{purpose:?}");
         }
     }
 }

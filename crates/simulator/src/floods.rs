@@ -38,10 +38,10 @@ pub enum Flood {
     InvalidCertificates,
     /// Sends such certificates for the next epoch. Nodes hold them until that epoch begins.
     NextEpochCertificates,
-    /// Appeals with invalid transactions, and with barriers that it never forwarded.
-    InvalidAppeals,
-    /// Appeals with such barriers alone, which no node can tell from valid ones.
-    BarrierAppeals,
+    /// Inclusion requests with invalid transactions, and with barriers that it never forwarded.
+    InvalidInclusionRequests,
+    /// Inclusion requests with such barriers alone, which no node can tell from valid ones.
+    BarrierInclusionRequests,
     /// Sends invalid votes and partial aggregates, for the newest block and for unknown ones.
     InvalidVotes,
     /// Sends shards that no proposal names.
@@ -63,8 +63,8 @@ impl Flood {
         Self::UnfundedTransfers,
         Self::InvalidCertificates,
         Self::NextEpochCertificates,
-        Self::InvalidAppeals,
-        Self::BarrierAppeals,
+        Self::InvalidInclusionRequests,
+        Self::BarrierInclusionRequests,
         Self::InvalidVotes,
         Self::UnusedShards,
         Self::FutureProposals,
@@ -162,12 +162,12 @@ impl Simulation {
                 let transfers: Vec<_> = (0..UNFUNDED_TRANSFER_COUNT).map(sign_transfer).collect();
                 vec![Message::Stream(transfers.into())]
             }
-            Flood::InvalidAppeals | Flood::BarrierAppeals => {
-                let count = if flood == Flood::InvalidAppeals { 16 } else { 0 };
+            Flood::InvalidInclusionRequests | Flood::BarrierInclusionRequests => {
+                let count = if flood == Flood::InvalidInclusionRequests { 16 } else { 0 };
                 let create_message = |_| {
                     let transactions = self.forge_transactions(self.create_transfer(), count);
                     let barriers = vec![Barrier(self.randomness.sample_bytes())];
-                    Message::Appeal(Segment { barriers, ..transactions.into() })
+                    Message::InclusionRequest(Segment { barriers, ..transactions.into() })
                 };
                 (0..SMALL_MESSAGE_COUNT).map(create_message).collect()
             }

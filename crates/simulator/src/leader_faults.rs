@@ -59,7 +59,9 @@ pub(crate) struct Censorship {
 fn retain_requests(message: &mut Message, mut predicate: impl FnMut(Hash) -> bool) -> Option<bool> {
     let mut is_retained = |bytes: Vec<u8>| predicate(handoff_crypto::hash_parts(&[&bytes]));
     let segments = match message {
-        Message::Stream(segment) | Message::GatewayStream(segment) | Message::Appeal(segment) => {
+        Message::Stream(segment)
+        | Message::GatewayStream(segment)
+        | Message::InclusionRequest(segment) => {
             vec![segment]
         }
         Message::RelayedStreams(streams) => {

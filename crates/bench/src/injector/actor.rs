@@ -99,8 +99,10 @@ impl State {
     /// Whether a fault hides `message` from the replica.
     fn is_censored(&self, message: &Message) -> bool {
         let number = self.find_matching(Effect::is_censoring).filter(|_| is_forwarded(message));
-        // An appeal goes to every validator, so it does not show that this one leads.
-        if let Some(number) = number.filter(|_| !matches!(message, Message::Appeal { .. })) {
+        // An inclusion request goes to every validator, so it does not show that this one leads.
+        if let Some(number) =
+            number.filter(|_| !matches!(message, Message::InclusionRequest { .. }))
+        {
             self.control.count_effect(number);
         }
         number.is_some()

@@ -70,7 +70,7 @@ pub(super) fn is_forwarded(message: &Message) -> bool {
         Message::Stream(_)
             | Message::GatewayStream(_)
             | Message::RelayedStreams(_)
-            | Message::Appeal(_)
+            | Message::InclusionRequest(_)
     )
 }
 

@@ -15,7 +15,7 @@ use crate::{ConsensusError, ConsensusMessage, Effect, Proposal, Recipients, Sche
 pub enum Acceptance {
     /// The header is in the tree under this hash, and awaits its payload.
     Accepted(Hash),
-    /// It is from a standby, and counts once this node finds the leader silent.
+    /// The proposal is from a standby, and counts once this node finds the leader silent.
     Claim,
     /// Its proposer may lead once this node has caught up with the terms.
     Early,

@@ -45,7 +45,7 @@ impl Consensus {
         let timeout =
             tuning.block_interval.mul_f64(self.condition.slowdown) + tuning.processing_margin;
         let timeout = timeout + 2 * self.condition.get_load_allowance();
-        // An appeal takes four timeouts, which the backoff keeps within half a term.
+        // An inclusion request takes four timeouts, which the backoff keeps within half a term.
         (timeout * self.monitor.inclusion_factor).min(tuning.term_duration / 8).max(timeout)
     }
 

@@ -40,7 +40,7 @@ impl PlanningView<'_> {
         is_within(health[index].active_at, self.condition.get_commit_timeout(), self.now)
     }
 
-    /// Returns how long `aggregator` may take to answer a proposal with its group's votes.
+    /// Returns how long `aggregator` may take to respond to a proposal with its group's votes.
     fn get_delivery_timeout(&self, aggregator: ValidatorIndex) -> Duration {
         (self.get_round_trip)(aggregator).unwrap_or_default()
             + 2 * self.condition.get_stage_timeout()

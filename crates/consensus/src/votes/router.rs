@@ -46,7 +46,7 @@ impl Route {
 
 #[derive(Default)]
 pub(crate) struct VoteRouter {
-    /// It has an entry for each accepted proposal since the last commit or timeout.
+    /// The map has an entry for each accepted proposal since the last commit or timeout.
     routes: BTreeMap<Round, Arc<Route>>,
     /// This node's votes that no certificate covers, each with the time of its last transmission.
     sent: VecDeque<(Vote, Duration)>,

@@ -234,7 +234,7 @@ fn nodes_expect_the_same_leader_whether_or_not_they_followed_an_uncertified_one(
 }
 
 #[test]
-fn consecutive_timeouts_leave_time_for_an_appeal_within_a_term() {
+fn consecutive_timeouts_leave_time_for_an_inclusion_request_within_a_term() {
     let mut committee = Committee::new();
     let initial_timeout = committee.node.get_inclusion_timeout();
     for term in 1..=12 {

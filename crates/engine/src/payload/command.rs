@@ -1,6 +1,6 @@
 //! A verified handoff step that has not committed.
 //!
-//! It is too large and too urgent for a gateway to verify, so it goes directly to every proposer.
+//! A command is too large and too urgent for a gateway to verify, so it goes directly to every proposer.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ pub(super) struct PendingCommand {
     /// When the last two such blocks were found to be orphaned, oldest first.
     orphaned_at: [Option<Duration>; 2],
     /// The validators get the command once for each leader that omits it.
-    has_appealed: bool,
+    has_requested_inclusion: bool,
 }
 
 impl PendingCommand {
@@ -31,7 +31,7 @@ impl PendingCommand {
             timer: InclusionTimer::new(now),
             proposed_at: None,
             orphaned_at: [None; 2],
-            has_appealed: false,
+            has_requested_inclusion: false,
         }
     }
 
@@ -68,8 +68,10 @@ impl PayloadActor {
             pending.timer.record_resend(now);
             pending.send_to(&self.view.targets.proposers, host);
         }
-        let is_appealable = self.view.is_appealable(lateness);
-        if !std::mem::replace(&mut pending.has_appealed, is_appealable) && is_appealable {
+        let needs_inclusion_request = self.view.needs_inclusion_request(lateness);
+        if !std::mem::replace(&mut pending.has_requested_inclusion, needs_inclusion_request)
+            && needs_inclusion_request
+        {
             pending.send_to(&self.view.list_validators(), host);
         }
         lateness > Lateness::Timely

@@ -46,7 +46,7 @@ pub(crate) struct PayloadActor {
     is_reported_available: bool,
     reported_overdue_term: Option<Duration>,
     next_job_at: Duration,
-    last_appeal_at: Option<Duration>,
+    last_request_at: Option<Duration>,
     job_count: usize,
     /// Under load, each resend moves the stream to the other gateway.
     resend_count: usize,
@@ -96,7 +96,7 @@ impl PayloadActor {
             is_reported_available: false,
             reported_overdue_term: None,
             next_job_at: Duration::ZERO,
-            last_appeal_at: None,
+            last_request_at: None,
             job_count: 0,
             resend_count: 0,
         }
@@ -190,7 +190,7 @@ impl PayloadActor {
         }
         self.command.take_if(|command| !command.is_needed(&state));
         self.penalties.remove_expired(&state, now.monotonic);
-        self.mempool.intake.retain_allowances(|peer| host.is_connected(peer));
+        self.mempool.unverified_queue.retain_allowances(|peer| host.is_connected(peer));
     }
 
     fn build_payload(&mut self, max_bytes: usize) -> BuiltPayload {

@@ -29,7 +29,7 @@ impl PayloadActor {
             (is_staked && self.view.is_aggregating) || self.view.subscribers.contains(&peer);
         let segments = match decode(bytes) {
             Ok(Message::Stream(segment)) => vec![(build_route(Purpose::Propose), segment)],
-            Ok(Message::Appeal(segment)) => vec![(build_route(Purpose::Adopt), segment)],
+            Ok(Message::InclusionRequest(segment)) => vec![(build_route(Purpose::Adopt), segment)],
             Ok(Message::GatewayStream(segment)) if is_gateway => {
                 vec![(build_route(Purpose::Relay), segment)]
             }
@@ -75,11 +75,11 @@ impl PayloadActor {
     pub(super) fn request_verification(&mut self, host: &mut dyn Host) -> Option<Duration> {
         let now = self.get_time(host);
         if now.monotonic < self.next_job_at && !(self.view.is_leading && self.job_count == 0) {
-            return (!self.mempool.intake.is_empty()).then_some(self.next_job_at);
+            return (!self.mempool.unverified_queue.is_empty()).then_some(self.next_job_at);
         }
         // This also bounds the allowances while nothing commits.
-        if self.job_count == 0 && !self.mempool.intake.is_empty() {
-            self.mempool.intake.retain_allowances(|peer| host.is_connected(peer));
+        if self.job_count == 0 && !self.mempool.unverified_queue.is_empty() {
+            self.mempool.unverified_queue.retain_allowances(|peer| host.is_connected(peer));
         }
         while self.job_count < self.mempool.tuning.max_job_count {
             let batches = self
@@ -104,7 +104,7 @@ impl PayloadActor {
         for (peer, error) in invalid {
             let sender = Sender::new(Peer::new([peer]), self.chain.get_view());
             self.penalties.penalize_peer(&sender, &error, now.monotonic);
-            self.mempool.intake.remove_peer(&peer);
+            self.mempool.unverified_queue.remove_peer(&peer);
         }
         let mut item_count = 0;
         for batch in valid {

@@ -10,8 +10,8 @@ use crate::{Host, Message, ReplicaInput};
 
 impl ConsensusView {
     /// A node that cannot complain does not wait for its complaint's effect.
-    pub(super) fn is_appealable(&self, lateness: Lateness) -> bool {
-        lateness >= if self.can_complain { Lateness::Appealable } else { Lateness::Overdue }
+    pub(super) fn needs_inclusion_request(&self, lateness: Lateness) -> bool {
+        lateness >= if self.can_complain { Lateness::Escalated } else { Lateness::Overdue }
     }
 
     pub(super) fn list_validators(&self) -> Vec<PublicKey> {
@@ -120,7 +120,7 @@ impl PayloadActor {
         }
     }
 
-    /// After a block, resends what the leader has omitted, then complains, and then appeals.
+    /// After a block, resends what the leader has omitted, then complains, and then requests its inclusion.
     pub(super) fn check_inclusion(&mut self, host: &mut dyn Host) {
         let (now, bound) = (self.get_time(host), self.view.bound);
         let report =
@@ -137,19 +137,19 @@ impl PayloadActor {
         {
             host.post(ReplicaInput::Payload(PayloadEvent::Overdue(overdue_term)));
         }
-        // A leader that has just caused an appeal gets the next one with the first resend.
-        let last_appeal_at = self.last_appeal_at.filter(|at| *at >= bound.term_started_at);
-        let appeal_age = last_appeal_at.map_or(Duration::MAX, |at| now.monotonic - at);
-        let is_repeated = has_resent && appeal_age < 3 * bound.timeout;
-        if (is_repeated || self.view.is_appealable(report.lateness))
-            && appeal_age >= bound.timeout * 2 / 3
+        // A leader that has just caused an inclusion request gets the next one with the first resend.
+        let last_request_at = self.last_request_at.filter(|at| *at >= bound.term_started_at);
+        let request_age = last_request_at.map_or(Duration::MAX, |at| now.monotonic - at);
+        let is_repeated = has_resent && request_age < 3 * bound.timeout;
+        if (is_repeated || self.view.needs_inclusion_request(report.lateness))
+            && request_age >= bound.timeout * 2 / 3
         {
-            self.last_appeal_at = Some(now.monotonic);
+            self.last_request_at = Some(now.monotonic);
             tracing::debug!(
                 item_count = report.overdue.count_items(),
-                "appealing to the validators"
+                "sending an inclusion request to the validators"
             );
-            Message::Appeal(report.overdue).send(&self.view.list_validators(), host);
+            Message::InclusionRequest(report.overdue).send(&self.view.list_validators(), host);
         }
     }
 }

@@ -29,7 +29,7 @@ pub enum ReplicaEvent {
     /// This node's recovery waits for the commit of this nonce.
     NonceSampled(Barrier),
     CommandVerified(ReconfigurationCommand),
-    /// It is answered by [`PayloadEvent::Built`].
+    /// The response is [`PayloadEvent::Built`].
     PayloadRequested {
         max_bytes: usize,
     },
@@ -48,7 +48,7 @@ pub struct ConsensusView {
     pub is_leading: bool,
     /// Whether the load is too high for a stream to take several gateways.
     pub is_loaded: bool,
-    /// It is false at a node that gets no proposals, which cannot tell which leader is at fault.
+    /// The flag is false at a node that gets no proposals, which cannot tell which leader is at fault.
     pub can_complain: bool,
     pub bound: InclusionBound,
     pub commit_timeout: Duration,
@@ -107,7 +107,7 @@ pub enum PayloadEvent {
 #[derive(Default)]
 pub struct BuiltPayload {
     pub payload: Arc<Payload>,
-    /// It is present if the payload will probably travel as shards.
+    /// The compressed bytes are present if the payload will probably travel as shards.
     pub compressed: Option<Vec<u8>>,
     pub has_more_items: bool,
 }

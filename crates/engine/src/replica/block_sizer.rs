@@ -17,7 +17,7 @@ const SECOND: Duration = Duration::from_secs(1);
 pub(super) struct BlockSizer {
     /// The arrival time and the transaction count of each block of the last second.
     recent_counts: VecDeque<(Duration, usize)>,
-    /// It decays from `last_block_at` on.
+    /// The peak decays from `last_block_at` on.
     peak_bytes_per_second: f64,
     last_block_at: Duration,
     /// The mean commit delay while blocks were small. Slow disks or a distant quorum raise it.

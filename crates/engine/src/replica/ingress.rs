@@ -246,7 +246,7 @@ impl Replica {
             | Message::Stream(_)
             | Message::GatewayStream(_)
             | Message::RelayedStreams(_)
-            | Message::Appeal(_)
+            | Message::InclusionRequest(_)
             | Message::Command(_)
             | Message::RoundTrips { .. } => {}
         }

@@ -20,7 +20,7 @@ use super::payloads::NextPayload;
 use crate::payload::{BuiltPayload, ReplicaEvent};
 use crate::{Delivery, Host, Message, RelayPlan, hash_proposal};
 
-/// It leaves room for what compression may add.
+/// The limit allows for what compression may add.
 const MAX_BLOCK_BYTES: usize = MAX_PAYLOAD_BYTES - (16 << 10);
 /// Odd and even rounds have different relays if a locality has twice this many.
 const RELAYS_PER_ROUND: usize = 12;
@@ -187,7 +187,7 @@ fn split_recipients(
 ) -> (Vec<PublicKey>, Vec<PublicKey>) {
     let validators = live.state.get_validators();
     let is_large = |group: &&VoteGroup| {
-        group.members.list(validators).is_ok_and(|it| it.len() >= MIN_RELAYED_GROUP_SIZE)
+        group.members.list(validators).is_ok_and(|members| members.len() >= MIN_RELAYED_GROUP_SIZE)
     };
     let groups: Vec<_> =
         routing.groups.iter().filter(|_| justification.is_none()).filter(is_large).collect();
@@ -195,7 +195,7 @@ fn split_recipients(
     let (mut aggregators, mut uncovered) = (Vec::new(), Vec::new());
     for recipient in recipients {
         let find_group =
-            |index| Some((index, groups.iter().find(|it| it.members.contains(index))?));
+            |index| Some((index, groups.iter().find(|other| other.members.contains(index))?));
         match validators.find_identity(&recipient).and_then(find_group) {
             // A standby that lacks a block which the voters have cannot take over, so it is first.
             Some((index, _)) if routing.standbys.contains(&index) => {
@@ -264,13 +264,16 @@ fn group_recipients(
 /// Moves the members that can relay to the front, and as few as possible. A relay that keeps its
 /// index keeps its partners in the other localities, whose connections then stay at full speed.
 fn order_relays(mut members: Vec<(PublicKey, bool)>, round: Round) -> Vec<PublicKey> {
-    while let (Some(first), Some(last)) =
-        (members.iter().position(|it| !it.1), members.iter().rposition(|it| it.1))
-        && first < last
+    while let (Some(first), Some(last)) = (
+        members.iter().position(|(_, can_relay)| !can_relay),
+        members.iter().rposition(|(_, can_relay)| *can_relay),
+    ) && first < last
     {
         members.swap(first, last);
     }
-    if round.get_index() % 2 == 1 && members.get(2 * RELAYS_PER_ROUND - 1).is_some_and(|it| it.1) {
+    if round.get_index() % 2 == 1
+        && members.get(2 * RELAYS_PER_ROUND - 1).is_some_and(|(_, can_relay)| *can_relay)
+    {
         members[..2 * RELAYS_PER_ROUND].rotate_left(RELAYS_PER_ROUND);
     }
     members.into_iter().map(|(member, _)| member).collect()

@@ -300,11 +300,12 @@ fn a_late_expiry_submitted_to_a_validator_with_a_fast_clock_causes_no_timeouts()
 }
 
 #[test]
-fn a_late_expiry_appealed_to_a_validator_with_a_fast_clock_causes_no_timeouts() {
+fn a_late_expiry_adopted_by_a_validator_with_a_fast_clock_causes_no_timeouts() {
     check_timeouts_with_fast_clock(|simulation, transfers| {
         let transactions = transfers.into_iter().map(VerifiedTransaction::into_transaction);
-        let appeal = encode(&Message::Appeal(Vec::from_iter(transactions).into()));
-        simulation.inject_message(3, 0, Channel::Consensus, appeal);
+        let inclusion_request =
+            encode(&Message::InclusionRequest(Vec::from_iter(transactions).into()));
+        simulation.inject_message(3, 0, Channel::Consensus, inclusion_request);
     });
 }
 

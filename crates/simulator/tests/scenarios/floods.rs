@@ -111,8 +111,8 @@ fn shards_that_no_proposal_names_cost_bounded_memory() -> Outcome {
 }
 
 #[test]
-fn invalid_appeals_cost_bounded_work() -> Outcome {
-    check_flood(Flood::InvalidAppeals)
+fn invalid_inclusion_requests_cost_bounded_work() -> Outcome {
+    check_flood(Flood::InvalidInclusionRequests)
 }
 
 #[test]

@@ -56,9 +56,10 @@ fn an_omitted_governance_vote_commits_within_two_seconds() -> Outcome {
 }
 
 #[test]
-fn an_omitted_recovery_nonce_commits_within_two_seconds_despite_false_appeals() -> Outcome {
+fn an_omitted_recovery_nonce_commits_within_two_seconds_despite_false_inclusion_requests() -> Outcome
+{
     let (mut simulation, leader, victim) = start_censored_term()?;
-    let (flood, source) = (Flood::BarrierAppeals, FloodSource::Node(leader));
+    let (flood, source) = (Flood::BarrierInclusionRequests, FloodSource::Node(leader));
     let fault = Fault::Flood { flood, source, interval: SECOND / 100 };
     simulation.inject_fault(&list_nodes(&simulation), fault, INDEFINITELY)?;
     simulation.inject_fault(&[victim], Fault::Kill, INDEFINITELY)?;
@@ -115,12 +116,14 @@ fn a_leader_cannot_censor_by_proposing_40000_own_transfers_a_second() -> Outcome
 }
 
 #[test]
-fn appeals_carry_100_transfers_a_second_past_a_leader_that_obeys_only_them() -> Outcome {
+fn inclusion_requests_carry_100_transfers_a_second_past_a_leader_that_obeys_only_them() -> Outcome {
     let (mut simulation, leader, victim) = start_censored_term()?;
     simulation.heal_faults()?;
     simulation.set_filter(move |packet| {
-        let is_stream =
-            matches!(packet.content, Content::Consensus(Message::Stream(_) | Message::Appeal(_)));
+        let is_stream = matches!(
+            packet.content,
+            Content::Consensus(Message::Stream(_) | Message::InclusionRequest(_))
+        );
         drop_if(is_stream && (packet.sender, packet.recipient) == (victim, leader))
     });
     simulation.start_probes(&[victim], SECOND / 100);

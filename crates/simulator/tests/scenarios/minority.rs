@@ -125,7 +125,7 @@ fn censorship_of_too_little_stake_to_end_the_term_leaves_the_p99_under_1500_ms()
         drop_if(match packet.content {
             _ if !victims.contains(&packet.sender) => false,
             Content::Consensus(Message::GatewayStream(_)) => true,
-            Content::Consensus(Message::Stream(_) | Message::Appeal(_)) => {
+            Content::Consensus(Message::Stream(_) | Message::InclusionRequest(_)) => {
                 censors.contains(&packet.recipient)
             }
             _ => false,
@@ -158,7 +158,7 @@ fn check_withholding(get_verdict: fn(Duration) -> Verdict) {
         let is_from_victim = victims.contains(&packet.sender);
         let is_of_term = match message {
             Message::GatewayStream(_) => return drop_if(is_from_victim),
-            Message::Stream(_) | Message::Appeal(_) => {
+            Message::Stream(_) | Message::InclusionRequest(_) => {
                 return drop_if(is_from_victim && censors.contains(&packet.recipient));
             }
             Message::Proposal { proposal, .. } => proposal.header.round.get_term() == term,

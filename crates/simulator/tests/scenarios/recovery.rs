@@ -98,7 +98,7 @@ fn an_epoch_does_not_begin_until_a_quorum_of_its_keys_has_recovered() -> Outcome
             Content::Consensus(
                 Message::Stream(_)
                     | Message::GatewayStream(_)
-                    | Message::Appeal(_)
+                    | Message::InclusionRequest(_)
                     | Message::Consensus(ConsensusMessage::Complaint { .. })
             )
         );

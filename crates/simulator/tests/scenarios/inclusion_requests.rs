@@ -1,4 +1,4 @@
-//! An appeal leaves no lasting work behind.
+//! An inclusion request leaves no lasting work behind.
 
 use handoff_crypto::hash_parts;
 use handoff_engine::{Delivery, Message};
@@ -8,7 +8,7 @@ use crate::admission::{create_lan_config, sign_action};
 use crate::*;
 
 #[test]
-fn appealed_transfers_that_expire_too_late_to_execute_are_not_proposed_forever() -> Outcome {
+fn adopted_transfers_that_expire_too_late_to_execute_are_not_proposed_forever() -> Outcome {
     const YEAR_MS: u64 = 365 * 24 * 3_600_000;
     let mut simulation = start_configured_network(create_lan_config(4))?;
     for index in 0..200_u64 {
@@ -18,7 +18,9 @@ fn appealed_transfers_that_expire_too_late_to_execute_are_not_proposed_forever()
                 Action::Transfer { recipient, amount: Amount(1), reference: String::new() };
             sign_action(&simulation, key, (8 * index + nonce, YEAR_MS), action).into_transaction()
         };
-        let bytes = encode(&Message::Appeal((0..8).map(sign_transfer).collect::<Vec<_>>().into()));
+        let bytes = encode(&Message::InclusionRequest(
+            (0..8).map(sign_transfer).collect::<Vec<_>>().into(),
+        ));
         let identity = PublicKey(hash_parts(&[&index.to_le_bytes()]).0);
         simulation.inject_from_stranger(identity, 1, Channel::Consensus, bytes.into());
         simulation.run_for(SECOND / 100)?;
@@ -35,6 +37,10 @@ fn appealed_transfers_that_expire_too_late_to_execute_are_not_proposed_forever()
         Verdict::Deliver
     });
     simulation.run_for(SECOND)?;
-    assert_eq!(max_count.take(), 0, "a block has transactions 20 s after the last appeal");
+    assert_eq!(
+        max_count.take(),
+        0,
+        "a block has transactions 20 s after the last inclusion request"
+    );
     Ok(())
 }

@@ -23,7 +23,7 @@ impl<T> Batch<T> {
     }
 }
 
-pub struct Intake {
+pub struct UnverifiedQueue {
     tuning: FlowTuning,
     queue: FairQueue<Item<Transaction>>,
     /// How many more of each unstaked peer's transactions may be at the verifier. Each valid one
@@ -31,7 +31,7 @@ pub struct Intake {
     allowances: BTreeMap<PublicKey, usize>,
 }
 
-impl Intake {
+impl UnverifiedQueue {
     pub(crate) fn new(tuning: FlowTuning) -> Self {
         Self { tuning, queue: FairQueue::new(tuning), allowances: BTreeMap::new() }
     }
