@@ -6,6 +6,7 @@
 
 mod application;
 mod bucket;
+mod buffered_vector;
 mod builder;
 mod chain;
 mod chunk;
@@ -23,6 +24,7 @@ mod vector;
 pub use application::{
     Application, ApplicationChunks, ApplicationLayout, ExecutionContext, Refusal, Spending,
 };
+pub use buffered_vector::BufferedVector;
 pub use builder::{SnapshotBuilder, SnapshotError};
 pub use chain::{Chain, ExecutedBlock};
 pub use chunk::{Chunk, ChunkId, Storable};

@@ -29,7 +29,7 @@ impl ChainReader {
         self.replay_index.read().timestamp_ms.max(self.state.get_head().timestamp_ms)
     }
 
-    /// O(1). While the result lives, the first write to each page copies that page.
+    /// O(1). The result keeps the pages alive that later blocks replace.
     pub fn take_snapshot(&self) -> Snapshot {
         self.state.clone()
     }

@@ -236,25 +236,40 @@ impl<T: Storable, const N: usize> MerkleVector<T, N> {
         }
     }
 
-    /// Reads the paths to `indices` one level at a time, so that their cache misses overlap.
-    /// `read_item` returns any word of an item.
-    pub fn prefetch_pages(&self, indices: &[usize], read_item: impl Fn(&T) -> usize) {
+    /// Returns the page of each of `indices` that has one. It descends one level at a time, so that
+    /// the cache misses overlap, and passes each branch to `visit`.
+    fn list_pages(
+        &self,
+        indices: &[usize],
+        mut visit: impl FnMut(&Node<T, N>),
+    ) -> Vec<&Node<T, N>> {
         let mut nodes = vec![&self.root; indices.len()];
-        let mut checksum = 0;
         for height in (1..self.height + 1).rev() {
             for (node, index) in nodes.iter_mut().zip(indices) {
-                checksum ^= node.read_header();
+                visit(node);
                 *node =
                     node.get_children().get(get_child_index::<N>(*index, height)).unwrap_or(node);
             }
         }
-        nodes.iter().for_each(|node| checksum ^= node.read_header());
-        for node in nodes {
-            if let Node::Page(items) = node {
-                items.iter().for_each(|item| checksum ^= read_item(item));
-            }
-        }
-        std::hint::black_box(checksum);
+        nodes
+    }
+
+    /// Loads what a write to each of `indices` will copy into the CPU cache.
+    pub(crate) fn prefetch_paths(&self, indices: &[usize]) {
+        let mut checksum = 0;
+        let pages = self.list_pages(indices, |branch| checksum ^= branch.read_header());
+        std::hint::black_box(pages.iter().fold(checksum, |sum, page| sum ^ page.read_header()));
+    }
+
+    /// All of `indices` must be below the length.
+    pub(crate) fn list_items(&self, indices: &[usize]) -> Vec<&T> {
+        let pages = self.list_pages(indices, |_| {}).into_iter().zip(indices);
+        pages
+            .map(|(node, index)| match node {
+                Node::Page(items) => &items[index % N],
+                Node::Branch(_) => unreachable!("index {index} is below the length"),
+            })
+            .collect()
     }
 
     pub fn get_item(&self, index: usize) -> Option<&T> {
@@ -298,7 +313,12 @@ impl<T: Storable, const N: usize> MerkleVector<T, N> {
     }
 
     pub fn get_chunk_count(&self) -> u32 {
-        self.length.div_ceil(Self::CHUNK_LENGTH) as u32
+        Self::count_chunks(self.length)
+    }
+
+    /// Counts the chunks of a vector of `length` items.
+    pub fn count_chunks(length: usize) -> u32 {
+        length.div_ceil(Self::CHUNK_LENGTH) as u32
     }
 
     pub fn get_chunk(&self, chunk_index: u32) -> Option<Chunk> {

@@ -3,11 +3,11 @@
 //! All clones share one index. It only grows, and each clone checks the candidates against its
 //! own vector, so a snapshot does not see later accounts. Only account creation takes the write lock.
 //!
-//! Within a block, balances change in a cache. So a hot account costs one walk of the vector.
+//! Within a block, balances change in a cache. So a hot account costs one read and one write.
 
 use std::sync::Arc;
 
-use handoff_chain::{HashIndex, MerkleVector, process_in_parallel};
+use handoff_chain::{BufferedVector, HashIndex, MerkleVector, process_in_parallel};
 use handoff_types::{AccountId, Amount, Rejection};
 use hashbrown::HashMap;
 use parking_lot::RwLock;
@@ -17,26 +17,38 @@ pub type Balances = MerkleVector<(AccountId, Amount), BALANCES_PER_PAGE>;
 
 #[derive(Clone)]
 pub struct Accounts {
-    balances: Balances,
+    balances: BufferedVector<(AccountId, Amount), BALANCES_PER_PAGE>,
     index: Arc<RwLock<HashIndex>>,
     /// The item index and the current balance of existing accounts. It is empty between blocks, and
     /// each block has a new hash seed.
     cache: HashMap<AccountId, (usize, Amount)>,
+    /// It includes the accounts that are only in the cache.
+    account_count: usize,
 }
 
 impl Accounts {
     fn with_capacity(capacity: usize) -> Self {
         let index = Arc::new(RwLock::new(HashIndex::with_capacity(capacity)));
-        Self { balances: Balances::default(), index, cache: HashMap::new() }
+        Self {
+            balances: Balances::default().into(),
+            index,
+            cache: HashMap::new(),
+            account_count: 0,
+        }
     }
 
     /// Takes over the index of an earlier state of the same chain, whose accounts are a prefix.
     pub fn from_balances(balances: Balances, earlier: Option<Self>) -> Self {
         let earlier = earlier.unwrap_or_else(|| Self::with_capacity(balances.get_length()));
-        let indices = earlier.balances.get_length()..balances.get_length();
+        let account_count = balances.get_length();
         let iter_keys = |start| balances.iter_from(start).map(|(account, _)| &account.0);
-        earlier.index.write().insert_items(indices, iter_keys);
-        Self { balances, index: earlier.index, cache: HashMap::new() }
+        earlier.index.write().insert_items(earlier.account_count..account_count, iter_keys);
+        Self {
+            balances: balances.into(),
+            index: earlier.index,
+            cache: HashMap::new(),
+            account_count,
+        }
     }
 
     /// Fails with the first account that `rows` list twice.
@@ -59,8 +71,13 @@ impl Accounts {
         duplicate.map_or(Ok(accounts), |((account, _), _)| Err(*account))
     }
 
-    pub fn get_balances(&self) -> &Balances {
-        &self.balances
+    pub fn get_account_count(&self) -> usize {
+        self.account_count
+    }
+
+    /// See [`BufferedVector::apply_changes`] for its cost. The cache must be empty.
+    pub fn build_balances(&self) -> &Balances {
+        self.balances.apply_changes()
     }
 
     pub fn find_account(&self, account: &AccountId) -> Option<(usize, Amount)> {
@@ -70,7 +87,7 @@ impl Accounts {
     fn find_stored_account(&self, account: &AccountId) -> Option<(usize, Amount)> {
         self.index.read().find_item(&account.0, |item_index| {
             let (candidate, balance) = self.balances.get_item(item_index)?;
-            (candidate == account).then_some((item_index, *balance))
+            (candidate == *account).then_some((item_index, balance))
         })
     }
 
@@ -78,19 +95,16 @@ impl Accounts {
     pub fn prefetch_accounts<'a>(&mut self, accounts: impl Iterator<Item = &'a AccountId>) {
         let missing = accounts.filter(|account| !self.cache.contains_key(*account));
         let indices = self.index.read().list_candidates(missing.map(|account| &account.0));
-        self.balances.prefetch_pages(&indices, |(_, balance)| balance.0 as usize);
         self.cache.reserve(indices.len());
-        for item_index in indices {
-            if let Some((account, balance)) = self.balances.get_item(item_index) {
-                self.cache.entry(*account).or_insert((item_index, *balance));
-            }
-        }
+        self.balances.visit_items(indices, |item_index, (account, balance)| {
+            self.cache.entry(*account).or_insert((item_index, *balance));
+        });
     }
 
     pub fn flush_cache(&mut self) {
-        for (item_index, balance) in std::mem::take(&mut self.cache).into_values() {
-            self.balances.get_item_mut(item_index).1 = balance;
-        }
+        let cached = std::mem::take(&mut self.cache).into_iter();
+        let items = cached.map(|(account, (item_index, balance))| (item_index, (account, balance)));
+        self.balances.write_batch(items.collect());
     }
 
     /// Applies `update` to the cached balance. Returns `None` if `account` does not exist.
@@ -115,15 +129,16 @@ impl Accounts {
     }
 
     pub fn debit_account(&mut self, account: &AccountId, amount: Amount) -> Result<(), Rejection> {
-        let debit = |balance: &mut u128| balance.checked_sub(amount.0).map(|it| *balance = it);
+        let debit = |balance: &mut u128| balance.checked_sub(amount.0).map(|rest| *balance = rest);
         self.update_balance(account, debit).flatten().ok_or(Rejection::InsufficientBalance)
     }
 
     /// Creates the account if it is new. It cannot overflow, since the supply fits `u128`.
     pub fn credit_account(&mut self, account: &AccountId, amount: Amount) {
         if self.update_balance(account, |balance| *balance += amount.0).is_none() {
-            self.index.write().insert_item(&account.0, self.balances.get_length());
-            self.balances.push_item((*account, amount));
+            self.index.write().insert_item(&account.0, self.account_count);
+            self.cache.insert(*account, (self.account_count, amount));
+            self.account_count += 1;
         }
     }
 }

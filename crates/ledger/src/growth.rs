@@ -16,7 +16,7 @@ const ACCOUNTS_PER_STEP: u64 = 100_000;
 
 impl Ledger {
     fn get_account_count(&self) -> u64 {
-        self.accounts.get_balances().get_length() as u64
+        self.accounts.get_account_count() as u64
     }
 
     /// Starts the count of new accounts if the fee is 0, and ends it otherwise.

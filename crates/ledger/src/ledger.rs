@@ -195,12 +195,12 @@ impl Application for Ledger {
     }
 
     fn get_layout(&self) -> ApplicationLayout {
-        let balances = self.accounts.get_balances();
+        let table_length = self.accounts.get_account_count();
         ApplicationLayout {
             queue_chunk_count: self.staking.releases.get_chunk_count(),
             queue_offset: self.staking.released_count,
-            table_chunk_count: balances.get_chunk_count(),
-            table_length: balances.get_length(),
+            table_chunk_count: Balances::count_chunks(table_length),
+            table_length,
         }
     }
 
@@ -208,7 +208,7 @@ impl Application for Ledger {
         match id {
             ChunkId::ApplicationValue => Some(Chunk::from_value(&self.staking.value)),
             ChunkId::ApplicationQueue(index) => self.staking.releases.get_chunk(index),
-            ChunkId::ApplicationTable(index) => self.accounts.get_balances().get_chunk(index),
+            ChunkId::ApplicationTable(index) => self.accounts.build_balances().get_chunk(index),
             _ => None,
         }
     }

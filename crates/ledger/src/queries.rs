@@ -88,7 +88,7 @@ pub(crate) fn get_ledger(state: &Snapshot) -> &Ledger {
 
 impl LedgerQueries for Snapshot {
     fn get_account_count(&self) -> usize {
-        get_ledger(self).accounts.get_balances().get_length()
+        get_ledger(self).accounts.get_account_count()
     }
 
     fn has_account(&self, account: &AccountId) -> bool {
@@ -158,7 +158,7 @@ impl LedgerQueries for Snapshot {
     }
 
     fn iter_balances(&self) -> impl Iterator<Item = (AccountId, Amount)> {
-        get_ledger(self).accounts.get_balances().iter_from(0).copied()
+        get_ledger(self).accounts.build_balances().iter_from(0).copied()
     }
 
     fn iter_unbonding_stake(&self) -> impl Iterator<Item = (AccountId, Amount)> {
@@ -168,7 +168,7 @@ impl LedgerQueries for Snapshot {
 
     fn compute_supply(&self) -> Amount {
         let Ledger { accounts, staking, .. } = get_ledger(self);
-        let balances = accounts.get_balances().iter_from(0).map(|(_, balance)| balance.0);
+        let balances = accounts.build_balances().iter_from(0).map(|(_, balance)| balance.0);
         let stakes = (self.iter_pending_set().map(|member| member.stake))
             .chain(staking.iter_unreleased().map(|release| release.stake));
         Amount(balances.chain(stakes.map(|stake| stake.0.into())).sum())

@@ -1,0 +1,246 @@
+//! A [`MerkleVector`] whose writer copies no page.
+//!
+//! The executor publishes a clone of the state after each block, so a write to a Merkle vector
+//! copies its whole path in each block. Here a block's writes are one batch in a log that all clones
+//! share, and a clone is a prefix of that log. The thread that hashes a checkpoint applies its
+//! prefix, which copies each path once. The writer then begins a new log on top of that result.
+
+use std::sync::{Arc, OnceLock};
+
+use foldhash::HashMap;
+use parking_lot::RwLock;
+
+use crate::{MerkleVector, Storable};
+
+/// If no other thread has applied this many changes, the writer does. It bounds the log's memory.
+const MAX_CHANGE_COUNT: usize = 1 << 19;
+/// The paths to this many items fit the L2 cache.
+const PREFETCH_LENGTH: usize = 256;
+
+/// Item indices, each with its new item.
+type Batch<T> = Arc<[(usize, T)]>;
+
+/// Locates one change of an item.
+#[derive(Clone, Copy)]
+struct Version {
+    batch_index: u32,
+    offset: u32,
+    /// The item's previous version in `Changes::replaced`.
+    previous_index: Option<u32>,
+}
+
+struct Changes<T, const N: usize> {
+    batches: Vec<Batch<T>>,
+    newest: HashMap<usize, Version>,
+    replaced: Vec<Version>,
+    /// The longest prefix of `batches` that any clone has applied, with the result.
+    applied: Option<(usize, MerkleVector<T, N>)>,
+}
+
+impl<T, const N: usize> Changes<T, N> {
+    fn append_batch(&mut self, batch: Batch<T>) {
+        let batch_index = self.batches.len() as u32;
+        for ((item_index, _), offset) in batch.iter().zip(0..) {
+            let version = Version { batch_index, offset, previous_index: None };
+            let previous_index = Some(self.replaced.len() as u32);
+            let replace_version = |newest: &mut Version| {
+                self.replaced.push(std::mem::replace(newest, Version { previous_index, ..version }))
+            };
+            self.newest.entry(*item_index).and_modify(replace_version).or_insert(version);
+        }
+        self.batches.push(batch);
+    }
+
+    /// Returns the last change of item `item_index` in the first `batch_count` batches.
+    fn find_item(&self, item_index: usize, batch_count: usize) -> Option<&T> {
+        let mut version = self.newest.get(&item_index)?;
+        while version.batch_index as usize >= batch_count {
+            version = &self.replaced[version.previous_index? as usize];
+        }
+        Some(&self.batches[version.batch_index as usize][version.offset as usize].1)
+    }
+}
+
+struct ChangeLog<T, const N: usize> {
+    base: MerkleVector<T, N>,
+    /// No thread holds this lock while it applies or hashes changes.
+    changes: RwLock<Changes<T, N>>,
+}
+
+/// Cloning is O(1), and a write to one clone changes no other.
+#[derive(Clone)]
+pub struct BufferedVector<T, const N: usize> {
+    log: Arc<ChangeLog<T, N>>,
+    batch_count: usize,
+    length: usize,
+    /// The result of this clone's batches. Equal clones share it, and so the hashes of its pages.
+    applied: Arc<OnceLock<MerkleVector<T, N>>>,
+}
+
+impl<T: Storable, const N: usize> From<MerkleVector<T, N>> for BufferedVector<T, N> {
+    fn from(base: MerkleVector<T, N>) -> Self {
+        let (length, applied) = (base.get_length(), Arc::new(OnceLock::from(base.clone())));
+        let (batches, newest, replaced) = Default::default();
+        let changes = RwLock::new(Changes { batches, newest, replaced, applied: None });
+        Self { log: Arc::new(ChangeLog { base, changes }), batch_count: 0, length, applied }
+    }
+}
+
+impl<T: Storable, const N: usize> BufferedVector<T, N> {
+    pub fn get_length(&self) -> usize {
+        self.length
+    }
+
+    pub fn get_item(&self, index: usize) -> Option<T> {
+        if let Some(vector) = self.applied.get() {
+            return vector.get_item(index).cloned();
+        }
+        let changed = self.log.changes.read().find_item(index, self.batch_count).cloned();
+        changed.or_else(|| self.log.base.get_item(index).cloned())
+    }
+
+    /// Passes each existing item of `indices` to `visit`, in any order, with overlapping cache misses.
+    pub fn visit_items(&self, mut indices: Vec<usize>, mut visit: impl FnMut(usize, &T)) {
+        let changes = self.log.changes.read();
+        indices.retain(|index| {
+            let item = changes.find_item(*index, self.batch_count);
+            item.inspect(|item| visit(*index, item)).is_none()
+        });
+        drop(changes);
+        indices.retain(|index| *index < self.log.base.get_length());
+        let items = self.log.base.list_items(&indices);
+        indices.into_iter().zip(items).for_each(|(index, item)| visit(index, item));
+    }
+
+    /// Replaces or appends the items of `batch`. Its indices are distinct, and leave no gap.
+    pub fn write_batch(&mut self, batch: Batch<T>) {
+        if batch.is_empty() && self.batch_count == 0 {
+            return;
+        }
+        self.adopt_applied_prefix();
+        if batch.is_empty() {
+            return;
+        }
+        let mut changes = self.log.changes.write();
+        // Another clone may have extended the log.
+        if changes.batches.len() != self.batch_count
+            || changes.newest.len() + changes.replaced.len() >= MAX_CHANGE_COUNT
+        {
+            drop(changes);
+            *self = self.apply_changes().clone().into();
+            changes = self.log.changes.write();
+        }
+        self.length += batch.iter().filter(|(index, _)| *index >= self.length).count();
+        changes.append_batch(batch);
+        (self.batch_count, self.applied) = (self.batch_count + 1, Arc::default());
+    }
+
+    /// Returns the newest result that a prefix of this clone's batches has, and the batches after it.
+    fn find_applied_prefix(&self) -> Option<(MerkleVector<T, N>, Vec<Batch<T>>)> {
+        let changes = self.log.changes.read();
+        let (applied_count, vector) = changes.applied.as_ref()?;
+        Some((vector.clone(), changes.batches.get(*applied_count..self.batch_count)?.to_vec()))
+    }
+
+    fn adopt_applied_prefix(&mut self) {
+        let Some((vector, batches)) = self.find_applied_prefix() else { return };
+        (self.log, self.batch_count) = (Self::from(vector).log, batches.len());
+        let mut changes = self.log.changes.write();
+        batches.into_iter().for_each(|batch| changes.append_batch(batch));
+    }
+
+    /// Returns the items as a Merkle vector. The first call for a state copies each path that has
+    /// changed since an earlier state's call, so keep it off the commit path.
+    pub fn apply_changes(&self) -> &MerkleVector<T, N> {
+        if let Some(vector) = self.applied.get() {
+            return vector;
+        }
+        let (mut vector, batches) = self.find_applied_prefix().unwrap_or_else(|| {
+            (self.log.base.clone(), self.log.changes.read().batches[..self.batch_count].to_vec())
+        });
+        let mut changes: Vec<_> = batches.iter().rev().flat_map(|batch| batch.iter()).collect();
+        changes.sort_by_cached_key(|(index, _)| *index);
+        changes.dedup_by_key(|(index, _)| *index);
+        for part in changes.chunks(PREFETCH_LENGTH) {
+            vector.prefetch_paths(&part.iter().map(|(index, _)| *index).collect::<Vec<_>>());
+            for (index, item) in part {
+                match *index < vector.get_length() {
+                    true => vector.get_item_mut(*index).clone_from(item),
+                    false => vector.push_item(item.clone()),
+                }
+            }
+        }
+        // As with a hash, no thread waits for the work of one that may have a lower priority.
+        let vector = self.applied.get_or_init(|| vector);
+        let mut changes = self.log.changes.write();
+        if changes.applied.as_ref().is_none_or(|(count, _)| *count < self.batch_count) {
+            let previous = changes.applied.replace((self.batch_count, vector.clone()));
+            drop(changes);
+            drop(previous);
+        }
+        vector
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use handoff_types::Randomness;
+
+    use super::*;
+
+    type Vector = BufferedVector<u64, 4>;
+
+    fn assert_items(vector: &Vector, expected: &[u64], seed: u64) {
+        let indices = 0..expected.len() + 2;
+        let items: Vec<_> = indices.clone().filter_map(|index| vector.get_item(index)).collect();
+        let mut visited = BTreeMap::new();
+        vector.visit_items(indices.collect(), |index, item| _ = visited.insert(index, *item));
+        assert_eq!((vector.get_length(), &items[..]), (expected.len(), expected), "seed {seed}");
+        assert!(visited.into_iter().eq(expected.iter().copied().enumerate()), "seed {seed}");
+    }
+
+    #[test]
+    fn each_clone_keeps_its_items_whichever_clones_are_written_or_applied() {
+        for seed in 0..40 {
+            let mut randomness = Randomness::from_seed(seed);
+            let mut sample_below = |limit: usize| randomness.sample_u64() as usize % limit;
+            let mut clones = vec![(Vector::from(MerkleVector::default()), Vec::new())];
+            for step in 0..60 {
+                let is_newest = sample_below(4) > 0;
+                let source = if is_newest { clones.len() - 1 } else { sample_below(clones.len()) };
+                let (mut vector, mut expected) = clones[source].clone();
+                let mut batch = BTreeMap::new();
+                for value in 0..sample_below(6) as u64 {
+                    let index = sample_below(expected.len() + 3).min(expected.len());
+                    expected.resize(expected.len().max(index + 1), 0);
+                    expected[index] = 10 * step + value;
+                    batch.insert(index, expected[index]);
+                }
+                vector.write_batch(batch.into_iter().rev().collect());
+                clones.push((vector, expected));
+                if sample_below(4) == 0 {
+                    let age = sample_below(clones.len().min(8));
+                    let (vector, expected) = &clones[clones.len() - 1 - age];
+                    assert!(vector.apply_changes().iter_from(0).eq(expected), "seed {seed}");
+                }
+                clones.iter().for_each(|(vector, expected)| assert_items(vector, expected, seed));
+            }
+        }
+    }
+
+    #[test]
+    fn the_log_is_bounded_whether_or_not_another_clone_is_applied() {
+        let mut vector = Vector::from(MerkleVector::default());
+        let build_batch = |value| (0..MAX_CHANGE_COUNT / 2).map(|index| (index, value)).collect();
+        (0..3).for_each(|value| vector.write_batch(build_batch(value)));
+        assert_eq!(vector.batch_count, 1);
+        let checkpoint = vector.clone();
+        vector.write_batch([(0, 7)].into());
+        checkpoint.apply_changes();
+        vector.write_batch([].into());
+        assert_eq!(vector.log.changes.read().newest.len(), 1);
+        assert_eq!([0, 1].map(|index| vector.get_item(index)), [Some(7), Some(2)]);
+    }
+}
