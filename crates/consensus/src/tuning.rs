@@ -75,6 +75,9 @@ pub struct TuningProfile {
     pub max_near_round_trip: Duration,
     /// Up to this many validators in one locality vote directly to the leader, which saves two hops.
     pub max_direct_voters: usize,
+    /// Direct voters with this share of the stake get a prepare certificate at once, and the others
+    /// only if the commit is late. Its excess over 2/3 is the stake that can be slow at no cost.
+    pub first_voters_percent: u128,
     /// A larger locality is split. The limit grows with the square root of a large set, at which an
     /// aggregator has as many packets from its peers as from its members.
     pub max_group_size: usize,
@@ -131,6 +134,7 @@ impl TuningProfile {
             abstention_interval: Duration::from_secs(600),
             max_near_round_trip: Duration::from_millis(15),
             max_direct_voters: 16,
+            first_voters_percent: 100,
             max_group_size: (validator_count * 5 / 2).isqrt().max(40),
             min_shared_group_size: 14,
             leader_window: Window { block_count: 32, payload_bytes: 16 << 20 },
@@ -145,6 +149,7 @@ impl TuningProfile {
             profile.takeover_margin = stage_margin;
             // Round trips measure only waits for a core, and aggregators add pairings but no core.
             (profile.max_near_round_trip, profile.max_direct_voters) = (Duration::MAX, 256);
+            profile.first_voters_percent = 75;
         }
         assert!(
             !profile.leader_window.exceeds(profile.voter_window)

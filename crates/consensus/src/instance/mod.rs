@@ -26,7 +26,7 @@ use crate::effect::Outbox;
 use crate::health::{PeerHealth, is_within};
 use crate::leaders::{LeaderMonitor, Leadership, Pacer, Succession, Tip, ViewChange};
 use crate::ordering::OwnVotes;
-use crate::votes::{Aggregator, ConflictDetector, RoutePlanner, VoteRouter};
+use crate::votes::{Aggregator, ConflictDetector, RoutePlanner, SpareVoters, VoteRouter};
 use crate::{
     ConsensusError, Effect, MissingBlock, OrderingCore, RoundTrips, Routing, Schedule,
     TuningProfile,
@@ -60,6 +60,7 @@ pub struct Consensus {
     next_ping_at: Duration,
 
     router: VoteRouter,
+    spare_voters: SpareVoters,
     aggregator: Aggregator,
     planner: RoutePlanner,
     conflicts: ConflictDetector,
@@ -99,6 +100,7 @@ impl Consensus {
             condition: NetworkCondition::new(tuning),
             next_ping_at: now,
             router: VoteRouter::default(),
+            spare_voters: SpareVoters::default(),
             aggregator: Aggregator::new(context.clone()),
             planner: RoutePlanner::new(context.clone()),
             conflicts: ConflictDetector::default(),
@@ -221,14 +223,23 @@ impl Consensus {
         let due = (self.get_confirmation_delay(), now);
         for certificate in &certificates {
             let voters = self.list_bypassing_voters(now);
-            self.router.distribute_certificate(
-                &self.context,
+            let Self { context, condition, health, router, spare_voters, outbox, .. } = self;
+            let is_active =
+                |index| is_within(health[index].active_at, condition.get_commit_timeout(), now);
+            let due_at = now + context.tuning.block_interval + condition.get_load_allowance();
+            let remove_spares = |voters: &mut _| {
+                spare_voters.postpone_certificate(context, certificate, voters, is_active, due_at)
+            };
+            router.distribute_certificate(
+                context,
                 certificate,
                 &voters,
-                &mut self.outbox,
+                remove_spares,
+                outbox,
                 due,
             );
         }
+        self.spare_voters.poll(&self.core.store, &mut self.outbox, now);
         self.router.send_overdue_certificates(&mut self.outbox, now);
         certificates
     }

@@ -7,6 +7,7 @@ mod planner;
 mod router;
 mod routing;
 mod signatures;
+mod spare_voters;
 
 pub(crate) use aggregator::Aggregator;
 pub(crate) use conflicts::ConflictDetector;
@@ -15,3 +16,4 @@ pub(crate) use planner::{PlanningView, RoutePlanner};
 pub(crate) use router::VoteRouter;
 pub use routing::{Routing, VoteGroup};
 pub(crate) use signatures::{Contribution, sum_largest, sum_verified};
+pub(crate) use spare_voters::SpareVoters;

@@ -159,6 +159,7 @@ impl VoteRouter {
         context: &EpochContext,
         certificate: &Certificate,
         bypassing_voters: &[ValidatorIndex],
+        remove_spare_voters: impl FnOnce(&mut Vec<ValidatorIndex>),
         outbox: &mut Outbox,
         (delay, now): (Duration, Duration),
     ) {
@@ -189,6 +190,9 @@ impl VoteRouter {
         // The copies leave one after another, so the votes that count most should start first.
         let mut direct_voters: Vec<_> = context.iter_indices().filter(is_direct).collect();
         direct_voters.sort_by_key(|index| Reverse(context.validators[*index].stake));
+        if is_proposer && routing.groups.is_empty() {
+            remove_spare_voters(&mut direct_voters);
+        }
         outbox.send_message(members.into_iter().flatten().chain(direct_voters), message.clone());
         if is_proposer && certificate.kind == VoteKind::Commit {
             outbox.effects.push_back(Effect::Send(Recipients::NonVoters, message));
