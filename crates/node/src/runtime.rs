@@ -166,7 +166,7 @@ pub fn run_application_node<A: Application>(
         signal_runtime.block_on(run_loader(&mut stop_signal, load))?
     };
     let Some((Engine { actors, storage }, witnesses)) = engine else { return Ok(()) };
-    let executor_thread = ExecutorThread::spawn(&failures)?;
+    let keys_thread = KeysThread::spawn(&failures)?;
 
     let http_runtime = build_runtime()?;
     let api_listener = http_runtime.block_on(async { bind_listener(config.api_address) });
@@ -211,12 +211,12 @@ pub fn run_application_node<A: Application>(
         (hooks.wrap_actors)(actors, &keyring);
     let launcher =
         Launcher { node: &node, mailboxes: &mailboxes, failures: &failures, is_cpu_bound };
-    executor_thread.start_task(launcher.build_task(executor, &mailboxes.executor));
+    keys_thread.start_task(launcher.build_task(keys, &mailboxes.keys));
     let replica_thread = launcher.spawn_actor(replica, &mailboxes.replica)?;
     let journal_thread = launcher.spawn_actor(journal, &mailboxes.journal)?;
     launcher.spawn_actor(archive, &mailboxes.archive)?;
     launcher.spawn_actor(snapshots, &mailboxes.snapshots)?;
-    launcher.spawn_actor(keys, &mailboxes.keys)?;
+    launcher.spawn_actor(executor, &mailboxes.executor)?;
     launcher.spawn_actor(payload, &mailboxes.payload)?;
     launcher.spawn_actor(verifier, &mailboxes.verifier)?;
     let sync_thread = launcher.spawn_actor(sync, &mailboxes.sync)?;
@@ -526,20 +526,20 @@ async fn run_loader<T: Send + 'static>(
     }
 }
 
-/// The executor's thread before it has its task. It must be the first thread that starts after the
+/// The keys actor's thread before it has its task. It must be the first thread that starts after the
 /// loader has ended, so that it inherits the loader's arena.
 ///
 /// glibc reuses freed memory only for threads of the arena that allocated it. In another arena, each
-/// page that the executor copies would leave a permanent hole, up to a second copy of the state
+/// page that it copies for a checkpoint would leave a permanent hole, up to a second copy of the state
 /// (`journal/measurements/large-data.md`).
-struct ExecutorThread {
+struct KeysThread {
     task_sender: oneshot::Sender<Task>,
 }
 
-impl ExecutorThread {
+impl KeysThread {
     fn spawn(failures: &mpsc::UnboundedSender<NodeError>) -> io::Result<Self> {
         let (reply_sender, reply_receiver) = oneshot::channel();
-        spawn_thread("executor".into(), failures, move || {
+        spawn_thread("keys".into(), failures, move || {
             // This allocation selects the arena before the caller starts another thread.
             let (task_sender, task_receiver) = oneshot::channel::<Task>();
             reply_sender.send(task_sender).ok();
