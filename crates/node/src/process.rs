@@ -119,14 +119,34 @@ pub(crate) fn lower_thread_priority() {
 /// nice keeps its core until its time slice ends, and makes that core look busy to a waking thread.
 pub(crate) fn set_idle_priority() {
     #[cfg(target_os = "linux")]
-    {
-        // SAFETY: zero is valid for every field, and the function only reads the parameters.
-        #[allow(unsafe_code, reason = "rustix has no wrapper of this system call")]
-        let status = unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
-        if status != 0 {
-            let error = std::io::Error::last_os_error();
-            tracing::warn!(%error, "cannot set the scheduling policy of a background thread");
-        }
+    set_scheduling_policy(libc::SCHED_IDLE, Duration::ZERO);
+}
+
+/// Stops the calling thread, and those that it starts, from preempting another when they wake. From
+/// Linux 6.12 on, they also keep their core for `time_slice`, or for the default if that is zero.
+pub(crate) fn set_batch_priority(#[allow(unused_variables)] time_slice: Duration) {
+    #[cfg(target_os = "linux")]
+    set_scheduling_policy(libc::SCHED_BATCH, time_slice);
+}
+
+#[cfg(target_os = "linux")]
+fn set_scheduling_policy(policy: i32, time_slice: Duration) {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: policy as u32,
+        sched_flags: 0,
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or_default(),
+        sched_priority: 0,
+        sched_runtime: time_slice.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the call only reads `attributes`, whose `size` is its own.
+    #[allow(unsafe_code, reason = "rustix has no wrapper of this system call")]
+    let status = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    if status != 0 {
+        let error = std::io::Error::last_os_error();
+        tracing::warn!(%error, policy, "cannot set the scheduling policy of a thread");
     }
 }
 

@@ -47,6 +47,9 @@ use crate::spiller::run_spiller;
 use crate::stores::{create_stored_log, open_stores};
 use crate::{NodeHandle, http, process};
 
+/// On shared cores, a leader sends all copies of a block within this time, unless the nodes that
+/// those copies wake take its core.
+const BROADCAST_TIME: Duration = Duration::from_millis(40);
 const VOTE_COUNTER_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a shutdown waits for the last write of the counter, whose file system may hang. The
 /// counter is then as old as after a crash.
@@ -147,6 +150,9 @@ pub fn run_application_node<A: Application>(
     let vote_counter = counter_file.get_counter();
     let signer_progress = signer.as_ref().and_then(|signer| signer.get_status().witnessed_progress);
     let is_cpu_bound = is_cpu_bound_network(config, &genesis);
+    if is_cpu_bound {
+        process::set_batch_priority(Duration::ZERO);
+    }
     let (failures, mut first_failure) = mpsc::unbounded_channel();
     let engine = {
         let (config, genesis, keyring) = (config.clone(), genesis.clone(), keyring.clone());
@@ -484,11 +490,12 @@ impl Launcher<'_> {
     ) -> Task {
         let (host, mailbox) =
             (NodeHost::new(self.node, self.mailboxes, T::ACTOR_ID), mailbox.clone());
-        let has_idle_priority =
-            self.is_cpu_bound && matches!(T::ACTOR_ID, ActorId::Keys | ActorId::Snapshots);
+        let is_cpu_bound = self.is_cpu_bound;
         Box::new(move || {
-            if has_idle_priority {
-                process::set_idle_priority();
+            match T::ACTOR_ID {
+                ActorId::Keys | ActorId::Snapshots if is_cpu_bound => process::set_idle_priority(),
+                ActorId::Replica if is_cpu_bound => process::set_batch_priority(BROADCAST_TIME),
+                _ => {}
             }
             if T::ACTOR_ID.is_background() {
                 process::lower_thread_priority();
