@@ -102,7 +102,9 @@ impl TuningProfile {
     /// With `has_shared_cores`, all validators pay for each block on the same cores and may wait
     /// long for one. So blocks are further apart, and margins are wider.
     pub fn new(parameters: &Parameters, validator_count: usize, has_shared_cores: bool) -> Self {
-        let (min_interval_ms, margin_factor) = if has_shared_cores { (50, 3_u32) } else { (0, 1) };
+        let shared_interval_ms = (validator_count as u64 * 2 / 3).max(50);
+        let (min_interval_ms, margin_factor) =
+            if has_shared_cores { (shared_interval_ms, 3_u32) } else { (0, 1) };
         let min_timeout = Duration::from_millis(parameters.min_round_timeout_ms);
         // A leader's longest steps, such as the start of a term, grow with the validator set.
         let size_factor = (validator_count as f64 / 200.0).max(1.0);
@@ -150,6 +152,7 @@ impl TuningProfile {
             // Round trips measure only waits for a core, and aggregators add pairings but no core.
             (profile.max_near_round_trip, profile.max_direct_voters) = (Duration::MAX, 256);
             profile.first_voters_percent = 75;
+            profile.ping_interval = 2 * block_interval;
         }
         assert!(
             !profile.leader_window.exceeds(profile.voter_window)
