@@ -18,7 +18,7 @@ pub struct ProposalSlot {
     /// When it is due if there is something to propose, and if there is not.
     pub busy_at: Duration,
     pub idle_at: Duration,
-    /// When it is due if it has a reconfiguration command, which is not paced.
+    /// When a reconfiguration command may have a block of its own, which is not paced.
     pub command_at: Duration,
     pub must_be_empty: bool,
     /// Whether an uncommitted ancestor has a reconfiguration command, or the switch has committed.
@@ -86,7 +86,9 @@ impl Consensus {
             true => [Duration::ZERO; 3],
             false => {
                 let [busy_at, idle_at] = self.pacer.get_due_times(self.monitor.count_undecided());
-                [Duration::ZERO, busy_at, idle_at]
+                // Two overlapping blocks would compete for the same cores, and both take longer.
+                let is_sequential = self.pacer.is_sequential();
+                [if is_sequential { Duration::MAX } else { Duration::ZERO }, busy_at, idle_at]
             }
         };
         let (has_command, oldest_at) =

@@ -33,6 +33,11 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
+    /// Whether a block waits for the previous one's commit, as it does without network delay.
+    pub fn is_sequential(&self) -> bool {
+        self.window == 1
+    }
+
     /// Returns when the next block is due if there is something to propose, and if there is not.
     pub fn get_due_times(&self, undecided_count: usize) -> [Duration; 2] {
         let min_at = if undecided_count >= self.window { self.overdue_at } else { Duration::ZERO };

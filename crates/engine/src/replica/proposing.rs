@@ -10,8 +10,8 @@ use handoff_dissemination::{Broadcast, Localities, compress_payload, plan_broadc
 use handoff_mempool::FlowTuning;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
-    Block, Epoch, Payload, PublicKey, Round, ValidatorIndex, compute_transfer_time, encode,
-    get_encoded_size,
+    Block, Epoch, Payload, PublicKey, ReconfigurationCommand, Round, ValidatorIndex,
+    compute_transfer_time, encode, get_encoded_size,
 };
 
 use super::Replica;
@@ -51,12 +51,10 @@ impl Replica {
     pub(super) fn propose_if_due(&mut self, host: &mut dyn Host) -> Result<(), Option<Duration>> {
         let (epoch, slot, accepts_command) = self.find_proposal_slot().ok_or(None)?;
         let (state, now) = (&self.epochs.current.state, host.get_time().monotonic);
-        // A command has a block of its own, so a backlog at the payload actor cannot delay it.
-        if accepts_command
-            && !slot.must_be_empty
-            && now >= slot.command_at
-            && let Some(command) = self.commands.get_command(state, &self.generations.lineage, now)
-        {
+        let mut command = (accepts_command && !slot.must_be_empty)
+            .then(|| self.commands.get_command(state, &self.generations.lineage, now))
+            .flatten();
+        if let Some(command) = command.take_if(|_| now >= slot.command_at) {
             let payload = Arc::new(Payload { command: Some(command), ..Payload::default() });
             self.propose_block(epoch, BuiltPayload { payload, ..Default::default() }, host);
             return Ok(());
@@ -70,6 +68,7 @@ impl Replica {
         let (due_at, needs_request) = match self.payloads.next_payload {
             _ if must_be_empty => (slot.busy_at, false),
             NextPayload::Unrequested if self.payloads.has_items => (slot.busy_at, true),
+            NextPayload::Unrequested if command.is_some() => (slot.busy_at, false),
             NextPayload::Unrequested => (slot.idle_at, false),
             // An empty block precedes a late payload, so that no standby takes this node for silent.
             NextPayload::Requested { at } => {
@@ -86,8 +85,9 @@ impl Replica {
         } else if now < due_at {
             return Err(Some(due_at));
         } else {
-            let built = (!must_be_empty).then(|| self.take_built_payload()).flatten();
-            self.propose_block(epoch, built.unwrap_or_default(), host);
+            let built =
+                if must_be_empty { BuiltPayload::default() } else { self.take_payload(command) };
+            self.propose_block(epoch, built, host);
         }
         Ok(())
     }
@@ -109,11 +109,21 @@ impl Replica {
         self.payloads.next_payload = NextPayload::Requested { at: now };
     }
 
-    fn take_built_payload(&mut self) -> Option<BuiltPayload> {
-        let NextPayload::Built(built) = &mut self.payloads.next_payload else { return None };
-        let built = std::mem::take(built);
-        self.payloads.next_payload = NextPayload::Unrequested;
-        Some(built)
+    /// Adds `command` to the built payload. If they do not fit one block, the payload waits.
+    fn take_payload(&mut self, command: Option<ReconfigurationCommand>) -> BuiltPayload {
+        let mut taken = BuiltPayload::default();
+        if let NextPayload::Built(built) = &mut self.payloads.next_payload
+            && command.as_ref().is_none_or(|command| {
+                get_encoded_size(&built.payload) + get_encoded_size(command) <= MAX_BLOCK_BYTES
+            })
+        {
+            taken = std::mem::take(built);
+            self.payloads.next_payload = NextPayload::Unrequested;
+        }
+        if command.is_some() {
+            (Arc::make_mut(&mut taken.payload).command, taken.compressed) = (command, None);
+        }
+        taken
     }
 
     fn propose_block(&mut self, epoch: Epoch, built: BuiltPayload, host: &mut dyn Host) {
