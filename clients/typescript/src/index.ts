@@ -16,7 +16,14 @@ export * from "./genesis.js";
 export type { Heartbeat } from "./heartbeats.js";
 export * from "./light-client.js";
 export * from "./log.js";
-export * from "./page.js";
+export {
+  type Deposit,
+  MAX_RECEIPT_PAGE_SIZE,
+  type PageRequest,
+  type ReceiptPage,
+  listDeposits,
+  verifyPage,
+} from "./page.js";
 export type { ParameterChanges, Proposal } from "./proposal.js";
 export * from "./signer.js";
 export * from "./statement.js";

@@ -1,11 +1,13 @@
 /**
  * Fetches proofs from nodes that it does not trust. A call takes the first valid proof, and compares
  * it with every other node. A node that sends an invalid proof or is in a lower generation is skipped.
+ * Only a page within the log that the previous call has compared needs no comparison.
  * The state changes only when a call succeeds, and calls run one at a time. After two valid proofs
  * have conflicted, every call throws that conflict.
  */
 
 import { parseAccount } from "./account.js";
+import { verifyBacklogPage } from "./backlog.js";
 import { type ProvenBalance, verifyBalance } from "./balance.js";
 import type { Client, NodeClient } from "./client.js";
 import { NodeComparison, isTimeout } from "./comparison.js";
@@ -55,11 +57,17 @@ export interface VerifiedReceipt extends Update {
 }
 
 /** Fetches and verifies one node's proof, and returns its content. */
-type FetchProof<T> = (verification: Verification) => Promise<{ content: T; isOutdated?: boolean }>;
+type FetchProof<T> = (verification: Verification) => Promise<ProofResult<T>>;
 
-interface Candidate<T> {
-  source: Verification;
+interface ProofResult<T> {
   content: T;
+  isOutdated?: boolean;
+  /** The content lies within the log that the previous call has compared, and changes no state. */
+  isCompared?: boolean;
+}
+
+interface Candidate<T> extends ProofResult<T> {
+  source: Verification;
 }
 
 /** A valid checkpoint, which counts only if no other node has a newer one. */
@@ -102,6 +110,8 @@ export class LightClient {
   readonly #comparison: NodeComparison;
   readonly #minProviders: number;
   #conflict: VerificationError | undefined;
+  /** The `uncompared_providers` of the previous call, if that call has succeeded. */
+  #uncomparedProviders: Update["uncompared_providers"] | undefined;
   #queue: Promise<unknown> = Promise.resolve();
 
   constructor(
@@ -170,6 +180,11 @@ export class LightClient {
         account: account === undefined ? undefined : parseAccount(account),
       };
       const response = await node.getReceiptPage(request.account, cursor, waitMs);
+      const isTrustValid = this.getTimeMs() < trusted.trusted_at_ms + trusted.trusting_period_ms;
+      if (this.#uncomparedProviders && isTrustValid) {
+        const page = await verifyBacklogPage(node, trusted, response, request);
+        if (page) return { content: page, isCompared: true };
+      }
       await verification.followHandoffs(response.checkpoint);
       const { state, page } = verifyPage(verification.state, response, request, this.getTimeMs());
       await checkLog(node, trusted, response.checkpoint);
@@ -209,7 +224,10 @@ export class LightClient {
 
   #enqueueCall<T>(fetchProof: FetchProof<T>): Promise<Update & T> {
     const result = this.#queue.then(() => this.#runCall(fetchProof));
-    this.#queue = Promise.allSettled([result]);
+    this.#queue = result.then(
+      ({ uncompared_providers }) => (this.#uncomparedProviders = uncompared_providers),
+      () => (this.#uncomparedProviders = undefined),
+    );
     return result;
   }
 
@@ -218,7 +236,16 @@ export class LightClient {
     if (this.#conflict !== undefined) throw this.#conflict;
     const attempts: Verification[] = [];
     for (let minGeneration = 0; ;) {
-      const { source, content } = await this.#fetchCandidate(fetchProof, attempts, minGeneration);
+      const { source, content, isCompared } = await this.#fetchCandidate(
+        fetchProof,
+        attempts,
+        minGeneration,
+      );
+      // After a failed attempt, the comparison must decide whether that node has a conflict.
+      if (isCompared && attempts.length === 1) {
+        const uncompared_providers = this.#uncomparedProviders ?? [];
+        return { ...content, state: this.#state, handoffs: [], uncompared_providers };
+      }
       await this.#completeHistory(source.node);
       source.records = appendHandoffs(this.#trusted, source.handoffs);
       const nodes = this.#listNodes();
@@ -302,7 +329,7 @@ export class LightClient {
       if (source.claimedEpoch !== undefined && !isExpiry(source.error) && !isCurrent(source))
         throw createGenerationError(source, getGeneration());
       if (!result) throw source.conflict ?? source.error;
-      if (!result.isOutdated) return { source, content: result.content };
+      if (!result.isOutdated) return { source, ...result };
       throw new OutdatedCheckpointError();
     };
     const endsRetries = (error: unknown) =>

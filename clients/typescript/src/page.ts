@@ -93,13 +93,19 @@ export function verifyPage(
   request: PageRequest,
   nowMs: number,
 ): { state: TrustedState; page: LogPage } {
+  const page = openPage(state.chain_id, response, request);
+  return { state: verifyCheckpoint(state, response.checkpoint, nowMs), page };
+}
+
+/** Verifies a page against the `log_root` of its checkpoint, which the caller must authenticate. */
+export function openPage(chainIdHex: Hex, response: ReceiptPage, request: PageRequest): LogPage {
   const { proof, checkpoint, next_position, generation, fees = [] } = response;
   if (fees.length > 0 && fees.length !== response.leaves.length) {
     const counts = `${fees.length} fees, expected ${response.leaves.length}`;
     throw createMalformedError(`the page has ${counts}`);
   }
   const [entries, leaves]: [LogEntry[], Leaf[]] = [[], []];
-  const chainId = decodeHex("chain_id", state.chain_id, 32);
+  const chainId = decodeHex("chain_id", chainIdHex, 32);
   for (const [index, text] of response.leaves.entries()) {
     const bytes = decodeHex("the log entry", text);
     const [entry, fee] = [decodeLeaf(chainId, bytes), fees[index]];
@@ -118,7 +124,7 @@ export function verifyPage(
     const message = `the page from position ${request.from} is invalid: ${cause}`;
     throw new VerificationError("invalid_page", message);
   }
-  return { state: verifyCheckpoint(state, checkpoint, nowMs), page };
+  return page;
 }
 
 /** Returns the entries that have increased the balance of `account`. It verifies nothing. */

@@ -8,8 +8,11 @@ import {
   LightClient,
   type ReceiptPage,
   type TrustedState,
+  computeProofRoot,
+  decodeCheckpoint,
   decodeLogEntry,
   getNextCursor,
+  hashLeaf,
   listDeposits,
   verifyPage,
 } from "../src/index.js";
@@ -79,4 +82,39 @@ test("the light client skips a node with an invalid page, and reports a replaced
   await assert.rejects(light.fetchEntries(undefined, getNextCursor(page)), {
     resumeFrom: resume_from,
   });
+});
+
+test("a backlog needs one comparison, and no unsigned root can replace the trusted log", async (context) => {
+  let [servedPage, checkpointCount] = [wholeLog, 0];
+  const startProvider = () =>
+    startServer(context, ({ pathname }): Reply => {
+      if (pathname === "/v1/consistency-proof") return [200, { proof: [] }];
+      if (pathname !== "/v1/checkpoint") return [200, servedPage];
+      checkpointCount++;
+      return [200, wholeLog.checkpoint];
+    });
+  const client = createClient([await startProvider(), await startProvider()]);
+  const light = new LightClient(initial_state, client, () => now_ms);
+  const fetchPage = () => light.fetchEntries(undefined, { position: 0, generation: 0 });
+  assert.deepEqual((await fetchPage()).entries, (await fetchPage()).entries);
+  assert.equal(checkpointCount, 1);
+
+  // Each forged checkpoint has the root of its page, with the trusted size or with another.
+  const { message, signature } = wholeLog.checkpoint;
+  const { log_root, log_size } = decodeCheckpoint(message);
+  const leaf = getItem(wholeLog.leaves, 0).replace(/^(.{32})../, "$1ff");
+  const encodeSize = (size: number) => size.toString(16).padStart(2, "0").padEnd(16, "0");
+  for (const [size, proof] of [
+    [1, []],
+    [log_size, Array<string>(4).fill(log_root)],
+  ] as const) {
+    const root = computeProofRoot(hashLeaf(leaf), 0, size, proof) ?? "";
+    const forged = message.replace(encodeSize(log_size) + log_root, encodeSize(size) + root);
+    assert.equal(decodeCheckpoint(forged).log_root, root);
+    const checkpoint = { message: forged, signature };
+    servedPage = { leaves: [leaf], proof: [...proof], checkpoint, next_position: 1, generation: 0 };
+    await assert.rejects(fetchPage(), { code: "invalid_signature" });
+    servedPage = wholeLog;
+    assert.equal((await fetchPage()).entries.length, log_size);
+  }
 });
