@@ -15,7 +15,8 @@ function isDialableHost(host: string): boolean {
     return labels.every((label) => LABEL_PATTERN.test(label));
   }
   const octets = host.split(".");
-  const isIpv4 = octets.length === 4 && octets.every((it) => OCTET_PATTERN.test(it) && +it < 256);
+  const isIpv4 =
+    octets.length === 4 && octets.every((octet) => OCTET_PATTERN.test(octet) && +octet < 256);
   return isIpv4 && host !== "0.0.0.0" && !/^(?:22[4-9]|23\d)\./.test(host);
 }
 

@@ -9,9 +9,9 @@ import type { SendWindow } from "./window.js";
 
 const MAX_BATCH_SIZE = 1000;
 const MAX_BODY_BYTES = 1 << 20;
-/** It covers the keys and the punctuation of a transfer, and a fully escaped reference. */
+/** This bound covers the keys and the punctuation of a transfer, and a fully escaped reference. */
 const MAX_TRANSFER_BYTES = 1000;
-/** It sustains 10,000 transactions a second at a commit latency of up to 800 ms. */
+/** This concurrency sustains 10,000 transactions a second at a commit latency of up to 800 ms. */
 const MAX_CONCURRENT_BATCHES = 8;
 
 export type BatchResult = PromiseSettledResult<Commit>;
@@ -120,5 +120,5 @@ export async function submitBatches(
     }
   };
   await Promise.all(Array.from({ length: MAX_CONCURRENT_BATCHES }, runWorker));
-  return slots.map((slot) => slot.result ?? slot.markUnknown(new Error("no node has answered")));
+  return slots.map((slot) => slot.result ?? slot.markUnknown(new Error("no node has responded")));
 }

@@ -15,7 +15,7 @@ export { concatBytes };
 
 const UTF8_DECODER = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 const HEX_DIGITS = "0123456789abcdef";
-/** It holds the input of a hash, since allocating an array takes as long as hashing it. */
+/** This buffer holds the input of a hash, since allocating an array takes as long as hashing it. */
 const HASH_INPUT = new Uint8Array(1024);
 /** The most bytes that one call of `String.fromCharCode` converts. */
 const MAX_HEX_CHUNK_BYTES = 1024;

@@ -42,9 +42,9 @@ class Attempts<T> {
   readonly openNodes = new Set<Node>();
   /** These nodes failed with an error that is not retryable. */
   readonly refusingNodes = new Set<Node>();
-  /** It is the first success or final error. */
+  /** This is the first success or final error. */
   outcome: Outcome<T> | undefined;
-  /** It is the first error for which `endsRetries` holds. */
+  /** This is the first error for which `endsRetries` holds. */
   terminalError: unknown;
   #permanentError: unknown;
   /** The last error of each node that may still succeed, oldest first. */

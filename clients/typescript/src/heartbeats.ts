@@ -13,7 +13,7 @@ const MIN_TOLERANCE_MS = 20;
 /** The shortest extension of a deadline. */
 const TIMER_SLACK_MS = 5;
 const STREAM_DURATION_MS = 2000;
-/** It applies until the round trip is known. */
+/** This timeout applies until the round trip is known. */
 const INITIAL_TIMEOUT_MS = 1000;
 /** An open stream keeps a process from exiting, so it ends this long after the last request. */
 const IDLE_TIMEOUT_MS = 100;

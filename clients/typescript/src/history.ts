@@ -19,7 +19,7 @@ import {
   restoreTrust,
 } from "./verifier.js";
 
-/** It is the largest page of `/v1/handoffs`, so one request covers all records. */
+/** The limit is the largest page of `/v1/handoffs`, so one request covers all records. */
 export const MAX_RECORD_COUNT = 1000;
 const HANDOFF_TAG_HEX = bytesToHex(utf8ToBytes(HANDOFF_TAG));
 

@@ -99,7 +99,7 @@ function createGenerationError(verification: Verification, expected: number): Ap
 
 export class LightClient {
   #state: TrustedState;
-  /** It is `#state` with the handoffs and preimages that failed calls have added to its history. */
+  /** This is `#state` with the handoffs and preimages that failed calls have added to its history. */
   #trusted: TrustedState;
   /** Whether the history is known to cover the trusting period, as far as its limit allows. */
   #isHistoryComplete = false;

@@ -116,7 +116,7 @@ export async function fetchOlderHistory(
 
 /** What one node has proved from the state `trusted`. It remains comparable after a failure. */
 export class Verification {
-  /** It lacks `handoffs` in its history. */
+  /** The state lacks `handoffs` in its history. */
   state: TrustedState;
   /** They are consecutive, and begin after the latest epoch of `trusted`. */
   readonly handoffs: Handoff[] = [];
@@ -124,7 +124,7 @@ export class Verification {
   records: HandoffRecord[];
   /** The cause of a failure. */
   error: unknown;
-  /** It is set if a valid proof of the node contradicts `trusted`. */
+  /** The conflict is set if a valid proof of the node contradicts `trusted`. */
   conflict: VerificationError | undefined;
   /** The epoch that the node's checkpoint names. It is unverified. */
   claimedEpoch: number | undefined;

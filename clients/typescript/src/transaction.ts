@@ -23,7 +23,7 @@ export const MAX_REFERENCE_BYTES = 64;
 const DEFAULT_LIFETIME_MS = 60_000;
 const TRANSACTION_TAG = "handoff/transaction/v1";
 const EXPIRY_BYTES = 6;
-/** It is set in the last byte of a bound signature, where Ed25519 leaves it 0. */
+/** The flag is set in the last byte of a bound signature, where Ed25519 leaves it 0. */
 const BOUND_FLAG = 0x80;
 const ACTION_TYPES = [
   "transfer",

@@ -14,7 +14,7 @@ use crate::nodes::{NodeList, Nodes};
 use crate::output::Output;
 use crate::proofs::TrustSource;
 
-/// It exceeds the longest `checkpoint_interval_ms`.
+/// The timeout exceeds the longest `checkpoint_interval_ms`.
 pub const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(65);
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 

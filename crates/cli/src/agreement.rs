@@ -92,7 +92,7 @@ impl Expectations {
         }
         for path in &self.registrations {
             let expected: Registration = files::read_json(path)?;
-            let actual = spec.validators.iter().find(|it| it.account == expected.account);
+            let actual = spec.validators.iter().find(|member| member.account == expected.account);
             compare_fields(path, &json!(expected), &json!(actual))?;
         }
         if let Some(path) = &self.parameters {

@@ -172,7 +172,7 @@ impl NodeList {
         request: impl AsyncFn(&NodeClient) -> Result<T, ClientError>,
         get_rank: impl Fn(&T) -> Rank,
     ) -> Result<T, ClientError> {
-        let fallback_answers = RefCell::new(Vec::new());
+        let fallback_responses = RefCell::new(Vec::new());
         let request_if_ready = async |node: &NodeClient| {
             // The check comes first, since a node may catch up between the two requests.
             let readiness = node.check_readiness().await;
@@ -181,16 +181,16 @@ impl NodeList {
             {
                 return Err(error);
             }
-            let answer = request(node).await?;
+            let response = request(node).await?;
             if let Err(error) = readiness {
-                fallback_answers.borrow_mut().push(answer);
+                fallback_responses.borrow_mut().push(response);
                 return Err(error);
             }
-            Ok(answer)
+            Ok(response)
         };
         match self.query(request_if_ready).await {
             Err(error) if error.get_code() != Some(ErrorCode::NotFound) => {
-                fallback_answers.take().into_iter().max_by_key(get_rank).ok_or(error)
+                fallback_responses.take().into_iter().max_by_key(get_rank).ok_or(error)
             }
             result => result,
         }
@@ -220,7 +220,7 @@ impl NodeList {
 }
 
 /// Prefers a retryable error, because an unavailable node may have what the others have pruned.
-/// It would repeat an error that describes the request, so those come first.
+/// That node would repeat an error that describes the request, so those come first.
 fn select_error(errors: Vec<ClientError>) -> ClientError {
     let get_priority = |error: &ClientError| {
         let code = error.get_code();

@@ -114,7 +114,7 @@ fn print_status(status: &Status, output: &Output) -> Result<()> {
         "has_valid_shares": status.dkg.has_valid_shares,
         "has_retired": status.has_retired,
         "is_disk_removable": status.is_disk_removable,
-        "disk_available_bytes": status.disk.map(|it| it.available_bytes),
+        "disk_available_bytes": status.disk.map(|disk| disk.available_bytes),
         "handoff": summarize_handoff(status),
         "sync": (!status.is_ready || status.missing_entry_count > 0).then_some(&status.sync),
         "missing_validators": summarize_validators(&status.missing_validators),

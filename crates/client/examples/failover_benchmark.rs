@@ -121,7 +121,8 @@ async fn run_case(node_count: u32, rate: u32, latency: Duration, policy: Policy,
         results.into_iter().skip((FAULT_START.saturating_sub(latency) * rate).as_secs() as usize);
     let mut latencies: Vec<_> = window.map(|result| result.expect("no task panics")).collect();
     latencies.sort();
-    let [p50, p99, max] = [50, 99, 100].map(|it| latencies[(latencies.len() - 1) * it / 100]);
+    let [p50, p99, max] =
+        [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
     let extra_count = nodes.iter().map(MockNode::get_submission_count).sum::<usize>() - total_count;
     println!(
         "{fault:?} {policy:?}: p50 {} ms, p99 {} ms, max {} ms, {extra_count} extra requests",
@@ -132,7 +133,8 @@ async fn run_case(node_count: u32, rate: u32, latency: Duration, policy: Policy,
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let arguments: Result<Vec<u32>, _> = std::env::args().skip(1).map(|it| it.parse()).collect();
+    let arguments: Result<Vec<u32>, _> =
+        std::env::args().skip(1).map(|text| text.parse()).collect();
     let [node_count, rate, latency_ms] = arguments?[..] else {
         return Err("expected NODES RATE LATENCY_MS".into());
     };

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use crate::NodeClient;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// It counts from another node's answer, and covers a TLS handshake with a distant node.
+/// The timeout counts from another node's response, and covers a TLS handshake with a distant node.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl NodeClient {

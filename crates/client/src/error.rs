@@ -15,18 +15,18 @@ pub enum ClientError {
     InvalidUrl(String),
     #[error("HTTPS_PROXY is invalid; expected http://[USER:PASSWORD@]HOST[:PORT]")]
     InvalidProxy,
-    /// A proxy in front of the node answered 401 or 403.
+    /// A proxy in front of the node returned 401 or 403.
     #[error("{url} denied access with status {status}: check the credentials in the node URL")]
     AccessDenied { url: String, status: u16 },
-    /// The node answered with an error.
+    /// The node responded with an error.
     #[error(transparent)]
     Api(#[from] ApiError),
     #[error("request to {url} failed: {cause}")]
     Transport { url: String, cause: String },
-    #[error("{url} did not answer within {timeout:?}")]
+    #[error("{url} did not respond within {timeout:?}")]
     Timeout { url: String, timeout: Duration },
     /// See [`crate::NodeClient::with_alternatives`].
-    #[error("{url} did not answer, although another node did")]
+    #[error("{url} did not respond, although another node did")]
     Silent { url: String },
     #[error("{url} sent an invalid response with status {status}: {cause}")]
     InvalidResponse { url: String, status: u16, cause: String },

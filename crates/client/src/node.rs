@@ -49,7 +49,7 @@ pub enum Protocol {
     #[default]
     Http1,
     /// HTTP/2 without an upgrade: one connection for each node. Use it for thousands of calls in flight.
-    /// It is not the default because many proxies refuse it. See `journal/decisions/client-failover.md`.
+    /// HTTP/2 is not the default because many proxies refuse it. See `journal/decisions/client-failover.md`.
     Http2,
 }
 

@@ -21,7 +21,7 @@ use crate::accounts::RETRY_INTERVAL;
 use crate::exit::Exit;
 use crate::output::print_progress;
 
-/// It sustains 10,000 payments a second at a commit latency of up to 800 ms.
+/// This concurrency sustains 10,000 payments a second at a commit latency of up to 800 ms.
 const MAX_CONCURRENT_BATCHES: usize = 8;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// The run ends after this long without a new result. It exceeds the longest period.

@@ -196,8 +196,9 @@ impl Cluster {
     /// Waits until every node has a checkpoint of `epoch` or a later one.
     pub async fn wait_for_epoch(&self, epoch: Epoch) -> Result<()> {
         for node in self.client.get_nodes() {
-            let has_epoch =
-                async || node.get_status().await.is_ok_and(|it| it.checkpoint_epoch >= Some(epoch));
+            let has_epoch = async || {
+                node.get_status().await.is_ok_and(|status| status.checkpoint_epoch >= Some(epoch))
+            };
             wait_until(has_epoch).await?;
         }
         Ok(())

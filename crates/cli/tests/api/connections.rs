@@ -36,8 +36,10 @@ async fn read_metric(node: &NodeClient, name: &str) -> Option<f64> {
 
 async fn wait_for_handoffs(node: &NodeClient, count: u64) -> Result<()> {
     let epoch = Epoch(retry_request(async || node.get_status().await).await?.local_epoch.0 + count);
-    wait_until(async || node.get_status().await.is_ok_and(|it| it.checkpoint_epoch >= Some(epoch)))
-        .await
+    wait_until(async || {
+        node.get_status().await.is_ok_and(|status| status.checkpoint_epoch >= Some(epoch))
+    })
+    .await
 }
 
 async fn commit_transfer(node: &NodeClient, nonce: u64) -> Result<()> {
@@ -95,8 +97,9 @@ async fn node_with_another_genesis_is_refused_and_both_logs_and_statuses_name_bo
         let names_both = |line: &str| hashes.iter().all(|hash| line.contains(hash));
         let read_log = || std::fs::read_to_string(local.get_log_path()).unwrap_or_default();
         wait_until(async || read_log().lines().any(names_both)).await?;
-        let has_warning =
-            |status: handoff_client::api::Status| status.warnings.iter().any(|it| names_both(it));
+        let has_warning = |status: handoff_client::api::Status| {
+            status.warnings.iter().any(|warning| names_both(warning))
+        };
         wait_until(async || local.node.client.get_status().await.is_ok_and(has_warning)).await?;
     }
     let status = retry_request(async || local.node.client.get_status().await).await?;

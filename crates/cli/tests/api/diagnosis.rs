@@ -27,7 +27,9 @@ fn is_list_equal(
     let is_listed = |(index, reason): &(usize, AbsenceReason)| {
         let node = &cluster.nodes[*index].node;
         let expected = (node.account, Stake(1000), &node.peer_address, *reason);
-        actual.iter().any(|it| (it.account, it.stake, &it.address, it.reason) == expected)
+        actual.iter().any(|missing| {
+            (missing.account, missing.stake, &missing.address, missing.reason) == expected
+        })
     };
     actual.len() == expected.len() && expected.iter().all(is_listed)
 }
@@ -52,17 +54,18 @@ async fn run_status(cluster: &Cluster) -> Result<(Option<i32>, String)> {
 async fn paused_validators_are_named_before_and_after_the_chain_stops() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     cluster.local.acquire_node().await?.context("no observer is free")?;
-    let status =
-        wait_for_status(&cluster, |it| it.peer_count == 4 && it.missing_validators.is_empty())
-            .await?;
+    let status = wait_for_status(&cluster, |status| {
+        status.peer_count == 4 && status.missing_validators.is_empty()
+    })
+    .await?;
     assert!(status.disk.is_some_and(|disk| disk.available_bytes < disk.total_bytes));
     assert!(read_metric(&cluster, "handoff_disk_available_bytes ").await? > 0.0);
     assert_eq!(read_metric(&cluster, "handoff_peers ").await?, 3.0);
 
     cluster.send_signal(&[3], Signal::STOP)?;
-    let status = wait_for_status(&cluster, |it| {
-        is_list_equal(&cluster, &it.missing_validators, &[(3, AbsenceReason::Silent)])
-            && it.is_ready
+    let status = wait_for_status(&cluster, |status| {
+        is_list_equal(&cluster, &status.missing_validators, &[(3, AbsenceReason::Silent)])
+            && status.is_ready
     })
     .await?;
     assert!(status.warnings[0].contains("25.0% of the stake (1000 of 4000), and the chain stops"));
@@ -70,13 +73,15 @@ async fn paused_validators_are_named_before_and_after_the_chain_stops() -> Resul
 
     cluster.send_signal(&[2], Signal::STOP)?;
     let expected = [(2, AbsenceReason::Unreachable), (3, AbsenceReason::Unreachable)];
-    let status = wait_for_status(&cluster, |it| {
-        is_list_equal(&cluster, &it.missing_validators, &expected)
-            && it.chain_stopped_for_ms.is_some()
+    let status = wait_for_status(&cluster, |status| {
+        is_list_equal(&cluster, &status.missing_validators, &expected)
+            && status.chain_stopped_for_ms.is_some()
     })
     .await?;
     assert_eq!((status.missing_stake, status.total_stake), (Amount(2000), Amount(4000)));
-    assert!(status.not_ready_reason.is_some_and(|it| it.contains("the chain has been stopped")));
+    assert!(
+        status.not_ready_reason.is_some_and(|reason| reason.contains("the chain has been stopped"))
+    );
     let (exit_code, text) = run_status(&cluster).await?;
     assert_eq!(exit_code, Some(4));
     assert!(text.contains("the chain has been stopped for") && !text.contains("freeze"));
@@ -95,7 +100,8 @@ async fn paused_validators_are_named_before_and_after_the_chain_stops() -> Resul
 
     cluster.send_signal(&[2, 3], Signal::CONT)?;
     let status =
-        wait_for_status(&cluster, |it| it.is_ready && it.missing_validators.is_empty()).await?;
+        wait_for_status(&cluster, |status| status.is_ready && status.missing_validators.is_empty())
+            .await?;
     assert!(status.warnings.iter().all(|warning| !warning.contains("stake")), "{status:?}");
     Ok(())
 }
@@ -113,21 +119,23 @@ async fn connected_validators_that_await_their_nonces_are_named() -> Result<()> 
     let expected = [(2, AbsenceReason::AwaitingNonce), (3, AbsenceReason::AwaitingNonce)];
     let is_diagnosed = |status: &Status| {
         is_list_equal(&cluster, &status.missing_validators, &expected)
-            && status.warnings.iter().any(|it| it.contains("Recover a stopped chain"))
+            && status.warnings.iter().any(|warning| warning.contains("Recover a stopped chain"))
     };
     let stopped_for_ms = wait_for_status(&cluster, is_diagnosed).await?.chain_stopped_for_ms;
     // A restart does not help here, so the status must not advise one.
     let (_, text) = run_status(&cluster).await?;
     assert!(text.contains("The chain has stopped") && !text.contains("start or reconnect"));
     // Such a validator names itself too.
-    wait_until(async || cluster.get_node(3).get_status().await.is_ok_and(|it| is_diagnosed(&it)))
-        .await?;
+    wait_until(async || {
+        cluster.get_node(3).get_status().await.is_ok_and(|status| is_diagnosed(&status))
+    })
+    .await?;
 
     // The duration of the stop survives a restart.
     let local = &cluster.nodes[0];
     local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
     local.start_process().await?;
-    let status = wait_for_status(&cluster, |it| it.chain_stopped_for_ms.is_some()).await?;
+    let status = wait_for_status(&cluster, |status| status.chain_stopped_for_ms.is_some()).await?;
     assert!(status.chain_stopped_for_ms > stopped_for_ms.map(|ms| ms + 2000), "{status:?}");
     Ok(())
 }
@@ -145,7 +153,7 @@ async fn a_late_handoff_names_the_incoming_validators_that_lack_their_keys() -> 
     let expected = [(2, AbsenceReason::Unreachable), (3, AbsenceReason::Unreachable)];
     let status = wait_for_status(&cluster, |status| {
         let late = status.late_handoff.as_ref().filter(|_| status.is_ready);
-        late.is_some_and(|it| is_list_equal(&cluster, &it.missing_validators, &expected))
+        late.is_some_and(|late| is_list_equal(&cluster, &late.missing_validators, &expected))
     })
     .await?;
     assert!(status.missing_validators.is_empty() && status.chain_stopped_for_ms.is_none());

@@ -97,7 +97,9 @@ impl<'a> Exchange<'a> {
         }
         assert_eq!(code, 0, "{command}: {result}");
         let page: AccountEntries = serde_json::from_value(result)?;
-        for listed in page.entries.iter().filter(|it| it.commit.outcome == OutcomeKind::Success) {
+        for listed in
+            page.entries.iter().filter(|entry| entry.commit.outcome == OutcomeKind::Success)
+        {
             let position = listed.commit.position;
             std::fs::remove_file(self.cluster.directory.path().join(format!("{position}.json")))
                 .ok();

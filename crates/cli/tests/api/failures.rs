@@ -60,7 +60,7 @@ async fn an_isolated_node_serves_immutable_facts_and_nothing_about_the_present()
     retry_request(async || node.get_current_epoch().await).await?;
     if let Ok(TransactionStatus::Pending { id }) = enqueued {
         wait_until(async || {
-            node.get_transaction(&id).await.is_ok_and(|it| it.get_commit().is_some())
+            node.get_transaction(&id).await.is_ok_and(|status| status.get_commit().is_some())
         })
         .await?;
     }
@@ -111,7 +111,7 @@ async fn pruned_entries_are_reported_as_pruned_and_handoffs_remain() -> Result<(
     cluster.commit_prunable_transfers(1..300).await?;
     cluster.wait_for_epoch(Epoch(1)).await?;
     wait_until(async || {
-        node.get_status().await.is_ok_and(|it| it.oldest_position == Position(290))
+        node.get_status().await.is_ok_and(|status| status.oldest_position == Position(290))
     })
     .await?;
     let codes = [
@@ -198,7 +198,8 @@ async fn submit_unwaited_batch(cluster: &Cluster, batch: &[Transaction]) -> Resu
         let fields = [&item["status"], &item["error"]["code"], &item["code"]];
         fields.into_iter().find_map(|field| field.as_str()).unwrap_or_default().to_owned()
     };
-    let items = response["results"].as_array().map_or(std::slice::from_ref(&response), |it| it);
+    let items =
+        response["results"].as_array().map_or(std::slice::from_ref(&response), |items| items);
     Ok(items.iter().map(get_outcome).collect())
 }
 

@@ -41,14 +41,15 @@ pub async fn pass_proposal(cluster: &Cluster, proposal: &str) -> Result<Epoch> {
 /// Returns the number of validators of `epoch`, once node 1 has entered it.
 async fn wait_for_validator_count(cluster: &Cluster, epoch: Epoch) -> Result<usize> {
     let node = cluster.get_node(1);
-    wait_until(async || node.get_status().await.is_ok_and(|it| it.local_epoch >= epoch)).await?;
+    wait_until(async || node.get_status().await.is_ok_and(|status| status.local_epoch >= epoch))
+        .await?;
     Ok(retry_request(async || node.get_epoch(epoch).await).await?.validators.len())
 }
 
 async fn wait_for_late_handoff(cluster: &Cluster, epoch: Epoch) -> Result<()> {
     wait_until(async || {
         let info = cluster.get_node(1).get_governance().await;
-        info.is_ok_and(|it| it.late_handoff.is_some_and(|late| late.epoch == epoch))
+        info.is_ok_and(|info| info.late_handoff.is_some_and(|late| late.epoch == epoch))
     })
     .await
 }
@@ -116,7 +117,7 @@ async fn dead_validator_blocks_a_leave_until_the_owners_remove_it() -> Result<()
     cluster.send_signal(&[0], Signal::KILL)?;
     let node = cluster.get_node(1);
     wait_until(async || {
-        node.get_governance().await.is_ok_and(|it| it.inactive_validators == [dead])
+        node.get_governance().await.is_ok_and(|info| info.inactive_validators == [dead])
     })
     .await?;
     assert_rejected_leave(&cluster, 3, "remove the inactive validators").await?;
@@ -135,7 +136,7 @@ async fn validator_is_inactive_while_its_signer_is_down() -> Result<()> {
     let wait_for_inactive = async |expected: &[_]| {
         let node = cluster.get_node(1);
         wait_until(async || {
-            node.get_governance().await.is_ok_and(|it| it.inactive_validators == expected)
+            node.get_governance().await.is_ok_and(|info| info.inactive_validators == expected)
         })
         .await
     };
@@ -249,7 +250,10 @@ async fn node_without_a_quorum_serves_a_free_entry_after_its_latest_checkpoint()
     cluster.commit_transfers(0..1).await?;
     // The receipt needs a new checkpoint, so the vote commits early in the next interval.
     wait_until(async || {
-        cluster.send_request("GET /v1/receipts/0", &[]).await.is_ok_and(|it| it.status == 200)
+        cluster
+            .send_request("GET /v1/receipts/0", &[])
+            .await
+            .is_ok_and(|response| response.status == 200)
     })
     .await?;
     let action = Action::Vote { proposal: Proposal::FreezeNow { epoch: Epoch(0) }.into() };

@@ -41,7 +41,7 @@ async fn assert_unhealthy(cluster: &Cluster, reason: &str) -> Result<()> {
         let Ok(status) = node.get_status().await else { return false };
         assert!(!status.has_retired && !status.is_disk_removable);
         status.checkpoint_epoch.is_some()
-            && status.not_ready_reason.is_some_and(|it| it.contains(reason))
+            && status.not_ready_reason.is_some_and(|text| text.contains(reason))
             && node.get_current_epoch().await.is_ok()
     })
     .await?;
@@ -81,7 +81,7 @@ async fn a_validator_without_usable_keys_is_neither_ready_nor_retired() -> Resul
 
     keys.write(&path, WriteMode::Replace)?;
     wait_until(async || {
-        node.get_status().await.is_ok_and(|it| it.is_ready && it.validator.is_some())
+        node.get_status().await.is_ok_and(|status| status.is_ready && status.validator.is_some())
     })
     .await
 }
@@ -99,7 +99,8 @@ async fn a_node_on_a_copy_of_a_stopped_validators_directory_is_ready() -> Result
     config.write(&local.directory.join(CONFIG_FILE), WriteMode::Replace)?;
     local.start_process().await?;
     let is_settled = |status: &Status| {
-        status.is_ready || status.not_ready_reason.iter().any(|it| it.contains("ran validator"))
+        status.is_ready
+            || status.not_ready_reason.iter().any(|reason| reason.contains("ran validator"))
     };
     let status = wait_for_status(node, is_settled).await?;
     assert!(status.is_ready, "the node reports the source's key as its own");
@@ -232,11 +233,15 @@ async fn the_old_node_of_a_validator_that_moved_retires() -> Result<()> {
     commit_action(&cluster, 0, Action::SetAddress { address: target.peer_address.clone() }).await?;
     commit_action(&cluster, 0, Action::RotateKeys { keys: Box::new(keys) }).await?;
     wait_until(async || {
-        cluster.get_node(0).get_status().await.is_ok_and(|it| it.is_ready && it.has_retired)
+        cluster
+            .get_node(0)
+            .get_status()
+            .await
+            .is_ok_and(|status| status.is_ready && status.has_retired)
     })
     .await?;
     wait_until(async || {
-        target.client.get_status().await.is_ok_and(|it| it.validator == Some(account))
+        target.client.get_status().await.is_ok_and(|status| status.validator == Some(account))
     })
     .await
 }
@@ -355,7 +360,8 @@ async fn restart_with_library(
     use tokio::process::Command;
 
     let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
-    let [source, library, flag] = ["slow.c", "slow.so", "slow"].map(|it| local.directory.join(it));
+    let [source, library, flag] =
+        ["slow.c", "slow.so", "slow"].map(|name| local.directory.join(name));
     std::fs::write(&source, library_source)?;
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "-Wall", "-Werror", "-o"]).args([&library, &source]);
@@ -384,7 +390,8 @@ async fn a_validator_whose_syncs_take_seconds_is_not_ready() -> Result<()> {
         status.not_ready_reason.as_ref().is_some_and(|reason| reason.contains("signs no votes"))
     })
     .await?;
-    let readiness = timeout(Duration::from_secs(13), wait_for_status(node, |it| it.is_ready)).await;
+    let readiness =
+        timeout(Duration::from_secs(13), wait_for_status(node, |status| status.is_ready)).await;
     assert!(readiness.is_err(), "a late vote has made the node ready");
     std::fs::remove_file(&flag)?;
     wait_for_status(node, |status| status.is_ready).await.map(drop)

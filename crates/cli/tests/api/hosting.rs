@@ -26,7 +26,7 @@ async fn sighup_does_not_stop_a_node() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     cluster.send_signal(&[0], Signal::HUP)?;
     let log_path = cluster.nodes[0].get_log_path();
-    wait_until(async || std::fs::read_to_string(&log_path).is_ok_and(|it| it.contains("SIGHUP")))
+    wait_until(async || std::fs::read_to_string(&log_path).is_ok_and(|log| log.contains("SIGHUP")))
         .await?;
     wait_until(async || cluster.get_node(0).check_readiness().await.is_ok()).await
 }

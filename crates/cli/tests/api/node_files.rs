@@ -29,7 +29,8 @@ async fn root_leaves_the_files_of_a_node_to_its_user() -> Result<()> {
     }
     let directory = tempfile::tempdir()?;
     let path = directory.path();
-    let get_owner = |name: &str| fs::metadata(path.join(name)).map(|it| (it.uid(), it.gid()));
+    let get_owner =
+        |name: &str| fs::metadata(path.join(name)).map(|metadata| (metadata.uid(), metadata.gid()));
     // A replaced file keeps its owner, also in a directory of root.
     run_command(path, "config init", 0).await?;
     run_command(path, "keys generate", 0).await?;
@@ -45,7 +46,7 @@ async fn root_leaves_the_files_of_a_node_to_its_user() -> Result<()> {
     while let Some(created) = pending_paths.pop() {
         assert_eq!(created.metadata()?.uid(), NODE_USER, "{}", created.display());
         pending_paths
-            .extend(created.read_dir().into_iter().flatten().flatten().map(|it| it.path()));
+            .extend(created.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()));
     }
     // The node's user must not gain the key that controls the stake.
     run_command(path, "keys generate-owner --output owner.key", 0).await?;

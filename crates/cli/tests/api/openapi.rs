@@ -39,7 +39,7 @@ async fn every_operation_matches_its_description() -> Result<()> {
         };
         let path = template.replace("{id}", &id).replace("{epoch}", "1").replace("{position}", "0");
         let (method, operation) =
-            item.as_object().and_then(|it| it.iter().next()).context("no operation")?;
+            item.as_object().and_then(|methods| methods.iter().next()).context("no operation")?;
         let body = match path.as_str() {
             "/v1/transactions" => json!(sign_transfer(3, 1, 200_000)),
             "/v1/transactions/batch" => {

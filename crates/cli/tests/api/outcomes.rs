@@ -22,7 +22,11 @@ async fn a_pruned_transaction_is_found_on_the_archive_and_never_rejected() -> Re
     let id = cluster.client.submit_transaction(&transfer).await?.id;
     cluster.commit_prunable_transfers(1..300).await?;
     let has_pruned = async || {
-        cluster.get_node(0).get_status().await.is_ok_and(|it| it.oldest_position > Position(0))
+        cluster
+            .get_node(0)
+            .get_status()
+            .await
+            .is_ok_and(|status| status.oldest_position > Position(0))
     };
     wait_until(has_pruned).await?;
 

@@ -29,7 +29,7 @@ pub async fn rotate_to_newest_keys(cluster: &Cluster, key_directory: &Path) -> R
     let check = format!("validator check --keys {proof_path} --address {address}");
     wait_until(async || {
         let output = build_command(&local.directory, &check).output().await;
-        output.is_ok_and(|it| it.status.success())
+        output.is_ok_and(|output| output.status.success())
     })
     .await?;
     let rotate =
@@ -37,7 +37,9 @@ pub async fn rotate_to_newest_keys(cluster: &Cluster, key_directory: &Path) -> R
     run_command(&local.directory, &rotate, 0).await?;
     wait_until(async || {
         let epoch = node.get_current_epoch().await;
-        epoch.is_ok_and(|it| it.validators.iter().any(|it| it.keys.identity_key == identity))
+        epoch.is_ok_and(|epoch| {
+            epoch.validators.iter().any(|member| member.keys.identity_key == identity)
+        })
     })
     .await
 }
@@ -122,7 +124,7 @@ async fn concurrent_commands_on_an_encrypted_file_lose_no_key() -> Result<()> {
     run_command(directory, "keys generate", 0).await?;
     let add_key = || run_command(directory, "keys add", 0);
     let (first, second) = tokio::try_join!(add_key(), add_key())?;
-    let counts = [first, second].map(|it| it["identity_keys"].as_array().map(Vec::len));
+    let counts = [first, second].map(|result| result["identity_keys"].as_array().map(Vec::len));
     assert_eq!(counts.into_iter().max(), Some(Some(3)));
     assert!(fs::read_to_string(directory.join("node.key"))?.contains("AGE ENCRYPTED"));
     Ok(())
@@ -147,8 +149,8 @@ async fn a_node_with_an_encrypted_key_file_reloads_it_and_rotates() -> Result<()
     let change = "keys change-passphrase node.key --passphrase-file passphrase";
     run_command(directory, &format!("{change} --new-passphrase-file next"), 0).await?;
     wait_until(async || {
-        let reason = node.get_status().await.ok().and_then(|it| it.not_ready_reason);
-        reason.is_some_and(|it| it.contains("passphrase is wrong"))
+        let reason = node.get_status().await.ok().and_then(|status| status.not_ready_reason);
+        reason.is_some_and(|reason| reason.contains("passphrase is wrong"))
     })
     .await?;
     fs::rename(directory.join("next"), directory.join("passphrase"))?;

@@ -62,7 +62,7 @@ async fn a_stake_change_appears_in_the_subscription_the_epoch_and_the_audit() ->
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
     let (node, account) = (cluster.get_node(1), cluster.nodes[0].node.account);
     let find_stake = |validators: &[Validator]| {
-        validators.iter().find(|it| it.account == account).map(|it| it.stake)
+        validators.iter().find(|member| member.account == account).map(|member| member.stake)
     };
     let epoch =
         cluster.commit_stake(700).await?.effective_epoch.context("the change is accepted")?;

@@ -46,7 +46,7 @@ impl Load {
                     let acknowledged = items
                         .into_iter()
                         .flatten()
-                        .filter_map(|it| it.into_result().ok()?.get_commit());
+                        .filter_map(|item| item.into_result().ok()?.get_commit());
                     commits.lock().expect("no client panics").extend(acknowledged);
                     tokio::time::sleep(Duration::from_millis(5 + 3 * client_index)).await;
                 }
@@ -64,7 +64,7 @@ impl Load {
         let min_count = self.list_commits().len() + 500;
         let has_commits = async || {
             let commits = self.list_commits();
-            commits.len() >= min_count && commits.last().is_some_and(|it| it.epoch >= epoch)
+            commits.len() >= min_count && commits.last().is_some_and(|commit| commit.epoch >= epoch)
         };
         wait_until(has_commits).await
     }
@@ -102,7 +102,7 @@ async fn run_as_restored(nodes: &[Arc<LocalNode>]) -> Result<()> {
 async fn wait_until_awaiting_nonce(local: &LocalNode) -> Result<()> {
     let node = &local.node.client;
     wait_until(async || {
-        node.get_status().await.is_ok_and(|it| it.recovery == Recovery::AwaitingNonce)
+        node.get_status().await.is_ok_and(|status| status.recovery == Recovery::AwaitingNonce)
     })
     .await
 }
@@ -282,15 +282,18 @@ async fn a_chain_restored_from_backups_keeps_all_that_the_newest_backup_holds() 
     for (local, epoch) in nodes.iter().rev().zip([0, 0, 1, 2]) {
         load.wait_for_commits(Epoch(epoch)).await?;
         saved_commits = load.list_commits();
-        let log_size = saved_commits.iter().map(|it| it.position.0 + 1).max().unwrap_or(0);
+        let log_size = saved_commits.iter().map(|commit| commit.position.0 + 1).max().unwrap_or(0);
         let node = &local.node.client;
-        wait_until(async || node.get_status().await.is_ok_and(|it| it.log_size >= log_size))
-            .await?;
+        wait_until(async || {
+            node.get_status().await.is_ok_and(|status| status.log_size >= log_size)
+        })
+        .await?;
         local.take_process().context("the node is stopped")?.terminate(TIMEOUT).await?;
         copy_directory(&local.data_directory, &local.directory.join("backup"))?;
         local.start_process().await?;
     }
-    let saved_epoch = load.list_commits().iter().map(|it| it.epoch).max().unwrap_or_default();
+    let saved_epoch =
+        load.list_commits().iter().map(|commit| commit.epoch).max().unwrap_or_default();
     load.wait_for_commits(Epoch(saved_epoch.0 + 3)).await?;
     kill_nodes(nodes).await?;
     drop(load);
@@ -440,7 +443,7 @@ async fn a_stopped_node_exports_its_sets_and_balances() -> Result<()> {
     let file: Value = read_json(&directory.join("export/validators.json"))?;
     let sum_field = |list: &str, field: &str| {
         let values = file[list].as_array().into_iter().flatten();
-        values.filter_map(|it| it[field].as_str()?.parse::<u128>().ok()).sum::<u128>()
+        values.filter_map(|value| value[field].as_str()?.parse::<u128>().ok()).sum::<u128>()
     };
     let stakes = [sum_field("current_set", "stake"), sum_field("pending_set", "stake")];
     assert_eq!((stakes, sum_field("unbonding", "amount")), ([4000, 3900], 100));

@@ -69,7 +69,7 @@ async fn a_new_chain_starts_from_an_export_with_the_same_supply() -> Result<()> 
 
     let mut urls = Vec::new();
     for (index, Validator { account, stake, address, .. }) in validators.iter().enumerate() {
-        let local = cluster.nodes.iter().find(|it| it.node.account == *account);
+        let local = cluster.nodes.iter().find(|local| local.node.account == *account);
         let url = local.context("a validator has no node")?.node.client.get_url();
         let api_address = url.trim_start_matches("http://");
         for command in [

@@ -27,14 +27,18 @@ async fn wait_for_handoffs(cluster: &Cluster, count: u64) -> Result<()> {
     let node = cluster.get_node(0);
     wait_until(async || node.get_status().await.is_ok()).await?;
     let epoch = Epoch(node.get_status().await?.local_epoch.0 + count);
-    wait_until(async || node.get_status().await.is_ok_and(|it| it.checkpoint_epoch >= Some(epoch)))
-        .await
+    wait_until(async || {
+        node.get_status().await.is_ok_and(|status| status.checkpoint_epoch >= Some(epoch))
+    })
+    .await
 }
 
 async fn wait_for_fault(cluster: &Cluster, expected: &str) -> Result<()> {
     wait_until(async || {
         let status = cluster.get_node(0).get_status().await;
-        status.is_ok_and(|it| it.not_ready_reason.is_some_and(|it| it.contains(expected)))
+        status.is_ok_and(|status| {
+            status.not_ready_reason.is_some_and(|reason| reason.contains(expected))
+        })
     })
     .await
 }
@@ -68,7 +72,11 @@ async fn a_quorum_that_needs_the_signer_survives_its_failures_and_a_rotation() -
     wait_for_fault(&cluster, "no connection to").await?;
     assert_eq!(read_metric(&cluster, "handoff_signer_is_connected").await?, 0.0);
     let has_stopped = async || {
-        cluster.get_node(1).get_status().await.is_ok_and(|it| it.chain_stopped_for_ms.is_some())
+        cluster
+            .get_node(1)
+            .get_status()
+            .await
+            .is_ok_and(|status| status.chain_stopped_for_ms.is_some())
     };
     wait_until(has_stopped).await?;
     signer.start_process().await?;
@@ -98,7 +106,9 @@ async fn a_quorum_that_needs_the_signer_survives_its_failures_and_a_rotation() -
     rotate_to_newest_keys(&cluster, &signer.directory).await?;
     wait_until(async || {
         let output = build_command(&signer.directory, "keys prune --json").output().await;
-        output.is_ok_and(|it| String::from_utf8_lossy(&it.stdout).contains("\"removed_count\":1"))
+        output.is_ok_and(|output| {
+            String::from_utf8_lossy(&output.stdout).contains("\"removed_count\":1")
+        })
     })
     .await?;
     wait_until(async || cluster.get_node(3).check_readiness().await.is_ok()).await?;

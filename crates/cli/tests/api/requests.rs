@@ -179,7 +179,10 @@ async fn connections_past_the_limit_are_refused_until_others_close() -> Result<(
     assert_eq!((response.status, &response.parse_json()?["code"]), (429, &json!("overloaded")));
     drop(connections);
     wait_until(async || {
-        cluster.send_request("GET /v1/epoch", b"").await.is_ok_and(|it| it.status == 200)
+        cluster
+            .send_request("GET /v1/epoch", b"")
+            .await
+            .is_ok_and(|response| response.status == 200)
     })
     .await
 }

@@ -28,7 +28,7 @@ const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// This many transactions of a batch count as one active submission, so that the active ones fit the
 /// nodes' default queues. The retries of an unlimited backlog would take the nodes' CPU time.
 const TRANSACTIONS_PER_PERMIT: usize = 8;
-/// It bounds the JSON of a valid transfer, even with a fully escaped reference, and saves encoding it twice.
+/// This bounds the JSON of a valid transfer, even with a fully escaped reference, and saves encoding it twice.
 const MAX_TRANSFER_BYTES: usize = 1000;
 
 /// The progress of one transaction of a batch.

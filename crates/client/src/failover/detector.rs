@@ -28,7 +28,7 @@ const DRIFT_DIVISOR: u32 = 100;
 const MAX_DELAY: Duration = Duration::from_millis(500);
 /// After a silence, the node is live once it is at most this far behind another node.
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
-/// It is live after this long with timely heartbeats anyway, because the other node's height may be false.
+/// The node is live after this long with timely heartbeats anyway, because the other node's height may be false.
 const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -50,7 +50,7 @@ pub(super) struct Node {
     pub client: NodeClient,
     health: Mutex<Health>,
     window: Mutex<SendWindow>,
-    /// It is derived from `health`, so that a scan of the pool takes no locks.
+    /// The flag is derived from `health`, so that a scan of the pool takes no locks.
     is_available: AtomicBool,
     failure: Notify,
     /// The height in the newest heartbeat of any available node of the pool.

@@ -68,7 +68,7 @@ pub enum SubmitError {
 }
 
 fn describe_last_error(error: &Option<ClientError>) -> String {
-    error.as_ref().map_or("no node answered".into(), ToString::to_string)
+    error.as_ref().map_or("no node responded".into(), ToString::to_string)
 }
 
 /// One request of a submission.

@@ -32,7 +32,7 @@ pub(super) async fn fetch_page(provider: &NodeClient, from: Epoch, last: Epoch) 
 pub struct PageReader<'a> {
     provider: &'a NodeClient,
     handoff_count: usize,
-    /// It excludes the verification.
+    /// The duration excludes the verification.
     elapsed: Duration,
 }
 
