@@ -13,7 +13,7 @@ use handoff_sync::ProgressEvidence;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
     Barrier, Block, Certificate, Channel, CommittedBlocks, Domain, Epoch, Hash, Height, Payload,
-    PublicKey, ReconfigurationCommand, RoundTripReport, VoteDomains, encode,
+    PublicKey, ReconfigurationCommand, Round, RoundTripReport, VoteDomains, encode,
 };
 
 use crate::{GenerationProof, Host, RelayPlan};
@@ -103,6 +103,10 @@ pub enum Message {
     /// Precedes the [`Message::Probe`] of a node that has not recovered, and names its epoch. A peer in
     /// an earlier epoch may have the [`Message::FloorProof`] for that one.
     FloorQuery(Epoch),
+    /// Asks a validator to repeat one of its votes for a later round.
+    VoteRequest {
+        after: (Epoch, Round),
+    },
 }
 
 /// Returns what a leader signs for [`Message::SignedProposal`]. The header covers an inline payload.

@@ -324,6 +324,11 @@ impl Consensus {
         self.voter.as_ref()
     }
 
+    /// Returns a recent vote of this node for a round that the commits have reached.
+    pub fn get_decided_vote(&self) -> Option<&crate::Vote> {
+        self.own_votes.decided_vote.as_ref()
+    }
+
     pub fn get_own_index(&self) -> Option<ValidatorIndex> {
         self.outbox.own_index
     }

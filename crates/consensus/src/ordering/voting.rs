@@ -50,8 +50,12 @@ pub(crate) struct OwnVotes {
     /// The number of samples until the last slow sync has left `recent_waits`. Fast syncs count meanwhile.
     remaining_sample_count: usize,
     /// An overtaken or abandoned vote, and since when it is kept. It tells a slow disk or signer from a failed
-    /// one, and is never sent.
-    probe: Option<(Reservation, Duration)>,
+    /// one. Its payload may be unverified, so it is sent only as `decided_vote`.
+    probe: Option<(ReservedVote, Duration)>,
+    /// A signed vote or probe that becomes `decided_vote` once the commits reach its round.
+    undecided_vote: Option<Vote>,
+    /// A recent vote that can no longer affect the chain. It shows an auditor that this node votes.
+    pub decided_vote: Option<Vote>,
     /// The journal's oldest pending sync, and since when it is that. It outlasts the epoch's votes.
     pending_sync: Option<(u64, Duration)>,
     /// When the last vote or probe was completed.
@@ -63,7 +67,13 @@ pub(crate) struct OwnVotes {
 impl OwnVotes {
     /// Returns the measurements for the next epoch, without this epoch's votes.
     pub fn carry_over(&self) -> Self {
-        Self { reserved: Vec::new(), probe: None, ..*self }
+        Self {
+            reserved: Vec::new(),
+            probe: None,
+            undecided_vote: None,
+            decided_vote: None,
+            ..*self
+        }
     }
 
     /// Whether the last completed vote got a signature, and no vote, probe or sync is overdue.
@@ -80,7 +90,7 @@ impl OwnVotes {
     pub fn abandon_term(&mut self, term: Term) {
         for vote in self.reserved.extract_if(.., |vote| vote.target.round.get_term() <= term) {
             if let Some(since) = vote.waiting_since {
-                self.probe.get_or_insert((vote.reservation, since));
+                self.probe.get_or_insert((vote, since));
             }
         }
     }
@@ -225,13 +235,22 @@ impl OwnVotes {
         }
         let is_overtaken =
             |vote: &mut ReservedVote| !core.store.is_new(vote.kind, vote.target.round);
-        for ReservedVote { reservation, .. } in self.reserved.extract_if(.., is_overtaken) {
-            self.probe.get_or_insert((reservation, now));
+        for vote in self.reserved.extract_if(.., is_overtaken) {
+            self.probe.get_or_insert((vote, now));
         }
+        let mut signed_vote = votes.last().cloned();
         if now >= self.completed_at + SIGNER_PROBE_INTERVAL
-            && let Some((probe, _)) = self.probe.take_if(|(probe, _)| safety.is_releasable(probe))
+            && let Some((ReservedVote { kind, target, reservation, .. }, _)) =
+                self.probe.take_if(|(probe, _)| safety.is_releasable(&probe.reservation))
         {
-            (self.completed_at, self.has_failed) = (now, safety.sign_reservation(&probe).is_none());
+            let signature = safety.sign_reservation(&reservation);
+            (self.completed_at, self.has_failed) = (now, signature.is_none());
+            signed_vote = signature.map(|signature| Vote { kind, target, signature });
+        }
+        self.undecided_vote = self.undecided_vote.take().or(signed_vote);
+        let commit_round = core.store.get_commit_round();
+        if let Some(vote) = self.undecided_vote.take_if(|vote| vote.target.round <= commit_round) {
+            self.decided_vote = Some(vote);
         }
         votes
     }

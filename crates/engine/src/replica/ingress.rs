@@ -9,6 +9,7 @@ use handoff_types::{Block, Epoch, Peer, Term, ValidatorIndex, decode};
 use super::Replica;
 use super::epochs::LiveEpoch;
 use super::streaming::{Role, is_feed_candidate};
+use super::vote_audit::build_response;
 use crate::penalties::Sender;
 use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message, SyncInput};
 
@@ -119,6 +120,7 @@ impl Replica {
             Message::FetchBlocks { .. }
             | Message::Probe { .. }
             | Message::FloorQuery(_)
+            | Message::VoteRequest { .. }
             | Message::Generation { .. }
                 if !self.limits.can_answer(source) => {}
             Message::FetchBlocks { hash, above } => self.serve_blocks(sender, hash, above, host),
@@ -130,6 +132,12 @@ impl Replica {
             Message::FloorQuery(epoch) => {
                 if epoch > self.get_state().get_epoch() {
                     self.send_floor_proof(sender, epoch, host);
+                }
+            }
+            Message::VoteRequest { after } => {
+                self.limits.record_answer(source, 0);
+                if let Some(response) = build_response(&self.epochs.current.consensus, after) {
+                    response.send(&[identity], host);
                 }
             }
             Message::Generation { number, trusted_hash } => {
@@ -262,6 +270,11 @@ impl Replica {
         let Some(live) = self.epochs.find_epoch(message.get_epoch()) else { return Ok(()) };
         self.network_time.record_message(sender, &message, host);
         let index = live.state.get_validators().find_peer(&sender.peer);
+        if let (Some(index), ConsensusMessage::Vote(vote)) = (index, &message)
+            && self.vote_audits.consume_vote(live, (index, vote), host.get_time().monotonic)
+        {
+            return Ok(());
+        }
         live.consensus.handle_message(index, message, &self.safety, host.get_time().monotonic)
     }
 }

@@ -47,10 +47,14 @@ impl Replica {
             });
         }
 
-        // A validator that signs nothing is reported like an unreachable one.
+        // A validator that signs nothing, or withholds its votes, is reported like an unreachable one.
         let consensus = &self.epochs.current.consensus;
+        let is_voting = |index| {
+            !consensus.is_silent(index, now)
+                && !self.vote_audits.is_withholding(&validators[index].keys.identity_key)
+        };
         let round_trips: Vec<_> = (round_trips.iter().zip(0..))
-            .map(|(round_trip, index)| round_trip.filter(|_| !consensus.is_silent(index, now)))
+            .map(|(round_trip, index)| round_trip.filter(|_| is_voting(index)))
             .collect();
         let by_identity = connected
             .iter()

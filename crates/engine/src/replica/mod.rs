@@ -24,6 +24,7 @@ mod proposing;
 mod resumption;
 mod streaming;
 mod verification;
+mod vote_audit;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -79,6 +80,7 @@ pub(crate) struct Replica {
     progress: progress::Progress,
     resumption: resumption::Resumption,
     verification: verification::VerificationQueue,
+    vote_audits: vote_audit::VoteAudits,
 
     leaderships: ingress::Leaderships,
     /// The first leader of the next epoch, if the uncommitted switch commits.
@@ -127,6 +129,7 @@ impl Replica {
             epochs,
             generations: generations::Generations::new(lineage, &options),
             verification: Default::default(),
+            vote_audits: Default::default(),
             resumption: resumption::Resumption::new(&mut randomness),
             spec,
             keyring,
@@ -268,6 +271,7 @@ impl Replica {
             self.next_measurement_at = now + measurement::MEASUREMENT_INTERVAL;
             self.network_time
                 .remove_stale_samples(self.epochs.current.state.get_validators(), host);
+            self.vote_audits.poll_audits(&self.epochs.current, host);
             self.measure_network(host);
         }
     }

@@ -1,10 +1,16 @@
 //! Which validators the stake limits count as inactive.
 
-use handoff_engine::ActorId;
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use handoff_consensus::ConsensusMessage;
+use handoff_engine::{ActorId, Message};
 use handoff_ledger::LedgerQueries;
 
 use crate::{
-    Config, Fault, INDEFINITELY, NodeIndex, SECOND, Simulation, drop_if, start_configured_network,
+    Config, Content, Fault, INDEFINITELY, NodeIndex, Outcome, SECOND, Simulation, Violation,
+    drop_if, start_configured_network,
 };
 
 const FAULTY_NODE: NodeIndex = 3;
@@ -75,4 +81,71 @@ fn a_validator_that_restarts_with_a_slow_clock_stays_active() {
         simulation.inject_fault(&[FAULTY_NODE], Fault::Kill, SECOND).unwrap();
     });
     assert!(!is_inactive, "the validator counts as inactive");
+}
+
+/// Returns whether any validator is inactive within two minutes.
+fn wait_for_inactivity(simulation: &mut Simulation) -> Result<bool, Violation> {
+    for _ in 0..120 {
+        simulation.run_for(SECOND)?;
+        let governance = simulation.get_status(0).unwrap().head_state.summarize_governance();
+        if !governance.inactive_validators.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn is_vote(content: &Content) -> bool {
+    matches!(content.get_consensus_message(), Some(ConsensusMessage::Vote(_)))
+}
+
+#[test]
+fn a_validator_that_answers_pings_and_withholds_its_votes_becomes_inactive() -> Outcome {
+    let mut simulation = start_configured_network(Config::with_default_parameters(1, vec![1; 4]))?;
+    let expected = [simulation.get_account(FAULTY_NODE)];
+    simulation
+        .set_filter(|packet| drop_if(packet.sender == FAULTY_NODE && is_vote(packet.content)));
+    assert!(wait_for_inactivity(&mut simulation)?, "the validator counts as active");
+    let governance = simulation.get_status(0).unwrap().head_state.summarize_governance();
+    assert_eq!(governance.inactive_validators, expected);
+    Ok(())
+}
+
+/// Runs until every other validator has had time to fail an audit of [`FAULTY_NODE`], and asserts that
+/// they have audited it and have not reported it. `is_dropped` sees the packets to that node.
+fn assert_audits_pass(
+    mut simulation: Simulation,
+    is_dropped: impl Fn(NodeIndex, &Content) -> bool + 'static,
+) -> Outcome {
+    let request_count = Rc::new(Cell::new(0));
+    let filter_count = request_count.clone();
+    simulation.set_filter(move |packet| {
+        let is_received = packet.recipient == FAULTY_NODE;
+        let is_request = matches!(packet.content, Content::Consensus(Message::VoteRequest { .. }));
+        filter_count.set(filter_count.get() + u32::from(is_received && is_request));
+        drop_if(is_received && is_dropped(packet.sender, packet.content))
+    });
+    assert!(!wait_for_inactivity(&mut simulation)?, "an honest validator counts as inactive");
+    assert!(request_count.get() > 0, "no validator has requested a vote");
+    assert_eq!(simulation.get_status(0).unwrap().view.get_placement_sequence(), 0);
+    Ok(())
+}
+
+#[test]
+fn a_small_validator_whose_votes_are_always_too_late_stays_active() -> Outcome {
+    let config = Config::with_default_parameters(1, vec![1000, 1000, 1000, 1]);
+    let mut simulation = start_configured_network(config)?;
+    let max_delay = Duration::from_millis(1500);
+    let fault = Fault::SlowActor { actor_id: ActorId::Journal, max_delay };
+    simulation.inject_fault(&[FAULTY_NODE], fault, INDEFINITELY)?;
+    assert_audits_pass(simulation, |_, _| false)
+}
+
+#[test]
+fn a_minority_that_sends_a_validator_nothing_cannot_make_it_inactive() -> Outcome {
+    let config = Config::with_default_parameters(1, vec![1000, 1000, 990, 1]);
+    let mut simulation = start_configured_network(config)?;
+    let fault = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: SECOND };
+    simulation.inject_fault(&[FAULTY_NODE], fault, INDEFINITELY)?;
+    assert_audits_pass(simulation, |sender, _| sender == 2)
 }
