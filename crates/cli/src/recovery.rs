@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use handoff_node::files::{WriteMode, read_genesis, read_json, write_json};
-use handoff_recovery::{NamedReport, Plan, RecoveryError, StoppedNode, export_state};
+use handoff_recovery::{
+    LogVerification, NamedReport, Plan, RecoveryError, StoppedNode, export_state,
+};
 use handoff_types::{Epoch, Hash};
 use serde_json::json;
 
@@ -66,6 +68,10 @@ pub enum Command {
         /// `handoff export`. This cannot be undone
         #[arg(long, value_name = "GENESIS_HASH")]
         seal: Option<Hash>,
+        /// Verify the whole log instead of the newest entries that take 5 s. For a long log, only
+        /// such a report lets a plan be is_lossless
+        #[arg(long)]
+        verify_all: bool,
         /// The file to create. It contains no secret
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
@@ -88,11 +94,15 @@ pub enum Command {
 impl Command {
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
-            Self::Report { config, intact, seal, output: path } => {
+            Self::Report { config, intact, seal, verify_all, output: path } => {
+                let verification =
+                    if verify_all { LogVerification::All } else { LogVerification::Newest };
                 let node = StoppedNode::open(config.read_config()?)?;
                 let report = match seal {
-                    Some(genesis_hash) => node.create_sealed_report(intact, genesis_hash)?,
-                    None => node.create_report(intact)?,
+                    Some(genesis_hash) => {
+                        node.create_sealed_report(intact, verification, genesis_hash)?
+                    }
+                    None => node.create_report(intact, verification)?,
                 };
                 write_json(&path, &report, WriteMode::CreateNew)?;
                 let (is_intact, height) =
@@ -124,7 +134,7 @@ impl Command {
                         summary.plan_hash
                     )));
                 }
-                if !summary.is_lossless && !accept_loss {
+                if !summary.possible_loss.is_empty() && !accept_loss {
                     return Err(RecoveryError::PossibleLoss(summary.possible_loss.clone()).into());
                 }
                 let config = reports.config.read_config()?;
@@ -135,6 +145,7 @@ impl Command {
                     "plan_hash": plan_hash,
                     "first_trusted_epoch": summary.first_trusted_epoch,
                     "generation": summary.generation.as_ref().map(|generation| generation.number),
+                    "unverified_positions": summary.unverified_positions,
                     "next_step": next_step,
                 }))
             }

@@ -6,6 +6,7 @@
 
 mod error;
 mod export;
+mod log_verification;
 mod plan;
 mod report;
 mod stopped_node;
@@ -14,6 +15,7 @@ mod tests;
 
 pub use error::RecoveryError;
 pub use export::{ExportSummary, export_state};
+pub use log_verification::LogVerification;
 pub use plan::{NamedReport, Plan, PlanSummary};
 pub use report::Report;
 pub use stopped_node::StoppedNode;

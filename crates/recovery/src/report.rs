@@ -35,6 +35,8 @@ pub struct Report {
     pub(crate) is_intact: bool,
     /// The log positions that the node has verified on its disk.
     pub(crate) log_ranges: Vec<Range<u64>>,
+    /// The other positions that it stores, with no known damage.
+    pub(crate) unverified_log_ranges: Vec<Range<u64>>,
     /// Whether the next epoch's transcript has committed, after which the switch is certain.
     pub(crate) has_committed_key: bool,
     /// Unix times by the node's clock.
@@ -374,6 +376,7 @@ mod tests {
             identity_keys: validators.iter_identities().take(1).collect(),
             is_intact: true,
             log_ranges: Vec::new(),
+            unverified_log_ranges: Vec::new(),
             has_committed_key: false,
             written_at_ms: None,
             last_vote_at_ms: None,

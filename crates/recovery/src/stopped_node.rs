@@ -31,7 +31,7 @@ use crate::report::{
     DiskState, Fingerprint, REPORT_FORMAT_VERSION, compute_epoch_term_count, get_fingerprint,
     list_uncovered_ranges,
 };
-use crate::{Plan, RecoveryError, Report};
+use crate::{LogVerification, Plan, RecoveryError, Report};
 
 /// The file in the data directory that holds [`Report::nonce`].
 const NONCE_FILE: &str = "recovery-nonce.json";
@@ -167,9 +167,13 @@ impl StoppedNode {
     }
 
     /// `is_intact` is the operator's statement, which is refused if the files contradict it.
-    pub fn create_report(&self, is_intact: bool) -> Result<Report, RecoveryError> {
+    pub fn create_report(
+        &self,
+        is_intact: bool,
+        verification: LogVerification,
+    ) -> Result<Report, RecoveryError> {
         self.check_unsealed()?;
-        self.build_report(is_intact)
+        self.build_report(is_intact, verification)
     }
 
     /// Permanently disables the node's keys on the chain with `genesis_hash`, and then signs the
@@ -177,13 +181,14 @@ impl StoppedNode {
     pub fn create_sealed_report(
         &self,
         is_intact: bool,
+        verification: LogVerification,
         genesis_hash: Hash,
     ) -> Result<Report, RecoveryError> {
         let configured = self.chain.get_genesis_hash();
         if genesis_hash != configured {
             return Err(RecoveryError::SealOfOtherChain { given: genesis_hash, configured });
         }
-        let mut report = self.build_report(is_intact)?;
+        let mut report = self.build_report(is_intact, verification)?;
         self.storage.write_seal()?;
         suspend_voting(&self.storage, &mut report.state.record.clone())?;
         restore_owner(&self.config)?;
@@ -196,7 +201,11 @@ impl StoppedNode {
         Ok(self.storage.check_unsealed()?)
     }
 
-    fn build_report(&self, is_intact: bool) -> Result<Report, RecoveryError> {
+    fn build_report(
+        &self,
+        is_intact: bool,
+        verification: LogVerification,
+    ) -> Result<Report, RecoveryError> {
         let nonce = match self.read_nonce()? {
             Some(nonce) => nonce,
             None => {
@@ -205,14 +214,17 @@ impl StoppedNode {
                 nonce
             }
         };
-        self.storage.history.verify_entries(0..self.chain.get_log_size())?;
+        let log_size = self.chain.get_log_size();
+        let first_verified = verification.verify_log(&self.storage.history, log_size)?;
         restore_owner(&self.config)?;
-        let (identity_keys, log_ranges) = (self.list_identities()?, self.list_log_ranges()?);
+        let (identity_keys, held) = (self.list_identities()?, self.list_log_ranges()?);
+        let absent = list_uncovered_ranges(0..log_size, &held);
         let mut report = Report {
             nonce,
             identity_keys,
             is_intact,
-            log_ranges,
+            log_ranges: list_uncovered_ranges(first_verified..log_size, &absent),
+            unverified_log_ranges: list_uncovered_ranges(0..first_verified, &absent),
             block_fingerprints: self.list_fingerprints()?,
             ..self.build_anonymous_report()?
         };
@@ -275,7 +287,7 @@ impl StoppedNode {
         let is_held = |range: &Range<u64>| list_uncovered_ranges(range.clone(), &held).is_empty();
         Ok(report.has_state_before_plan(present, &plan.blocks)
             && report.conflict == conflict
-            && report.log_ranges.iter().all(is_held))
+            && report.log_ranges.iter().chain(&report.unverified_log_ranges).all(is_held))
     }
 
     /// Returns a report that counts for no validator. It needs neither a key file nor a signer.
@@ -305,6 +317,7 @@ impl StoppedNode {
             identity_keys: Vec::new(),
             is_intact: false,
             log_ranges: Vec::new(),
+            unverified_log_ranges: Vec::new(),
             has_committed_key: matches!(state.phase, Phase::KeyCommitted { .. }),
             written_at_ms,
             // A time in the future is from a wrong clock, and would outdate every report.

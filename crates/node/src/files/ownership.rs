@@ -9,7 +9,7 @@ use std::os::unix::fs::{MetadataExt, fchown, lchown};
 use std::path::Path;
 
 pub(super) use handoff_storage::find_inherited_owner;
-use handoff_storage::inherit_owner;
+use handoff_storage::{SHARD_EXTENSION, inherit_owner};
 
 use super::get_directory;
 
@@ -33,11 +33,16 @@ pub fn create_directories(directory: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
-/// Gives everything below `directory` its inherited owner. It follows no symbolic link.
+/// Gives everything below `directory` its inherited owner. It follows no symbolic link. It skips
+/// each shard of the history that has that owner, since a long log has millions of files.
 pub fn propagate_owner(directory: &Path) -> io::Result<()> {
     let Some(owner) = find_inherited_owner(directory)? else { return Ok(()) };
     for entry in directory.read_dir()? {
         let entry = entry?;
+        let is_shard = entry.path().extension() == Some(SHARD_EXTENSION.as_ref());
+        if is_shard && entry.metadata()?.uid() == owner.uid() {
+            continue;
+        }
         lchown(entry.path(), Some(owner.uid()), Some(owner.gid()))?;
         if entry.file_type()?.is_dir() {
             propagate_owner(&entry.path())?;

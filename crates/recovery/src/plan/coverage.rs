@@ -139,11 +139,15 @@ impl Plan {
             .is_some_and(|time_ms| Some(time_ms.saturating_add(CLOCK_MARGIN_MS)) < last_vote_at_ms)
     }
 
-    /// Clears `is_lossless` unless some report holds each committed entry.
+    /// Clears `is_lossless` unless some report has verified each committed entry.
     pub(super) fn assess_log(&mut self) {
-        let held = self.reports.iter().flat_map(|report| &report.log_ranges);
-        for gap in list_uncovered_ranges(0..self.summary.log_size, held) {
-            self.summary.is_lossless = false;
+        let positions = 0..self.summary.log_size;
+        let verified = self.reports.iter().flat_map(|report| &report.log_ranges);
+        let unverified = self.reports.iter().flat_map(|report| &report.unverified_log_ranges);
+        let gaps = list_uncovered_ranges(positions.clone(), verified.clone().chain(unverified));
+        self.summary.unverified_positions = list_uncovered_ranges(positions, verified.chain(&gaps));
+        self.summary.is_lossless &= gaps.is_empty() && self.summary.unverified_positions.is_empty();
+        for gap in gaps {
             let mut text = format!(
                 "No report holds log positions {} to {}. The balances include those transactions, \
                  but their entries and receipts are lost unless an archive or a backup has them. \

@@ -121,6 +121,7 @@ impl Plan {
             plan_hash: hash_parts(&hashes.iter().map(|hash| &hash.0[..]).collect::<Vec<_>>()),
             is_lossless: false,
             possible_loss: Vec::new(),
+            unverified_positions: Vec::new(),
             first_trusted_epoch: None,
             generation: None,
             trusted_hash: statement_hash.into(),

@@ -44,6 +44,7 @@ impl Fixture {
             identity_keys: list_keys(seed),
             is_intact: true,
             log_ranges: Vec::new(),
+            unverified_log_ranges: Vec::new(),
             has_committed_key: false,
             written_at_ms: None,
             last_vote_at_ms: None,
@@ -268,6 +269,27 @@ fn a_plan_is_lossless_only_if_the_reports_hold_every_entry() -> Result<(), Recov
     assert!(matches!(&summary.possible_loss[..], [loss] if loss.contains("positions 10 to 19.")));
 
     fixture.reports[2].log_ranges.push(10..20);
+    assert!(fixture.compute_plan()?.summary.is_lossless);
+    Ok(())
+}
+
+#[test]
+fn an_entry_that_no_report_has_verified_is_no_loss_but_prevents_the_proof_of_none()
+-> Result<(), RecoveryError> {
+    let mut fixture = Fixture::new();
+    fixture.reports.iter_mut().for_each(|report| report.state.log_size = 100);
+    fixture.reports[0].log_ranges = vec![30..40, 60..100];
+    fixture.reports[0].unverified_log_ranges = vec![0..10, 20..60];
+    let summary = fixture.compute_plan()?.summary;
+    assert_eq!(summary.unverified_positions, [0..10, 20..30, 40..60]);
+    assert!(matches!(&summary.possible_loss[..], [loss] if loss.contains("positions 10 to 19.")));
+
+    fixture.reports[1].log_ranges.push(10..20);
+    let summary = fixture.compute_plan()?.summary;
+    assert!(!summary.is_lossless && summary.possible_loss.is_empty());
+    assert_eq!(summary.first_trusted_epoch, None);
+
+    fixture.reports[2].log_ranges.push(0..60);
     assert!(fixture.compute_plan()?.summary.is_lossless);
     Ok(())
 }

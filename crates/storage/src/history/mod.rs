@@ -39,6 +39,7 @@ pub use import::VerifiedPage;
 pub use page::{LogPage, PageError, list_siblings};
 pub use root_file::SUBTREE_LENGTH;
 pub use scrubber::Scrubber;
+pub use shards::SHARD_EXTENSION;
 pub(crate) use shards::ShardTable;
 pub use subtrees::{SUBTREE_PAGE_LENGTH, SubtreeGap, SubtreePage};
 

@@ -15,7 +15,7 @@ use super::segment::{DIRECTORY, ENTRIES_EXTENSION};
 use crate::StorageError;
 use crate::volume::{Volume, format_path, parse_number};
 
-const SHARD_EXTENSION: &str = "shard";
+pub const SHARD_EXTENSION: &str = "shard";
 
 /// The first position of each shard other than shard 0.
 #[derive(Default)]
