@@ -18,6 +18,7 @@ mod preview;
 mod proofs;
 mod queries;
 mod reachability;
+mod receipt_links;
 mod recovery;
 mod signer;
 mod state_file;
@@ -181,6 +182,8 @@ enum ClientCommand {
     },
     /// Save the receipt of a log entry, with the handoffs that lead to its key
     Receipt(proofs::FetchReceipt),
+    /// Link a saved receipt to the newest checkpoint, also if no node has its entry any longer
+    LinkReceipt(receipt_links::LinkReceipt),
     /// Verify a receipt offline
     Verify(proofs::Verify),
     /// Follow a chain by its handoffs and checkpoints, and keep the trusted state in a file
@@ -223,6 +226,7 @@ async fn run_client_command(command: ClientCommand, output: &Output) -> Result<(
             queries::show_trusted_hash(allow_not_ready, &nodes, output).await
         }
         ClientCommand::Receipt(command) => command.run_command(output).await,
+        ClientCommand::LinkReceipt(command) => command.run_command(output).await,
         ClientCommand::Verify(command) => command.run_command(output),
         ClientCommand::LightClient(command) => command.run_command(output).await,
         ClientCommand::Audit(command) => command.run_command(output).await,

@@ -21,19 +21,20 @@ use crate::exit::Exit;
 use crate::light_client::{Providers, report_uncompared};
 use crate::nodes::Nodes;
 use crate::output::{Output, print_progress};
+use crate::receipt_links::is_linkable;
 use crate::state_file::StateFile;
 
 /// The answer of `GET /v1/receipts/{position}`, optionally with handoffs.
 #[derive(Serialize)]
-struct ReceiptFile {
+pub struct ReceiptFile {
     #[serde(flatten)]
-    receipt: ReceiptInfo,
+    pub receipt: ReceiptInfo,
     handoffs: Vec<Handoff>,
 }
 
 impl ReceiptFile {
     /// Parses the two parts separately, because an error inside a flattened field has no location.
-    fn read(path: &Path) -> Result<Self, FileError> {
+    pub fn read(path: &Path) -> Result<Self, FileError> {
         #[derive(Deserialize)]
         struct Handoffs {
             #[serde(default)]
@@ -41,6 +42,38 @@ impl ReceiptFile {
         }
         let receipt = files::read_json(path)?;
         Ok(Self { receipt, handoffs: files::read_json::<Handoffs>(path)?.handoffs })
+    }
+
+    /// Adds the handoffs from `from_epoch` to the epoch of the receipt's checkpoint.
+    pub async fn fetch_handoffs(
+        receipt: ReceiptInfo,
+        from_epoch: Epoch,
+        node: &NodeClient,
+    ) -> Result<Self, ClientError> {
+        let (mut handoffs, mut from) = (Vec::new(), from_epoch.max(Epoch(1)));
+        let mut reader = PageReader::new(node);
+        while let Some(remaining) = receipt.checkpoint.epoch.0.checked_sub(from.0) {
+            let limit = remaining.min(MAX_PAGE_SIZE as u64 - 1) as usize + 1;
+            let page = reader.get_handoffs(from, limit, Duration::from_secs(1)).await?.handoffs;
+            if page.is_empty() {
+                break;
+            }
+            from.0 += page.len() as u64;
+            handoffs.extend(page);
+        }
+        Ok(Self { receipt, handoffs })
+    }
+
+    /// Creates the file at `path`, and prints its summary.
+    pub fn write(&self, path: &Path, output: &Output) -> Result<()> {
+        files::write_json(path, self, WriteMode::CreateNew)?;
+        output.print_result(&json!({
+            "position": self.receipt.entry.commit.position,
+            "checkpoint_epoch": self.receipt.checkpoint.epoch,
+            "handoff_count": self.handoffs.len(),
+            "is_linkable": is_linkable(&self.receipt),
+            "file": path,
+        }))
     }
 }
 
@@ -98,18 +131,7 @@ impl FetchReceipt {
                 cause,
             });
         }
-        let (mut handoffs, mut from) = (Vec::new(), self.from_epoch.max(Epoch(1)));
-        let mut reader = PageReader::new(node);
-        while let Some(remaining) = receipt.checkpoint.epoch.0.checked_sub(from.0) {
-            let limit = remaining.min(MAX_PAGE_SIZE as u64 - 1) as usize + 1;
-            let page = reader.get_handoffs(from, limit, Duration::from_secs(1)).await?.handoffs;
-            if page.is_empty() {
-                break;
-            }
-            from.0 += page.len() as u64;
-            handoffs.extend(page);
-        }
-        Ok(ReceiptFile { receipt, handoffs })
+        ReceiptFile::fetch_handoffs(receipt, self.from_epoch, node).await
     }
 
     pub async fn run_command(self, output: &Output) -> Result<()> {
@@ -119,13 +141,7 @@ impl FetchReceipt {
             .select_chain()?
             .query_ready_node(fetch_file, |file| file.receipt.checkpoint.height)
             .await?;
-        files::write_json(&self.output, &file, WriteMode::CreateNew)?;
-        output.print_result(&json!({
-            "position": self.position,
-            "checkpoint_epoch": file.receipt.checkpoint.epoch,
-            "handoff_count": file.handoffs.len(),
-            "file": self.output,
-        }))
+        file.write(&self.output, output)
     }
 }
 

@@ -9,6 +9,8 @@
 //! - `sparse`: three of every four cataloged shards keep only their catalog, which is all that a start
 //!   reads of them. Queries use the other shards.
 //! - `flat`: all files begin in one directory, as in release 0.5.0, and the first start divides it.
+//!
+//! With `generate` before the arguments, it only writes the history into the data directory DIRECTORY.
 
 use std::error::Error;
 use std::io;
@@ -242,6 +244,9 @@ fn main() -> Fallible {
     match &arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         // Each start has its own process, so that its memory is measured alone.
         ["start", directory] => measure_start(directory.as_ref()).map(drop),
+        ["generate", directory, count, layout] => {
+            generate_history(directory.as_ref(), count.parse()?, layout)
+        }
         [directory, count, layout @ ("complete" | "sparse" | "flat")] => {
             let directory = tempfile::tempdir_in(directory)?;
             generate_history(directory.path(), count.parse()?, layout)?;

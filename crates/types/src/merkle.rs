@@ -5,6 +5,11 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{Hash, hash_parts};
 
+pub const SUBTREE_LEVEL: u32 = 16;
+/// The number of log entries in a *subtree*, whose root every node keeps. Subtree `index` begins at
+/// `index * SUBTREE_LENGTH`.
+pub const SUBTREE_LENGTH: u64 = 1 << SUBTREE_LEVEL;
+
 pub fn hash_leaf(encoded_entry: &[u8]) -> Hash {
     hash_parts(&[&[0], encoded_entry])
 }

@@ -9,6 +9,7 @@ mod consistency;
 mod error;
 mod evidence;
 mod history;
+mod link;
 mod page;
 mod state;
 
@@ -16,6 +17,7 @@ pub use consistency::{get_consistency_sizes, verify_consistency};
 pub use error::VerifyError;
 pub use evidence::{Conflict, Evidence};
 pub use history::{Fork, HandoffHistory, Replacement};
+pub use link::{LinkError, get_link_size, link_receipt};
 pub use page::PageRequest;
 pub use state::{MAX_CLOCK_DRIFT_MS, TrustedEpoch, TrustedState};
 

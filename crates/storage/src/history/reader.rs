@@ -358,6 +358,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The proof requires no entry below `old_size`, because a segment begins with its frontier.
+    /// From the end of a subtree it requires only the roots of subtrees, which outlast pruning.
     pub fn prove_consistency(
         &mut self,
         old_size: u64,
@@ -366,8 +367,10 @@ impl<'a> Reader<'a> {
         if new_size > self.state.get_size() {
             return Err(self.explain_absence(new_size - 1));
         }
-        self.check_readable(old_size)?;
         let level = old_size.trailing_zeros();
+        if level < SUBTREE_LEVEL || old_size >= self.state.floor {
+            self.check_readable(old_size)?;
+        }
         let siblings = list_siblings(old_size - 1, new_size).skip(level as usize);
         self.read_roots(std::iter::once(old_size - (1 << level)..old_size).chain(siblings))
     }

@@ -8,15 +8,13 @@ use std::ops::Range;
 
 use handoff_types::Hash;
 use handoff_types::merkle::Frontier;
+pub use handoff_types::merkle::{SUBTREE_LENGTH, SUBTREE_LEVEL};
 
 use crate::StorageError;
 use crate::frame::{FRAME_OVERHEAD, Format, append_frame, parse_frame};
 use crate::volume::{File, PAGE_BYTES, Volume};
 
 const PATH: &str = "history/roots";
-pub const SUBTREE_LEVEL: u32 = 16;
-/// The number of log entries in a *subtree*. Subtree `index` begins at `index * SUBTREE_LENGTH`.
-pub const SUBTREE_LENGTH: u64 = 1 << SUBTREE_LEVEL;
 const HEADER_BYTES: u64 = FRAME_OVERHEAD as u64 + 12;
 const SLOT_BYTES: usize = FRAME_OVERHEAD + size_of::<Hash>();
 

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
-use handoff_storage::{Disk, History, MemoryDisk, PageError, SUBTREE_LENGTH, SubtreePage};
-use handoff_types::merkle::{Frontier, compute_proof_root};
+use handoff_storage::{
+    Disk, History, MemoryDisk, PageError, ReadError, SUBTREE_LENGTH, SubtreePage,
+};
+use handoff_types::merkle::{Frontier, compute_consistency_roots, compute_proof_root};
 use handoff_types::*;
 
 use crate::directory::load_version;
@@ -251,4 +253,21 @@ fn a_failed_write_of_the_roots_does_not_prevent_pruning() {
     history.prune_below(Position(history.get_size())).unwrap();
     assert_eq!((list_paths(&disk, PATH).len(), list_paths(&disk, ".entries").len()), (0, 1));
     assert!(history.scan_subtrees(ALL_SUBTREES).unwrap().is_some());
+}
+
+#[test]
+fn a_pruned_log_proves_its_consistency_from_the_end_of_each_subtree_only() {
+    let (log, disk) = (SparseLog::new(11, 1), MemoryDisk::new());
+    drop(log.build_pruned(&disk));
+    disk.crash(0);
+    let (history, size) = (open_storage(&disk).history, log.final_frontier.get_size());
+    for (entry, mut frontier) in log.entries.iter().zip(log.frontiers.clone()).take(10) {
+        let prove_from =
+            |old_size: u64| history.prove_consistency(old_size.try_into().unwrap(), size);
+        assert!(matches!(prove_from(frontier.get_size()), Err(ReadError::Pruned { .. })));
+        frontier.append_leaf(entry.compute_leaf_hash());
+        let proof = prove_from(frontier.get_size()).unwrap();
+        let expected = [&frontier, &log.final_frontier].map(Frontier::compute_root);
+        assert_eq!(compute_consistency_roots(frontier.get_size(), size, &proof), Some(expected));
+    }
 }
