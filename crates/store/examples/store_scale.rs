@@ -21,6 +21,8 @@ const CHAIN_ID: ChainId = ChainId([1; 32]);
 const ENTRIES_PER_MS: u64 = 4;
 const MAX_EXPIRY_MS: u64 = 300_000;
 const ACCOUNT_COUNT: u64 = 200_000_000;
+/// The log is five years long at 4,000 transfers/s, and only its last subtrees have real entries.
+const START: u64 = 64 * 150_400 * SUBTREE_LENGTH;
 const QUERY_COUNT: u64 = 200;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
@@ -40,7 +42,8 @@ impl StateSource for NoState {
 fn build_entry(position: u64) -> LogEntry {
     let [sender, recipient] = [2_654_435_761, 40_503_001].map(|factor| {
         let mut account = AccountId::default();
-        account.0[..8].copy_from_slice(&(position * factor % ACCOUNT_COUNT).to_le_bytes());
+        account.0[..8]
+            .copy_from_slice(&(position % ACCOUNT_COUNT * factor % ACCOUNT_COUNT).to_le_bytes());
         account
     });
     let timestamp_ms = position / ENTRIES_PER_MS;
@@ -132,7 +135,8 @@ fn measure_queries(
         (Randomness::from_seed(1), Vec::new(), node.count_bytes().0);
     for _ in 0..QUERY_COUNT {
         let log = StoredLog::new(node.stores.clone(), &node.storage, LogSettings::new(CHAIN_ID));
-        let (entry, started_at) = (build_entry(randomness.sample_u64() % size), Instant::now());
+        let (entry, started_at) =
+            (build_entry(START + randomness.sample_u64() % (size - START)), Instant::now());
         assert!(run_query(&log, entry)?, "{label} gave a wrong answer");
         times.push(started_at.elapsed());
     }
@@ -148,7 +152,7 @@ fn main() -> Result<()> {
         return Err("expected DIRECTORY SUBTREE_COUNT [THREAD_COUNT]".into());
     };
     let (directory, size) =
-        (tempfile::tempdir_in(directory)?, subtree_count.parse::<u64>()? * SUBTREE_LENGTH);
+        (tempfile::tempdir_in(directory)?, START + subtree_count.parse::<u64>()? * SUBTREE_LENGTH);
     let url =
         std::env::var("STORE_URL").unwrap_or(directory.path().join("store").display().to_string());
     let (config, mut settings) = (StoreConfig::new(url), LogSettings::new(CHAIN_ID));
@@ -156,9 +160,14 @@ fn main() -> Result<()> {
         settings.restore_thread_count = thread_count.parse()?;
     }
 
-    let (source_directory, mut frontier) = (directory.path().join("source"), Frontier::default());
+    let (source_directory, mut frontier) = (
+        directory.path().join("source"),
+        Frontier::from_peaks(START, vec![Hash([1; 32]); START.count_ones() as usize])
+            .ok_or("START has other peaks")?,
+    );
     let source = Node::open(&source_directory, &config, settings)?;
-    for start in (0..size).step_by(4096) {
+    source.storage.history.skip_to(&frontier)?;
+    for start in (START..size).step_by(4096) {
         let entries: Vec<_> = (start..start + 4096).map(build_entry).collect();
         let ids: Vec<_> =
             entries.iter().map(|entry| entry.transaction.body.compute_id(&CHAIN_ID)).collect();
@@ -166,15 +175,20 @@ fn main() -> Result<()> {
         source.storage.history.append(&entries, &ids, &leaf_hashes)?;
         leaf_hashes.into_iter().for_each(|hash| frontier.append_leaf(hash));
     }
-    source.measure_tasks("publishing and merging", size, || {
+    source.measure_tasks("publishing and merging", size - START, || {
         let report = source.stores.list_reports().remove(0);
         assert_eq!(report.status.error, None);
         report.unpublished_start.is_none()
-            && (size < 64 * SUBTREE_LENGTH
+            && (size - START < 64 * SUBTREE_LENGTH
                 || source_directory.join("history/store-catalog-1").exists())
     })?;
 
     source.storage.history.prune_below(Position(size))?;
+    drop(source);
+    let started_at = Instant::now();
+    let source = Node::open(&source_directory, &config, settings)?;
+    source.log.read_entry(Position(START))?;
+    println!("restart and first read: {:.1?}", started_at.elapsed());
     let accounts = AccountIndex::open(&source.storage, DEFAULT_RUN_LENGTH)?;
     measure_queries(&source, size, "receipt", |log, entry| {
         let (position, proof) = (entry.position, log.prove_inclusion(entry.position, size)?);
@@ -188,22 +202,24 @@ fn main() -> Result<()> {
     })?;
     measure_queries(&source, size, "look-up by id", |log, entry| {
         let id = entry.transaction.body.compute_id(&CHAIN_ID);
-        Ok(log.find_transaction(&id, 0..size, MAX_EXPIRY_MS)? == Some(entry))
+        Ok(log.find_transaction(&id, START..size, MAX_EXPIRY_MS)? == Some(entry))
     })?;
     measure_queries(&source, size, "account history", |log, entry| {
         let page =
-            log.read_account_page(&accounts, &entry.transaction.body.sender, 0..size, 100)?;
+            log.read_account_page(&accounts, &entry.transaction.body.sender, START..size, 100)?;
         Ok(page.entries.contains(&entry))
     })?;
 
     let joiner = Node::open(&directory.path().join("joiner"), &config, settings)?;
     let history = &joiner.storage.history;
     history.skip_to(&frontier)?;
-    while let Some(gap) = history.scan_subtrees(0..u64::MAX)? {
+    while let Some(gap) = history.scan_subtrees(START / SUBTREE_LENGTH..u64::MAX)? {
         let page =
             source.storage.history.read_subtree_page(gap.indices.clone(), gap.trusted_count)?;
         history.insert_subtree_page(&page.ok_or("the source lacks the roots")?, &gap)?;
     }
-    joiner.stores.set_retained_start(0);
-    joiner.measure_tasks("restore", size, || history.list_present().first() == Some(&(0..size)))
+    joiner.stores.set_retained_start(START);
+    joiner.measure_tasks("restore", size - START, || {
+        history.list_present().first() == Some(&(START..size))
+    })
 }

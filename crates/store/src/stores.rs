@@ -272,6 +272,7 @@ impl ObjectStores for Stores {
                 state.unpublished.iter().flatten().map(|range| range.end - range.start);
             let is_publishing = state.errors.keys().all(|task| *task > Task::Publisher);
             StoreReport {
+                identity: state.identity.as_ref().map(|identity| identity.hash),
                 copy_index: (state.identity.is_some() && local_reason.is_none())
                     .then_some(groups[index]),
                 verified_ranges: join_subtrees(verified.map(|(index, _)| *index)),

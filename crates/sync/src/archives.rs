@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use handoff_storage::{History, StorageError};
+use handoff_types::Hash;
 
 use crate::message::{ArchiveQuery, ArchiveReport};
 use crate::requests::Context;
@@ -52,6 +53,7 @@ impl DurableRanges {
     pub fn confirm_positions(
         &mut self,
         query: ArchiveQuery,
+        local_stores: Vec<Hash>,
         context: &Context,
     ) -> Result<(ArchiveReport, u64), StorageError> {
         let now = context.now.monotonic;
@@ -93,6 +95,7 @@ impl DurableRanges {
             verified_end: verified_end.min(positions.end),
             audited_end: audited_end.min(positions.end),
             positions,
+            local_stores,
         };
         Ok((report, read_entry_count))
     }

@@ -36,5 +36,5 @@ pub use message::{
 pub use pruning::{Archives, PruningPolicy};
 pub use retention::push_unmatched;
 pub use status::{SyncStage, SyncStatus};
-pub use stores::{ObjectStores, StoreReport, StoreStatus};
+pub use stores::{MAX_STORE_COUNT, ObjectStores, StoreReport, StoreStatus};
 pub use synchronizer::{StateProof, SyncEvent, Synchronizer};

@@ -56,6 +56,8 @@ pub struct ArchiveReport {
     /// and those of its `audited_positions` below `audited_end`.
     pub verified_end: u64,
     pub audited_end: u64,
+    /// The identities of the sender's object stores that are on the same disk as its log.
+    pub local_stores: Vec<Hash>,
 }
 
 /// The sets and transcripts of the epochs before `epoch`, and the entries below `log_size`.

@@ -20,14 +20,14 @@ use std::time::Duration;
 
 use handoff_chain::Snapshot;
 use handoff_storage::{History, SUBTREE_LENGTH, StorageError};
-use handoff_types::{Channel, Epoch, Peer, Position, PublicKey};
+use handoff_types::{Channel, Epoch, Hash, Peer, Position, PublicKey};
 
 use self::audit::Audit;
 use self::horizons::Horizons;
 use crate::message::{ArchiveQuery, ArchiveReport};
 use crate::requests::Context;
 use crate::synchronizer::LocalState;
-use crate::{Message, ObjectStores, StoreReport};
+use crate::{MAX_STORE_COUNT, Message, ObjectStores, StoreReport};
 
 /// Pruning counts as suspended after this many rounds of queries that confirm nothing.
 const MAX_UNCONFIRMED_ROUNDS: u32 = 5;
@@ -59,6 +59,8 @@ struct Holder {
     /// Below this position, the holder has also verified each entry that this node held at its query.
     prunable_end: u64,
     audited_positions: Range<u64>,
+    /// The identities of the stores that are on the holder's disk.
+    local_stores: Vec<Hash>,
     queried_at: Duration,
 }
 
@@ -187,6 +189,7 @@ impl Pruner {
             present_end,
             prunable_end: present_end.min(first_unverified),
             audited_positions: query.audited_positions.start..report.audited_end.min(present_end),
+            local_stores: report.local_stores.iter().copied().take(MAX_STORE_COUNT).collect(),
             queried_at: *sent_at,
         });
         self.has_late_report |= index + 1 < self.sent_queries.len();

@@ -6,7 +6,11 @@
 use std::fmt::Debug;
 use std::ops::Range;
 
+use handoff_types::Hash;
 use serde::{Deserialize, Serialize};
+
+/// The most stores in one configuration.
+pub const MAX_STORE_COUNT: usize = 8;
 
 /// No method blocks on a disk or on the network.
 pub trait ObjectStores: Debug + Send + Sync {
@@ -26,7 +30,10 @@ pub trait ObjectStores: Debug + Send + Sync {
 #[derive(Clone, Debug, Default)]
 pub struct StoreReport {
     pub status: StoreStatus,
-    /// Stores with one value are one copy. It is `None` for a store that is no copy.
+    /// The hash of the store's `identity` object, once this node has read it.
+    pub identity: Option<Hash>,
+    /// Stores with one value are one copy. It is `None` for a store that has no identity yet, or that
+    /// would be lost with this node's disk or memory.
     pub copy_index: Option<usize>,
     /// The maximal ranges that this node has just read from the store and verified.
     pub verified_ranges: Vec<Range<u64>>,

@@ -317,7 +317,12 @@ impl Synchronizer {
             }
             Ok(Message::ArchiveQuery(query)) => {
                 if let LogRole::Archive(durable) = &mut self.log_role {
-                    let (report, read_entry_count) = durable.confirm_positions(query, context)?;
+                    let stores = self.stores.iter().flat_map(|stores| stores.list_reports());
+                    let local_stores = stores
+                        .filter(|store| store.copy_index.is_none())
+                        .filter_map(|store| store.identity);
+                    let (report, read_entry_count) =
+                        durable.confirm_positions(query, local_stores.collect(), context)?;
                     self.server.charge_entries(peer, read_entry_count, local, context);
                     let bytes = Message::ArchiveReport(report).to_bytes();
                     transport.send(&[peer.get_identity()], Channel::Sync, bytes);

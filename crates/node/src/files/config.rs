@@ -13,7 +13,6 @@ use super::{
 
 const CONFIG_FORMAT_VERSION: u32 = 1;
 const MAX_SEEDS: usize = 64;
-const MAX_STORES: u64 = 8;
 
 /// Whether a node may vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -288,7 +287,11 @@ impl Config {
             ("format_version", self.format_version.into(), version..=version),
             ("the length of seeds", self.seeds.len() as u64, 0..=MAX_SEEDS as u64),
             ("the length of archives", archives.len() as u64, 0..=MAX_SEEDS as u64),
-            ("the length of stores", self.stores.len() as u64, 0..=MAX_STORES),
+            (
+                "the length of stores",
+                self.stores.len() as u64,
+                0..=handoff_sync::MAX_STORE_COUNT as u64,
+            ),
             ("retained_log_entries", self.retained_log_entries.unwrap_or(1), 1..=1 << 62),
             ("limits.max_pending_transactions", max_pending_transactions as u64, 1..=10_000_000),
             ("limits.max_observers", max_observers as u64, 0..=10_000),

@@ -15,16 +15,29 @@ fn has_enough_copies<'a>(
     seeds: &[PublicKey],
     validators: &ValidatorSet,
 ) -> bool {
-    let store_count = stores.filter_map(|store| store.copy_index).collect::<BTreeSet<_>>().len();
-    let nodes: Vec<_> = holders.map(|holder| holder.peer.get_identities()).collect();
-    let seed_nodes = nodes.iter().filter(|node| seeds.iter().any(|seed| node.contains(seed)));
-    let identities = nodes.iter().copied().flatten();
-    let members: BTreeSet<_> =
-        identities.filter_map(|identity| validators.find_identity(identity)).collect();
+    let stores: Vec<_> = stores.filter(|store| store.copy_index.is_some()).collect();
+    let store_count = BTreeSet::from_iter(stores.iter().map(|store| store.copy_index)).len();
+    let (mut members, mut node_count, mut seed_count) = (BTreeSet::new(), 0, 0);
+    for holder in holders {
+        let identities = holder.peer.get_identities();
+        members.extend(identities.iter().filter_map(|identity| validators.find_identity(identity)));
+        // The node is omitted instead of the store, so that no node's claim devalues a store.
+        if !stores.iter().any(|store| holder.has_store(store)) {
+            node_count += 1;
+            seed_count += usize::from(seeds.iter().any(|seed| identities.contains(seed)));
+        }
+    }
     let has_honest_validator =
         validators.sum_stake(members) >= validators.get_required_stake(Threshold::OneThird);
-    seed_nodes.count() + store_count >= MIN_COPY_COUNT
-        || (has_honest_validator && nodes.len() + store_count >= MIN_COPY_COUNT)
+    seed_count + store_count >= MIN_COPY_COUNT
+        || (has_honest_validator && node_count + store_count >= MIN_COPY_COUNT)
+}
+
+impl Holder {
+    /// Whether `store` is a directory on this holder's disk.
+    fn has_store(&self, store: &StoreReport) -> bool {
+        store.identity.is_some_and(|identity| self.local_stores.contains(&identity))
+    }
 }
 
 impl Pruner {
@@ -87,6 +100,9 @@ impl Pruner {
                     let name = &store.status.name;
                     match &store.status.uncounted_reason {
                         Some(reason) => format!("{name} is not a further copy, since {reason}"),
+                        None if self.holders.iter().any(|holder| holder.has_store(store)) => {
+                            format!("{name} is one copy with the archive on whose disk it is")
+                        }
                         None if has_confirmed(store) => format!("{name} has them"),
                         None => format!("{name} has not confirmed them"),
                     }

@@ -9,4 +9,5 @@ mod limits;
 mod pruning;
 mod restore;
 mod serving;
+mod stores;
 mod trust;
