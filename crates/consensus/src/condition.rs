@@ -14,6 +14,9 @@ use handoff_types::{Threshold, ValidatorIndex, ValidatorSet, compute_transfer_ti
 use crate::health::{PeerHealth, is_within};
 use crate::{RoundTrips, TuningProfile};
 
+/// Validators with a tenth of the stake can raise `distant_round_trip` to this, by delaying their answers.
+const MAX_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(400);
+
 #[derive(Clone, Copy, Default)]
 struct Delays {
     /// The time that a ping and its answer took beyond the connection's round trip.
@@ -52,6 +55,8 @@ pub(crate) struct NetworkCondition {
     pub quorum_round_trip: Duration,
     /// The round trip that a commit is proportional to. It is the same near and far from the leader.
     pub commit_round_trip: Duration,
+    /// The round trip within which the transport reaches nearly all of the connected stake.
+    distant_round_trip: Duration,
     /// The mean payload size of the recently committed blocks.
     pub block_bytes: usize,
     /// The factor by which late commits stretch the block interval.
@@ -77,6 +82,7 @@ impl NetworkCondition {
             tuning,
             quorum_round_trip: Duration::ZERO,
             commit_round_trip: Duration::ZERO,
+            distant_round_trip: Duration::ZERO,
             block_bytes: 0,
             slowdown: 1.0,
             samples: vec![Sample::Complete(Delays::default()); tuning.ping_sample_count].into(),
@@ -116,9 +122,26 @@ impl NetworkCondition {
         };
     }
 
+    /// Updates the estimates that depend on every connection.
+    pub fn update_quorum_delays(
+        &mut self,
+        validators: &ValidatorSet,
+        (health, get_round_trip): (&PeerHealth, RoundTrips),
+        now: Duration,
+    ) {
+        let indices = 0..validators.get_members().len() as ValidatorIndex;
+        let round_trips: Vec<_> = indices.map(get_round_trip).collect();
+        let get_round_trip = |index: ValidatorIndex| round_trips[usize::from(index)];
+        self.update_quorum_sync(validators, (health, &get_round_trip), now);
+        let distant_stake = validators.get_total_stake() / 10 + 1;
+        let get_delay = |index| get_round_trip(index).unwrap_or_default();
+        self.distant_round_trip =
+            find_confirmed_delay(validators, distant_stake, get_delay).min(MAX_DISTANT_ROUND_TRIP);
+    }
+
     /// A validator that is disconnected or has long been unable to sign counts as slower than any.
     /// Another without a recent answer counts as fast, so a shortage does not linger in a large set.
-    pub fn update_quorum_sync(
+    fn update_quorum_sync(
         &mut self,
         validators: &ValidatorSet,
         (health, get_round_trip): (&PeerHealth, RoundTrips),
@@ -230,10 +253,17 @@ impl NetworkCondition {
         self.tuning.processing_margin + 2 * self.quorum_round_trip
     }
 
-    /// Returns how long a commit of empty blocks may take. Validators that hang stay connected, so
-    /// the quorum that votes may be twice as distant as the measured one.
+    /// Returns the round trip to a quorum that votes. Validators that hang stay connected, so it may
+    /// need nearly all of the others.
+    pub fn get_voting_round_trip(&self) -> Duration {
+        self.quorum_round_trip.max(self.distant_round_trip)
+    }
+
+    /// Returns how long a commit of empty blocks may take. The quorum that votes may be twice as
+    /// distant as the measured one, or as distant as nearly all of the stake.
     pub fn get_commit_timeout(&self) -> Duration {
-        self.tuning.processing_margin + 4 * self.commit_round_trip + 2 * self.get_load_allowance()
+        let round_trip = self.distant_round_trip.max(2 * self.commit_round_trip);
+        self.tuning.processing_margin + 2 * round_trip + 2 * self.get_load_allowance()
     }
 }
 

@@ -19,7 +19,8 @@ pub struct Proposal {
     pub certificates: Vec<Certificate>,
     pub routing: Routing,
     /// The leader will propose again within this time. A standby takes over if it does not. No
-    /// other timeout depends on it, so a large value gains a faulty leader nothing.
+    /// other timeout depends on it, so a large value gains a faulty leader nothing. With 0, the
+    /// leader asks its standby to take over at once.
     pub max_gap_ms: u16,
 }
 
@@ -110,8 +111,9 @@ pub enum ConsensusMessage {
         id: u64,
         /// How long the sender's votes wait for its disk and its signer.
         sync_delay_ms: u16,
-        /// Whether the sender has recovered, so that it could lead the next term.
-        can_lead: bool,
+        /// For how long the sender has run without a stall since its recovery. It is `None` before
+        /// that recovery, when the sender could not lead the next term.
+        available_ms: Option<u16>,
         /// Whether the sender has recovered, and its disk and its signer complete its votes.
         can_sign: bool,
         /// The replica writes and reads this field, since network time outlasts the epoch.

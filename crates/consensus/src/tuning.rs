@@ -44,11 +44,8 @@ pub struct TuningProfile {
     pub stage_margin: Duration,
     /// A commit, or the inclusion of a transaction, may take this much longer than its message delays.
     pub processing_margin: Duration,
-    /// Replaces `processing_margin` where a timeout only detects a stall, and deposes no leader.
+    /// Replaces `processing_margin` where a timeout only detects a stall, and replaces no leader.
     pub stall_margin: Duration,
-    /// A late proposal counts against its leader with at most this, so one stall deposes nobody. A
-    /// quarter of it is free for each proposal, and a total of four times it causes a complaint.
-    pub pace_margin: Duration,
     /// An aggregator waits this long for a group's last votes, which is about their spread. It waits
     /// as long for a partner's confirmation before it serves that partner's members.
     pub vote_linger: Duration,
@@ -60,8 +57,6 @@ pub struct TuningProfile {
     /// A leader hands over after this many blocks, or after `term_duration`.
     pub term_rounds: u64,
     pub term_duration: Duration,
-    /// A leader may exceed its term by this much, to finish a switch or to find a successor.
-    pub term_grace_period: Duration,
     /// A leader names its successor this long ahead, so that no transaction in flight misses both.
     pub handover_notice: Duration,
     /// A restarted validator cannot vote until the term ends. So a term ends after
@@ -123,13 +118,11 @@ impl TuningProfile {
             stage_margin,
             processing_margin,
             stall_margin: scale_margin(min_timeout.min(MAX_STALL_TIMEOUT)),
-            pace_margin: stage_margin.max(4 * block_interval),
             vote_linger: Duration::from_millis(5),
             ping_interval: Duration::from_millis(100),
             ping_sample_count: 15,
             term_rounds: parameters.leader_term_rounds,
             term_duration: Duration::from_secs(10),
-            term_grace_period: Duration::from_millis(1500),
             handover_notice: Duration::from_millis(300),
             short_term_duration: Duration::from_secs(2),
             abstention_percent: 2,

@@ -60,12 +60,12 @@ impl Consensus {
         let timeout = self.core.get_certificates().timeout.clone();
         let Leadership { term: followed_term, timeout_count, .. } = self.leadership;
         // A timeout certificate overrules the handovers whose blocks have no certificate.
-        let is_overruled =
+        let is_superseded =
             (term == followed_term || is_new_term) && timeout_count == 0 && certified_term < term;
-        if term >= followed_term || is_overruled {
+        if term >= followed_term || is_superseded {
             self.monitor.confirm_term();
         }
-        if term <= followed_term && !is_overruled {
+        if term <= followed_term && !is_superseded {
             // The successor must not answer for another handover that its predecessor showed this node.
             if is_new_term && term == followed_term && !self.is_followed_handover_certified() {
                 self.succession.discard_handover(term);
@@ -80,11 +80,11 @@ impl Consensus {
         // After a timeout, nodes may follow different candidates until one has a certificate. If each
         // passed over its own, they would disagree on the next leader too.
         let is_agreed = is_consecutive && (timeout_count == 0 || certified_term >= timeout.term);
-        let deposed_leader = self.leadership.get_first_leader().filter(|_| is_agreed);
+        let timed_out_leader = self.leadership.get_first_leader().filter(|_| is_agreed);
         let observed_count = if is_consecutive { timeout_count + 1 } else { 1 };
         let collectors = self.leadership.list_collectors(timeout.term);
         self.start_term(term, observed_count.max(term.0 - certified_term.0), now);
-        self.leadership.deposed_leader = deposed_leader;
+        self.leadership.timed_out_leader = timed_out_leader;
         for index in self.context.iter_indices() {
             if timeout.groups.iter().any(|(_, signers)| signers.contains(index)) {
                 self.leadership.record_timeout_request(index, timeout.term);
@@ -267,10 +267,9 @@ impl Consensus {
             self.succession.handover_hash = hash;
             self.monitor.record_handover(&self.condition, round, now);
             self.start_term(round.get_term().next(), 0, now);
-            self.leadership.leader = Some(next_leader);
+            self.leadership.follow_successor(next_leader);
         } else {
-            let announced_gap = Duration::from_millis((*max_gap_ms).into());
-            self.monitor.record_proposal(&self.condition, header, announced_gap, now);
+            self.monitor.record_proposal(&self.condition, header, *max_gap_ms, now);
             self.leadership.successor = (next_leader != proposer).then_some(next_leader);
         }
         self.leadership.tip = Some(Tip::new(hash, header));

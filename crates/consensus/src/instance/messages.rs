@@ -77,7 +77,7 @@ impl Consensus {
                 self.outbox.send_message([sender], pong);
             }
             (
-                ConsensusMessage::Pong { id, sync_delay_ms, can_lead, can_sign, .. },
+                ConsensusMessage::Pong { id, sync_delay_ms, available_ms, can_sign, .. },
                 Some(sender),
             ) => {
                 let limit = if planted_bug!("pause-as-sync-delay") {
@@ -88,9 +88,10 @@ impl Consensus {
                 let sync_delay = Duration::from_millis(sync_delay_ms.into()).min(limit);
                 self.condition.record_pong((id, sender), sync_delay, now);
                 self.health[sender].unanswered_pings.take_if(|_| can_sign);
-                if can_lead {
+                if let Some(available_ms) = available_ms {
                     self.health[sender].answered_at = Some(now);
-                    self.succession.record_presence(&self.condition, sender, now);
+                    let presence = (sender, Duration::from_millis(available_ms.into()));
+                    self.succession.record_presence(&self.condition, presence, now);
                 }
             }
         }
@@ -104,11 +105,14 @@ impl Consensus {
         now: Duration,
     ) -> ConsensusMessage {
         let can_lead = self.find_voting_record(safety).is_some();
+        // The pings that have waited through a stall precede the poll that records it.
+        let available_since = self.available_since.filter(|_| !self.has_stalled(now));
+        let available_ms = now.saturating_sub(available_since.unwrap_or(now)).as_millis();
         ConsensusMessage::Pong {
             epoch: self.context.epoch,
             id,
             sync_delay_ms: self.own_votes.sync_delay.as_millis().try_into().unwrap_or(u16::MAX),
-            can_lead,
+            available_ms: can_lead.then_some(available_ms.try_into().unwrap_or(u16::MAX)),
             can_sign: can_lead && self.own_votes.can_sign(now),
             clock: Default::default(),
         }
@@ -175,7 +179,7 @@ impl Consensus {
             delay.into_iter().for_each(|delay| self.condition.record_commit_delay(delay));
             // A stall lasts while one term after another times out soon after its first commits.
             if is_timely && self.is_term_settled(now) {
-                self.monitor.last_timely_commit_at = Some(now);
+                self.monitor.backoff.last_timely_commit_at = Some(now);
             }
         }
     }

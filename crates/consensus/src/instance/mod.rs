@@ -7,6 +7,7 @@ mod following;
 mod messages;
 mod monitoring;
 mod proposing;
+mod replacing;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +59,8 @@ pub struct Consensus {
     health: PeerHealth,
     condition: NetworkCondition,
     next_ping_at: Duration,
+    /// Since when this node has been able to sign, and has run without a stall.
+    available_since: Option<Duration>,
 
     router: VoteRouter,
     spare_voters: SpareVoters,
@@ -99,6 +102,7 @@ impl Consensus {
             health: context.iter_indices().map(|_| Default::default()).collect(),
             condition: NetworkCondition::new(tuning),
             next_ping_at: now,
+            available_since: None,
             router: VoteRouter::default(),
             spare_voters: SpareVoters::default(),
             aggregator: Aggregator::new(context.clone()),
@@ -136,8 +140,10 @@ impl Consensus {
             }
         }
         self.condition = previous.condition.carry_over(self.context.tuning);
-        self.monitor.last_timely_commit_at = Some(now);
-        self.monitor.inherit_backoff(&previous.monitor);
+        self.monitor.backoff = previous.monitor.backoff;
+        self.monitor.backoff.start_term(&self.condition, 0, now);
+        self.monitor.backoff.last_timely_commit_at = Some(now);
+        self.available_since = previous.available_since;
         self.own_votes = previous.own_votes.carry_over();
         // A leader gains no time by rotating its keys, or by passing the switch to a standby.
         let is_staying = |index| validators.find_account(&previous_validators[index].account);
@@ -172,8 +178,7 @@ impl Consensus {
     /// Certifies, votes and complains as far as the recorded messages allow.
     pub fn poll(&mut self, safety: &mut SafetyRules, get_round_trip: RoundTrips, time: Time) {
         let now = time.monotonic;
-        let deadline = self.outbox.deadline.take().unwrap_or(now);
-        self.condition.record_lateness(now.saturating_sub(deadline));
+        self.record_wake_time(safety, now);
         if self.core.is_finished() {
             // The caller may have committed the last block since its certificate arrived.
             self.distribute_certificates(now);

@@ -1,16 +1,17 @@
-//! Watching the leader and the network: pings, takeovers, complaints, and the end of a recovery.
+//! Watching the network and this node: pings, stalls, and the end of a recovery.
 
 use std::time::Duration;
 
 use handoff_signer::SafetyRules;
-use handoff_types::{Certificate, Time, ValidatorIndex, VoteKind, VotingRecord, planted_bug};
+use handoff_types::{Certificate, ValidatorIndex, VoteKind, VotingRecord};
 
 use super::Consensus;
-use crate::leaders::LeaderFault;
-use crate::{Certificates, ConsensusMessage, Effect, Recipients, RoundTrips};
+use crate::{Certificates, ConsensusMessage, RoundTrips};
 
 /// One ping in this many also goes to a validator whose answer is overdue.
 const PING_RETRY_PERIOD: u64 = 10;
+/// One ping in this many also reads the round trip of every connection.
+const QUORUM_UPDATE_PERIOD: u64 = 5;
 
 impl Consensus {
     /// Whether the validator has long left this node's pings unanswered, or says that it cannot sign.
@@ -46,7 +47,7 @@ impl Consensus {
             tuning.block_interval.mul_f64(self.condition.slowdown) + tuning.processing_margin;
         let timeout = timeout + 2 * self.condition.get_load_allowance();
         // An inclusion request takes four timeouts, which the backoff keeps within half a term.
-        (timeout * self.monitor.inclusion_factor).min(tuning.term_duration / 8).max(timeout)
+        (timeout * self.monitor.backoff.initial_factor).min(tuning.term_duration / 8).max(timeout)
     }
 
     /// Whether a timeout began the followed term.
@@ -133,8 +134,10 @@ impl Consensus {
         let (epoch, term, id) =
             (self.context.epoch, self.leadership.term, self.condition.ping_count);
         let peer = self.leadership.schedule.find_rotation_member(id + u64::from(own_index));
-        let peers = (&self.health, get_round_trip);
-        self.condition.update_quorum_sync(&self.context.validators, peers, now);
+        if id.is_multiple_of(QUORUM_UPDATE_PERIOD) {
+            let peers = (&self.health, get_round_trip);
+            self.condition.update_quorum_delays(&self.context.validators, peers, now);
+        }
         if let Some(round_trip) = get_round_trip(peer) {
             self.condition.confirm_delays(&self.context.validators, self.own_votes.sync_delay);
             self.condition.record_ping(peer, now + round_trip, now);
@@ -158,7 +161,7 @@ impl Consensus {
         }
     }
 
-    fn handle_own_message(
+    pub(super) fn handle_own_message(
         &mut self,
         message: ConsensusMessage,
         safety: &SafetyRules,
@@ -169,202 +172,20 @@ impl Consensus {
         }
     }
 
-    /// Whether the term began without a timeout, or has outlasted the backlog of that timeout.
-    pub(super) fn is_term_settled(&self, now: Duration) -> bool {
-        self.leadership.timeout_count == 0
-            || now >= self.monitor.term_started_at + self.context.tuning.short_term_duration
+    /// Whether the poll that this node requested is overdue by more than a slow machine explains.
+    pub(super) fn has_stalled(&self, now: Duration) -> bool {
+        self.outbox.deadline.is_some_and(|at| now > at + self.context.tuning.processing_margin)
     }
 
-    /// Returns when the leader's next proposal is due.
-    fn get_proposal_deadline(&self, get_round_trip: RoundTrips) -> Duration {
-        let round_trip = self.get_leader().and_then(get_round_trip).unwrap_or_default();
-        self.monitor.get_proposal_deadline(&self.condition, round_trip)
-    }
-
-    /// Returns since when this node follows a standby whose branch has no certificate yet.
-    fn get_pending_takeover_time(&self) -> Option<Duration> {
-        let takeovers = &self.leadership.takeovers;
-        takeovers.followed_at.filter(|_| takeovers.first_round > self.core.get_highest_id().0)
-    }
-
-    /// Follows a standby's claim, or makes this node's own, once the leader is silent. A voter
-    /// waits for half as long as the first standby, so a true claim finds it ready. The second
-    /// standby also waits until it would have heard from the first.
-    pub(super) fn poll_takeover(
-        &mut self,
-        safety: &SafetyRules,
-        get_round_trip: RoundTrips,
-        now: Duration,
-    ) {
-        let margin = self.context.tuning.takeover_margin * self.monitor.backoff_factor;
-        if self.outbox.is_own(self.leadership.leader) && !self.leadership.standbys.is_empty() {
-            // A block that left together with the standby's claim would split the votes. So a
-            // leader that is about that late first waits for the claim.
-            let deadline = self.get_proposal_deadline(get_round_trip);
-            if (deadline + margin * 3 / 4..deadline + 2 * margin).contains(&now) {
-                self.pacer.postpone_block(deadline + 2 * margin);
-            }
+    /// Call it at the start of each poll.
+    pub(super) fn record_wake_time(&mut self, safety: &SafetyRules, now: Duration) {
+        if self.has_stalled(now) {
+            self.monitor.record_own_stall(now);
+            self.available_since = None;
         }
-        let find_own_claim = || {
-            let own_index =
-                self.outbox.own_index.filter(|_| self.get_pending_takeover_time().is_none())?;
-            let rank = self.leadership.find_standby_rank(own_index)? as u32;
-            let round_trip = get_round_trip(self.leadership.standbys[0]).unwrap_or_default();
-            let rank_delay = margin * 3 / 2 + round_trip + self.condition.get_load_allowance();
-            // A standby that wakes late was stalled itself, and has yet to read its sockets.
-            let delay = margin + rank * rank_delay + self.condition.own_delay * 3 / 2;
-            Some(((own_index, self.leadership.get_next_round()), delay))
-        };
-        let claim = self.leadership.takeovers.claim.map(|claim| (claim, margin / 2));
-        let Some(((standby, round), delay)) = claim.or_else(find_own_claim) else { return };
-        let deadline = self.get_proposal_deadline(get_round_trip) + delay;
-        if !self.outbox.poll_deadline(deadline, now) {
-            return;
-        }
-        if self.outbox.is_own(standby) {
-            // An overloaded standby cannot tell silence from slowness, and would lead no better.
-            if self.condition.get_wake_delay() > margin || self.find_slot(safety).is_none() {
-                return;
-            }
-            if let Some(routing) = self.get_routing().cloned() {
-                self.planner.reset_roles(routing.iter_slots(), routing.standbys.clone(), now);
-            }
-        }
-        let (epoch, leader) = (self.context.epoch, self.leadership.leader);
-        tracing::info!(%epoch, %round, leader, standby, "a standby takes over");
-        leader.into_iter().for_each(|leader| self.health[leader].record_replacement(now));
-        self.leadership.install_standby(standby, round);
-        self.leadership.takeovers.followed_at = Some(now);
-        self.monitor.record_new_leader(0, now);
-    }
-
-    pub(super) fn poll_view_change(
-        &mut self,
-        safety: &mut SafetyRules,
-        get_round_trip: RoundTrips,
-        time: Time,
-    ) {
-        let (interval, now) = (self.condition.get_commit_timeout(), time.monotonic);
-        // This node's own complaint or timeout may complete a sum.
-        loop {
-            if let Some(timeout) = self.view_change.try_certify(&mut self.health, 3 * interval, now)
-            {
-                self.core.store.adopt_timeout(&timeout);
-                self.update_term(now);
-            }
-            let Some(record) = self.find_voting_record(safety) else { return };
-            let fault = self.find_fault(record, get_round_trip, time);
-            let voter = self.voter.as_ref().expect("a node with a voting record is a voter");
-            let (store, outbox) = (&self.core.store, &mut self.outbox);
-            let (signer, cause) = ((&mut *safety, voter), (fault, interval));
-            let should_retract =
-                self.view_change.reserve_requests(store, signer, cause, outbox, now);
-            let term = self.core.get_term();
-            if self.view_change.has_timed_out(term) {
-                self.own_votes.abandon_term(term);
-                self.router.abandon_term(term);
-            }
-            let mut messages = self.view_change.release_requests(safety);
-            let retraction = ConsensusMessage::Retraction { epoch: self.context.epoch };
-            messages.extend(should_retract.then_some((retraction, false)));
-            if messages.is_empty() {
-                return;
-            }
-            for (message, is_repeated) in messages {
-                self.send_to_collectors(message.clone(), is_repeated);
-                self.handle_own_message(message, safety, now);
-            }
-        }
-    }
-
-    /// A collector's own messages go to everyone, and show that it is running. So does the complaint
-    /// of a leader that cannot begin its term.
-    fn send_to_collectors(&mut self, message: ConsensusMessage, is_repeated: bool) {
-        let mut recipients = self.leadership.list_collectors(self.core.get_term());
-        let is_resigning = self.leadership.tip.is_none() && self.outbox.is_own(self.get_leader());
-        if is_repeated || is_resigning || recipients.iter().any(|index| self.outbox.is_own(*index))
-        {
-            return self.outbox.effects.push_back(Effect::Send(Recipients::AllValidators, message));
-        }
-        recipients.extend(self.get_leader().filter(|leader| !recipients.contains(leader)));
-        self.outbox.send_message(recipients, message);
-    }
-
-    fn find_fault(
-        &mut self,
-        record: &VotingRecord,
-        get_round_trip: RoundTrips,
-        time: Time,
-    ) -> Option<LeaderFault> {
-        let (monitor, condition, now) = (&self.monitor, &self.condition, time.monotonic);
-        let (term, tip) = (self.leadership.term, self.leadership.tip);
-        let commit_round = self.core.store.get_commit_round();
-        // Past the boundary, the leader has nothing to propose and may have left this epoch.
-        let expects_proposals = !self.has_reached_boundary();
-        if !expects_proposals && tip.is_some_and(|tip| tip.round <= commit_round) {
-            return None;
-        }
-        let ancestors = tip.iter().flat_map(|tip| self.core.tree.iter_ancestors(tip.get_id()));
-        let voted = ancestors.filter(|node| node.is_journaled && node.header.round > commit_round);
-        let voted_bytes = voted.map(|node| node.payload_bytes).sum();
-        let has_standby = |index: &ValidatorIndex| get_round_trip(*index).is_some();
-        let has_standby = self.leadership.standbys.iter().any(has_standby);
-        let is_disconnected =
-            self.get_leader().is_some_and(|index| get_round_trip(index).is_none());
-        // The standbys have failed too. Under overload, or soon after a view change, a silent leader
-        // is more likely busy, and only its commits count.
-        let is_calm = condition.get_wake_delay() <= condition.tuning.takeover_margin
-            && self.is_term_settled(now);
-        let silence_deadline = self.get_proposal_deadline(get_round_trip)
-            + (condition.commit_round_trip + condition.get_stage_timeout())
-                * monitor.backoff_factor;
-        // A restart forgets timeout certificates, so the record may be terms ahead. A vote beyond a
-        // handover that then timed out keeps this node from voting for the term's new first block.
-        let cannot_vote = self.resumed_term >= Some(term)
-            || record.abandoned_term > term
-            || (tip.is_none()
-                && self.core.store.get_certified_term() < term
-                && record.last_voted_round.get_term() >= term);
-        // A leader that was only late splits the votes with its standby, and neither gets a quorum.
-        let split_timeout = 2 * condition.quorum_round_trip + condition.get_stage_timeout();
-        let split_deadline = self
-            .get_pending_takeover_time()
-            .map(|since| since + split_timeout * monitor.backoff_factor);
-        // A successor whose handover timed out has already used the term's first round.
-        let cannot_propose = tip.is_none()
-            && self.outbox.is_own(self.get_leader())
-            && self.core.store.get_certified_term() < term
-            && self.last_proposal.is_some_and(|last| last.round.get_term() >= term);
-        let is_resigned =
-            |index| !self.outbox.is_own(index) && self.view_change.has_complaint(index);
-        let has_resigned = tip.is_none() && self.get_leader().is_some_and(is_resigned);
-        let mut has_passed = |deadline| self.outbox.poll_deadline(deadline, now);
-        let is_silent = has_resigned
-            || (is_disconnected && !has_standby)
-            || (is_calm && has_passed(silence_deadline));
-        let is_commit_timer_stopped = planted_bug!("unknown-parents")
-            && tip.is_some_and(|tip| {
-                self.core.tree.find_path(tip.get_id()).is_err()
-                    && self.core.tree.iter_ancestors(tip.get_id()).count() == 1
-            });
-        let faults = [
-            (expects_proposals && is_silent, LeaderFault::Silent),
-            (
-                has_passed(monitor.get_commit_deadline(condition, voted_bytes))
-                    && !is_commit_timer_stopped,
-                LeaderFault::NoCommit,
-            ),
-            (split_deadline.is_some_and(has_passed), LeaderFault::NoCommit),
-            (is_calm && monitor.is_pace_slow(condition), LeaderFault::SlowPace),
-            (monitor.is_overdue, LeaderFault::Overdue),
-            (monitor.is_chain_time_still(time), LeaderFault::StillChainTime),
-            (now < self.succession.disputed_until, LeaderFault::OutOfTurn),
-            (
-                expects_proposals && now >= monitor.get_term_deadline(condition),
-                LeaderFault::OutOfTurn,
-            ),
-            (cannot_vote || cannot_propose, LeaderFault::CannotVote),
-        ];
-        faults.into_iter().find_map(|(is_present, fault)| is_present.then_some(fault))
+        let has_recovered = self.find_voting_record(safety).is_some();
+        self.available_since = has_recovered.then_some(self.available_since.unwrap_or(now));
+        let deadline = self.outbox.deadline.take().unwrap_or(now);
+        self.condition.record_lateness(now.saturating_sub(deadline));
     }
 }

@@ -77,7 +77,7 @@ impl Consensus {
         }
         // Once the switch has committed, the next epoch can take over, so the rest goes at once.
         let is_tail = self.core.boundary.is_some();
-        let [command_at, busy_at, idle_at] = match is_tail || self.monitor.awaits_leader() {
+        let due_times = match is_tail || self.monitor.awaits_leader() {
             // An earlier candidate's timeout may be on its way, and two leaders would split the votes.
             _ if tip.is_none() && !self.leadership.list_unheard_candidates().is_empty() => {
                 let delay = self.condition.commit_round_trip + self.condition.get_load_allowance();
@@ -91,6 +91,8 @@ impl Consensus {
                 [if is_sequential { Duration::MAX } else { Duration::ZERO }, busy_at, idle_at]
             }
         };
+        let [command_at, busy_at, idle_at] =
+            due_times.map(|due_at| due_at.max(self.monitor.held_until.unwrap_or_default()));
         let (has_command, oldest_at) =
             (is_tail || has_command(&path), self.monitor.get_oldest_time());
         Some(ProposalSlot {
@@ -120,8 +122,10 @@ impl Consensus {
         let path = self.find_parent_path().expect("a node that can propose has the path");
         let parent = self.get_parent(&path);
         // Nodes may disagree on the schedule while a command is uncommitted, and a switch keeps its
-        // leader for the next epoch's first term.
+        // leader for the next epoch's first term. A handover is no claim, so no voter would follow a
+        // standby that began with it.
         let can_hand_over = parent.round.get_term() == term
+            && !self.monitor.awaits_leader()
             && !(self.core.boundary.is_some() || has_command(&path) || payload.command.is_some());
         let ends_epoch =
             self.core.find_boundary(&path).is_some_and(|boundary| parent.height.next() >= boundary);
@@ -170,7 +174,7 @@ impl Consensus {
         self.core.approve_payload(&hash);
         self.last_proposal = Some(Tip::new(hash, &header));
         let max_gap_ms =
-            self.plan_gap((round, hash), now).as_millis().try_into().unwrap_or(u16::MAX);
+            self.plan_gap((round, hash), now).as_millis().clamp(1, u16::MAX.into()) as u16;
         let proposal = Proposal { header, justification, certificates, routing, max_gap_ms };
         self.accept_proposal(hash, &proposal, now);
         proposal

@@ -67,7 +67,7 @@ pub(crate) struct Leadership {
     pub takeovers: Takeovers,
     pub justification: Option<Box<Justification>>,
     /// The leader of the term that timed out, which is not a candidate to follow itself.
-    pub deposed_leader: Option<ValidatorIndex>,
+    pub timed_out_leader: Option<ValidatorIndex>,
     /// The highest term that each validator has asked to end, which shows that it was running then.
     requested_timeout_terms: BTreeMap<ValidatorIndex, Term>,
 }
@@ -85,7 +85,7 @@ impl Leadership {
             standbys: Vec::new(),
             takeovers: Takeovers::default(),
             justification: None,
-            deposed_leader: None,
+            timed_out_leader: None,
             requested_timeout_terms: BTreeMap::new(),
         }
     }
@@ -115,14 +115,19 @@ impl Leadership {
         tail_leader == self.leader
     }
 
-    /// Until the successor proposes, its standby comes from the schedule. A leader that could name
-    /// it would hide each handover from the successor, and keep the lead as its standby.
     pub fn start_term(&mut self, term: Term, timeout_count: u64) {
-        let substitute = self.schedule.list_candidates(term, 0).get(1).copied();
-        self.standbys = substitute.filter(|_| timeout_count == 0).into_iter().collect();
+        self.standbys.clear();
         (self.term, self.timeout_count, self.takeovers) = (term, timeout_count, Default::default());
         (self.leader, self.tip, self.successor) = (None, None, None);
-        (self.deposed_leader, self.justification) = (None, None);
+        (self.timed_out_leader, self.justification) = (None, None);
+    }
+
+    /// Until `successor` proposes, its standby is the next candidate of the schedule. A leader that could
+    /// name it would hide each handover from the successor, and keep the lead as its standby.
+    pub fn follow_successor(&mut self, successor: ValidatorIndex) {
+        let candidates = self.schedule.list_candidates(self.term, 0);
+        let later = candidates.into_iter().skip_while(|candidate| *candidate != successor);
+        (self.leader, self.standbys) = (Some(successor), later.skip(1).take(1).collect());
     }
 
     /// Returns the leader that this node follows or, after a timeout, expects.
@@ -181,11 +186,11 @@ impl Leadership {
     pub fn should_follow(&self, header: &Header) -> bool {
         let round = header.round;
         // A leader that a timeout certificate justified takes precedence over a handover.
-        let is_overruled = round.get_term() < self.term && self.justification.is_some();
+        let is_superseded = round.get_term() < self.term && self.justification.is_some();
         let is_ahead = self.tip.is_none_or(|tip| round > tip.round);
         round.next().get_term() == self.term
             && round >= self.takeovers.first_round
-            && !is_overruled
+            && !is_superseded
             && (is_ahead || self.leader != Some(header.get_next_proposer()))
     }
 
@@ -197,6 +202,9 @@ impl Leadership {
             self.leader = None;
         }
         self.install_standby(leader, round);
+        if round.get_term() < self.term {
+            self.follow_successor(leader);
+        }
         is_replacement
     }
 
@@ -236,24 +244,24 @@ impl Leadership {
     pub fn list_unheard_candidates(&self) -> Vec<ValidatorIndex> {
         let mut candidates = self.list_running_candidates();
         candidates.pop();
-        candidates.retain(|index| Some(*index) != self.deposed_leader);
+        candidates.retain(|index| Some(*index) != self.timed_out_leader);
         candidates
     }
 
     /// Lists the candidates of a term that a timeout began, up to the first that is running.
     fn list_running_candidates(&self) -> Vec<ValidatorIndex> {
-        self.list_candidates_up_to_running(self.term, self.timeout_count, self.deposed_leader)
+        self.list_candidates_up_to_running(self.term, self.timeout_count, self.timed_out_leader)
     }
 
     fn list_candidates_up_to_running(
         &self,
         term: Term,
         timeout_count: u64,
-        deposed_leader: Option<ValidatorIndex>,
+        timed_out_leader: Option<ValidatorIndex>,
     ) -> Vec<ValidatorIndex> {
         let mut candidates = self.schedule.list_candidates(term, timeout_count);
         let is_running = |index: &ValidatorIndex| {
-            Some(*index) != deposed_leader && self.was_running_before(*index, term)
+            Some(*index) != timed_out_leader && self.was_running_before(*index, term)
         };
         candidates.truncate(candidates.iter().position(is_running).unwrap_or(0) + 1);
         candidates

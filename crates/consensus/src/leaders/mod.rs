@@ -3,19 +3,23 @@
 //! | The leader | Is followed by | Module |
 //! | --- | --- | --- |
 //! | Has served its term | The next running candidate of the schedule | `succession` |
-//! | Is silent | Its standby, in the same term | `leadership` |
-//! | Gets nothing committed, censors or overstays | A view change | `monitor`, `view_change` |
+//! | Is silent | Its standby, in the same term | `policy`, `leadership` |
+//! | Gets nothing committed, censors or overstays | A view change | `policy`, `view_change` |
 
+mod backoff;
 mod leadership;
 mod monitor;
 mod pacer;
+mod policy;
 mod schedule;
 mod succession;
 mod view_change;
 
+use backoff::Backoff;
 pub(crate) use leadership::{Leadership, Tip};
-pub(crate) use monitor::{LeaderFault, LeaderMonitor};
+pub(crate) use monitor::LeaderMonitor;
 pub(crate) use pacer::Pacer;
+pub(crate) use policy::{LeaderFault, LeaderLink, Observation, Policy, Role};
 pub use schedule::Schedule;
 pub(crate) use succession::Succession;
 pub(crate) use view_change::ViewChange;

@@ -12,6 +12,9 @@ use handoff_types::limits::MAX_PAYLOAD_BYTES;
 
 use crate::condition::NetworkCondition;
 
+/// From this mean size, an empty block does not lengthen the next gap, which a standby must wait out.
+const MIN_BUSY_BLOCK_BYTES: usize = 512;
+
 /// Returns the time between two blocks that are not nearly full.
 pub(super) fn compute_interval(condition: &NetworkCondition) -> Duration {
     let tuning = &condition.tuning;
@@ -20,6 +23,19 @@ pub(super) fn compute_interval(condition: &NetworkCondition) -> Duration {
     let interval = tuning.block_interval.mul_f64(condition.slowdown);
     let interval = interval.max(loaded_interval.min(max_interval * 3 / 4));
     interval.max((2 * condition.get_queue_delay()).min(max_interval))
+}
+
+/// A late proposal counts against its leader with at most this, so one stall replaces no leader.
+pub(super) fn get_pace_margin(condition: &NetworkCondition) -> Duration {
+    condition.tuning.stage_margin.max(4 * condition.tuning.block_interval)
+}
+
+/// Returns how late each proposal may be without counting against its leader.
+pub(super) fn compute_pace_allowance(condition: &NetworkCondition) -> Duration {
+    get_pace_margin(condition) / 4
+        + condition.commit_round_trip
+        + 2 * condition.get_queue_delay()
+        + compute_transfer_time(2 * condition.block_bytes)
 }
 
 #[derive(Clone, Default)]
@@ -42,10 +58,6 @@ impl Pacer {
     pub fn get_due_times(&self, undecided_count: usize) -> [Duration; 2] {
         let min_at = if undecided_count >= self.window { self.overdue_at } else { Duration::ZERO };
         [self.busy_at.max(min_at), self.idle_at.max(min_at)]
-    }
-
-    pub fn postpone_block(&mut self, due_at: Duration) {
-        (self.busy_at, self.idle_at) = (due_at, due_at);
     }
 
     /// Plans the next block after one of `payload_bytes`, and returns the longest gap before it.
@@ -72,7 +84,8 @@ impl Pacer {
         // Lateness of up to half an interval does not accumulate.
         let is_on_schedule = (self.busy_at..self.busy_at + interval / 2).contains(&now);
         self.busy_at = if is_on_schedule { self.busy_at } else { now } + interval;
-        let idle_gap = if payload_bytes == 0 { tuning.idle_interval } else { Duration::ZERO };
+        let is_idle = payload_bytes == 0 && condition.block_bytes < MIN_BUSY_BLOCK_BYTES;
+        let idle_gap = if is_idle { tuning.idle_interval } else { Duration::ZERO };
         self.idle_at = self.busy_at.max(now + idle_gap);
         let overdue_gap = 2 * undecided_age / self.window.min(undecided_count).max(1) as u32;
         self.overdue_at = now + overdue_gap.max(condition.get_stage_timeout());

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use handoff_types::{Hash, Round, Term, ValidatorIndex, planted_bug};
 
+use super::policy::get_grace_period;
 use super::schedule::MAX_PREFERRED_TIMEOUTS;
 use super::{LeaderMonitor, Leadership};
 use crate::condition::NetworkCondition;
@@ -72,13 +73,17 @@ impl Succession {
         rank > 0
     }
 
-    /// Records that `candidate` has answered a ping, and could lead.
+    /// Records the pong of a `candidate` that has been able to lead for `available_time`. One that has
+    /// only just resumed or recovered was absent when the leader passed over it.
     pub fn record_presence(
         &mut self,
         condition: &NetworkCondition,
-        candidate: ValidatorIndex,
+        (candidate, available_time): (ValidatorIndex, Duration),
         now: Duration,
     ) {
+        if available_time < condition.get_commit_timeout() + condition.tuning.handover_notice {
+            return;
+        }
         let mut skipped = self.skipped.iter().copied();
         if let Some((_, term, _)) =
             skipped.find(|(index, _, deadline)| *index == candidate && now < *deadline)
@@ -142,9 +147,14 @@ impl Succession {
         };
         self.announcement.take_if(|(announced, _)| *announced != successor);
         let (_, announced_at) = *self.announcement.get_or_insert((successor, now));
-        let has_given_notice = now >= announced_at.min(ends_at) + tuning.handover_notice;
+        // Each switch changes the candidates, so an epoch may be too short for the notice.
+        let latest_notice_at =
+            monitor.get_term_end(condition) + get_grace_period(monitor, condition) / 4;
+        let has_given_notice = now >= announced_at.min(latest_notice_at) + tuning.handover_notice;
+        let is_term_short =
+            tuning.block_interval.mul_f64(tuning.term_rounds as f64) < tuning.short_term_duration;
         let is_due = has_given_notice && (is_misplaced || remaining_time.is_zero());
-        (successor, is_due || remaining_rounds == 0)
+        (successor, is_due || (is_term_short && remaining_rounds == 0))
     }
 
     /// Returns the first candidate that is not absent, once it is known to be running.

@@ -213,7 +213,7 @@ impl Committee {
                     epoch,
                     id,
                     sync_delay_ms: 0,
-                    can_lead: false,
+                    available_ms: None,
                     can_sign: false,
                     clock: Default::default(),
                 };

@@ -276,7 +276,7 @@ fn a_leader_out_of_turn_cannot_evade_the_complaints_by_handing_over_again() {
             epoch: EPOCH,
             id: 0,
             sync_delay_ms: 0,
-            can_lead: true,
+            available_ms: Some(u16::MAX),
             can_sign: true,
             clock: Default::default(),
         };
@@ -292,6 +292,59 @@ fn a_leader_out_of_turn_cannot_evade_the_complaints_by_handing_over_again() {
         committee.deliver_certificate(VoteKind::Prepare, &handover);
         assert!(!committee.request_vote(&next_handover, None), "is_candidate: {is_candidate}");
     }
+}
+
+#[test]
+fn a_skipped_candidate_that_has_only_just_resumed_causes_no_complaint() {
+    for (available_ms, expects_complaint) in [(None, false), (Some(300), false), (Some(900), true)]
+    {
+        let mut committee = Committee::start_with_record(SafetyRecord::default(), 1);
+        committee.safety.recover_with_nonce(Epoch(0), false);
+        let candidates = committee.node.get_schedule().list_candidates(Term(2), 0);
+        let [first, handover] = build_short_term(None, Term(1), (0, candidates[1]));
+        assert!(committee.request_vote(&first, None) && committee.request_vote(&handover, None));
+        let pong = ConsensusMessage::Pong {
+            epoch: EPOCH,
+            id: 0,
+            sync_delay_ms: 0,
+            available_ms,
+            can_sign: true,
+            clock: Default::default(),
+        };
+        committee.deliver_message(candidates[0], pong).unwrap();
+        let is_complaint = |message: &_| matches!(message, ConsensusMessage::Complaint(_));
+        let has_complaint = committee.run_node().iter().any(is_complaint);
+        assert_eq!(has_complaint, expects_complaint, "available_ms: {available_ms:?}");
+    }
+}
+
+#[test]
+fn a_pong_reports_the_time_since_the_last_stall() {
+    let mut committee = Committee::new();
+    for (run_ms, stall_ms, expected_ms) in [(501, 0, 500), (0, 6000, 0), (20, 0, 20)] {
+        committee.run_for(Duration::from_millis(run_ms));
+        committee.now.monotonic += Duration::from_millis(stall_ms);
+        committee.deliver_message(0, ConsensusMessage::Ping { epoch: EPOCH, id: 0 }).unwrap();
+        let actual_ms = committee.run_node().into_iter().find_map(|message| match message {
+            ConsensusMessage::Pong { available_ms, .. } => available_ms,
+            _ => None,
+        });
+        assert_eq!(actual_ms, Some(expected_ms));
+    }
+}
+
+#[test]
+fn a_leader_gives_notice_before_it_hands_over_for_a_restarted_validator() {
+    let mut committee = start_successor(0);
+    let mut propose_after = |delay: Duration| {
+        committee.now.monotonic += delay;
+        let abstention = ConsensusMessage::Abstention { epoch: EPOCH, term: Term(2) };
+        committee.deliver_message(0, abstention).unwrap();
+        committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now).header.round
+    };
+    let rounds = [0, 5000, 299, 1].map(|delay_ms| propose_after(Duration::from_millis(delay_ms)));
+    let [first, second, third] = [0, 1, 2].map(|index| build_round(2, index));
+    assert_eq!(rounds, [first, second, third, Term(2).get_last_round()]);
 }
 
 #[test]
@@ -381,7 +434,7 @@ fn measure_max_allowance(stakes: &[u64], slow_count: ValidatorIndex) -> Duration
                     epoch,
                     id,
                     sync_delay_ms,
-                    can_lead: false,
+                    available_ms: None,
                     can_sign: false,
                     clock: Default::default(),
                 };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_consensus::{Acceptance, Proposal, Routing};
-use handoff_types::{Block, ValidatorIndex, VoteKind};
+use handoff_types::{Block, Epoch, SafetyRecord, Term, ValidatorIndex, VoteKind};
 
 use crate::committee::{Committee, OWN_INDEX, build_block, build_round, get_round_trip};
 
@@ -108,4 +108,30 @@ fn a_standby_that_was_stalled_reads_its_messages_before_it_takes_over() {
     assert_eq!(advance_time(&mut committee, 5), Some(0));
     deliver_leader_block(&mut committee, Some(&first), &[OWN_INDEX]);
     assert_eq!(advance_time(&mut committee, 25), Some(0));
+}
+
+#[test]
+fn a_standby_of_an_expired_term_claims_it_before_it_hands_over() {
+    let mut committee = Committee::start_with_record(SafetyRecord::default(), OWN_INDEX);
+    committee.safety.recover_with_nonce(Epoch(0), false);
+    committee.now.monotonic += committee.node.get_tuning().term_duration + Duration::from_secs(1);
+    deliver_leader_block(&mut committee, None, &[OWN_INDEX]);
+    assert_eq!(advance_time(&mut committee, 150), Some(0));
+    assert_eq!(advance_time(&mut committee, 500), Some(OWN_INDEX));
+    let rounds = [(); 2].map(|()| {
+        committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now).header.round
+    });
+    assert_eq!(rounds, [build_round(1, 1), Term(1).get_last_round()]);
+}
+
+#[test]
+fn a_voter_follows_a_claim_at_once_if_the_block_before_it_was_late() {
+    for (delay_ms, is_followed) in [(25 + MARGIN_MS / 2, false), (25 + MARGIN_MS, true)] {
+        let mut committee = Committee::new();
+        let first = deliver_leader_block(&mut committee, None, &[STANDBY]);
+        advance_time(&mut committee, delay_ms);
+        let second = deliver_leader_block(&mut committee, Some(&first), &[STANDBY]);
+        committee.request_vote(&build_claim(&second, STANDBY), None);
+        assert_eq!(committee.node.get_leader() == Some(STANDBY), is_followed, "{delay_ms} ms");
+    }
 }

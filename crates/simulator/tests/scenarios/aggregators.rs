@@ -279,7 +279,6 @@ fn a_leader_whose_region_has_only_silent_aggregators_does_not_time_out() -> Outc
 }
 
 #[test]
-#[should_panic(expected = "the honest leader of 4 validators timed out")]
-fn a_leader_does_not_time_out_if_silent_validators_leave_only_a_distant_quorum() {
-    assert_no_timeout_with_silent_aggregators(vec![90, 1, 110, 90], 300).unwrap();
+fn a_leader_does_not_time_out_if_silent_validators_leave_only_a_distant_quorum() -> Outcome {
+    assert_no_timeout_with_silent_aggregators(vec![90, 1, 110, 90], 300)
 }

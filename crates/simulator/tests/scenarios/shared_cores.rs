@@ -114,3 +114,14 @@ fn validators_that_stopped_before_a_switch_do_not_delay_the_next_epoch() -> Outc
     assert!(voters.borrow().len() >= 13, "the first round's commit voters are {voters:?}");
     Ok(())
 }
+
+#[test]
+fn a_standby_replaces_a_disconnected_leader_after_two_block_intervals() -> Outcome {
+    let mut simulation = start_shared_network(5, 60_000)?;
+    let (leader, mut nodes) = (simulation.find_leader().unwrap(), list_nodes(&simulation));
+    nodes.retain(|node| *node != leader);
+    simulation.inject_fault(&[leader], Fault::Kill, INDEFINITELY)?;
+    simulation.check_latency(&nodes, SECOND, Duration::from_millis(200))?;
+    assert_eq!(simulation.get_status(nodes[0]).unwrap().takeover_count, 1);
+    Ok(())
+}

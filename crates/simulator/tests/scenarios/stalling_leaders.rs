@@ -259,7 +259,6 @@ fn an_early_handover_without_a_certificate_causes_no_complaint_about_the_success
 /// A full block follows each block of transfers. The leader holds each commit certificate for half
 /// of the term's age, up to 2 s.
 #[test]
-#[should_panic(expected = "padding delays transfers by more than 2 s")]
 fn a_leader_that_pads_blocks_in_five_regions_leaves_the_p99_under_2_s() {
     let mut leader = ScriptedLeader::start_configured_term(|config| {
         (config.regions, config.chain.stakes) = (Some(Regions::load_benchmark()), vec![1; 5]);

@@ -133,3 +133,26 @@ fn false_abstentions_shorten_one_term() -> Outcome {
     assert!(term_count <= 4, "expected at most 4 terms in 30 s, found {term_count}");
     Ok(())
 }
+
+/// The quorum needs every running validator, so one vote for the wrong branch costs a view change.
+#[test]
+fn a_leader_that_stalls_in_a_handoff_does_not_split_the_votes_with_its_standby() -> Outcome {
+    let (mut simulation, routing) = start_until_stage(3, Stage::Frozen)?;
+    let roles = routing.iter_aggregators().filter_map(|index| simulation.find_node(index));
+    let roles = Vec::from_iter(roles.chain(list_leaders(&simulation, &routing, 2)));
+    let mut nodes = list_nodes(&simulation);
+    let paused_nodes = Vec::from_iter(nodes.extract_if(.., |node| !roles.contains(node)).take(6));
+    assert_eq!(paused_nodes.len(), 6);
+    simulation.inject_fault(&paused_nodes, Fault::Pause, INDEFINITELY)?;
+    simulation.start_probes(&nodes, Duration::from_millis(10));
+    let initial_counts = count_changes(&simulation, nodes[0]);
+    for stall_ms in (70..170).step_by(10) {
+        let leader = simulation.find_leader().unwrap();
+        simulation.inject_fault(&[leader], Fault::Pause, Duration::from_millis(stall_ms))?;
+        simulation.run_for(Duration::from_millis(430))?;
+    }
+    let (takeover_count, timeout_count) = count_changes(&simulation, nodes[0]);
+    assert!(takeover_count > initial_counts.0 && get_phase(&simulation).0 == 1);
+    assert_eq!(timeout_count, initial_counts.1);
+    simulation.finish_probes(SECOND).map(drop)
+}

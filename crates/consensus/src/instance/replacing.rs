@@ -1,0 +1,177 @@
+//! Replacing the leader: this file collects what the [`Policy`] needs, and applies its decisions.
+
+use std::time::Duration;
+
+use handoff_signer::SafetyRules;
+use handoff_types::{Time, ValidatorIndex, VotingRecord, planted_bug};
+
+use super::Consensus;
+use crate::leaders::{LeaderFault, LeaderLink, Observation, Policy, Role};
+use crate::{ConsensusMessage, Effect, Recipients, RoundTrips};
+
+impl Consensus {
+    /// Whether the term began without a timeout, or has outlasted the backlog of that timeout.
+    pub(super) fn is_term_settled(&self, now: Duration) -> bool {
+        self.leadership.timeout_count == 0
+            || now >= self.monitor.term_started_at + self.context.tuning.short_term_duration
+    }
+
+    fn get_policy(&self, get_round_trip: RoundTrips) -> Policy<'_> {
+        let round_trip = self.get_leader().map_or(Some(Duration::ZERO), get_round_trip);
+        let leader_link = round_trip.map_or(LeaderLink::Disconnected, LeaderLink::Connected);
+        Policy { monitor: &self.monitor, condition: &self.condition, leader_link }
+    }
+
+    /// Returns since when this node follows a standby whose branch has no certificate yet.
+    fn get_uncertified_takeover_time(&self) -> Option<Duration> {
+        let takeovers = &self.leadership.takeovers;
+        takeovers.followed_at.filter(|_| takeovers.first_round > self.core.get_highest_id().0)
+    }
+
+    fn find_takeover_role(&self, get_round_trip: RoundTrips) -> Option<Role> {
+        let leadership = &self.leadership;
+        if leadership.takeovers.claim.is_some() {
+            return Some(Role::Voter);
+        }
+        let first_standby = *leadership.standbys.first()?;
+        if self.outbox.is_own(leadership.leader) {
+            return self.monitor.held_until.is_none().then_some(Role::Leader);
+        }
+        let rank = leadership.find_standby_rank(self.outbox.own_index?)? as u32;
+        let round_trip = get_round_trip(first_standby).unwrap_or_default();
+        self.get_uncertified_takeover_time().is_none().then_some(Role::Standby { rank, round_trip })
+    }
+
+    /// Once the leader is silent, follows a standby's claim or makes this node's own. The leader
+    /// itself waits for that claim.
+    pub(super) fn poll_takeover(
+        &mut self,
+        safety: &SafetyRules,
+        get_round_trip: RoundTrips,
+        now: Duration,
+    ) {
+        let Some(role) = self.find_takeover_role(get_round_trip) else { return };
+        let policy = self.get_policy(get_round_trip);
+        let (hold_end, can_take_over) = (policy.get_hold_end(now), policy.can_take_over());
+        if !self.outbox.poll_deadline(policy.get_takeover_time(role), now) {
+            return;
+        }
+        let claim = match role {
+            Role::Leader => return self.monitor.held_until = Some(hold_end),
+            Role::Voter => self.leadership.takeovers.claim,
+            Role::Standby { .. } => (self.outbox.own_index)
+                .filter(|_| can_take_over && self.find_slot(safety).is_some())
+                .map(|own_index| (own_index, self.leadership.get_next_round())),
+        };
+        let Some((standby, round)) = claim else { return };
+        if let Some(routing) = self.get_routing().filter(|_| self.outbox.is_own(standby)).cloned() {
+            self.planner.reset_roles(routing.iter_slots(), routing.standbys.clone(), now);
+        }
+        let (epoch, leader) = (self.context.epoch, self.leadership.leader);
+        tracing::info!(%epoch, %round, leader, standby, "a standby takes over");
+        leader.into_iter().for_each(|leader| self.health[leader].record_replacement(now));
+        self.leadership.install_standby(standby, round);
+        self.leadership.takeovers.followed_at = Some(now);
+        self.monitor.record_new_leader(0, now);
+    }
+
+    pub(super) fn poll_view_change(
+        &mut self,
+        safety: &mut SafetyRules,
+        get_round_trip: RoundTrips,
+        time: Time,
+    ) {
+        let (interval, now) = (self.condition.get_commit_timeout(), time.monotonic);
+        // This node's own complaint or timeout may complete a sum.
+        loop {
+            if let Some(timeout) = self.view_change.try_certify(&mut self.health, 3 * interval, now)
+            {
+                self.core.store.adopt_timeout(&timeout);
+                self.update_term(now);
+            }
+            let Some(record) = self.find_voting_record(safety) else { return };
+            let fault = self.find_first_fault(record, get_round_trip, time);
+            let fault = fault.filter(|(deadline, _)| self.outbox.poll_deadline(*deadline, now));
+            let fault = fault.map(|(_, fault)| fault);
+            let voter = self.voter.as_ref().expect("a node with a voting record is a voter");
+            let (store, outbox) = (&self.core.store, &mut self.outbox);
+            let (signer, cause) = ((&mut *safety, voter), (fault, interval));
+            let should_retract =
+                self.view_change.reserve_requests(store, signer, cause, outbox, now);
+            let term = self.core.get_term();
+            if self.view_change.has_timed_out(term) {
+                self.own_votes.abandon_term(term);
+                self.router.abandon_term(term);
+            }
+            let mut messages = self.view_change.release_requests(safety);
+            let retraction = ConsensusMessage::Retraction { epoch: self.context.epoch };
+            messages.extend(should_retract.then_some((retraction, false)));
+            if messages.is_empty() {
+                return;
+            }
+            for (message, is_repeated) in messages {
+                self.send_to_collectors(message.clone(), is_repeated);
+                self.handle_own_message(message, safety, now);
+            }
+        }
+    }
+
+    /// A collector's own messages go to everyone, and show that it is running. So does the complaint
+    /// of a leader that cannot begin its term.
+    fn send_to_collectors(&mut self, message: ConsensusMessage, is_repeated: bool) {
+        let mut recipients = self.leadership.list_collectors(self.core.get_term());
+        let is_resigning = self.leadership.tip.is_none() && self.outbox.is_own(self.get_leader());
+        if is_repeated || is_resigning || recipients.iter().any(|index| self.outbox.is_own(*index))
+        {
+            return self.outbox.effects.push_back(Effect::Send(Recipients::AllValidators, message));
+        }
+        recipients.extend(self.get_leader().filter(|leader| !recipients.contains(leader)));
+        self.outbox.send_message(recipients, message);
+    }
+
+    fn find_first_fault(
+        &self,
+        record: &VotingRecord,
+        get_round_trip: RoundTrips,
+        time: Time,
+    ) -> Option<(Duration, LeaderFault)> {
+        let (term, tip) = (self.leadership.term, self.leadership.tip);
+        let commit_round = self.core.store.get_commit_round();
+        // Past the boundary, the leader has nothing to propose and may have left this epoch.
+        let has_reached_boundary = self.has_reached_boundary();
+        if has_reached_boundary && tip.is_some_and(|tip| tip.round <= commit_round) {
+            return None;
+        }
+        let ancestors = tip.iter().flat_map(|tip| self.core.tree.iter_ancestors(tip.get_id()));
+        let voted = ancestors.filter(|node| node.is_journaled && node.header.round > commit_round);
+        // A restart forgets timeout certificates, so the record may be terms ahead. A vote beyond a
+        // handover that then timed out keeps this node from voting for the term's new first block.
+        // A successor whose handover timed out has likewise used the term's first round.
+        let is_term_unstarted = tip.is_none() && self.core.store.get_certified_term() < term;
+        let own_proposal = self.last_proposal.filter(|_| self.outbox.is_own(self.get_leader()));
+        let used_round = own_proposal.map(|last| last.round).max(Some(record.last_voted_round));
+        let has_complained =
+            |index| !self.outbox.is_own(index) && self.view_change.has_complaint(index);
+        let is_connected = |index: &ValidatorIndex| get_round_trip(*index).is_some();
+        let observed = Observation {
+            has_reached_boundary,
+            has_connected_standby: self.leadership.standbys.iter().any(is_connected),
+            has_declined_term: tip.is_none() && self.get_leader().is_some_and(has_complained),
+            is_term_settled: self.is_term_settled(time.monotonic),
+            uncertified_takeover_at: self.get_uncertified_takeover_time(),
+            voted_bytes: voted.map(|node| node.payload_bytes).sum(),
+            is_handover_disputed: time.monotonic < self.succession.disputed_until,
+            cannot_vote: self.resumed_term >= Some(term)
+                || record.abandoned_term > term
+                || (is_term_unstarted && used_round.is_some_and(|round| round.get_term() >= term)),
+        };
+        let (deadline, fault) = self.get_policy(get_round_trip).find_first_fault(&observed, time);
+        let is_commit_timer_stopped = planted_bug!("unknown-parents")
+            && fault == LeaderFault::NoCommit
+            && tip.is_some_and(|tip| {
+                self.core.tree.find_path(tip.get_id()).is_err()
+                    && self.core.tree.iter_ancestors(tip.get_id()).count() == 1
+            });
+        (!is_commit_timer_stopped).then_some((deadline, fault))
+    }
+}
