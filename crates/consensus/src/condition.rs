@@ -200,16 +200,22 @@ impl NetworkCondition {
         self.own_delay = self.own_delay.max(lateness.min(self.tuning.processing_margin));
     }
 
-    pub fn record_pong(&mut self, ping: (u64, ValidatorIndex), sync: Duration, now: Duration) {
-        for sample in &mut self.samples {
-            if let Sample::Pending { id, peer, expected_at } = *sample
-                && (id, peer) == ping
-            {
+    /// Returns the queue delay of the sampled `ping`, which is an id and a peer.
+    pub fn record_pong(
+        &mut self,
+        ping: (u64, ValidatorIndex),
+        sync: Duration,
+        now: Duration,
+    ) -> Option<Duration> {
+        self.samples.iter_mut().find_map(|sample| match *sample {
+            Sample::Pending { id, peer, expected_at } if (id, peer) == ping => {
                 let delays = Delays { queue: now.saturating_sub(expected_at), sync };
                 *sample = Sample::Complete(delays);
                 self.reports.insert(peer, delays);
+                Some(delays.queue)
             }
-        }
+            _ => None,
+        })
     }
 
     pub fn record_committed_block(&mut self, payload_bytes: usize) {

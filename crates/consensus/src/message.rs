@@ -22,6 +22,8 @@ pub struct Proposal {
     /// other timeout depends on it, so a large value gains a faulty leader nothing. With 0, the
     /// leader asks its standby to take over at once.
     pub max_gap_ms: u16,
+    /// How long work waits on the leader's host. The next leader compares its own delay with it.
+    pub delay_ms: u16,
 }
 
 /// Shows that a term's first block extends every block that an earlier term can have committed.

@@ -40,6 +40,8 @@ pub struct TuningProfile {
     pub slowdown_margin: Duration,
     /// A standby takes over once a proposal is this much later than its leader announced.
     pub takeover_margin: Duration,
+    /// A leader resigns once its own delay exceeds twice that of the previous leader by this much.
+    pub max_leader_delay: Duration,
     /// One stage of a commit may take this much longer than its message delays.
     pub stage_margin: Duration,
     /// A commit, or the inclusion of a transaction, may take this much longer than its message delays.
@@ -115,6 +117,12 @@ impl TuningProfile {
             max_slowdown: 4,
             slowdown_margin: stage_margin.max(4 * block_interval),
             takeover_margin: processing_margin * 6 / 25,
+            // On shared cores, no other leader would be faster.
+            max_leader_delay: if has_shared_cores {
+                Duration::MAX
+            } else {
+                processing_margin * 3 / 25
+            },
             stage_margin,
             processing_margin,
             stall_margin: scale_margin(min_timeout.min(MAX_STALL_TIMEOUT)),

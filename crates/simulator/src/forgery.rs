@@ -25,8 +25,14 @@ use crate::{Content, Misbehavior, Model, NodeIndex, Simulation};
 /// Returns a proposal without certificates, whether or not the header needs a justification.
 pub fn create_proposal_message(header: Header, payload: Arc<Payload>) -> Message {
     let (justification, certificates, routing) = (None, Vec::new(), Routing::default());
-    let proposal =
-        Box::new(Proposal { header, justification, certificates, routing, max_gap_ms: 100 });
+    let proposal = Box::new(Proposal {
+        header,
+        justification,
+        certificates,
+        routing,
+        max_gap_ms: 100,
+        delay_ms: 0,
+    });
     Message::Proposal { proposal, payload: Delivery::Inline(payload) }
 }
 

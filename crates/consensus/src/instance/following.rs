@@ -257,6 +257,9 @@ impl Consensus {
             self.leadership.spend_standby(standby);
         }
         self.leadership.standbys.clone_from(&routing.standbys);
+        if !self.outbox.is_own(proposer) {
+            self.resignation.record_other_leader(Duration::from_millis(proposal.delay_ms.into()));
+        }
         if round == round.get_term().get_last_round() {
             for index in routing.abstainers.list(&self.context.validators).unwrap_or_default() {
                 self.health[index].abstained_at = Some(now);

@@ -86,7 +86,11 @@ impl Consensus {
                     MAX_SYNC_DELAY
                 };
                 let sync_delay = Duration::from_millis(sync_delay_ms.into()).min(limit);
-                self.condition.record_pong((id, sender), sync_delay, now);
+                if let Some(delay) = self.condition.record_pong((id, sender), sync_delay, now)
+                    && !self.outbox.is_own(sender)
+                {
+                    self.resignation.ping_delays.record_delay(delay);
+                }
                 self.health[sender].unanswered_pings.take_if(|_| can_sign);
                 if let Some(available_ms) = available_ms {
                     self.health[sender].answered_at = Some(now);

@@ -25,7 +25,7 @@ use crate::condition::NetworkCondition;
 use crate::context::EpochContext;
 use crate::effect::Outbox;
 use crate::health::{PeerHealth, is_within};
-use crate::leaders::{LeaderMonitor, Leadership, Pacer, Succession, Tip, ViewChange};
+use crate::leaders::{LeaderMonitor, Leadership, Pacer, Resignation, Succession, Tip, ViewChange};
 use crate::ordering::OwnVotes;
 use crate::votes::{Aggregator, ConflictDetector, RoutePlanner, SpareVoters, VoteRouter};
 use crate::{
@@ -71,6 +71,7 @@ pub struct Consensus {
     leadership: Leadership,
     monitor: LeaderMonitor,
     succession: Succession,
+    resignation: Resignation,
     view_change: ViewChange,
     pacer: Pacer,
     last_proposal: Option<Tip>,
@@ -111,6 +112,7 @@ impl Consensus {
             leadership: Leadership::new(schedule, &head, config.first_leader),
             monitor: LeaderMonitor::new(head.timestamp_ms, now),
             succession: Succession::default(),
+            resignation: Resignation::default(),
             view_change: ViewChange::new(context.clone()),
             pacer: Pacer::default(),
             last_proposal: None,
@@ -143,7 +145,7 @@ impl Consensus {
         self.monitor.backoff = previous.monitor.backoff;
         self.monitor.backoff.start_term(&self.condition, 0, now);
         self.monitor.backoff.last_timely_commit_at = Some(now);
-        self.available_since = previous.available_since;
+        (self.available_since, self.resignation) = (previous.available_since, previous.resignation);
         self.own_votes = previous.own_votes.carry_over();
         // A leader gains no time by rotating its keys, or by passing the switch to a standby.
         let is_staying = |index| validators.find_account(&previous_validators[index].account);

@@ -175,7 +175,9 @@ impl Consensus {
         self.last_proposal = Some(Tip::new(hash, &header));
         let max_gap_ms =
             self.plan_gap((round, hash), now).as_millis().clamp(1, u16::MAX.into()) as u16;
-        let proposal = Proposal { header, justification, certificates, routing, max_gap_ms };
+        let mut proposal =
+            Proposal { header, justification, certificates, routing, max_gap_ms, delay_ms: 0 };
+        self.report_own_delay(&mut proposal, now);
         self.accept_proposal(hash, &proposal, now);
         proposal
     }

@@ -7,13 +7,36 @@ use handoff_types::{Time, ValidatorIndex, VotingRecord, planted_bug};
 
 use super::Consensus;
 use crate::leaders::{LeaderFault, LeaderLink, Observation, Policy, Role};
-use crate::{ConsensusMessage, Effect, Recipients, RoundTrips};
+use crate::{ConsensusMessage, Effect, Proposal, Recipients, RoundTrips};
 
 impl Consensus {
     /// Whether the term began without a timeout, or has outlasted the backlog of that timeout.
     pub(super) fn is_term_settled(&self, now: Duration) -> bool {
         self.leadership.timeout_count == 0
             || now >= self.monitor.term_started_at + self.context.tuning.short_term_duration
+    }
+
+    /// Records how long this leader has waited for a payload.
+    pub fn record_build_delay(&mut self, delay: Duration) {
+        self.resignation.build_delays.record_delay(delay);
+    }
+
+    /// Reports this leader's delay in `proposal`, and resigns with it if that delay is too long.
+    pub(super) fn report_own_delay(&mut self, proposal: &mut Proposal, now: Duration) {
+        let (delay, round) =
+            (self.resignation.get_own_delay(self.own_votes.sync_delay), proposal.header.round);
+        proposal.delay_ms = delay.as_millis().try_into().unwrap_or(u16::MAX);
+        // A standby could not propose past a full window, and the rest of a tail is due at once.
+        let can_resign = !proposal.routing.standbys.is_empty()
+            && proposal.max_gap_ms < u16::MAX
+            && round != round.get_term().get_last_round()
+            && self.core.boundary.is_none()
+            && self.is_term_settled(now)
+            && !self.leadership.takeovers.has_resigned;
+        if can_resign && self.resignation.should_resign(&self.condition, delay) {
+            tracing::info!(epoch = %self.context.epoch, %round, ?delay, "this leader is slow, so it resigns");
+            (proposal.max_gap_ms, self.leadership.takeovers.has_resigned) = (0, true);
+        }
     }
 
     fn get_policy(&self, get_round_trip: RoundTrips) -> Policy<'_> {

@@ -46,6 +46,8 @@ pub(crate) struct Takeovers {
     former_leaders: Vec<ValidatorIndex>,
     /// The present leader extends its predecessors' blocks below this round.
     pub first_round: Round,
+    /// Whether this node has resigned. If no standby has followed, it keeps the term.
+    pub has_resigned: bool,
     /// When this node followed the latest claim.
     pub followed_at: Option<Duration>,
 }

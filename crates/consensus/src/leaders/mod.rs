@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | Has served its term | The next running candidate of the schedule | `succession` |
 //! | Is silent | Its standby, in the same term | `policy`, `leadership` |
+//! | Finds its own host slow | Its standby too | `resignation` |
 //! | Gets nothing committed, censors or overstays | A view change | `policy`, `view_change` |
 
 mod backoff;
@@ -11,6 +12,7 @@ mod leadership;
 mod monitor;
 mod pacer;
 mod policy;
+mod resignation;
 mod schedule;
 mod succession;
 mod view_change;
@@ -20,6 +22,7 @@ pub(crate) use leadership::{Leadership, Tip};
 pub(crate) use monitor::LeaderMonitor;
 pub(crate) use pacer::Pacer;
 pub(crate) use policy::{LeaderFault, LeaderLink, Observation, Policy, Role};
+pub(crate) use resignation::Resignation;
 pub use schedule::Schedule;
 pub(crate) use succession::Succession;
 pub(crate) use view_change::ViewChange;

@@ -71,7 +71,14 @@ fn deliver_routing(
         Routing { groups: groups.iter().map(build_group).collect(), ..Routing::default() };
     let block = build_block(None, build_round(1, 0));
     let (header, certificates) = (block.header.clone(), Vec::new());
-    let proposal = Proposal { header, justification: None, certificates, routing, max_gap_ms: 100 };
+    let proposal = Proposal {
+        header,
+        justification: None,
+        certificates,
+        routing,
+        max_gap_ms: 100,
+        delay_ms: 0,
+    };
     let result = committee.node.handle_proposal(&proposal, Duration::ZERO);
     result.expect("the proposal is well-formed");
     block.header.compute_vote_target()

@@ -189,6 +189,7 @@ impl Committee {
             certificates: Vec::new(),
             routing: Routing::default(),
             max_gap_ms: 100,
+            delay_ms: 0,
         };
         let acceptance = self.node.handle_proposal(&proposal, self.now.monotonic);
         if let Acceptance::Accepted(hash) = acceptance? {

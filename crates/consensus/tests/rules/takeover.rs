@@ -26,6 +26,7 @@ fn deliver_leader_block(
         certificates: Vec::new(),
         routing: Routing { standbys: standbys.to_vec(), ..Routing::default() },
         max_gap_ms: ANNOUNCED_GAP_MS,
+        delay_ms: 0,
     };
     let hash = block.header.compute_hash();
     let acceptance = committee.node.handle_proposal(&proposal, committee.now.monotonic);
@@ -116,8 +117,7 @@ fn a_standby_of_an_expired_term_claims_it_before_it_hands_over() {
     committee.safety.recover_with_nonce(Epoch(0), false);
     committee.now.monotonic += committee.node.get_tuning().term_duration + Duration::from_secs(1);
     deliver_leader_block(&mut committee, None, &[OWN_INDEX]);
-    assert_eq!(advance_time(&mut committee, 150), Some(0));
-    assert_eq!(advance_time(&mut committee, 500), Some(OWN_INDEX));
+    assert_eq!(advance_time(&mut committee, 25 + MARGIN_MS), Some(OWN_INDEX));
     let rounds = [(); 2].map(|()| {
         committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now).header.round
     });

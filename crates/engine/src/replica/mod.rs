@@ -312,7 +312,9 @@ impl Actor for Replica {
     ) -> Result<(), EngineError> {
         match input {
             ReplicaInput::Message { peer, bytes } => self.handle_bytes(peer, &bytes, host),
-            ReplicaInput::Payload(event) => self.receive_payload_event(event),
+            ReplicaInput::Payload(event) => {
+                self.receive_payload_event(event, host.get_time().monotonic)
+            }
             ReplicaInput::Synced { sync_id } => self.safety.complete_sync(sync_id),
             ReplicaInput::Verified(result) => self.receive_verification(result, host),
             ReplicaInput::Command(command) => self.add_command(command),

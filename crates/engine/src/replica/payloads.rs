@@ -140,10 +140,13 @@ impl Replica {
         host.post(PayloadInput::Update(Box::new(ReplicaUpdate { view, events })));
     }
 
-    pub(super) fn receive_payload_event(&mut self, event: PayloadEvent) {
+    pub(super) fn receive_payload_event(&mut self, event: PayloadEvent, now: Duration) {
         match event {
             PayloadEvent::Available => self.payloads.has_items = true,
             PayloadEvent::Built(built) => {
+                if let NextPayload::Requested { at } = self.payloads.next_payload {
+                    self.epochs.get_open_mut().consensus.record_build_delay(now.saturating_sub(at));
+                }
                 self.payloads.has_items = built.has_more_items;
                 self.payloads.has_backlog = built.has_more_items;
                 self.payloads.next_payload = NextPayload::Built(built);

@@ -156,3 +156,38 @@ fn a_leader_that_stalls_in_a_handoff_does_not_split_the_votes_with_its_standby()
     assert_eq!(timeout_count, initial_counts.1);
     simulation.finish_probes(SECOND).map(drop)
 }
+
+/// Slows down the leader, or every node, and returns the takeovers and the timeouts of 8 s.
+fn count_changes_on_slow_hosts(
+    is_general: bool,
+    slow_down: fn(&mut Hardware),
+) -> Result<(u64, u64), Violation> {
+    let mut config = Config::with_default_parameters(4, vec![1; 7]);
+    config.hardware = Some(Hardware::default());
+    let mut simulation = start_configured_network(config)?;
+    simulation.run_for(3 * SECOND)?;
+    let (leader, nodes) = (simulation.find_leader().unwrap(), list_nodes(&simulation));
+    let observer = (leader + 1) % nodes.len();
+    let initial_counts = count_changes(&simulation, observer);
+    for &node in nodes.iter().filter(|node| is_general || **node == leader) {
+        slow_down(simulation.get_hardware_mut(node));
+    }
+    simulation.check_latency(&[observer], 8 * SECOND, SECOND)?;
+    let counts = count_changes(&simulation, observer);
+    Ok((counts.0 - initial_counts.0, counts.1 - initial_counts.1))
+}
+
+#[test]
+fn a_slow_leader_resigns_and_its_standby_keeps_the_term_even_if_it_is_as_slow() -> Outcome {
+    type Row = (bool, fn(&mut Hardware));
+    let rows: [Row; 4] = [
+        (false, |hardware| hardware.sync_ms = 300),
+        (false, |hardware| hardware.delay_ms = 40),
+        (true, |hardware| hardware.sync_ms = 50),
+        (true, |hardware| hardware.delay_ms = 20),
+    ];
+    for (index, (is_general, slow_down)) in rows.into_iter().enumerate() {
+        assert_eq!(count_changes_on_slow_hosts(is_general, slow_down)?, (1, 0), "row {index}");
+    }
+    Ok(())
+}
