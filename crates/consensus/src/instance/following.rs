@@ -177,7 +177,7 @@ impl Consensus {
         };
         if is_from_leader || tip.is_some_and(|tip| round < tip.round && is_missing(tip)) {
             Acceptance::Accepted(hash)
-        } else if takeovers.claim.is_none() && self.leadership.is_claim(header) {
+        } else if takeovers.claim.is_none() && self.is_claim(header) {
             Acceptance::Claim
         } else {
             Acceptance::Ignored
@@ -273,6 +273,7 @@ impl Consensus {
             self.leadership.follow_successor(next_leader);
         } else {
             self.monitor.record_proposal(&self.condition, header, *max_gap_ms, now);
+            self.hold_late_vote();
             self.leadership.successor = (next_leader != proposer).then_some(next_leader);
         }
         self.leadership.tip = Some(Tip::new(hash, header));

@@ -207,6 +207,7 @@ impl Consensus {
                 self.succession.find_withheld_round(self.core.store.get_certified_term(), now);
             if let Some(tip) = self.leadership.tip
                 && withheld_round.is_none_or(|round| tip.round < round)
+                && self.monitor.held_until.is_none_or(|end| now >= end)
             {
                 let branch = (tip.get_id(), self.leadership.justification.as_deref());
                 let (core, outbox) = (&mut self.core, &mut self.outbox);

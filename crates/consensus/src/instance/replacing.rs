@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use handoff_signer::SafetyRules;
-use handoff_types::{Time, ValidatorIndex, VotingRecord, planted_bug};
+use handoff_types::{Header, Height, Time, ValidatorIndex, VotingRecord, planted_bug};
 
 use super::Consensus;
-use crate::leaders::{LeaderFault, LeaderLink, Observation, Policy, Role};
+use crate::leaders::{LeaderFault, LeaderLink, Observation, Policy, Role, Tip};
 use crate::{ConsensusMessage, Effect, Proposal, Recipients, RoundTrips};
 
 impl Consensus {
@@ -51,6 +51,31 @@ impl Consensus {
         takeovers.followed_at.filter(|_| takeovers.first_round > self.core.get_highest_id().0)
     }
 
+    /// Returns the parent of the tip, while a standby's block may still replace the tip. The leader
+    /// cannot know whether its last proposal has left in time.
+    fn find_contested_parent(&self) -> Option<Tip> {
+        let is_contested =
+            self.monitor.held_until.is_some() || self.outbox.is_own(self.leadership.leader);
+        let tip = self.leadership.tip.filter(|_| is_contested && !self.monitor.awaits_leader())?;
+        let (round, hash) = self.core.tree.get_node(&tip.hash)?.get_parent_id();
+        Some(Tip { round, hash, height: Height(tip.height.0.checked_sub(1)?) })
+    }
+
+    pub(super) fn is_claim(&self, header: &Header) -> bool {
+        let mut parents = self.leadership.tip.into_iter().chain(self.find_contested_parent());
+        parents.any(|parent| self.leadership.is_claim(header, parent))
+    }
+
+    /// Call it after accepting a proposal.
+    pub(super) fn hold_late_vote(&mut self) {
+        let (monitor, condition) = (&self.monitor, &self.condition);
+        let policy =
+            Policy { monitor, condition, leader_link: LeaderLink::Connected(Duration::ZERO) };
+        let is_contestable =
+            !self.leadership.standbys.is_empty() && !self.outbox.is_own(self.leadership.leader);
+        self.monitor.held_until = policy.find_vote_hold_end().filter(|_| is_contestable);
+    }
+
     fn find_takeover_role(&self, get_round_trip: RoundTrips) -> Option<Role> {
         let leadership = &self.leadership;
         if leadership.takeovers.claim.is_some() {
@@ -73,6 +98,10 @@ impl Consensus {
         get_round_trip: RoundTrips,
         now: Duration,
     ) {
+        if !self.outbox.is_own(self.leadership.leader) && self.leadership.takeovers.claim.is_none()
+        {
+            self.monitor.held_until.take_if(|end| self.outbox.poll_deadline(*end, now));
+        }
         let Some(role) = self.find_takeover_role(get_round_trip) else { return };
         let policy = self.get_policy(get_round_trip);
         let (hold_end, can_take_over) = (policy.get_hold_end(now), policy.can_take_over());
@@ -93,6 +122,11 @@ impl Consensus {
         let (epoch, leader) = (self.context.epoch, self.leadership.leader);
         tracing::info!(%epoch, %round, leader, standby, "a standby takes over");
         leader.into_iter().for_each(|leader| self.health[leader].record_replacement(now));
+        let is_tip_replaced = round < self.leadership.get_next_round();
+        if let Some(parent) = self.find_contested_parent().filter(|_| is_tip_replaced) {
+            self.leadership.tip = Some(parent);
+            self.outbox.effects.push_back(Effect::BranchChanged);
+        }
         self.leadership.install_standby(standby, round);
         self.leadership.takeovers.followed_at = Some(now);
         self.monitor.record_new_leader(0, now);

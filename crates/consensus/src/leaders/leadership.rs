@@ -100,7 +100,7 @@ impl Leadership {
     }
 
     /// Takes the standbys of the previous epoch's `tail`, and its leader if that has replaced this
-    /// epoch's first one there. Returns whether both epochs have the same leader. `find_index` maps
+    /// epoch's first one there. Returns whether the first leader has led that tail. `find_index` maps
     /// an index of that epoch to one of this epoch.
     pub fn follow_tail(
         &mut self,
@@ -114,7 +114,7 @@ impl Leadership {
         if let Some(leader) = tail_leader.filter(|_| is_replaced && tail_leader != self.leader) {
             self.install_standby(leader, Term::FIRST.get_first_round());
         }
-        tail_leader == self.leader
+        is_replaced || tail_leader == self.leader
     }
 
     pub fn start_term(&mut self, term: Term, timeout_count: u64) {
@@ -149,10 +149,11 @@ impl Leadership {
     }
 
     /// Whether `header` is from a standby that may still take over, and continues the followed
-    /// branch. It may overtake the leader's last proposal.
-    pub fn is_claim(&self, header: &Header) -> bool {
-        let (Header { round, proposer, .. }, next_round) = (header, self.get_next_round());
-        let is_child = self.tip.is_some_and(|tip| tip.hash == header.get_parent_hash());
+    /// branch after `parent`. It may overtake the leader's last proposal.
+    pub fn is_claim(&self, header: &Header, parent: Tip) -> bool {
+        let Header { round, proposer, .. } = header;
+        let next_round = parent.round.next().max(self.term.get_first_round());
+        let is_child = parent.hash == header.get_parent_hash();
         self.standbys.contains(proposer)
             && !self.takeovers.spent_standbys.contains(proposer)
             && self.leader.is_some_and(|leader| leader != *proposer)

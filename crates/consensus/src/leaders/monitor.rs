@@ -32,7 +32,8 @@ pub(crate) struct LeaderMonitor {
     pub term_started_at: Duration,
     /// Whether an item that this node forwarded is in no block.
     pub is_overdue: bool,
-    /// This node leads and is late, so it proposes nothing before this time.
+    /// The leader is late, so this node neither proposes nor votes before this time, unless it follows
+    /// a standby.
     pub held_until: Option<Duration>,
     /// When this node resumed from its first stall since the last commit.
     pub(super) resumed_at: Option<Duration>,
@@ -81,7 +82,7 @@ impl LeaderMonitor {
         *self = Self { backoff: self.backoff, inherited, ..Self::new(chain_time_ms, now) };
     }
 
-    /// The epoch's first block follows the last message of the `tail`, if both have the same leader.
+    /// The epoch's first block follows the last message of the `tail`, if its leader has led that too.
     pub fn follow_tail(&mut self, tail: &Self, is_leader_continuing: bool) {
         self.expected_gap = ExpectedGap::NewLeader;
         if is_leader_continuing {

@@ -9,10 +9,10 @@
 //!
 //! | Takeover margins after a proposal was due | What happens |
 //! | --- | --- |
-//! | 1/2 | A voter would follow a claim |
-//! | 2/3 | The leader holds its block back |
+//! | 1/2 | A voter would follow a claim, and withholds its vote for a block of the leader |
+//! | 3/4 | The leader holds its block back |
 //! | 1 | The first standby claims the term |
-//! | 2 | The leader proposes after all, unless it has a claim |
+//! | 2 | Without a claim, the leader proposes and the voters vote after all |
 //! | 5/2, and a round trip | The second standby claims the term |
 //! | 3 or later | Voters complain |
 
@@ -130,7 +130,7 @@ impl Policy<'_> {
             // A standby resends a block that the leader stopped sending, and its claim follows that.
             Role::Voter if monitor.last_lateness > margin / 2 => monitor.last_message_at,
             Role::Voter => due_at + first_margin / 2,
-            Role::Leader => due_at + first_margin * 2 / 3,
+            Role::Leader => due_at + first_margin * 3 / 4,
             Role::Standby { rank: 0, .. } => due_at + first_margin + read_time,
             Role::Standby { rank, round_trip } => {
                 let rank_delay = margin * 3 / 2 + round_trip + condition.get_load_allowance();
@@ -143,7 +143,19 @@ impl Policy<'_> {
     /// stall, that claim is already in its sockets.
     pub fn get_hold_end(self, now: Duration) -> Duration {
         let margin = self.get_takeover_margin();
-        (self.get_proposal_deadline() + 2 * margin).max(now + margin / 2)
+        // The standby of a slow leader may be slow too.
+        let is_resigned = self.monitor.expected_gap == ExpectedGap::Resigned;
+        let allowance = self.condition.get_load_allowance() * is_resigned.into();
+        (self.get_proposal_deadline() + 2 * margin + allowance).max(now + margin / 2)
+    }
+
+    /// Returns until when a voter withholds its vote for the last proposal, if that was late enough to
+    /// have crossed a standby's claim. The next proposal ends the wait too.
+    pub fn find_vote_hold_end(self) -> Option<Duration> {
+        let (lateness, margin) = (self.monitor.last_lateness, self.get_takeover_margin());
+        let remaining_time = (2 * margin).checked_sub(lateness)?;
+        (lateness > margin / 2 && self.can_take_over())
+            .then(|| self.monitor.last_message_at + remaining_time)
     }
 
     /// An overloaded node cannot tell silence from slowness, and would lead no better.

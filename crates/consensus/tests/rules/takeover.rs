@@ -125,6 +125,22 @@ fn a_standby_of_an_expired_term_claims_it_before_it_hands_over() {
 }
 
 #[test]
+fn a_claim_replaces_a_late_block_for_which_the_voter_has_not_voted() {
+    for (delay_ms, claim_delay_ms, expects_vote) in [(25, 5, false), (85, 5, true), (85, 60, false)]
+    {
+        let mut committee = Committee::new();
+        let first = deliver_leader_block(&mut committee, None, &[STANDBY]);
+        advance_time(&mut committee, delay_ms);
+        deliver_leader_block(&mut committee, Some(&first), &[STANDBY]);
+        advance_time(&mut committee, claim_delay_ms);
+        let claim = build_claim(&first, STANDBY);
+        assert!(!committee.request_vote(&claim, None));
+        let has_voted = committee.request_vote(&claim, None);
+        assert_eq!(has_voted, expects_vote, "after {delay_ms} and {claim_delay_ms} ms");
+    }
+}
+
+#[test]
 fn a_voter_follows_a_claim_at_once_if_the_block_before_it_was_late() {
     for (delay_ms, is_followed) in [(25 + MARGIN_MS / 2, false), (25 + MARGIN_MS, true)] {
         let mut committee = Committee::new();

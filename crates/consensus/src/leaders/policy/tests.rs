@@ -54,14 +54,14 @@ fn the_voters_and_the_leader_are_ready_before_a_standby_takes_over() {
     let create_standby = |rank| Role::Standby { rank, round_trip: Duration::from_millis(50) };
     let roles = [Role::Voter, Role::Leader, create_standby(0), create_standby(1)];
     for (events, expected_ms) in [
-        (&[][..], [230, 240, 260, 400]),
-        (&[(20, Tail)], [150, 160, 180, 320]),
-        (&[(0, Proposal(25))], [55, 65, 85, 225]),
-        (&[(0, Proposal(25)), (50, Proposal(25))], [105, 115, 135, 275]),
-        (&[(0, Proposal(25)), (100, Proposal(25))], [100, 165, 185, 325]),
+        (&[][..], [230, 245, 260, 400]),
+        (&[(20, Tail)], [150, 165, 180, 320]),
+        (&[(0, Proposal(25))], [55, 70, 85, 225]),
+        (&[(0, Proposal(25)), (50, Proposal(25))], [105, 120, 135, 275]),
+        (&[(0, Proposal(25)), (100, Proposal(25))], [100, 170, 185, 325]),
         (&[(10, Proposal(0))], [10, 10, 10, 210]),
         (&[(0, Proposal(300)), (0, Disconnection)], [50, 50, 50, 250]),
-        (&[(0, Timeouts(3)), (0, Proposal(25))], [85, 105, 145, 375]),
+        (&[(0, Timeouts(3)), (0, Proposal(25))], [85, 115, 145, 375]),
     ] {
         let get_times =
             |policy: Policy| roles.map(|role| policy.get_takeover_time(role).as_millis());
@@ -75,6 +75,15 @@ fn a_late_leader_waits_for_a_claim_however_long_it_was_stalled() {
         let now = Duration::from_millis(now_ms);
         let hold_end = apply_policy(&[(0, Proposal(25))], |policy| policy.get_hold_end(now));
         assert_eq!(hold_end.as_millis(), expected_ms, "at {now:?}");
+    }
+}
+
+#[test]
+fn a_voter_withholds_its_vote_for_a_proposal_that_may_have_crossed_a_claim() {
+    for (arrival_ms, expected_ms) in [(55, None), (56, Some(145)), (145, Some(145)), (146, None)] {
+        let events = [(0, Proposal(25)), (arrival_ms, Proposal(25))];
+        let hold_end = apply_policy(&events, |policy| policy.find_vote_hold_end());
+        assert_eq!(hold_end.map(|end| end.as_millis()), expected_ms, "at {arrival_ms} ms");
     }
 }
 
