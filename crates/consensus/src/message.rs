@@ -113,6 +113,8 @@ pub enum ConsensusMessage {
         id: u64,
         /// How long the sender's votes wait for its disk and its signer.
         sync_delay_ms: u16,
+        /// How long work has last waited on the sender's host.
+        delay_ms: u16,
         /// For how long the sender has run without a stall since its recovery. It is `None` before
         /// that recovery, when the sender could not lead the next term.
         available_ms: Option<u16>,

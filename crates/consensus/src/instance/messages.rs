@@ -77,7 +77,9 @@ impl Consensus {
                 self.outbox.send_message([sender], pong);
             }
             (
-                ConsensusMessage::Pong { id, sync_delay_ms, available_ms, can_sign, .. },
+                ConsensusMessage::Pong {
+                    id, sync_delay_ms, delay_ms, available_ms, can_sign, ..
+                },
                 Some(sender),
             ) => {
                 let limit = if planted_bug!("pause-as-sync-delay") {
@@ -89,7 +91,8 @@ impl Consensus {
                 if let Some(delay) = self.condition.record_pong((id, sender), sync_delay, now)
                     && !self.outbox.is_own(sender)
                 {
-                    self.resignation.ping_delays.record_delay(delay);
+                    let peer_delay = Duration::from_millis(delay_ms.into());
+                    self.resignation.record_pong(delay.max(self.own_votes.sync_delay), peer_delay);
                 }
                 self.health[sender].unanswered_pings.take_if(|_| can_sign);
                 if let Some(available_ms) = available_ms {
@@ -116,6 +119,12 @@ impl Consensus {
             epoch: self.context.epoch,
             id,
             sync_delay_ms: self.own_votes.sync_delay.as_millis().try_into().unwrap_or(u16::MAX),
+            delay_ms: self
+                .resignation
+                .get_latest_delay()
+                .as_millis()
+                .try_into()
+                .unwrap_or(u16::MAX),
             available_ms: can_lead.then_some(available_ms.try_into().unwrap_or(u16::MAX)),
             can_sign: can_lead && self.own_votes.can_sign(now),
             clock: Default::default(),

@@ -18,13 +18,12 @@ impl Consensus {
 
     /// Records how long this leader has waited for a payload.
     pub fn record_build_delay(&mut self, delay: Duration) {
-        self.resignation.build_delays.record_delay(delay);
+        self.resignation.build_delay = delay;
     }
 
     /// Reports this leader's delay in `proposal`, and resigns with it if that delay is too long.
     pub(super) fn report_own_delay(&mut self, proposal: &mut Proposal, now: Duration) {
-        let (delay, round) =
-            (self.resignation.get_own_delay(self.own_votes.sync_delay), proposal.header.round);
+        let (delay, round) = (self.resignation.get_persistent_delay(), proposal.header.round);
         proposal.delay_ms = delay.as_millis().try_into().unwrap_or(u16::MAX);
         // A standby could not propose past a full window, and the rest of a tail is due at once.
         let can_resign = !proposal.routing.standbys.is_empty()
@@ -33,7 +32,7 @@ impl Consensus {
             && self.core.boundary.is_none()
             && self.is_term_settled(now)
             && !self.leadership.takeovers.has_resigned;
-        if can_resign && self.resignation.should_resign(&self.condition, delay) {
+        if can_resign && self.resignation.should_resign(&self.condition) {
             tracing::info!(epoch = %self.context.epoch, %round, ?delay, "this leader is slow, so it resigns");
             (proposal.max_gap_ms, self.leadership.takeovers.has_resigned) = (0, true);
         }
@@ -86,7 +85,11 @@ impl Consensus {
             return self.monitor.held_until.is_none().then_some(Role::Leader);
         }
         let rank = leadership.find_standby_rank(self.outbox.own_index?)? as u32;
-        let round_trip = get_round_trip(first_standby).unwrap_or_default();
+        let round_trip = get_round_trip(first_standby);
+        let are_both_disconnected =
+            round_trip.or_else(|| get_round_trip(leadership.leader?)).is_none();
+        let (rank, round_trip) =
+            (if are_both_disconnected { 0 } else { rank }, round_trip.unwrap_or_default());
         self.get_uncertified_takeover_time().is_none().then_some(Role::Standby { rank, round_trip })
     }
 

@@ -113,22 +113,26 @@ impl Policy<'_> {
             }
     }
 
+    /// A node that wakes late was stalled itself, and has yet to read its sockets.
+    fn get_read_time(self) -> Duration {
+        self.condition.own_delay * 3 / 2
+    }
+
     /// Returns when `role` gives up on the leader's next proposal.
     pub fn get_takeover_time(self, role: Role) -> Duration {
         let (monitor, condition) = (self.monitor, self.condition);
         let (mut due_at, margin) = (self.get_proposal_deadline(), self.get_takeover_margin());
         let mut first_margin = margin;
-        if monitor.expected_gap == ExpectedGap::Resigned {
-            first_margin = Duration::ZERO;
-        } else if let LeaderLink::Disconnected = self.leader_link {
-            due_at = due_at.min(monitor.last_message_at + 2 * condition.tuning.block_interval);
-            first_margin = Duration::ZERO;
+        // Neither a resignation nor a closed connection is followed by a proposal.
+        if monitor.expected_gap == ExpectedGap::Resigned
+            || matches!(self.leader_link, LeaderLink::Disconnected)
+        {
+            (due_at, first_margin) = (monitor.last_message_at, Duration::ZERO);
         }
-        // A standby that wakes late was stalled itself, and has yet to read its sockets.
-        let read_time = condition.own_delay * 3 / 2;
+        let read_time = self.get_read_time();
         match role {
             // A standby resends a block that the leader stopped sending, and its claim follows that.
-            Role::Voter if monitor.last_lateness > margin / 2 => monitor.last_message_at,
+            Role::Voter if monitor.held_until.is_some() => monitor.last_message_at,
             Role::Voter => due_at + first_margin / 2,
             Role::Leader => due_at + first_margin * 3 / 4,
             Role::Standby { rank: 0, .. } => due_at + first_margin + read_time,
@@ -146,7 +150,8 @@ impl Policy<'_> {
         // The standby of a slow leader may be slow too.
         let is_resigned = self.monitor.expected_gap == ExpectedGap::Resigned;
         let allowance = self.condition.get_load_allowance() * is_resigned.into();
-        (self.get_proposal_deadline() + 2 * margin + allowance).max(now + margin / 2)
+        (self.get_proposal_deadline() + 2 * margin + allowance)
+            .max(now + self.get_read_time().max(margin / 2))
     }
 
     /// Returns until when a voter withholds its vote for the last proposal, if that was late enough to
@@ -154,7 +159,8 @@ impl Policy<'_> {
     pub fn find_vote_hold_end(self) -> Option<Duration> {
         let (lateness, margin) = (self.monitor.last_lateness, self.get_takeover_margin());
         let remaining_time = (2 * margin).checked_sub(lateness)?;
-        (lateness > margin / 2 && self.can_take_over())
+        // An overloaded voter may be the cause of the lateness, and would get a claim too late as well.
+        (lateness > margin / 2 && self.condition.own_delay <= margin / 2)
             .then(|| self.monitor.last_message_at + remaining_time)
     }
 

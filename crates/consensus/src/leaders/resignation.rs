@@ -1,7 +1,8 @@
 //! A leader whose own host is slow asks its standby to take over.
 //!
-//! Each proposal reports its leader's delay. A leader resigns only if it is much slower than the
-//! previous one was, so a general shortage, or a load that slows any leader, causes one resignation.
+//! Each pong and each proposal reports its sender's delay. A leader stays if most peers are slow too,
+//! and unless it is much slower than the previous one was. So a general shortage causes no resignation,
+//! and a load that slows any leader causes one.
 
 use std::time::Duration;
 
@@ -9,47 +10,47 @@ use handoff_types::compute_transfer_time;
 
 use crate::condition::NetworkCondition;
 
-const SAMPLE_COUNT: usize = 5;
-
-/// The last samples of one delay. Only the lowest counts, which neither one stall nor slow peers raise.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct RecentDelays([Duration; SAMPLE_COUNT]);
-
-impl RecentDelays {
-    pub fn record_delay(&mut self, delay: Duration) {
-        self.0.rotate_right(1);
-        self.0[0] = delay;
-    }
-
-    fn get_lowest(&self) -> Duration {
-        self.0.into_iter().min().unwrap_or_default()
-    }
-}
+const SAMPLE_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Resignation {
-    /// What this node's pings took beyond their round trips: its mailbox, its network thread and its link.
-    pub ping_delays: RecentDelays,
-    /// How long the payload actor took to answer this leader's requests.
-    pub build_delays: RecentDelays,
+    /// This node's delay at each of the last pongs, and the delay that the pong reported. Newest first.
+    samples: [(Duration, Duration); SAMPLE_COUNT],
+    /// How long the payload actor took to answer this leader's last request.
+    pub build_delay: Duration,
     /// The delay in the last proposal of another leader.
     previous_leader_delay: Duration,
 }
 
 impl Resignation {
+    /// `own_delay` is what the ping took beyond its round trip, which covers this node's mailbox, network
+    /// thread and link, or what its votes wait for the disk if that is longer.
+    pub fn record_pong(&mut self, own_delay: Duration, peer_delay: Duration) {
+        self.samples.rotate_right(1);
+        self.samples[0] = (own_delay.max(self.build_delay), peer_delay);
+    }
+
     pub fn record_other_leader(&mut self, delay: Duration) {
-        (self.previous_leader_delay, self.build_delays) = (delay, RecentDelays::default());
+        (self.previous_leader_delay, self.build_delay) = (delay, Duration::ZERO);
     }
 
-    /// `sync_delay` is how long this node's votes wait for its disk and its signer.
-    pub fn get_own_delay(&self, sync_delay: Duration) -> Duration {
-        self.ping_delays.get_lowest().max(self.build_delays.get_lowest()).max(sync_delay)
+    /// A pong reports it, so the peers show a general shortage before it persists at the leader.
+    pub fn get_latest_delay(&self) -> Duration {
+        self.samples[0].0
     }
 
-    pub fn should_resign(&self, condition: &NetworkCondition, own_delay: Duration) -> bool {
+    /// Neither one stall nor a few slow peers raise it.
+    pub fn get_persistent_delay(&self) -> Duration {
+        self.samples.into_iter().map(|(own_delay, _)| own_delay).min().unwrap_or_default()
+    }
+
+    pub fn should_resign(&self, condition: &NetworkCondition) -> bool {
+        let max_delay = condition.tuning.max_leader_delay;
         let allowance =
             2 * self.previous_leader_delay + compute_transfer_time(2 * condition.block_bytes);
-        own_delay.saturating_sub(allowance) > condition.tuning.max_leader_delay
+        let slow_peers = self.samples.iter().filter(|(_, peer_delay)| *peer_delay > max_delay / 2);
+        self.get_persistent_delay().saturating_sub(allowance) > max_delay
+            && 2 * slow_peers.count() < SAMPLE_COUNT
     }
 }
 
@@ -61,26 +62,30 @@ mod tests {
     use crate::TuningProfile;
 
     #[test]
-    fn a_leader_resigns_if_it_is_persistently_much_slower_than_the_previous_one() {
+    fn a_leader_resigns_if_it_is_persistently_slower_than_the_previous_one_and_its_peers() {
         let condition = NetworkCondition::new(TuningProfile::new(&Parameters::default(), 4, false));
-        for (previous_ms, ping_ms, build_ms, sync_ms, expected) in [
-            (0, [30; 5], [30; 5], 30, false),
-            (0, [31; 5], [0; 5], 0, true),
-            (0, [0; 5], [31; 5], 0, true),
-            (0, [0; 5], [0; 5], 31, true),
-            (0, [500, 500, 500, 500, 5], [5, 500, 500, 500, 500], 0, false),
-            (80, [190; 5], [190; 5], 190, false),
-            (80, [191; 5], [0; 5], 0, true),
+        for (previous_ms, build_ms, own_ms, peer_ms, expected) in [
+            (0, 30, [30; 8], [0; 8], false),
+            (0, 0, [31; 8], [0; 8], true),
+            (0, 31, [0; 8], [0; 8], true),
+            (0, 0, [500, 500, 500, 5, 500, 500, 500, 500], [0; 8], false),
+            (0, 0, [500; 8], [15, 15, 15, 15, 15, 900, 900, 900], true),
+            (0, 0, [500; 8], [0, 0, 0, 0, 16, 16, 16, 16], false),
+            (80, 0, [190; 8], [0; 8], false),
+            (80, 0, [191; 8], [0; 8], true),
         ] {
             let mut resignation = Resignation::default();
             resignation.record_other_leader(Duration::from_millis(previous_ms));
-            for (ping_ms, build_ms) in ping_ms.into_iter().zip(build_ms) {
-                resignation.ping_delays.record_delay(Duration::from_millis(ping_ms));
-                resignation.build_delays.record_delay(Duration::from_millis(build_ms));
+            resignation.build_delay = Duration::from_millis(build_ms);
+            for (own_ms, peer_ms) in own_ms.into_iter().zip(peer_ms) {
+                resignation
+                    .record_pong(Duration::from_millis(own_ms), Duration::from_millis(peer_ms));
             }
-            let own_delay = resignation.get_own_delay(Duration::from_millis(sync_ms));
-            let actual = resignation.should_resign(&condition, own_delay);
-            assert_eq!(actual, expected, "{own_delay:?} after a leader with {previous_ms} ms");
+            let actual = resignation.should_resign(&condition);
+            assert_eq!(
+                actual, expected,
+                "{own_ms:?} and {build_ms} ms after {previous_ms} ms, beside {peer_ms:?}"
+            );
         }
     }
 }

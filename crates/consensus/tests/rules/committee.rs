@@ -214,6 +214,7 @@ impl Committee {
                     epoch,
                     id,
                     sync_delay_ms: 0,
+                    delay_ms: 0,
                     available_ms: None,
                     can_sign: false,
                     clock: Default::default(),

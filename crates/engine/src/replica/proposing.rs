@@ -142,7 +142,10 @@ impl Replica {
         let validators = live.state.get_validators();
         let get_stake =
             |peer: &_| validators.find_identity(peer).map(|index| validators[index].stake);
-        recipients.sort_by_cached_key(|peer| Reverse(get_stake(peer)));
+        // A standby that lacked a block which some voters have would split the votes.
+        let standbys =
+            Vec::from_iter(proposal.routing.standbys.iter().map(|index| live.get_identity(*index)));
+        recipients.sort_by_cached_key(|peer| Reverse((standbys.contains(peer), get_stake(peer))));
         let max_inline_bytes = FlowTuning::new(self.options.has_shared_cores).max_inline_bytes;
         let payload_bytes = get_encoded_size(&payload);
         // The copies for the non-voters leave last, and delay no vote.

@@ -116,7 +116,7 @@ fn validators_that_stopped_before_a_switch_do_not_delay_the_next_epoch() -> Outc
 }
 
 #[test]
-fn a_standby_replaces_a_disconnected_leader_after_two_block_intervals() -> Outcome {
+fn a_standby_replaces_a_disconnected_leader_at_once() -> Outcome {
     let mut simulation = start_shared_network(5, 60_000)?;
     let (leader, mut nodes) = (simulation.find_leader().unwrap(), list_nodes(&simulation));
     nodes.retain(|node| *node != leader);

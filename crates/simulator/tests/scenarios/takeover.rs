@@ -178,7 +178,7 @@ fn count_changes_on_slow_hosts(
 }
 
 #[test]
-fn a_slow_leader_resigns_and_its_standby_keeps_the_term_even_if_it_is_as_slow() -> Outcome {
+fn a_slow_leader_resigns_unless_its_peers_are_slow_too() -> Outcome {
     type Row = (bool, fn(&mut Hardware));
     let rows: [Row; 4] = [
         (false, |hardware| hardware.sync_ms = 300),
@@ -187,7 +187,11 @@ fn a_slow_leader_resigns_and_its_standby_keeps_the_term_even_if_it_is_as_slow() 
         (true, |hardware| hardware.delay_ms = 20),
     ];
     for (index, (is_general, slow_down)) in rows.into_iter().enumerate() {
-        assert_eq!(count_changes_on_slow_hosts(is_general, slow_down)?, (1, 0), "row {index}");
+        assert_eq!(
+            count_changes_on_slow_hosts(is_general, slow_down)?,
+            (u64::from(!is_general), 0),
+            "row {index}"
+        );
     }
     Ok(())
 }

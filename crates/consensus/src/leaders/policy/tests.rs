@@ -37,6 +37,8 @@ fn apply_policy<T>(events: &[(u64, Event)], decide: impl FnOnce(Policy) -> T) ->
             Proposal(max_gap_ms) => {
                 let header = Header { round, ..Header::default() };
                 monitor.record_proposal(condition, &header, max_gap_ms, now);
+                let policy = Policy { monitor: &monitor, condition, leader_link };
+                monitor.held_until = policy.find_vote_hold_end();
             }
             Commit => _ = monitor.record_commit(condition, (round, true), now),
             Tail => monitor.follow_tail(&LeaderMonitor::new(0, now), true),
@@ -60,7 +62,7 @@ fn the_voters_and_the_leader_are_ready_before_a_standby_takes_over() {
         (&[(0, Proposal(25)), (50, Proposal(25))], [105, 120, 135, 275]),
         (&[(0, Proposal(25)), (100, Proposal(25))], [100, 170, 185, 325]),
         (&[(10, Proposal(0))], [10, 10, 10, 210]),
-        (&[(0, Proposal(300)), (0, Disconnection)], [50, 50, 50, 250]),
+        (&[(0, Proposal(300)), (0, Disconnection)], [0, 0, 0, 200]),
         (&[(0, Timeouts(3)), (0, Proposal(25))], [85, 115, 145, 375]),
     ] {
         let get_times =
