@@ -123,14 +123,14 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     if ledger.get_head().height == Height(0) {
         storage.mark_history_unconfirmed()?;
     }
-    replica.is_history_unconfirmed = storage.is_history_unconfirmed()?;
+    replica.status.is_history_unconfirmed = storage.is_history_unconfirmed()?;
     if verdict == Some(WitnessVerdict::Current) {
         replica.record_witness();
     }
     let head_commit =
         recovered.last_commit.filter(|(height, _)| *height == ledger.get_head().height);
     replica.journaled_commit = head_commit.map(|(_, proof)| proof.get_commit().0);
-    replica.pending_count = payload.pending_count.clone();
+    replica.status.pending_count = payload.pending_count.clone();
     let actors = Actors {
         replica: Box::new(ConflictGuard { replica, storage: storage.clone() }),
         journal: Box::new(journal),

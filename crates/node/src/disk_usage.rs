@@ -29,14 +29,15 @@ impl DiskMonitor {
     pub(crate) fn measure_usage(&mut self, now: Duration) -> Option<DiskUsage> {
         if self.samples.back().is_none_or(|(sampled_at, _)| now >= *sampled_at + SAMPLE_INTERVAL) {
             let statistics = rustix::fs::statvfs(&self.directory).ok();
-            self.usage = statistics.filter(|it| it.f_blocks > 0).map(|it| {
-                let available_bytes = it.f_bavail.saturating_mul(it.f_frsize);
-                DiskUsage {
-                    available_bytes,
-                    total_bytes: it.f_blocks.saturating_mul(it.f_frsize),
-                    full_in_ms: self.record_sample(now, available_bytes),
-                }
-            });
+            self.usage =
+                statistics.filter(|statistics| statistics.f_blocks > 0).map(|statistics| {
+                    let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+                    DiskUsage {
+                        available_bytes,
+                        total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
+                        full_in_ms: self.record_sample(now, available_bytes),
+                    }
+                });
         }
         self.usage
     }

@@ -99,7 +99,8 @@ fn build_validator_record(
         replica.iter_members().filter(is_match).map(|member| member.account).collect();
     let pending = replica.head_state.list_pending_validators();
     if !pending.iter().any(|member| accounts.contains(&member.account)) {
-        accounts.extend(previous.iter().flat_map(|it| list_accounts_at_address(replica, it)));
+        accounts
+            .extend(previous.iter().flat_map(|record| list_accounts_at_address(replica, record)));
     }
     let members = replica.iter_members().filter(|member| accounts.contains(&member.account));
     let keys: BTreeSet<_> = members.map(|member| member.identity_key).collect();

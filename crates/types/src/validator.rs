@@ -134,6 +134,21 @@ impl ValidatorSet {
         order
     }
 
+    /// Returns the highest value that more than 1/3 of the stake, and so an honest validator, reaches.
+    /// Each validator has at most one of `values`.
+    pub fn find_confirmed_value<T: Ord>(
+        &self,
+        values: impl IntoIterator<Item = (T, ValidatorIndex)>,
+    ) -> Option<T> {
+        let mut values = Vec::from_iter(values);
+        values.sort_unstable();
+        let mut stake = 0;
+        values.into_iter().rev().find_map(|(value, index)| {
+            stake += self.sum_stake([index]);
+            (stake >= self.get_required_stake(Threshold::OneThird)).then_some(value)
+        })
+    }
+
     pub fn find_identity(&self, identity_key: &PublicKey) -> Option<ValidatorIndex> {
         self.index_by_identity.get(identity_key).copied()
     }

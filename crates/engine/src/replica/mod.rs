@@ -22,12 +22,12 @@ mod peer_limits;
 mod progress;
 mod proposing;
 mod resumption;
+mod status;
 mod streaming;
 mod verification;
 mod vote_audit;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use handoff_chain::ChainReader;
@@ -78,6 +78,7 @@ pub(crate) struct Replica {
     generations: generations::Generations,
     penalties: Penalties,
     progress: progress::Progress,
+    pub status: status::StatusTracker,
     resumption: resumption::Resumption,
     verification: verification::VerificationQueue,
     vote_audits: vote_audit::VoteAudits,
@@ -85,20 +86,13 @@ pub(crate) struct Replica {
     leaderships: ingress::Leaderships,
     /// The first leader of the next epoch, if the uncommitted switch commits.
     predicted_leader: Option<PublicKey>,
-    /// The payload actor's gauge of the transactions that clients wait for.
-    pub pending_count: Arc<AtomicUsize>,
     /// The certificate that committed the head at the start. It can show a peer's record to be old.
     pub journaled_commit: Option<Certificate>,
     /// Records that the next post to the journal carries.
     unposted_records: Vec<JournalRecord>,
     unposted_witness: Option<WitnessUpdate>,
-    /// Whether the node began with an empty directory, and has not recovered since. It may then have
-    /// copied a discarded history, on which no nonce can commit.
-    pub is_history_unconfirmed: bool,
     next_tick_at: Option<Duration>,
     next_measurement_at: Duration,
-    timeout_count: u64,
-    takeover_count: u64,
 }
 
 impl Replica {
@@ -147,21 +141,18 @@ impl Replica {
             payloads: Default::default(),
             forks: Default::default(),
             floor_evidence: Default::default(),
-            pending_count: Arc::default(),
             journaled_commit: None,
             limits: Default::default(),
             streams: Default::default(),
             penalties: Default::default(),
             progress: Default::default(),
+            status: Default::default(),
             leaderships: Default::default(),
             predicted_leader: None,
             unposted_records: Vec::new(),
             unposted_witness: None,
-            is_history_unconfirmed: false,
             next_tick_at: None,
             next_measurement_at: Duration::ZERO,
-            timeout_count: 0,
-            takeover_count: 0,
         }
     }
 
@@ -218,9 +209,10 @@ impl Replica {
                     }
                     Effect::BranchChanged => has_left_branch = true,
                     Effect::TermTimedOut => {
-                        (has_left_branch, self.timeout_count) = (true, self.timeout_count + 1)
+                        (has_left_branch, self.status.timeout_count) =
+                            (true, self.status.timeout_count + 1)
                     }
-                    Effect::TakeoverCommitted => self.takeover_count += 1,
+                    Effect::TakeoverCommitted => self.status.takeover_count += 1,
                     Effect::ReportConflict(votes) => {
                         host.notify(Notification::Conflict(live.state.clone(), votes))
                     }
@@ -259,7 +251,7 @@ impl Replica {
         self.probe_disk(now);
         self.resumption.detect_stall(&self.epochs.current, now);
         self.generations.inform_peers(host);
-        if !self.progress.is_current || now >= self.next_measurement_at {
+        if !self.status.is_current() || now >= self.next_measurement_at {
             self.generations.request_proof(host);
         }
         self.probe_peers(host);
@@ -278,7 +270,7 @@ impl Replica {
 
     fn update_network_time(&mut self, now: Duration, host: &dyn Host) {
         let (live, progress) = (&self.epochs.current, &self.progress);
-        let committed_at = progress.last_live_commit_at.filter(|_| progress.is_current);
+        let committed_at = progress.last_live_commit_at.filter(|_| self.status.is_current());
         let chain_time = ChainTime {
             timestamp_ms: self.chain.get_head().timestamp_ms,
             commit_age: committed_at.map(|committed_at| now.saturating_sub(committed_at)),

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use handoff_consensus::{Consensus, ConsensusMessage, Vote};
-use handoff_types::{Epoch, PublicKey, Round, Threshold, ValidatorIndex, ValidatorSet};
+use handoff_types::{Epoch, PublicKey, Round, ValidatorIndex, ValidatorSet};
 
 use super::epochs::LiveEpoch;
 use crate::{Host, Message};
@@ -113,15 +113,12 @@ impl VoteAudits {
 
     /// Returns the latest time since which leaders with more than 1/3 of the stake have led.
     fn find_honest_lead_time(&self, validators: &ValidatorSet) -> Option<Duration> {
-        let mut leaders: Vec<_> = (self.led_at.iter())
-            .filter_map(|(identity, led_at)| Some((*led_at, validators.find_identity(identity)?)))
-            .collect();
-        leaders.sort_unstable();
-        let mut stake = 0;
-        leaders.into_iter().rev().find_map(|(led_at, index)| {
-            stake += validators.sum_stake([index]);
-            (stake >= validators.get_required_stake(Threshold::OneThird)).then_some(led_at)
-        })
+        let leaders = self.led_at.iter();
+        validators.find_confirmed_value(
+            leaders.filter_map(|(identity, led_at)| {
+                Some((*led_at, validators.find_identity(identity)?))
+            }),
+        )
     }
 
     /// Opens an audit of the connected validator with the oldest evidence, if one is due.

@@ -141,7 +141,7 @@ impl Replica {
             chain_time_ms: self.chain.get_head().timestamp_ms,
             last_commit_at: self.progress.last_live_commit_at.unwrap_or_default(),
             max_delay: self.get_base_timeout(),
-            is_current: self.progress.is_current,
+            is_current: self.status.is_current(),
             is_loaded,
             has_just_voted: &has_just_voted,
         };
@@ -155,7 +155,7 @@ impl Replica {
 
     /// Whether this node is a current validator of a chain with small blocks.
     pub(super) fn can_use_feed(&self, now: Duration) -> bool {
-        self.progress.is_current
+        self.status.is_current()
             && self.epochs.current.consensus.get_own_index().is_some()
             && self.streams.upstreams.get_primary().is_none()
             && !self.is_streaming_costly(now)
