@@ -13,7 +13,8 @@ count a distant or small validator whose votes no certificate needs, and a minor
 | **A request for a recent vote, which fails after leaders with more than 1/3 of the stake have led** | Chosen. [The manual](../../docs/participation.md#vote-audits) has the rules |
 
 A slow validator discards votes that a certificate has overtaken, so it might have none to show. It already signed one of them a second, to tell a slow disk from a failed one. That vote's
-payload may be unverified, so it is sent only once the commits have reached its round.
+payload may be unverified, so it is sent only once the commits have reached its round. The first version also sent such a vote after this node's timeout of its term. A campaign of 300 seeds
+missed that, since most seeds end before an audit, but the simulator's signing check caught it in `the_backoff_covers_a_slow_disk_that_no_ping_reveals`. A vote of an abandoned term now stays unsent.
 
 A wrong guess: any signature in a certificate first counted as evidence. But a withholder with a quarter of the stake leads every 40 s, and its own certificates have its vote. A leader's signature is now no
 evidence, and only a vote that arrives directly closes an audit.

@@ -332,9 +332,14 @@ impl Consensus {
         self.voter.as_ref()
     }
 
-    /// Returns a recent vote of this node for a round that the commits have reached.
-    pub fn get_decided_vote(&self) -> Option<&crate::Vote> {
-        self.own_votes.decided_vote.as_ref()
+    /// Returns a recent vote of this node for a round that the commits have reached. No vote leaves
+    /// this node after it has abandoned the vote's term.
+    pub fn get_decided_vote(&self, safety: &SafetyRules) -> Option<&crate::Vote> {
+        let abandoned_term = self.find_voting_record(safety)?.abandoned_term;
+        self.own_votes
+            .decided_vote
+            .as_ref()
+            .filter(|vote| vote.target.round.get_term() > abandoned_term)
     }
 
     pub fn get_own_index(&self) -> Option<ValidatorIndex> {

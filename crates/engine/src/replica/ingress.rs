@@ -136,7 +136,9 @@ impl Replica {
             }
             Message::VoteRequest { after } => {
                 self.limits.record_answer(source, 0);
-                if let Some(response) = build_response(&self.epochs.current.consensus, after) {
+                if let Some(response) =
+                    build_response(&self.epochs.current.consensus, &self.safety, after)
+                {
                     response.send(&[identity], host);
                 }
             }

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use handoff_consensus::{Consensus, ConsensusMessage, Vote};
+use handoff_signer::SafetyRules;
 use handoff_types::{Epoch, PublicKey, Round, ValidatorIndex, ValidatorSet};
 
 use super::epochs::LiveEpoch;
@@ -186,8 +187,12 @@ impl VoteAudits {
 }
 
 /// Returns the answer to a [`Message::VoteRequest`], if this node has a vote for it.
-pub(super) fn build_response(consensus: &Consensus, after: Position) -> Option<Message> {
-    let vote = consensus.get_decided_vote()?.clone();
+pub(super) fn build_response(
+    consensus: &Consensus,
+    safety: &SafetyRules,
+    after: Position,
+) -> Option<Message> {
+    let vote = consensus.get_decided_vote(safety)?.clone();
     ((vote.target.epoch, vote.target.round) > after)
         .then_some(Message::Consensus(ConsensusMessage::Vote(vote)))
 }
