@@ -13,13 +13,15 @@ use handoff_sync::ProgressEvidence;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
     Barrier, Block, Certificate, Channel, CommittedBlocks, Domain, Epoch, Hash, Height, Payload,
-    PublicKey, ReconfigurationCommand, Round, RoundTripReport, VoteDomains, encode,
+    PublicKey, ReconfigurationCommand, Round, RoundTripReport, VoteDomains, decode, encode,
 };
 
 use crate::{GenerationProof, Host, RelayPlan};
 
 /// A full payload with its header and certificates.
 pub const MAX_REPLICA_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + (256 << 10);
+/// Above a [`Message::Progress`] with six certificates of the largest set.
+const MAX_PERIODIC_BYTES: usize = 4 << 10;
 
 /// How a proposal's payload travels.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -127,6 +129,19 @@ impl Message {
     /// Whether `bytes` begin like [`Message::Generation`] or [`Message::GenerationProof`].
     pub(crate) fn is_generation_encoding(bytes: &[u8]) -> bool {
         matches!(bytes.first(), Some(4..6))
+    }
+
+    /// Whether `bytes` are a ping, a progress probe or an answer to one. No commit waits for those.
+    pub fn is_periodic_encoding(bytes: &[u8]) -> bool {
+        bytes.len() <= MAX_PERIODIC_BYTES
+            && matches!(
+                decode(bytes),
+                Ok(Self::Probe { .. }
+                    | Self::Progress { .. }
+                    | Self::Consensus(
+                        ConsensusMessage::Ping { .. } | ConsensusMessage::Pong { .. }
+                    ))
+            )
     }
 
     /// Returns the epoch of a message that only one epoch's consensus can handle.

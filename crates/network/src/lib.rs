@@ -84,6 +84,8 @@ pub struct Settings {
     pub resolve_name: ResolveName,
     /// The thread that performs handshakes calls this once, so that they yield to consensus.
     pub lower_thread_priority: fn(),
+    /// A slow relay passes on the other consensus messages first.
+    pub is_periodic_message: handoff_relay::IsPeriodic,
 }
 
 impl Settings {
@@ -101,6 +103,7 @@ impl Settings {
             max_descriptors: 512,
             resolve_name: Arc::new(|address| Ok(address.to_socket_addrs()?.collect())),
             lower_thread_priority: || {},
+            is_periodic_message: |_| false,
         }
     }
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use handoff_relay::{FairQueue, Flow, Output, Router};
+use handoff_relay::{Class, FairQueue, Flow, IsPeriodic, Output, Router};
 use handoff_signer::Keyring;
 use handoff_types::{Channel, Peer, PublicKey, Randomness};
 
@@ -35,10 +35,12 @@ pub(crate) enum RelayInput {
 }
 
 impl RelayInput {
-    fn find_flow(&self, router: &Router) -> Flow {
+    fn find_flow(&self, router: &Router, is_periodic: IsPeriodic) -> Flow {
         match self {
-            Self::Packet { peer, bytes, .. } => router.classify_packet(peer, bytes),
-            Self::Send { channel, .. } => Flow::Outbound(*channel),
+            Self::Packet { peer, bytes, .. } => router.classify_packet(peer, bytes, is_periodic),
+            Self::Send { channel, message, .. } => {
+                Flow::Outbound(Class::classify_message(*channel, message, is_periodic))
+            }
             Self::Members(_) | Self::Keyring(_) | Self::LinksChanged | Self::Stop => Flow::Control,
         }
     }
@@ -127,7 +129,8 @@ impl Mesh {
             };
             // Queued packets and messages keep their permits, so this loop ends.
             for input in first_input.into_iter().chain(inputs.try_iter()) {
-                queue.push_input(input.find_flow(&router), input, started_at.elapsed());
+                let flow = input.find_flow(&router, self.settings.is_periodic_message);
+                queue.push_input(flow, input, started_at.elapsed());
             }
             let (now, mut packet_permit) = (started_at.elapsed(), None);
             let input = queue.pop_input(now);

@@ -455,6 +455,7 @@ pub(crate) fn build_network_settings(
         max_observers: config.limits.max_observers,
         congestion_control: Some(config.congestion_control.clone()).filter(|name| !name.is_empty()),
         lower_thread_priority: process::lower_thread_priority,
+        is_periodic_message: handoff_engine::Message::is_periodic_encoding,
         max_descriptors: process::get_socket_limit(),
         ..Settings::new(genesis.spec.get_chain_id(), keyring.clone(), config.listen_address)
     }

@@ -26,5 +26,5 @@ mod router;
 
 pub use crate::dependence::does_quorum_depend_on;
 pub use crate::packet::{MAX_PACKET_BYTES, MAX_RELAYS};
-pub use crate::queue::{FairQueue, Flow};
+pub use crate::queue::{Class, FairQueue, Flow, IsPeriodic};
 pub use crate::router::{Output, Router};

@@ -11,8 +11,41 @@ use handoff_types::{Channel, PublicKey};
 
 /// An input of a flow that can expire is dropped after waiting this long.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
-/// An origin probes many routes at once, and repeats each probe that is acknowledged late.
-const PROBES_PER_TURN: usize = 8;
+/// A flow gains its weight as credit in each turn, and an input costs this much.
+const INPUT_COST: usize = 8;
+
+/// Returns whether a message on [`Channel::Consensus`] is sent by a timer, and only measures or asks.
+pub type IsPeriodic = fn(&[u8]) -> bool;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// The probes of routes, and their acknowledgements.
+    Probe,
+    Consensus,
+    /// See [`IsPeriodic`]. A stalled chain sends more of these than of all other messages.
+    Periodic,
+    /// Messages on `keys` and `sync` are large, and remain useful when they are late.
+    Background(Channel),
+}
+
+impl Class {
+    pub fn classify_message(channel: Channel, message: &[u8], is_periodic: IsPeriodic) -> Self {
+        match channel {
+            Channel::Consensus if is_periodic(message) => Self::Periodic,
+            Channel::Consensus => Self::Consensus,
+            Channel::Keys | Channel::Sync => Self::Background(channel),
+        }
+    }
+
+    pub fn get_weight(self) -> usize {
+        match self {
+            // An origin probes many routes at once, and repeats each probe that is acknowledged late.
+            Self::Probe => 8 * INPUT_COST,
+            Self::Consensus | Self::Background(_) => INPUT_COST,
+            Self::Periodic => 1,
+        }
+    }
+}
 
 /// Inputs that keep their order, and share one turn in each round.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,33 +53,35 @@ pub enum Flow {
     /// Changes of the links, the members or the keyring.
     Control,
     /// The messages that this node sends.
-    Outbound(Channel),
-    /// The packets of one origin on one link. `channel` is `None` for probes and acknowledgements.
-    Inbound { link: PublicKey, origin: PublicKey, channel: Option<Channel>, is_outdated: bool },
+    Outbound(Class),
+    /// The packets of one origin on one link.
+    Inbound { link: PublicKey, origin: PublicKey, class: Class, is_outdated: bool },
     /// Packets that are malformed, or whose link or origin is no member.
     Unattributed,
 }
 
 impl Flow {
-    fn get_inputs_per_turn(self) -> usize {
-        if matches!(self, Self::Inbound { channel: None, .. }) { PROBES_PER_TURN } else { 1 }
+    fn get_class(self) -> Option<Class> {
+        match self {
+            Self::Outbound(class) | Self::Inbound { class, .. } => Some(class),
+            Self::Control | Self::Unattributed => None,
+        }
     }
 
-    /// Messages on `keys` and `sync` are large, and remain useful when they are late.
+    fn get_weight(self) -> usize {
+        self.get_class().map_or(INPUT_COST, Class::get_weight)
+    }
+
     fn can_expire(self) -> bool {
-        matches!(
-            self,
-            Self::Outbound(Channel::Consensus)
-                | Self::Inbound { channel: None | Some(Channel::Consensus), .. }
-        )
+        !matches!(self.get_class(), None | Some(Class::Background(_)))
     }
 }
 
-/// A weighted round-robin queue. The host limits its size.
+/// A deficit round-robin queue. The host limits its size.
 pub struct FairQueue<T> {
     /// The inputs of each flow in `turns` with their arrival times, oldest first.
     inputs: BTreeMap<Flow, VecDeque<(T, Duration)>>,
-    /// Each flow that has inputs, with the number that its turn still covers.
+    /// Each flow that has inputs, with its credit.
     turns: VecDeque<(Flow, usize)>,
 }
 
@@ -63,7 +98,7 @@ impl<T> FairQueue<T> {
 
     pub fn push_input(&mut self, flow: Flow, input: T, now: Duration) {
         let inputs = self.inputs.entry(flow).or_insert_with(|| {
-            self.turns.push_back((flow, flow.get_inputs_per_turn()));
+            self.turns.push_back((flow, flow.get_weight()));
             VecDeque::new()
         });
         inputs.push_back((input, now));
@@ -71,16 +106,17 @@ impl<T> FairQueue<T> {
 
     /// Returns the oldest unexpired input of the next flow that has one.
     pub fn pop_input(&mut self, now: Duration) -> Option<T> {
-        while let Some((flow, remaining_count)) = self.turns.pop_front() {
+        while let Some((flow, credit)) = self.turns.pop_front() {
+            if credit < INPUT_COST {
+                self.turns.push_back((flow, credit + flow.get_weight()));
+                continue;
+            }
             let mut inputs = self.inputs.remove(&flow).expect("each flow in turns has inputs");
             let input = std::iter::from_fn(|| inputs.pop_front())
                 .find(|(_, arrived_at)| !flow.can_expire() || now < *arrived_at + MAX_QUEUE_DELAY);
             if !inputs.is_empty() {
                 self.inputs.insert(flow, inputs);
-                match remaining_count {
-                    1 => self.turns.push_back((flow, flow.get_inputs_per_turn())),
-                    _ => self.turns.push_front((flow, remaining_count - 1)),
-                }
+                self.turns.push_front((flow, credit - INPUT_COST));
             }
             if let Some((input, _)) = input {
                 return Some(input);

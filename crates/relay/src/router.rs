@@ -12,7 +12,7 @@ use crate::discovery::{Discovery, sample_members, select_path};
 use crate::packet::{
     Acknowledgement, Body, MAX_TARGETS, Packet, PacketError, Probe, UnverifiedPacket, create_nonce,
 };
-use crate::queue::Flow;
+use crate::queue::{Class, Flow, IsPeriodic};
 use crate::replay::{HighestSequences, ReplayWindow};
 use crate::route::Destination;
 
@@ -265,12 +265,18 @@ impl Router {
     }
 
     /// Returns the flow of a packet from `sender`, without verifying its signatures.
-    pub fn classify_packet(&self, sender: &Peer, bytes: &[u8]) -> Flow {
+    pub fn classify_packet(&self, sender: &Peer, bytes: &[u8], is_periodic: IsPeriodic) -> Flow {
         let flow = self.find_member(sender.get_identities()).and_then(|link| {
             let packet = UnverifiedPacket::decode(bytes).ok()?.packet;
             let origin = self.find_member(&packet.origin)?;
             let is_outdated = self.is_outdated(origin, &packet);
-            Some(Flow::Inbound { link, origin, channel: packet.get_message_channel(), is_outdated })
+            let class = match &packet.body {
+                Body::Message { channel, bytes, .. } => {
+                    Class::classify_message(*channel, bytes, is_periodic)
+                }
+                Body::Probe(_) | Body::Acknowledgement(_) => Class::Probe,
+            };
+            Some(Flow::Inbound { link, origin, class, is_outdated })
         });
         flow.unwrap_or(Flow::Unattributed)
     }

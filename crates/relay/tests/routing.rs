@@ -13,6 +13,7 @@ const GENESIS_HASH: Hash = Hash([1; 32]);
 /// The time step, and the delay of each link.
 const STEP: Duration = Duration::from_millis(20);
 const MESSAGE: &[u8] = b"application message";
+const PING: &[u8] = b"periodic message";
 
 /// The sender, the recipient and the bytes.
 type Packet = (usize, usize, Bytes);
@@ -87,7 +88,7 @@ impl Graph {
         for packet in std::mem::take(&mut self.in_flight) {
             let (peer, router) = (create_peer(packet.0), &mut self.routers[packet.1]);
             if self.max_packets_per_step.is_some() {
-                let flow = router.classify_packet(&peer, &packet.2);
+                let flow = router.classify_packet(&peer, &packet.2, |message| message == PING);
                 self.queues[packet.1].push_input(flow, packet, self.now);
             } else {
                 router.handle_packet(&peer, &packet.2, self.now);
@@ -459,6 +460,28 @@ fn slow_relays_keep_their_routes_while_all_validators_broadcast() {
         graph.run_for(STEP * 10);
     }
     assert_eq!(count_lost_routes(&graph), 0);
+}
+
+#[test]
+fn a_slow_relay_drops_periodic_messages_and_no_others() {
+    let mut graph = Graph::start_triple();
+    graph.max_packets_per_step = Some(4);
+    graph.events.clear();
+    for _ in 0..250 {
+        for message in [[MESSAGE; 3].as_slice(), &[PING; 8]].concat() {
+            graph.routers[0].send_message(&graph.identities[2], Channel::Consensus, message);
+        }
+        graph.run_step();
+    }
+    graph.run_for(STEP * 5);
+    let count_delivered = |message: &[u8]| {
+        let outputs = graph.events.iter().map(|(_, output)| output);
+        outputs
+            .filter(|output| matches!(output, Output::Message { bytes, .. } if bytes == message))
+            .count()
+    };
+    assert_eq!(count_delivered(MESSAGE), 750);
+    assert!((1..300).contains(&count_delivered(PING)), "{} pings", count_delivered(PING));
 }
 
 #[test]

@@ -1,6 +1,11 @@
 //! Links that fail between single pairs of nodes, and networks of several regions.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use handoff_engine::Message;
+use handoff_relay::Class;
+use handoff_types::{Channel, encode};
 
 use crate::admission::create_lan_config;
 use crate::{
@@ -182,21 +187,34 @@ fn a_burst_of_blocks_delays_an_observer_by_at_most_twice_its_transmission_time()
 }
 
 /// The filter models the relay threads at the only link between two halves, which handle 500 messages
-/// a second and drop those that would wait for 1 s.
+/// a second and drop those that would wait for 1 s. The classes of messages that have a backlog share
+/// that rate by their weights in the relay's queue.
 #[test]
-#[should_panic(expected = "transfers have not committed through the slow relay")]
 fn transfers_commit_through_a_relay_that_is_slower_than_the_traffic() {
     let mut simulation = start_configured_network(create_lan_config(20)).unwrap();
-    let mut busy_until = simulation.get_time();
+    let mut busy_until = BTreeMap::<Class, Duration>::new();
     simulation.set_filter(move |packet| {
         if (packet.sender < 10) == (packet.recipient < 10) {
             return Verdict::Deliver;
         }
-        let delay = busy_until.saturating_sub(packet.sent_at) + SECOND / 500;
+        let class = match packet.content {
+            Content::Consensus(message) => Class::classify_message(
+                Channel::Consensus,
+                &encode(message),
+                Message::is_periodic_encoding,
+            ),
+            Content::Sync(_) => Class::Background(Channel::Sync),
+            _ => Class::Background(Channel::Keys),
+        };
+        busy_until.retain(|_, time| *time > packet.sent_at);
+        let start = *busy_until.entry(class).or_insert(packet.sent_at);
+        let total_weight: usize = busy_until.keys().map(|class| class.get_weight()).sum();
+        let service_time = SECOND * total_weight as u32 / (500 * class.get_weight() as u32);
+        let delay = start + service_time - packet.sent_at;
         if delay > SECOND {
             return Verdict::Drop;
         }
-        busy_until = packet.sent_at + delay;
+        busy_until.insert(class, packet.sent_at + delay);
         Verdict::Delay(delay)
     });
     simulation.run_for(20 * SECOND).unwrap();
