@@ -25,7 +25,7 @@ use crate::heartbeats::{Liveness, RoundTrips};
 use crate::inbound::Quota;
 use crate::presence::{Activity, Presence};
 use crate::reachability::MissingReports;
-use crate::tcp::BbrRestarter;
+use crate::tcp::{BbrRestarter, PacketBoundary, SocketWriter, has_small_segments};
 
 /// Plaintext that is encrypted for one system call.
 const WRITE_BATCH_BYTES: usize = 48 << 10;
@@ -40,6 +40,8 @@ pub(crate) enum Control {
     Identities(Proofs),
     Activity(Activity),
     Pong,
+    /// Has no effect beyond that of any received byte.
+    Padding,
     /// Validators that have not answered the sender.
     Suspects(Vec<PublicKey>),
     /// See [`crate::Network::set_missing_validators`].
@@ -68,6 +70,9 @@ pub(crate) struct Connection {
     pub(crate) liveness: Mutex<Liveness>,
     /// The messages of any channel that were sent since the last byte arrived.
     pub(crate) unanswered_message_count: AtomicUsize,
+    pub(crate) sent_message_count: AtomicUsize,
+    /// Whether the congestion window is small, and [`crate::warm_up`] has yet to open it.
+    pub(crate) needs_warm_up: AtomicBool,
     /// Reading waits for the replica, so silence is not the peer's fault.
     pub(crate) is_paused: AtomicBool,
     pub(crate) partial_message_bytes: AtomicUsize,
@@ -99,6 +104,8 @@ impl Connection {
         let round_trip_us = round_trip.as_micros() as u64;
         let bbr_restarter = BbrRestarter::new(&socket);
         Arc::new(Self {
+            needs_warm_up: AtomicBool::new(bbr_restarter.is_some() && has_small_segments(&socket)),
+            sent_message_count: AtomicUsize::new(0),
             source: socket.peer_addr().ok().map(|address| address.ip().into()),
             socket,
             wire: Mutex::new(Wire {
@@ -160,7 +167,20 @@ impl Connection {
 
     /// Returns whether the queue admitted the message. Never waits for the peer.
     pub(crate) fn send(&self, stream: Stream, message: &Bytes) -> bool {
-        self.unanswered_message_count.fetch_add(usize::from(stream != Stream::Control), Relaxed);
+        if stream != Stream::Control {
+            self.unanswered_message_count.fetch_add(1, Relaxed);
+            self.sent_message_count.fetch_add(1, Relaxed);
+        }
+        self.write_message(stream, message, PacketBoundary::Anywhere)
+    }
+
+    /// Sends one small packet.
+    pub(crate) fn send_padding(&self) {
+        let message = encode(&Control::Padding).into();
+        self.write_message(Stream::Control, &message, PacketBoundary::AfterWrite);
+    }
+
+    fn write_message(&self, stream: Stream, message: &Bytes, boundary: PacketBoundary) -> bool {
         let mut wire = self.wire.lock();
         let is_admitted = wire.outbox.push(stream, message);
         if !wire.has_backlog {
@@ -169,7 +189,7 @@ impl Connection {
             {
                 self.close(format_args!("cannot restart BBR: {error}"));
             }
-            match self.write_queued(&mut wire) {
+            match self.write_queued(&mut wire, boundary) {
                 Ok(false) => {}
                 Err(error) if error.kind() != io::ErrorKind::WouldBlock => self.close(error),
                 Ok(true) | Err(_) => {
@@ -182,7 +202,7 @@ impl Connection {
     }
 
     /// Returns whether more may be left to write. A full socket is the error `WouldBlock`.
-    fn write_queued(&self, wire: &mut Wire) -> io::Result<bool> {
+    fn write_queued(&self, wire: &mut Wire, boundary: PacketBoundary) -> io::Result<bool> {
         for _ in 0..MAX_BATCHES_PER_TURN {
             let mut batch_bytes = 0;
             let has_ciphertext = wire.tls.wants_write();
@@ -195,7 +215,7 @@ impl Connection {
             if !wire.tls.wants_write() {
                 return Ok(false);
             }
-            wire.tls.write_tls(&mut &*SockRef::from(&self.socket))?;
+            wire.tls.write_tls(&mut SocketWriter { socket: &self.socket, boundary })?;
         }
         Ok(true)
     }
@@ -207,7 +227,7 @@ impl Connection {
             loop {
                 let write = || {
                     let mut wire = self.wire.lock();
-                    wire.has_backlog = self.write_queued(&mut wire)?;
+                    wire.has_backlog = self.write_queued(&mut wire, PacketBoundary::Anywhere)?;
                     Ok(wire.has_backlog)
                 };
                 if !self.socket.async_io(Interest::WRITABLE, write).await? {

@@ -27,6 +27,7 @@ const PINGS_PER_TICK: usize = 2;
 /// A peer is silent, and later disconnected, when nothing has arrived this long after a ping.
 const SILENT_TICKS: u32 = TICKS_PER_INTERVAL / 2;
 const DISCONNECT_TICKS: u32 = 3 * TICKS_PER_INTERVAL;
+const PAUSED_HEARTBEAT_TICKS: u32 = SILENT_TICKS - 1;
 /// The first round trip of a connection is often inflated by other handshakes. So a connection is
 /// pinged in each interval until it has had this many pings.
 const INITIAL_PING_COUNT: u32 = 3;
@@ -123,6 +124,7 @@ pub(crate) fn sample_items<T>(
 
 #[derive(Default)]
 pub(crate) struct FailureDetector {
+    tick_count: u32,
     ticks_until_report: u32,
 }
 
@@ -132,10 +134,16 @@ impl FailureDetector {
         connections: &[Arc<Connection>],
         randomness: &mut Randomness,
     ) {
+        self.tick_count = self.tick_count.wrapping_add(1);
         let advance_liveness = |connection: &Arc<Connection>| {
             let mut liveness = connection.liveness.lock();
-            if !connection.is_paused.load(Relaxed) {
-                liveness.record_tick();
+            match connection.is_paused.load(Relaxed) {
+                false => liveness.record_tick(),
+                // This node reads no ping meanwhile, so the peer would take it for stopped.
+                true if self.tick_count.is_multiple_of(PAUSED_HEARTBEAT_TICKS) => {
+                    connection.send_padding()
+                }
+                true => {}
             }
             if liveness.unanswered_ticks >= Some(DISCONNECT_TICKS) {
                 connection.close("the peer is silent");

@@ -31,6 +31,7 @@ mod search;
 mod tcp;
 mod throttle;
 pub mod tls;
+mod warm_up;
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};

@@ -15,7 +15,7 @@ use handoff_signer::Keyring;
 use handoff_types::{Channel, Peer, PeerSource, PublicKey, Randomness, select_evicted_index};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::sync::CancellationToken;
@@ -35,6 +35,7 @@ use crate::reachability::ReachabilityState;
 use crate::read_turns::ReadTurns;
 use crate::reader::Reader;
 use crate::relay::{RelayHandle, RelayInput};
+use crate::warm_up::start_warm_ups;
 use crate::{Activity, Event, Settings, Traffic, tls};
 
 const RECIPIENTS_PER_TURN: usize = 8;
@@ -49,7 +50,8 @@ pub(crate) enum Command {
 
 #[derive(Default)]
 pub(crate) struct Routes {
-    pub(crate) by_identity: HashMap<PublicKey, Arc<Connection>>,
+    /// The hash function is seeded and quick, since consensus looks up every validator many times a second.
+    pub(crate) by_identity: foldhash::HashMap<PublicKey, Arc<Connection>>,
     /// One identity of each connection, sorted.
     pub(crate) peers: Vec<PublicKey>,
 }
@@ -218,7 +220,7 @@ impl Mesh {
         change(&mut table);
         table.needed_relays = self.relay.needed_relays.load_full();
         self.follow_seed_rotations(&mut table);
-        let by_identity = HashMap::with_capacity(table.slots.len());
+        let by_identity = HashMap::with_capacity_and_hasher(table.slots.len(), Default::default());
         let mut routes = Routes { by_identity, peers: Vec::new() };
         let mut quotas = std::mem::take(&mut table.quotas);
         quotas.retain(|identity, _| table.is_listed(identity));
@@ -333,12 +335,19 @@ impl Mesh {
         self.update_timed_out_identities(&[]);
         let mesh = self.clone();
         tokio::spawn(async move {
+            // The reader is a task of its own, so that a message does not poll the other two futures.
+            let (reader_mesh, reader_connection, mut readers) =
+                (mesh.clone(), connection.clone(), JoinSet::new());
+            readers.spawn(async move {
+                Reader::new(&reader_mesh, &reader_connection).read_messages().await
+            });
             let result = tokio::select! {
                 biased;
                 () = connection.closed.cancelled() => Ok(()),
-                result = Reader::new(&mesh, &connection).read_messages() => result,
+                Some(result) = readers.join_next() => result.unwrap_or_else(|error| Err(error.into())),
                 result = connection.write_backlog() => result,
             };
+            drop(readers);
             if let Err(error) = result {
                 connection.close(error);
             }
@@ -405,6 +414,7 @@ impl Mesh {
                 self.table.lock().slots.iter().map(|slot| slot.connection.clone()).collect();
             self.report_missing_validators(&connections);
             failure_detector.run_tick(&connections, &mut randomness);
+            start_warm_ups(&connections, &mut randomness);
             let activity = *self.activity.lock();
             if let Some(activity) = activity {
                 let is_outdated =

@@ -1,6 +1,6 @@
 //! The receiving side of a connection, on the network thread.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io::{self, BufRead, ErrorKind, Read};
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -13,6 +13,7 @@ use crate::connection::{Connection, Control};
 use crate::framing::{Assembler, Stream};
 use crate::mesh::Mesh;
 use crate::relay::RelayInput;
+use crate::tcp::delay_acknowledgements;
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
 /// A read that needs a turn takes at most one TLS record.
@@ -25,6 +26,8 @@ const MAX_IDENTITY_UPDATES: usize = 16;
 thread_local! {
     /// Shared by all connections, so an idle one has no read buffer.
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
+    /// Empty between two reads. It keeps its capacity.
+    static MESSAGES: Cell<Vec<(Stream, Vec<u8>)>> = const { Cell::new(Vec::new()) };
 }
 
 pub(crate) struct Reader<'a> {
@@ -84,6 +87,7 @@ impl<'a> Reader<'a> {
             let length =
                 (&*SockRef::from(&self.connection.socket)).read(&mut buffer[..max_bytes])?;
             self.handle_ciphertext(&buffer[..length])?;
+            delay_acknowledgements(&self.connection.socket)?;
             match length {
                 0 => Err(ErrorKind::UnexpectedEof.into()),
                 _ if length == max_bytes => Ok(()),
@@ -95,7 +99,7 @@ impl<'a> Reader<'a> {
     fn handle_ciphertext(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
         self.connection.liveness.lock().record_arrival();
         self.connection.unanswered_message_count.store(0, Relaxed);
-        let mut messages = Vec::new();
+        let mut messages = MESSAGES.take();
         let mut wire = self.connection.wire.lock();
         loop {
             wire.tls.process_new_packets().map_err(io::Error::other)?;
@@ -115,7 +119,11 @@ impl<'a> Reader<'a> {
         drop(wire);
         self.connection.partial_message_bytes.store(self.assembler.get_buffered_bytes(), Relaxed);
         (self.message_count, self.has_answered_ping) = (messages.len(), false);
-        messages.into_iter().try_for_each(|(stream, message)| self.handle_message(stream, message))
+        let result = messages
+            .drain(..)
+            .try_for_each(|(stream, message)| self.handle_message(stream, message));
+        MESSAGES.set(messages);
+        result
     }
 
     fn handle_message(&mut self, stream: Stream, message: Vec<u8>) -> io::Result<()> {
@@ -146,6 +154,7 @@ impl<'a> Reader<'a> {
                 self.has_answered_ping = true;
                 _ = self.connection.send(Stream::Control, &encode(&Control::Pong).into())
             }
+            Control::Padding => {}
             Control::Pong => self.connection.handle_pong(),
             Control::Suspects(_) if self.connection.is_observer() => {}
             Control::Suspects(identities) => {

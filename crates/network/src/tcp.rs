@@ -1,6 +1,6 @@
 //! The TCP options of peer connections. They need no privilege and no change of the kernel's settings.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -15,6 +15,8 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 const INITIAL_RECEIVE_WINDOW_BYTES: libc::c_int = 1 << 20;
 /// BBR probes the round trip 10 s after its start, which leaves 5 s for the acknowledgements.
 const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(5);
+/// Ten larger segments hold the blocks of a round trip.
+const MAX_SMALL_SEGMENT_BYTES: u32 = 16 << 10;
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
@@ -85,6 +87,50 @@ pub(crate) fn configure_stream(
         }
     }
     socket.set_nodelay(true)
+}
+
+/// Linux acknowledges each message in a packet of its own as soon as it has been read, unless the
+/// connection is interactive. This marks it so until an acknowledgement has waited for 40 ms. Then one
+/// covers two messages of a stream, or travels with a response.
+pub(crate) fn delay_acknowledgements(socket: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_quickack(false)?;
+    Ok(())
+}
+
+pub(crate) fn has_small_segments(socket: &TcpStream) -> bool {
+    socket2::SockRef::from(socket).tcp_mss().is_ok_and(|bytes| bytes <= MAX_SMALL_SEGMENT_BYTES)
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum PacketBoundary {
+    Anywhere,
+    /// The kernel appends no later bytes to the last packet.
+    AfterWrite,
+}
+
+/// Writes without blocking, from any thread.
+pub(crate) struct SocketWriter<'a> {
+    pub socket: &'a TcpStream,
+    pub boundary: PacketBoundary,
+}
+
+impl io::Write for SocketWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        let flags = match self.boundary {
+            PacketBoundary::AfterWrite if cfg!(target_os = "linux") => libc::MSG_EOR,
+            _ => 0,
+        };
+        socket2::SockRef::from(self.socket).send_vectored_with_flags(parts, flags)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Keeps BBR from delaying a connection that does not fill its path.

@@ -395,6 +395,26 @@ fn validators_without_a_connection_exchange_messages_through_two_relays() {
 }
 
 #[test]
+fn a_validator_that_pauses_reading_is_not_taken_for_silent() {
+    let heartbeat_interval = Duration::from_millis(500);
+    let [mut sender, receiver] = [0, 1]
+        .map(|seed| start_node(seed, |settings| settings.heartbeat_interval = heartbeat_interval));
+    sender.network.set_peers(vec![receiver.get_entry()]);
+    receiver.network.set_peers(vec![sender.get_entry()]);
+    sender.wait_for_peer(&receiver);
+    // The loser of a simultaneous dial closes after one interval.
+    std::thread::sleep(2 * heartbeat_interval);
+    // The receiver's events keep their permits, so these exhaust the sender's quota.
+    (0..6).for_each(|_| {
+        sender.network.send(&[receiver.identity], Channel::Consensus, vec![0; 1 << 20])
+    });
+    assert!(
+        sender.events.recv_timeout(6 * heartbeat_interval).is_err(),
+        "the sender has disconnected"
+    );
+}
+
+#[test]
 fn a_former_validator_keeps_relaying_although_no_observer_is_admitted() {
     let [mut first, relay, last] =
         [0, 1, 2].map(|seed| start_node(seed, |settings| settings.max_observers = 0));
