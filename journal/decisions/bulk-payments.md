@@ -29,6 +29,8 @@ The costs are that the command reads back its own entries, that it needs the log
 The argument assumes that chain time does not go back across a period's end. After a recovery, the first block has the validators' present time, so that needs a clock fault
 on the lost history, and also somebody who replays the lost transactions.
 
+100,000 payments with an encrypted key took [4.5 to 11.4 s](client-throughput.md#results) on a busy machine.
+
 ## Smaller choices
 
 - The journal stores the rows and not their hash. An error can then name the edited line, and a user who has overwritten the file can restore it. Appended rows are refused,

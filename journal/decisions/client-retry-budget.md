@@ -36,11 +36,20 @@ average of about 60, so the request counts are reliable and the throughputs are 
 
 A first run with single submissions to four nodes showed 1.01 for both clients. It measured the mock's limit of 200 HTTP/2 streams, and no request was refused.
 
+On real processes, four validators shared one core and were offered 60,000 transfers/s in batches of 100 for one epoch of 8 s. The drivers of `bae53684` and of this change ran
+alternately against the same node program, at a load average of 85 to 170. The drivers also differ in their own code, and the core was not idle, so the rates are rough.
+
+| Driver | Requests for each transfer | Committed each second | Unacknowledged |
+| --- | --- | --- | --- |
+| Before | 1.54, 1.60 | 22,026, 11,158 | 0, 29,700 |
+| After | 1.09, 1.12 | 28,985, 25,147 | 0, 0 |
+
 The client keeps its backlog, in order, for up to 30 s. So latency is normal again only once the nodes have drained it. A caller that prefers to shed load uses `with_timeout`.
 
 ## Suspicion and announced heartbeats
 
-Both are rebuilt from [the second attempt](one-protocol.md#the-second-attempt), where the first turned 1.19 requests for a transfer into 1.08.
+Both are rebuilt from [the second attempt](one-protocol.md#the-second-attempt), where the first turned 1.19 requests for a transfer into 1.08. That was not measured
+again: on the busy machine, `failover_benchmark` varied more between cases than between the two clients.
 
 - A node with an overtaken request is suspect only after 200 ms without an acknowledgement. The time counts from the first overtaken request, so a client with
   little traffic still finds a node that is cut off, at its second request. Silence is detected by heartbeats, as before.
