@@ -148,7 +148,7 @@ impl TuningProfile {
         };
         if has_shared_cores {
             // A commit occupies every core, so the DKG runs only in the rest of the interval.
-            (profile.max_slowdown, profile.slowdown_margin) = (2, block_interval * 4 / 5);
+            profile.slowdown_margin = block_interval * 4 / 5;
             profile.takeover_margin = stage_margin;
             // Round trips measure only waits for a core, and aggregators add pairings but no core.
             (profile.max_near_round_trip, profile.max_direct_voters) = (Duration::MAX, 256);

@@ -97,6 +97,16 @@ impl Committee {
         record: SafetyRecord,
         preferred_leader: ValidatorIndex,
     ) -> Self {
+        let tuning = TuningProfile::new(&Parameters::default(), stakes.len(), false);
+        Self::start_with_tuning(stakes, record, preferred_leader, tuning)
+    }
+
+    pub fn start_with_tuning(
+        stakes: &[u64],
+        record: SafetyRecord,
+        preferred_leader: ValidatorIndex,
+        tuning: TuningProfile,
+    ) -> Self {
         let (schedule, keyring) = build_schedule(stakes, 0, &[preferred_leader]);
         let own_keyring = Keyring(vec![keyring.0[usize::from(OWN_INDEX)].clone()]);
         let safety = SafetyRules::new(record, &own_keyring.iter_identities().collect::<Vec<_>>());
@@ -105,7 +115,7 @@ impl Committee {
             epoch: EPOCH,
             membership: own_keyring.find_membership(schedule.get_validators()),
             schedule,
-            tuning: TuningProfile::new(&Parameters::default(), stakes.len(), false),
+            tuning,
             start_block_hash: Hash::default(),
             first_leader: 0,
             head: ChainHead::default(),

@@ -6,5 +6,6 @@ mod committing;
 mod conflicts;
 mod leadership;
 mod remote_votes;
+mod spare_voters;
 mod takeover;
 mod voting;
