@@ -17,6 +17,9 @@ use crate::{RoundTrips, TuningProfile};
 /// Validators with a tenth of the stake can raise `distant_round_trip` to this, by delaying their answers.
 const MAX_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(400);
 
+/// The network counts as congested from this `late_pong_count`, which stops at twice as much.
+const CONGESTED_PONG_COUNT: u8 = 3;
+
 #[derive(Clone, Copy, Default)]
 struct Delays {
     /// The time that a ping and its answer took beyond the connection's round trip.
@@ -74,6 +77,8 @@ pub(crate) struct NetworkCondition {
     /// A decaying maximum of how late this node has woken. It shows a shortage before any ping does.
     pub own_delay: Duration,
     pub ping_count: u64,
+    /// The recent pongs that were late, less those that were not.
+    late_pong_count: u8,
 }
 
 impl NetworkCondition {
@@ -93,6 +98,7 @@ impl NetworkCondition {
             quorum_sync: Duration::ZERO,
             own_delay: Duration::ZERO,
             ping_count: 0,
+            late_pong_count: 0,
         }
     }
 
@@ -216,6 +222,20 @@ impl NetworkCondition {
             }
             _ => None,
         })
+    }
+
+    /// Records the queue delay of a pong from another validator.
+    pub fn record_queue_delay(&mut self, delay: Duration) {
+        self.late_pong_count = match delay > self.tuning.takeover_margin / 4 {
+            true => (self.late_pong_count + 1).min(2 * CONGESTED_PONG_COUNT),
+            false => self.late_pong_count.saturating_sub(1),
+        };
+    }
+
+    /// Whether most of the last few pongs were late. That shows a shortage sooner than the medians do,
+    /// which also miss the longer queues of the leader and the aggregators.
+    pub fn is_congested(&self) -> bool {
+        self.late_pong_count >= CONGESTED_PONG_COUNT
     }
 
     pub fn record_committed_block(&mut self, payload_bytes: usize) {

@@ -91,6 +91,7 @@ impl Consensus {
                 if let Some(delay) = self.condition.record_pong((id, sender), sync_delay, now)
                     && !self.outbox.is_own(sender)
                 {
+                    self.condition.record_queue_delay(delay);
                     let peer_delay = Duration::from_millis(delay_ms.into());
                     self.resignation.record_pong(delay.max(self.own_votes.sync_delay), peer_delay);
                 }

@@ -92,6 +92,12 @@ pub(crate) struct Policy<'a> {
 }
 
 impl Policy<'_> {
+    /// Returns the factor of the deadlines that cause a complaint. No other leader would be faster in
+    /// a congested network, and a view change adds to its load.
+    fn get_complaint_factor(self) -> u32 {
+        self.monitor.backoff.factor.max(1 + u32::from(self.condition.is_congested()))
+    }
+
     fn get_takeover_margin(self) -> Duration {
         self.condition.tuning.takeover_margin * self.monitor.backoff.factor
     }
@@ -172,7 +178,7 @@ impl Policy<'_> {
     /// Returns the first fault that the leader has or will have without a further event, and from when.
     pub fn find_first_fault(self, observed: &Observation, now: Time) -> (Duration, LeaderFault) {
         let (monitor, condition) = (self.monitor, self.condition);
-        let (factor, owes_blocks) = (monitor.backoff.factor, !observed.has_reached_boundary);
+        let (factor, owes_blocks) = (self.get_complaint_factor(), !observed.has_reached_boundary);
         // Under overload, or soon after a view change, a silent leader is more likely busy, and only
         // its commits count.
         let is_timing_reliable = observed.is_term_settled
@@ -228,7 +234,7 @@ impl Policy<'_> {
         let next_block_at = monitor.get_next_block_time(condition);
         let waiting_since =
             next_block_at.min(monitor.get_oldest_inherited_time().unwrap_or(Duration::MAX));
-        waiting_since + timeout * monitor.backoff.factor
+        waiting_since + timeout * self.get_complaint_factor()
     }
 
     /// Whether chain time is behind by more than the clock drift, and advances at under half speed.

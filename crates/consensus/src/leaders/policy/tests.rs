@@ -9,7 +9,7 @@ use super::LeaderFault::{
 };
 use super::{LeaderLink, LeaderMonitor, NetworkCondition, Observation, Policy, Role};
 use crate::TuningProfile;
-use Event::{Commit, Disconnection, OverdueItem, OwnStall, Proposal, Tail, Timeouts};
+use Event::{Commit, Disconnection, OverdueItem, OwnStall, Pong, Proposal, Tail, Timeouts};
 
 #[derive(Clone, Copy, Debug)]
 enum Event {
@@ -22,13 +22,16 @@ enum Event {
     Timeouts(u64),
     OverdueItem,
     OwnStall,
+    /// It holds the queue delay in milliseconds.
+    Pong(u64),
     Disconnection,
 }
 
 const NO_GAP_LIMIT: u16 = u16::MAX;
 
 fn apply_policy<T>(events: &[(u64, Event)], decide: impl FnOnce(Policy) -> T) -> T {
-    let condition = &NetworkCondition::new(TuningProfile::new(&Parameters::default(), 4, false));
+    let condition =
+        &mut NetworkCondition::new(TuningProfile::new(&Parameters::default(), 4, false));
     let mut monitor = LeaderMonitor::new(0, Duration::ZERO);
     let mut leader_link = LeaderLink::Connected(Duration::ZERO);
     for (&(time_ms, event), index) in events.iter().zip(0..) {
@@ -44,6 +47,7 @@ fn apply_policy<T>(events: &[(u64, Event)], decide: impl FnOnce(Policy) -> T) ->
             Tail => monitor.follow_tail(&LeaderMonitor::new(0, now), true),
             Timeouts(count) => monitor.start_term(condition, count, 0, now),
             OverdueItem => monitor.is_overdue = true,
+            Pong(delay_ms) => condition.record_queue_delay(Duration::from_millis(delay_ms)),
             OwnStall => monitor.record_own_stall(now),
             Disconnection => leader_link = LeaderLink::Disconnected,
         }
@@ -96,6 +100,7 @@ fn a_voter_complains_at_the_earliest_deadline() {
     let at_boundary = Observation { has_reached_boundary: true, ..settled };
     let after_takeover = Observation { uncertified_takeover_at: Some(Duration::ZERO), ..settled };
     let (proposal, no_gap_limit) = ((0, Proposal(25)), (0, Proposal(NO_GAP_LIMIT)));
+    let late_pong = (0, Pong(16));
     let only_proposals = Vec::from_iter((0..32).map(|index| (25 * index, Proposal(60_000))));
     for (events, observed, expected) in [
         (&[proposal][..], settled, (125, Silent)),
@@ -109,6 +114,8 @@ fn a_voter_complains_at_the_earliest_deadline() {
         (&only_proposals, settled, (250, NoCommit)),
         (&only_proposals, Observation { voted_bytes: 20 << 20, ..settled }, (506, NoCommit)),
         (&[(0, Timeouts(5)), no_gap_limit], settled, (1000, NoCommit)),
+        (&[no_gap_limit, late_pong, late_pong, late_pong], settled, (500, NoCommit)),
+        (&[no_gap_limit, late_pong, (0, Pong(15)), late_pong, late_pong], settled, (250, NoCommit)),
         (&[no_gap_limit], after_takeover, (100, SplitVotes)),
         (&[proposal, (0, OverdueItem)], settled, (0, Overdue)),
         (&[no_gap_limit, (11_400, Commit)], settled, (11_500, OutOfTurn)),
