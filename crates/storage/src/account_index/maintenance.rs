@@ -2,7 +2,7 @@
 //!
 //! A new run ends at a multiple of the run length. Runs that fill an aligned range of
 //! [`MERGE_FACTOR`] times their length are merged, so a query visits at most seven runs on each of
-//! four levels, and one more for every 268 million entries.
+//! five levels, and one more for every 2.1 billion entries.
 
 use std::cell::RefCell;
 use std::cmp::Reverse;
@@ -18,7 +18,7 @@ use crate::{ReadError, StorageError};
 
 const MERGE_FACTOR: u64 = 8;
 /// The offsets of the longest run fit 32 bits.
-const MAX_MERGE_LEVEL: u32 = 4;
+const MAX_MERGE_LEVEL: u32 = 5;
 /// A merge extends the tail after this many records, so that queries never face a long scan.
 const RECORDS_PER_TAIL_UPDATE: usize = 1 << 20;
 

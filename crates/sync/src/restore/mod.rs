@@ -23,7 +23,7 @@ use sources::Sources;
 pub const MIN_RESTORED_LENGTH: u64 = SUBTREE_LENGTH;
 /// Each takes about 14 MB of memory until it is stored.
 const MAX_PART_COUNT: usize = 8;
-/// A thread verifies about 1.3 million entries a second.
+/// A thread verifies about a million entries a second.
 const VERIFIER_THREAD_COUNT: usize = 3;
 const WRITER_THREAD_COUNT: usize = 2;
 /// How often the results of the threads are collected.
