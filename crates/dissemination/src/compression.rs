@@ -1,5 +1,5 @@
-//! Compressing a payload before it is split into shards. Its signatures do not shrink, but its
-//! repeated accounts, amounts and times do, and every byte is sent once and a half to every node.
+//! Compressing a payload for the gateways, or before it is split into shards. Its signatures do not
+//! shrink, but its repeated accounts, amounts and times do, and every byte is sent to every node.
 
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 
@@ -12,7 +12,10 @@ pub fn compress_payload(payload: &[u8]) -> Vec<u8> {
 
 /// Fails if `compressed` is malformed or holds more than [`MAX_PAYLOAD_BYTES`].
 pub fn decompress_payload(compressed: &[u8]) -> std::io::Result<Vec<u8>> {
-    zstd::bulk::decompress(compressed, MAX_PAYLOAD_BYTES)
+    // The frame's own size saves the allocation of the limit for each small payload.
+    let stated_bytes = zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten();
+    let capacity = stated_bytes.unwrap_or(u64::MAX).min(MAX_PAYLOAD_BYTES as u64);
+    zstd::bulk::decompress(compressed, capacity as usize)
 }
 
 #[cfg(test)]

@@ -27,7 +27,12 @@ const MAX_PERIODIC_BYTES: usize = 4 << 10;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Delivery {
     Inline(Arc<Payload>),
-    Shards { manifest: Manifest, plan: RelayPlan },
+    Shards {
+        manifest: Manifest,
+        plan: RelayPlan,
+    },
+    /// The encoded payload after compression, which the gateways pass on like an inline one.
+    Compressed(Vec<u8>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -113,11 +118,8 @@ pub enum Message {
 
 /// Returns what a leader signs for [`Message::SignedProposal`]. The header covers an inline payload.
 pub fn hash_proposal(domains: &VoteDomains, proposal: &Proposal, payload: &Delivery) -> Hash {
-    let shards = match payload {
-        Delivery::Inline(_) => None,
-        Delivery::Shards { manifest, plan } => Some((manifest, plan)),
-    };
-    Domain::Proposal.hash(&(domains.newest, proposal, shards))
+    let delivery = (!matches!(payload, Delivery::Inline(_))).then_some(payload);
+    Domain::Proposal.hash(&(domains.newest, proposal, delivery))
 }
 
 impl Message {

@@ -42,6 +42,9 @@ pub struct FlowTuning {
     /// A payload goes inside its proposal while the leader sends at most this many bytes in all,
     /// which takes 4 ms at 1 Gbit/s.
     pub max_inline_bytes: usize,
+    /// The same limit for a compressed payload that gateways pass on. Shards would cost the leader
+    /// half as many bytes, but three times as many packets.
+    pub max_compressed_bytes: usize,
     /// The limit of a block's size times the number of validators. It keeps a commit short if all
     /// copies of the block execute on the same cores.
     pub max_replicated_bytes: usize,
@@ -106,6 +109,7 @@ impl FlowTuning {
         max_job_length: 512,
         max_job_count: 12,
         max_inline_bytes: 512 << 10,
+        max_compressed_bytes: 768 << 10,
         max_replicated_bytes: usize::MAX,
         max_queue_delay: Duration::from_secs(1),
         congestion_duration: Duration::from_secs(15),

@@ -309,7 +309,7 @@ impl Rewriter<'_> {
         let Message::Proposal { mut proposal, payload } = message.clone() else { return None };
         let mut payload = match payload {
             Delivery::Inline(payload) => payload,
-            Delivery::Shards { .. } => Arc::default(),
+            Delivery::Shards { .. } | Delivery::Compressed(_) => Arc::default(),
         };
         edit(self, &mut proposal, Arc::make_mut(&mut payload))?;
         proposal.header.payload_hash = payload.compute_hash();

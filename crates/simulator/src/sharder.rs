@@ -18,7 +18,8 @@ pub fn create_shards(block_hash: Hash, payload: &Payload) -> (Delivery, Vec<Mess
 
 impl Simulation {
     /// If `bytes` is a proposal with an inline payload, sends the payload to everyone as shards,
-    /// and replaces it with a proposal that names them. Some manifests and plans are invalid.
+    /// and replaces it with a proposal that names them. Some manifests and plans are invalid. Some
+    /// payloads are only compressed, and some of those are damaged.
     pub(crate) fn move_payload_into_shards(&mut self, sender: NodeIndex, bytes: &mut Bytes) {
         let Ok(Message::Proposal { proposal, payload: Delivery::Inline(payload) }) = decode(bytes)
         else {
@@ -29,6 +30,12 @@ impl Simulation {
         if choice == 0 {
             content.transactions.reverse();
             content.barriers.push(Default::default());
+        }
+        if matches!(choice, 0 | 12..16) && self.randomness.sample_chance(50) {
+            let mut compressed = compress_payload(&encode(&content));
+            compressed.truncate(compressed.len() - usize::from(choice == 12));
+            let payload = Delivery::Compressed(compressed);
+            return *bytes = encode(&Message::Proposal { proposal, payload }).into();
         }
         let (mut payload, shards) = create_shards(proposal.header.compute_hash(), &content);
         if let Delivery::Shards { manifest, plan } = &mut payload {

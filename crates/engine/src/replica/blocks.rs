@@ -73,6 +73,9 @@ impl Replica {
             (Acceptance::Accepted(block_hash), Delivery::Inline(payload)) => {
                 self.add_payload(&block_hash, payload, now)?;
             }
+            (Acceptance::Accepted(block_hash), Delivery::Compressed(bytes)) => {
+                self.add_compressed_payload(&block_hash, &bytes, now)?;
+            }
             (Acceptance::Accepted(block_hash), Delivery::Shards { manifest, plan }) => {
                 let assignment = plan.assign_relays(&manifest, live.state.get_validators());
                 let mut duties = assignment.ok_or(ConsensusError::Routing)?.duties;
@@ -188,13 +191,22 @@ impl Replica {
                 Event::PayloadAvailable { block_hash, bytes } => {
                     let now = host.get_time().monotonic;
                     // Only the leader can have made the shards inconsistent, and it will time out.
-                    let payload = decompress_payload(&bytes).ok().and_then(|it| decode(&it).ok());
-                    if payload.is_none_or(|it| self.add_payload(&block_hash, it, now).is_err()) {
+                    if self.add_compressed_payload(&block_hash, &bytes, now).is_err() {
                         tracing::debug!(%block_hash, "the shards do not match their header");
                     }
                 }
             }
         }
+    }
+
+    fn add_compressed_payload(
+        &mut self,
+        block_hash: &Hash,
+        compressed: &[u8],
+        now: Duration,
+    ) -> Result<(), ConsensusError> {
+        let payload = decompress_payload(compressed).ok().and_then(|bytes| decode(&bytes).ok());
+        self.add_payload(block_hash, payload.ok_or(ConsensusError::PayloadHash)?, now)
     }
 
     fn add_payload(

@@ -26,11 +26,13 @@ const MAX_BLOCK_BYTES: usize = MAX_PAYLOAD_BYTES - (16 << 10);
 const RELAYS_PER_ROUND: usize = 12;
 /// An aggregator sends an inline payload to its whole group, which then takes up to 12 ms.
 pub(super) const MAX_RELAYED_INLINE_BYTES: usize = 40 << 10;
+/// A larger payload for the gateways is compressed, which saves about a third of every copy.
+const MAX_UNCOMPRESSED_BYTES: usize = 8 << 10;
 /// The leader serves a smaller group itself.
 const MIN_RELAYED_GROUP_SIZE: usize = 4;
 
 impl Replica {
-    /// Whether the recent blocks were too large to travel inside their proposals.
+    /// Whether the recent blocks were too large to travel uncompressed inside their proposals.
     pub(super) fn is_loaded(&self) -> bool {
         self.epochs.current.consensus.get_block_bytes() > MAX_RELAYED_INLINE_BYTES
     }
@@ -146,22 +148,20 @@ impl Replica {
         let standbys =
             Vec::from_iter(proposal.routing.standbys.iter().map(|index| live.get_identity(*index)));
         recipients.sort_by_cached_key(|peer| Reverse((standbys.contains(peer), get_stake(peer))));
-        let max_inline_bytes = FlowTuning::new(self.options.has_shared_cores).max_inline_bytes;
-        let payload_bytes = get_encoded_size(&payload);
         // The copies for the non-voters leave last, and delay no vote.
         let voter_count = recipients.iter().filter(|peer| get_stake(peer).is_some()).count();
-        let (delivery, shards) = if payload_bytes * (aggregators.len() + voter_count)
-            <= max_inline_bytes
-            && (aggregators.is_empty() || payload_bytes <= MAX_RELAYED_INLINE_BYTES)
-        {
-            (Delivery::Inline(payload.clone()), Vec::new())
-        } else {
-            let compressed = compressed.unwrap_or_else(|| compress_payload(&encode(&payload)));
-            let Broadcast { manifest, shards, .. } =
-                plan_broadcast(header.compute_hash(), compressed, &groups, near_index);
-            let plan = RelayPlan::new(&groups, near_index, live.state.get_validators());
-            (Delivery::Shards { manifest, plan }, shards)
-        };
+        let tuning = FlowTuning::new(self.options.has_shared_cores);
+        let copy_counts = (aggregators.len(), voter_count);
+        let (delivery, shards) =
+            match select_whole_delivery(&payload, compressed, copy_counts, &tuning) {
+                Ok(delivery) => (delivery, Vec::new()),
+                Err(compressed) => {
+                    let Broadcast { manifest, shards, .. } =
+                        plan_broadcast(header.compute_hash(), compressed, &groups, near_index);
+                    let plan = RelayPlan::new(&groups, near_index, live.state.get_validators());
+                    (Delivery::Shards { manifest, plan }, shards)
+                }
+            };
         live.inherited_proposal.take().into_iter().for_each(|last| last.send(&aggregators, host));
         if let Some(voter) = live.consensus.get_voter().filter(|_| !aggregators.is_empty()) {
             // The relays do not depend on an aggregator, since every locality needs their shards.
@@ -185,6 +185,31 @@ impl Replica {
         tracing::trace!(%epoch, round = %header.round, "proposed");
         self.record_proposed_block(&Block { header, payload }, now.monotonic);
     }
+}
+
+/// Returns the delivery of `payload` inside its proposal, or else its compressed bytes for the shards.
+/// The leader sends a copy to `aggregator_count` nodes that may pass it on, and to `voter_count` others.
+fn select_whole_delivery(
+    payload: &Arc<Payload>,
+    compressed: Option<Vec<u8>>,
+    (aggregator_count, voter_count): (usize, usize),
+    tuning: &FlowTuning,
+) -> Result<Delivery, Vec<u8>> {
+    let (payload_bytes, copy_count) = (get_encoded_size(payload), aggregator_count + voter_count);
+    let is_relayed = aggregator_count > 0;
+    // A command does not shrink.
+    let max_plain_bytes = match (is_relayed, &payload.command) {
+        (false, _) => usize::MAX,
+        (true, Some(_)) => MAX_RELAYED_INLINE_BYTES,
+        (true, None) => MAX_UNCOMPRESSED_BYTES,
+    };
+    if payload_bytes <= max_plain_bytes && payload_bytes * copy_count <= tuning.max_inline_bytes {
+        return Ok(Delivery::Inline(payload.clone()));
+    }
+    let compressed = compressed.unwrap_or_else(|| compress_payload(&encode(payload)));
+    let is_small = compressed.len() <= MAX_RELAYED_INLINE_BYTES
+        && compressed.len() * copy_count <= tuning.max_compressed_bytes;
+    if is_relayed && is_small { Ok(Delivery::Compressed(compressed)) } else { Err(compressed) }
 }
 
 /// Returns the standbys and aggregators, which may pass the proposal on, and the `recipients` that

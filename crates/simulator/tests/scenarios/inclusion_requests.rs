@@ -30,7 +30,7 @@ fn adopted_transfers_that_expire_too_late_to_execute_are_not_proposed_forever() 
         if let Content::Consensus(Message::Proposal { payload, .. }) = packet.content {
             let count = match payload {
                 Delivery::Inline(payload) => payload.transactions.len(),
-                Delivery::Shards { .. } => usize::MAX,
+                Delivery::Shards { .. } | Delivery::Compressed(_) => usize::MAX,
             };
             *max_count = count.max(*max_count);
         }

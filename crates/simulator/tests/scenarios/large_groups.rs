@@ -1,7 +1,7 @@
 //! Two regions whose groups are large enough for three gateways and two pairs of collectors.
 
 use handoff_consensus::{Routing, VoteGroup};
-use handoff_engine::Message;
+use handoff_engine::{Delivery, Message};
 use handoff_types::{Round, ValidatorIndex};
 
 use crate::*;
@@ -144,5 +144,26 @@ fn aggregators_that_confirm_shares_without_serving_them_cause_no_timeout() -> Ou
     println!("{}", simulation.finish_probes(SECOND)?);
     assert!(*dropped_count.borrow() > 0);
     assert_eq!(count_leader_changes(&simulation, leader), initial_count);
+    Ok(())
+}
+
+#[test]
+fn a_block_of_12_000_transfers_a_second_travels_compressed_and_needs_no_shards() -> Outcome {
+    let (mut simulation, _) = start_network(3_600_000)?;
+    let counts = filter_with_state(&mut simulation, |counts: &mut [usize; 2], packet| {
+        match packet.content {
+            Content::Consensus(Message::Proposal { payload: Delivery::Compressed(_), .. }) => {
+                counts[0] += 1
+            }
+            Content::Consensus(Message::Shard(_) | Message::FetchBlocks { .. }) => counts[1] += 1,
+            _ => {}
+        }
+        Verdict::Deliver
+    });
+    let leader = simulation.find_leader().unwrap();
+    commit_transfers(&mut simulation, leader, 300)?;
+    let [compressed_count, other_count] = counts.take();
+    assert!(compressed_count >= VALIDATOR_COUNT - 1, "{compressed_count} compressed proposals");
+    assert_eq!(other_count, 0, "expected no shard and no fetch");
     Ok(())
 }
