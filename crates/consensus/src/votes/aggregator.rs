@@ -237,8 +237,7 @@ impl Tally {
         if missing_stake <= stake / NEGLIGIBLE_FRACTION {
             return Some(now);
         }
-        let linger = context.tuning.vote_linger
-            + condition.get_queue_delay()
+        let linger = context.tuning.vote_linger.max(condition.get_queue_delay())
             + compute_transfer_time(condition.block_bytes / 8);
         if stake >= missing_stake {
             self.majority_at.get_or_insert(now);
