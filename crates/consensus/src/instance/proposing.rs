@@ -147,7 +147,10 @@ impl Consensus {
             round = term.get_last_round();
             routing.abstainers = self.succession.abstainers.iter().copied().collect();
         }
-        routing.minimizes_messages &= !ends_epoch && round != term.get_last_round();
+        // No later round of this leader would cover for a lost copy or a missing sum.
+        let is_last = ends_epoch || round == term.get_last_round();
+        (routing.divides_copies, routing.samples_sums) =
+            (!is_last, routing.samples_sums && !is_last);
         let header = Header {
             epoch,
             round,

@@ -194,7 +194,7 @@ impl Aggregator {
                     route.routing.iter_collectors(round).filter(|_| has_bypass || has_unsent);
                 let message = ConsensusMessage::Certificate(certificate.clone());
                 let is_periodic = round.0 % REPORT_PERIOD < 2
-                    && (kind == VoteKind::Commit || !route.routing.minimizes_messages);
+                    && (kind == VoteKind::Commit || !route.routing.samples_sums);
                 let is_reported = (has_unsent && is_reported) || is_periodic;
                 outbox.send_message(peers.chain(is_reported.then_some(route.proposer)), message);
                 certificates.push(certificate);

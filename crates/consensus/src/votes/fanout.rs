@@ -67,7 +67,7 @@ impl Shares {
         let mut deferred: Vec<_> = shares.collect();
         let mut recipients: Vec<_> =
             deferred.iter().map(|(partner, _)| *partner).chain(own_share).collect();
-        if !routing.minimizes_messages
+        if !routing.divides_copies
             || !group.has_separate_roles()
             || round.get_index().is_multiple_of(FULL_ROUND_PERIOD)
         {

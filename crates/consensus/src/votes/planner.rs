@@ -133,7 +133,7 @@ impl RoutePlanner {
             let aggregators: Vec<_> = self.routing.iter_aggregators().collect();
             tracing::debug!(?aggregators, "naming the aggregators");
         }
-        self.routing.minimizes_messages = self.can_minimize_messages(view, health);
+        self.routing.samples_sums = self.can_sample_sums(view, health);
         let is_reported = self.routing.is_reported(VoteKind::Prepare, view.round);
         let previous = std::mem::take(&mut self.assignments);
         for (index, slot) in self.routing.iter_slots() {
@@ -150,7 +150,7 @@ impl RoutePlanner {
     }
 
     /// A leader to which a validator votes directly needs every sum, to add that vote to it.
-    fn can_minimize_messages(&self, view: &PlanningView, health: &PeerHealth) -> bool {
+    fn can_sample_sums(&self, view: &PlanningView, health: &PeerHealth) -> bool {
         let lifetime = view.condition.get_commit_timeout();
         let votes_directly = |index| {
             is_within(health[index].bypassed_at, lifetime, view.now)

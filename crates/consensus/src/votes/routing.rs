@@ -58,15 +58,17 @@ pub struct Routing {
     pub standbys: Vec<ValidatorIndex>,
     /// In a term's last block, the restarted validators for whose sake the term ends.
     pub abstainers: Signers,
-    /// Whether the leader gets only a sample of the sums, and the aggregators divide the copies for
-    /// their groups. It is false while any vote needs the leader, and if no proposal may follow.
-    pub minimizes_messages: bool,
+    /// Whether the leader needs the groups' sums only to judge their aggregators. It then gets its
+    /// certificates from its own group's collectors.
+    pub samples_sums: bool,
+    /// Whether the holders of a role divide the copies for their group.
+    pub divides_copies: bool,
 }
 
 impl Routing {
     /// Whether the collectors send the leader their sums of this kind and round.
     pub(crate) fn is_reported(&self, kind: VoteKind, round: Round) -> bool {
-        !self.minimizes_messages || (kind == VoteKind::Prepare && is_common_vote(round))
+        !self.samples_sums || (kind == VoteKind::Prepare && is_common_vote(round))
     }
 
     /// Whether `leader` has two aggregators, and its group has another voter. That voter bypasses
