@@ -35,6 +35,8 @@ const FAILOVER_DELAY: Duration = Duration::from_millis(50);
 const SLOW_PROPOSAL_GAP: Duration = Duration::from_millis(1900);
 const LATE_DELAY_MS: u16 = 300;
 const SLOW_SYNC_MS: u16 = 200;
+const SLOW_HOST_CORES: f64 = 0.8;
+const SLOW_HOST_SYNC_MS: u16 = 20;
 /// A stalling leader pauses once in each interval, for a time around the deadline of its standby.
 const STALL_INTERVAL: Duration = Duration::from_millis(500);
 const STALL_RANGE_MS: Range<u64> = 40..160;
@@ -102,6 +104,9 @@ pub struct Study {
     /// in 20 s. A real node with 150 peers has about 3. With 0, round trips have no jitter.
     #[arg(long, default_value_t = Self::default().round_trip_samples)]
     pub round_trip_samples: u8,
+    /// This many seeded validators have 0.8 cores and syncs of 20 ms, like hosts with much CPU steal.
+    #[arg(long, default_value_t = Self::default().slow_host_count)]
+    pub slow_host_count: u16,
     #[command(flatten)]
     pub hardware: Hardware,
 }
@@ -116,6 +121,7 @@ impl Default for Study {
             fault_spread_ms: 0,
             shortage_cores: 0.15,
             round_trip_samples: 0,
+            slow_host_count: 0,
             hardware: Hardware::default(),
         }
     }
@@ -151,6 +157,12 @@ pub fn run_study(
         max_jitter: Duration::from_millis(study.hardware.jitter_ms.into()),
         sample_count: study.round_trip_samples,
     };
+    for node in
+        simulation.sample_validators(usize::from(study.slow_host_count).min(validator_count))
+    {
+        let hardware = simulation.get_hardware_mut(node);
+        (hardware.cores, hardware.sync_ms) = (SLOW_HOST_CORES, SLOW_HOST_SYNC_MS);
+    }
     let traffic = simulation.track_traffic();
     simulation.submit_churn()?;
     simulation.run_for(WARM_UP)?;
