@@ -44,3 +44,6 @@ tests with the same premise assert that handoffs and transfers continue, and tha
 
 The simulator's switch that let a skew bypass the filter is now `Fault::NetworkTimeSkew`, which no report corrects. The tests of leaders with wrong timestamps use it, as does half of the campaign's clock faults.
 The other half moves the system clock by 100 times as much as before. A wrong guess: that fault cannot put chain time ahead of all nodes, since pongs in flight when it ends keep the skew. A simultaneous restart does.
+
+Seeds 7100000 to 7100319 passed, with 90 clock faults and five prolonged ones. One run of `scenarios/small/clock_skew.toml` on seven processes of a busy machine had no timeout or
+takeover, and a longest commit gap of 42 ms.

@@ -32,3 +32,5 @@ seeds, validators with 29% of the stake also sent no proposal to the five smalle
 **Cost.** A validator verifies at most one valid vote in 5 s. An invalid one postpones the next request by 60 s.
 
 **Limit.** A validator that signs every vote and sends it only to auditors passes. So does one that withholds only while the quorum needs it, since a stopped chain records nothing.
+
+**Campaign.** With the three intervals of the audits set to 0, so that short seeds have them too, seeds 7300000 to 7300399 passed after that fix.
