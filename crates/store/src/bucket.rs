@@ -212,6 +212,20 @@ impl Bucket {
         Ok(())
     }
 
+    /// Writes a small object unless one of that name exists. Returns whether it did.
+    pub fn create_object(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        self.run_request(name, REQUEST_TIMEOUT, async {
+            match self
+                .store
+                .put_opts(&self.get_path(name), bytes.into(), PutMode::Create.into())
+                .await
+            {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                result => result.map(|_| true),
+            }
+        })
+    }
+
     /// Writes an object, unless one of that name and length exists.
     pub fn publish_object(&self, name: &str, bytes: Bytes) -> Result<()> {
         match self.read_metadata(name) {
@@ -277,11 +291,9 @@ impl Bucket {
         };
         match read_hash() {
             Err(StoreError::Missing { .. }) if !self.config.read_only => {
-                let path = self.get_path(names::IDENTITY);
                 let text = format!("{}\n", Hash(Randomness::from_os().sample_bytes()));
-                let request = self.store.put_opts(&path, text.into(), PutMode::Create.into());
-                // The creation fails if another node's has succeeded.
-                let creation = self.run_request(names::IDENTITY, REQUEST_TIMEOUT, request);
+                // A server may report another node's concurrent creation as a failure.
+                let creation = self.create_object(names::IDENTITY, text.into());
                 read_hash().map_err(|error| creation.err().unwrap_or(error))
             }
             result => result,

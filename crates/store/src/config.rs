@@ -1,6 +1,7 @@
 //! The settings of one store.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,10 @@ impl StoreConfig {
             read_only: false,
             scrub_interval_ms: None,
         }
+    }
+
+    pub(crate) fn get_scrub_interval(&self) -> Duration {
+        Duration::from_millis(self.scrub_interval_ms.unwrap_or(60_000))
     }
 
     /// Returns the name in messages, the status and the metrics. Two servers may have one `url`.

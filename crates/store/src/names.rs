@@ -41,6 +41,10 @@ pub fn format_snapshot(directory: &str, height: Height, hash: Hash) -> String {
     format!("{directory}/{:020}-{hash}", height.0)
 }
 
+pub fn format_snapshot_claim(generation: u64, hour: u64) -> String {
+    format!("claims/{generation}/{hour:08}")
+}
+
 pub fn format_repair_request(index: u64) -> String {
     format!("{REPAIR_DIRECTORY}/{index}")
 }

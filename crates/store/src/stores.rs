@@ -43,6 +43,8 @@ pub(crate) struct Verification {
 /// A subtree whose entries or indexes a read has found damaged.
 #[derive(Clone, Copy)]
 pub(crate) struct Damage {
+    /// The time of the last read that found it.
+    pub found_at: Instant,
     pub failed_repair_count: u32,
     pub retry_at: Instant,
 }
@@ -68,14 +70,25 @@ pub(crate) struct StoreState {
 }
 
 impl StoreState {
-    pub fn record_damage(&mut self, index: u64) {
+    pub fn record_damage(&mut self, index: u64) -> &mut Damage {
         self.verifications.remove(&index);
-        if !self.damage.contains_key(&index) {
-            if self.damage.len() == MAX_DAMAGE_COUNT {
-                self.damage.pop_first();
-            }
-            self.damage.insert(index, Damage { failed_repair_count: 0, retry_at: Instant::now() });
+        if self.damage.len() == MAX_DAMAGE_COUNT && !self.damage.contains_key(&index) {
+            self.damage.pop_first();
         }
+        let now = Instant::now();
+        let damage = self.damage.entry(index).or_insert(Damage {
+            found_at: now,
+            failed_repair_count: 0,
+            retry_at: now,
+        });
+        damage.found_at = now;
+        damage
+    }
+
+    /// Records that the subtree was intact in a read that began at `started_at`. Damage that was
+    /// found since then may be newer, and stays.
+    pub fn clear_damage(&mut self, index: u64, started_at: Instant) {
+        self.damage.retain(|other, damage| *other != index || damage.found_at >= started_at);
     }
 
     /// Counts the write of an object of the subtree `index`, and returns true, unless that was its
@@ -295,5 +308,20 @@ impl ObjectStores for Stores {
 
     fn is_restoring(&self) -> bool {
         self.is_restoring.load(Ordering::Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Duration, Instant, StoreState};
+
+    #[test]
+    fn a_check_that_began_before_the_damage_was_found_does_not_clear_it() {
+        let (mut state, started_at) = (StoreState::default(), Instant::now());
+        let found_at = state.record_damage(3).found_at;
+        state.clear_damage(3, started_at);
+        assert!(state.damage.contains_key(&3));
+        state.clear_damage(3, found_at + Duration::from_nanos(1));
+        assert!(state.damage.is_empty());
     }
 }

@@ -15,7 +15,6 @@ use crate::error::Result;
 use crate::stores::{Store, Task};
 use crate::{StoredLog, names};
 
-const DEFAULT_SCRUB_INTERVAL_MS: u64 = 60_000;
 /// With each download, the existence of this many subtrees is checked.
 const EXISTENCE_BATCH_LENGTH: u64 = 256;
 const REQUEST_POLL_INTERVAL: Duration = Duration::from_secs(10);
@@ -78,16 +77,15 @@ impl<'a> Scrubber<'a> {
 
     fn repair_subtree(&self, index: u64) -> Result<Outcome> {
         let Store { bucket, state } = self.store;
-        let request_name = names::format_repair_request(index);
+        let (request_name, started_at) = (names::format_repair_request(index), Instant::now());
         match self.repair_objects(index) {
             Ok(is_repaired) => {
-                state.lock().damage.remove(&index);
+                state.lock().clear_damage(index, started_at);
                 Ok(if is_repaired { Outcome::Repaired } else { Outcome::Intact })
             }
             Err(error) if error.is_damage() => {
                 let mut state = state.lock();
-                state.record_damage(index);
-                let damage = state.damage.get_mut(&index).expect("the damage was just recorded");
+                let damage = state.record_damage(index);
                 damage.retry_at = Instant::now() + compute_retry_delay(damage.failed_repair_count);
                 damage.failed_repair_count += 1;
                 let is_first_failure = damage.failed_repair_count == 1;
@@ -188,10 +186,7 @@ impl<'a> Scrubber<'a> {
             if self.scrub_subtrees(count)? {
                 return Ok(Duration::ZERO);
             }
-            self.next_scrub_at = now
-                + Duration::from_millis(
-                    config.scrub_interval_ms.unwrap_or(DEFAULT_SCRUB_INTERVAL_MS),
-                );
+            self.next_scrub_at = now + config.get_scrub_interval();
         }
         Ok(IDLE_INTERVAL)
     }

@@ -1,14 +1,15 @@
 //! Publishing each epoch's handoff, validator set and transcript, and one snapshot a day.
 //!
 //! A snapshot's chunks are named by their hashes, so snapshots share the chunks that are equal. Its
-//! manifest is written last.
+//! manifest is written last. The nodes' snapshots differ in height, so only the node that claims the
+//! hour publishes one. If it fails, another claims the next hour.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use handoff_crypto::hash_parts;
-use handoff_types::{Epoch, Hash, SignedCheckpoint, SignedHandoff, decode, encode};
+use handoff_types::{Epoch, Hash, Randomness, SignedCheckpoint, SignedHandoff, decode, encode};
 
 use super::{IDLE_INTERVAL, MIN_RETRY_DELAY};
 use crate::error::Result;
@@ -16,7 +17,9 @@ use crate::stores::Store;
 use crate::threads::map_concurrently;
 use crate::{StoredLog, names};
 
-const DAY_MS: u64 = 86_400_000;
+const HOUR_MS: u64 = 3_600_000;
+const DAY_MS: u64 = 24 * HOUR_MS;
+const CLAIM_RETRY_DELAY: Duration = Duration::from_secs(60);
 const CONCURRENT_CHUNK_COUNT: usize = 8;
 const EPOCHS_PER_STEP: u64 = 64;
 
@@ -55,6 +58,12 @@ pub struct StatePublisher<'a> {
     last_epoch: Option<(Epoch, EpochRecord)>,
     /// The last directory that was found to have a snapshot.
     snapshot_directory: String,
+    /// The last claim that this node created.
+    claim: String,
+    next_snapshot_at: Instant,
+    /// It is used modulo the number of published epochs.
+    scrub_cursor: u64,
+    next_scrub_at: Instant,
 }
 
 impl<'a> StatePublisher<'a> {
@@ -66,37 +75,65 @@ impl<'a> StatePublisher<'a> {
             store_key: None,
             last_epoch: None,
             snapshot_directory: String::new(),
+            claim: String::new(),
+            next_snapshot_at: Instant::now(),
+            scrub_cursor: Randomness::from_os().sample_u64(),
+            next_scrub_at: Instant::now(),
         }
     }
 
-    /// Returns whether it published an epoch. It waits at one whose blobs have yet to be backfilled.
-    fn publish_epochs(&mut self, store_key: Hash) -> Result<bool> {
-        let (bucket, source) = (&self.store.bucket, self.source);
+    /// Writes the missing or altered objects of `epoch`. Returns its record and the number of writes,
+    /// or `None` if it has not started or its blobs have yet to be backfilled.
+    fn publish_epoch(&self, epoch: Epoch) -> Result<Option<(EpochRecord, u64)>> {
+        let Some(record) = self.source.find_epoch(epoch) else { return Ok(None) };
+        let mut objects = Vec::new();
+        for hash in [record.validator_set_hash, record.transcript_hash] {
+            let Some(bytes) = self.log.storage.blobs.get(hash)? else { return Ok(None) };
+            objects.push((names::format_blob(hash), bytes));
+        }
+        let bytes = encode(&record);
+        objects.push((names::format_epoch(epoch, hash_parts(&[&bytes])), bytes));
+        let mut write_count = 0;
+        for (name, bytes) in objects {
+            write_count += u64::from(self.store.bucket.repair_object(&name, bytes.into())?);
+        }
+        Ok(Some((record, write_count)))
+    }
+
+    /// Returns whether it published an epoch.
+    fn publish_new_epochs(&mut self, store_key: Hash) -> Result<bool> {
+        let source = self.source;
         self.last_epoch.take_if(|(epoch, record)| {
             source.find_epoch(*epoch).is_some_and(|present| present != *record)
         });
-        let (first, mut has_progress) =
-            (self.last_epoch.as_ref().map_or(0, |(epoch, _)| epoch.0 + 1), false);
+        let (first, mut has_progress) = (self.count_published_epochs(), false);
         for epoch in (first..first + EPOCHS_PER_STEP).map(Epoch) {
-            let Some(record) = source.find_epoch(epoch) else { break };
-            let (blobs, hashes) =
-                (&self.log.storage.blobs, [record.validator_set_hash, record.transcript_hash]);
-            let (Some(set), Some(transcript)) = (blobs.get(hashes[0])?, blobs.get(hashes[1])?)
-            else {
-                break;
-            };
-            for (hash, bytes) in hashes.into_iter().zip([set, transcript]) {
-                bucket.repair_object(&names::format_blob(hash), bytes.into())?;
-            }
-            let bytes = encode(&record);
-            bucket
-                .repair_object(&names::format_epoch(epoch, hash_parts(&[&bytes])), bytes.into())?;
+            let Some((record, _)) = self.publish_epoch(epoch)? else { break };
             (self.last_epoch, has_progress) = (Some((epoch, record)), true);
         }
         if has_progress {
             self.log.catalog.write_progress(store_key, &self.last_epoch)?;
         }
         Ok(has_progress)
+    }
+
+    fn count_published_epochs(&self) -> u64 {
+        self.last_epoch.as_ref().map_or(0, |(epoch, _)| epoch.0 + 1)
+    }
+
+    /// Checks one published epoch in each scrub interval, and the next one at once after a repair.
+    fn scrub_epochs(&mut self) -> Result<()> {
+        let count = self.count_published_epochs();
+        if count > 0 && Instant::now() >= self.next_scrub_at {
+            let epoch = Epoch(self.scrub_cursor % count);
+            let write_count = self.publish_epoch(epoch)?.map_or(0, |(_, write_count)| write_count);
+            self.store.state.lock().repair_count += write_count;
+            self.scrub_cursor = epoch.0 + 1;
+            if write_count == 0 {
+                self.next_scrub_at = Instant::now() + self.store.bucket.config.get_scrub_interval();
+            }
+        }
+        Ok(())
     }
 
     /// Publishes the node's snapshot, unless the store has one of the same day of chain time.
@@ -111,29 +148,35 @@ impl<'a> StatePublisher<'a> {
             return Ok(());
         };
         let Some(generation) = self.source.find_generation(&checkpoint) else { return Ok(()) };
-        let directory = names::format_snapshot_directory(
-            generation,
-            checkpoint.checkpoint.timestamp_ms / DAY_MS,
-        );
-        let mut chunk_hashes = Vec::new();
-        // Another node may complete its snapshot first.
-        while directory != self.snapshot_directory && bucket.list_names(&directory, 1)?.is_empty() {
-            let batch = chunks.by_ref().take(64).map(|chunk| Ok(Bytes::from(chunk?)));
-            let batch = batch.collect::<Result<Vec<_>>>()?;
-            if batch.is_empty() {
-                let bytes = encode(&SnapshotManifest { checkpoint, chunk_hashes });
-                bucket.write_object(
-                    &names::format_snapshot(&directory, height, hash_parts(&[&bytes])),
-                    bytes.into(),
-                )?;
-                break;
+        let timestamp_ms = checkpoint.checkpoint.timestamp_ms;
+        let directory = names::format_snapshot_directory(generation, timestamp_ms / DAY_MS);
+        if directory == self.snapshot_directory {
+            return Ok(());
+        }
+        if bucket.list_names(&directory, 1)?.is_empty() {
+            let claim = names::format_snapshot_claim(generation, timestamp_ms / HOUR_MS);
+            if claim != self.claim && !bucket.create_object(&claim, Bytes::new())? {
+                self.next_snapshot_at = Instant::now() + CLAIM_RETRY_DELAY;
+                return Ok(());
             }
-            for hash in map_concurrently(&batch, CONCURRENT_CHUNK_COUNT, |chunk| {
-                let hash = hash_parts(&[chunk]);
-                bucket.publish_object(&names::format_chunk(hash), chunk.clone()).map(|()| hash)
-            }) {
-                chunk_hashes.push(hash?);
+            self.claim = claim;
+            let mut chunk_hashes = Vec::new();
+            loop {
+                let batch = chunks.by_ref().take(64).map(|chunk| Ok(Bytes::from(chunk?)));
+                let batch = batch.collect::<Result<Vec<_>>>()?;
+                if batch.is_empty() {
+                    break;
+                }
+                for hash in map_concurrently(&batch, CONCURRENT_CHUNK_COUNT, |chunk| {
+                    let hash = hash_parts(&[chunk]);
+                    bucket.repair_object(&names::format_chunk(hash), chunk.clone()).map(|_| hash)
+                }) {
+                    chunk_hashes.push(hash?);
+                }
             }
+            let bytes = encode(&SnapshotManifest { checkpoint, chunk_hashes });
+            let name = names::format_snapshot(&directory, height, hash_parts(&[&bytes]));
+            bucket.write_object(&name, bytes.into())?;
         }
         self.snapshot_directory = directory;
         Ok(())
@@ -148,9 +191,13 @@ impl<'a> StatePublisher<'a> {
             self.last_epoch = self.log.catalog.read_progress(store_key)?.flatten();
             (self.store_key, self.snapshot_directory) = (Some(store_key), String::new());
         }
-        if self.publish_epochs(store_key)? {
+        if self.publish_new_epochs(store_key)? {
             return Ok(Duration::ZERO);
         }
-        self.publish_snapshot().map(|()| 2 * MIN_RETRY_DELAY)
+        self.scrub_epochs()?;
+        if Instant::now() >= self.next_snapshot_at {
+            self.publish_snapshot()?;
+        }
+        Ok(2 * MIN_RETRY_DELAY)
     }
 }

@@ -108,11 +108,14 @@ impl<'a> Verifier<'a> {
     }
 
     fn verify_demanded_subtree(&self, &(index, root): &(u64, Hash)) -> Result<()> {
-        match self.log.verify_subtree(self.store, index, root) {
-            Ok(verified) => {
-                _ = self.store.state.lock().verifications.insert(index, verified.verification)
-            }
-            Err(error) if error.is_damage() => self.store.state.lock().record_damage(index),
+        let result =
+            self.log.verify_subtree(self.store, index, root).map(|verified| verified.verification);
+        let mut state = self.store.state.lock();
+        match result {
+            // Another read has found damage during the download.
+            Ok(_) if state.damage.contains_key(&index) => {}
+            Ok(verification) => _ = state.verifications.insert(index, verification),
+            Err(error) if error.is_damage() => _ = state.record_damage(index),
             Err(error) => return Err(error),
         }
         Ok(())
