@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwapOption;
 use handoff_chain::Snapshot;
 use handoff_dkg::DkgStatus;
 use handoff_engine::{PayloadInput, ReplicaStatus};
@@ -53,6 +54,8 @@ pub struct Latest {
     /// The size to which the history extends.
     pub archived_log_size: watch::Sender<u64>,
     pub replica_status: watch::Sender<Option<ReplicaStatus>>,
+    /// The same value without a lock, which a preempted thread of low priority could hold.
+    pub(crate) replica_status_copy: ArcSwapOption<ReplicaStatus>,
     /// The identity keys of the key file, which are those that a restart would have.
     pub identities: watch::Sender<Vec<handoff_types::PublicKey>>,
     /// The progress of the durable safety record. It is zero until the first sync.
@@ -172,9 +175,8 @@ impl Node {
         self.read_replica_status(ReplicaStatus::clone)
     }
 
-    /// The replica waits for `read_value`, which must therefore be short.
     pub fn read_replica_status<T>(&self, read_value: impl FnOnce(&ReplicaStatus) -> T) -> T {
-        let status = self.latest.replica_status.borrow();
+        let status = self.latest.replica_status_copy.load();
         read_value(status.as_ref().expect("the API starts after the first status"))
     }
 

@@ -234,6 +234,7 @@ impl Host for NodeHost {
                 if let Some(previous) = &*latest.replica_status.borrow() {
                     node.metrics.record_progress(previous, &status);
                 }
+                latest.replica_status_copy.store(Some(status.clone().into()));
                 latest.replica_status.send_replace(Some(status));
             }
             Notification::VoteCounter(counter) => _ = latest.vote_counter.send_replace(counter),

@@ -2,7 +2,8 @@
 //!
 //! Threads: one for each actor, two for health, one each for the network, HTTP, the vote counter, the
 //! account index, the replay window, the participation record and the key file or the remote signer,
-//! and the caller's, which waits for a signal or a fatal error and applies new keys.
+//! and the caller's, which waits for a signal or a fatal error and applies new keys. Under load, HTTP starts
+//! two further pools.
 
 use std::cell::Cell;
 use std::convert::Infallible;

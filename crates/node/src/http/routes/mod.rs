@@ -102,8 +102,9 @@ async fn require_confirmed_history(
 }
 
 fn check_confirmed_history(api: &Api) -> Result<()> {
-    let is_unconfirmed = (api.node.latest.replica_status.borrow().as_ref())
-        .is_some_and(|status| status.is_history_unconfirmed && status.head.height > Height(0));
+    let is_unconfirmed = (api.node).read_replica_status(|status| {
+        status.is_history_unconfirmed && status.head.height > Height(0)
+    });
     match is_unconfirmed {
         true => Err(api.describe_stale(
             "this node began with an empty data directory, and its nonce has not committed yet",
