@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use handoff_types::{PublicKey, Randomness};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Session};
 use crate::mesh::Mesh;
@@ -55,12 +55,17 @@ pub(crate) async fn dial_socket(
     address: SocketAddr,
     expected_identity: Option<PublicKey>,
 ) -> io::Result<Option<Session>> {
-    let dial = timeout(HANDSHAKE_TIMEOUT, async {
-        let (socket, task_mesh) = (connect_to_peer(address).await?, mesh.clone());
-        let handshake = async move { handshake::dial(&task_mesh, socket, expected_identity).await };
-        mesh.handshakes.run_handshake(handshake).await
-    });
-    dial.await?
+    let started_at = Instant::now();
+    let deadline = (started_at + HANDSHAKE_TIMEOUT).into();
+    let socket = timeout_at(deadline, connect_to_peer(address)).await??;
+    let (task_mesh, source) = (mesh.clone(), address.ip().into());
+    let handshake = async move { handshake::dial(&task_mesh, socket, expected_identity).await };
+    let result = timeout_at(deadline, mesh.handshakes.run_handshake(source, handshake)).await;
+    // The other end may have timed out first, and the next handshake may take longer still.
+    if started_at.elapsed() >= HANDSHAKE_TIMEOUT / 2 && expected_identity.is_some() {
+        mesh.handshakes.record_late_handshake(source);
+    }
+    result?
 }
 
 /// Tries each address of a name, each with its own timeout, and returns the successful one too.

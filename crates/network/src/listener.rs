@@ -35,7 +35,7 @@ async fn accept_session(
     }
     let task_mesh = mesh.clone();
     let handshake = async move { handshake::accept(&task_mesh, socket).await };
-    if let Some(session) = mesh.handshakes.run_handshake(handshake).await? {
+    if let Some(session) = mesh.handshakes.run_handshake(source, handshake).await? {
         if mesh.is_listed(&session.peer) {
             throttle.refund_handshake(source);
         }

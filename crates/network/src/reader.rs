@@ -13,7 +13,6 @@ use crate::connection::{Connection, Control};
 use crate::framing::{Assembler, Stream};
 use crate::mesh::Mesh;
 use crate::relay::RelayInput;
-use crate::tcp::delay_acknowledgements;
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
 /// A read that needs a turn takes at most one TLS record.
@@ -87,7 +86,6 @@ impl<'a> Reader<'a> {
             let length =
                 (&*SockRef::from(&self.connection.socket)).read(&mut buffer[..max_bytes])?;
             self.handle_ciphertext(&buffer[..length])?;
-            delay_acknowledgements(&self.connection.socket)?;
             match length {
                 0 => Err(ErrorKind::UnexpectedEof.into()),
                 _ if length == max_bytes => Ok(()),

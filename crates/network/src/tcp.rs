@@ -89,15 +89,6 @@ pub(crate) fn configure_stream(
     socket.set_nodelay(true)
 }
 
-/// Linux acknowledges each message in a packet of its own as soon as it has been read, unless the
-/// connection is interactive. This marks it so until an acknowledgement has waited for 40 ms. Then one
-/// covers two messages of a stream, or travels with a response.
-pub(crate) fn delay_acknowledgements(socket: &TcpStream) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    socket2::SockRef::from(socket).set_tcp_quickack(false)?;
-    Ok(())
-}
-
 pub(crate) fn has_small_segments(socket: &TcpStream) -> bool {
     socket2::SockRef::from(socket).tcp_mss().is_ok_and(|bytes| bytes <= MAX_SMALL_SEGMENT_BYTES)
 }

@@ -415,6 +415,16 @@ fn a_validator_that_pauses_reading_is_not_taken_for_silent() {
 }
 
 #[test]
+fn validators_connect_although_their_handshake_threads_get_no_cpu_time() {
+    let starve_thread = || std::thread::sleep(2 * TIMEOUT);
+    let [first, second] = [0, 1]
+        .map(|seed| start_node(seed, |settings| settings.lower_thread_priority = starve_thread));
+    first.network.set_peers(vec![second.get_entry()]);
+    second.network.set_peers(vec![first.get_entry()]);
+    first.wait_for_peer(&second);
+}
+
+#[test]
 fn a_former_validator_keeps_relaying_although_no_observer_is_admitted() {
     let [mut first, relay, last] =
         [0, 1, 2].map(|seed| start_node(seed, |settings| settings.max_observers = 0));
