@@ -16,7 +16,7 @@ use rustix::process::{Signal, getpid, kill_process};
 
 use super::byzantine::{Adversary, Outgoing};
 use super::leader::{ProposalThrottle, is_aggregate, is_complaint, is_forwarded};
-use super::{Control, Effect, Injections, sum_clock_skews_ms};
+use super::{Control, Effect, Injections};
 
 /// Past this, further delayed messages are dropped, as a full send queue would drop them.
 const MAX_DELAYED_BYTES: usize = 64 << 20;
@@ -263,13 +263,11 @@ impl Transport for FaultyHost<'_> {
 
 impl Host for FaultyHost<'_> {
     fn get_time(&self) -> Time {
-        let (time, skew_ms) = (self.inner.get_time(), sum_clock_skews_ms(&self.state.injections));
-        Time { wall_ms: time.wall_ms.saturating_add_signed(skew_ms), ..time }
+        self.inner.get_time()
     }
 
     fn read_clocks(&self) -> ClockReading {
-        let (now, skew_ms) = (self.inner.read_clocks(), sum_clock_skews_ms(&self.state.injections));
-        ClockReading { system_ms: now.system_ms.saturating_add_signed(skew_ms), ..now }
+        self.inner.read_clocks()
     }
 
     fn post_input(&mut self, input: Input) {

@@ -132,12 +132,6 @@ struct Control {
     jitter: jitter::Jitter,
 }
 
-fn sum_clock_skews_ms(injections: &Injections) -> i64 {
-    let get_skew_ms =
-        |effect: &Effect| if let Effect::ClockSkew { skew_ms } = effect { *skew_ms } else { 0 };
-    injections.values().map(get_skew_ms).sum()
-}
-
 impl Control {
     fn count_effect(&self, fault_number: usize) {
         *self.unwritten_counts.lock().entry(fault_number).or_default() += 1;
@@ -146,12 +140,12 @@ impl Control {
     /// Sums the skews for one reading of the node's system clock, and counts that as their effect.
     fn read_clock_skew_ms(&self) -> i64 {
         let injections = self.injections.lock().clone();
-        for (number, effect) in injections.iter() {
-            if matches!(effect, Effect::ClockSkew { .. }) {
-                self.count_effect(*number);
-            }
-        }
-        sum_clock_skews_ms(&injections)
+        let skews_ms = injections.iter().filter_map(|(number, effect)| {
+            let Effect::ClockSkew { skew_ms } = effect else { return None };
+            self.count_effect(*number);
+            Some(skew_ms)
+        });
+        skews_ms.sum()
     }
 
     fn load_injections(&self) -> Result<()> {
