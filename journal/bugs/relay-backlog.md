@@ -29,12 +29,12 @@ A larger set with one key each gains nothing from the batch, and was not run.
 `slow_relays_keep_their_routes_while_all_validators_broadcast` and `overloaded_relays_keep_their_routes_and_have_no_backlog_afterwards` lose 138 and 17 routes
 in arrival order, and none with the queue.
 
-## What is still open
+## A relay that is slower than the timers
 
 A model connected two halves of ten validators by one link, with one key each, in a development build. With 25 to 47% of a core for each relay thread, every transfer was acknowledged.
 With 9%, beside a busy loop, no block committed in 50 s. Commits resumed within 10 s of the loop's end.
 
-`transfers_commit_through_a_relay_that_is_slower_than_the_traffic` is the expected failure, in which 13 of 20 transfers did not commit. Progress probes, pings, their answers and
+`transfers_commit_through_a_relay_that_is_slower_than_the_traffic` was the expected failure, in which 13 of 20 transfers did not commit. Progress probes, pings, their answers and
 timeouts were over 80% of its messages.
 
 | Attempt | Result |
@@ -43,5 +43,12 @@ timeouts were over 80% of its messages.
 | The test's filter drops every progress probe | 2 of 20 transfers did not commit |
 | It also drops every ping | All committed, but the inclusion bound needs the probes, and the timeouts need the pings |
 | The ping interval grows to the median queueing delay, or to four times that, up to 1 s | Pings fell by 70% and 76%, but 13 and 20 transfers did not commit, against 15 without the change |
+| A node probes a peer less often once two answers in a row were late | Progress probes and their answers fell to about 100 a second, and 6 transfers did not commit. Not kept |
+| Consensus messages get eight inputs in each turn, and periodic ones one | Each round took so long that 111 routes were lost in `slow_relays_keep_their_routes_while_all_validators_broadcast`, and 101 with 64 probes in a turn |
+| **Periodic messages are served in every eighth turn** | All transfers committed, and no route was lost |
 
-A backoff of the progress probes, or a priority for votes, was not tried. A relay sees only a message's channel.
+The engine tells the relay which messages are periodic: consensus pings, progress probes and the answers to both. Fewer pings to slow peers were rejected, since the timeouts would then stay long after every shortage.
+
+**The test changed.** Its filter was one queue in arrival order, which no priority could affect. It now has one queue for each class of the relay, and they share the same 500 messages a second by the relay's own weights.
+With eight rates from 300 to 700, seven passed, and at 550 three transfers did not commit. Terms still time out now and then, and the repeated timeouts take half of the relay for several seconds.
+The filter still omits the probes of the routes, which come first on a real relay. No real nodes were run with this change.
