@@ -29,7 +29,7 @@ struct Delays {
 }
 
 /// Returns the highest delay that validators with `required_stake` reach.
-fn find_confirmed_delay(
+pub(crate) fn find_confirmed_delay(
     validators: &ValidatorSet,
     required_stake: u128,
     get_delay: impl Fn(ValidatorIndex) -> Duration,

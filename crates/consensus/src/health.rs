@@ -25,6 +25,8 @@ pub(crate) struct PeerRecord {
     pub failed_at: Option<Duration>,
     /// It complained to this node, or sent it a vote past its aggregators.
     pub bypassed_at: Option<Duration>,
+    /// How long its votes usually wait for its threads and its disk, by its own announcement.
+    pub vote_delay: Duration,
     /// A leader ended a term early for it.
     pub abstained_at: Option<Duration>,
     /// It has sent an invalid certificate or relayed proposal, so this node does not depend on it.

@@ -1,5 +1,7 @@
 //! Which nodes are near each other. Each node announces an *anchor*: the lowest identity among the
 //! validators near it. Nodes with the same anchor form a locality.
+//!
+//! An announcement also states the node's usual *vote delay*, by which leaders avoid slow hosts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,6 +17,10 @@ const MAX_REPETITION_COUNT: usize = 8;
 /// Changed anchors take effect together, this long after the first change. The members of a locality
 /// notice the loss of their anchor at different times, which would split it meanwhile.
 const CHANGE_DELAY: Duration = Duration::from_secs(1);
+/// The usual vote delay is the median of this many updates, so one stall does not change it.
+const DELAY_SAMPLE_COUNT: usize = 7;
+/// That median is announced again once it differs by half of the lower value and this margin.
+const DELAY_MARGIN: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
 pub struct Localities {
@@ -28,7 +34,10 @@ pub struct Localities {
     change_at: Option<Duration>,
     /// In ascending order.
     near_validators: Vec<PublicKey>,
-    /// When each connected peer last got `announced_anchor`.
+    /// The samples of this node's vote delay, newest first.
+    vote_delays: [Duration; DELAY_SAMPLE_COUNT],
+    announced_delay: Duration,
+    /// When each connected peer last got `announced_anchor` and `announced_delay`.
     informed_at: BTreeMap<PublicKey, Duration>,
 }
 
@@ -63,6 +72,21 @@ impl Localities {
     /// Lists the connected validators near this node, which may include itself.
     pub fn get_near_validators(&self) -> &[PublicKey] {
         &self.near_validators
+    }
+
+    /// Takes a sample of this node's vote delay, and returns the value for its announcements.
+    pub fn update_vote_delay(&mut self, sample: Duration) -> Duration {
+        self.vote_delays.rotate_right(1);
+        self.vote_delays[0] = sample;
+        let mut delays = self.vote_delays;
+        let median = *delays.select_nth_unstable(DELAY_SAMPLE_COUNT / 2).1;
+        if median.abs_diff(self.announced_delay)
+            > median.min(self.announced_delay) / 2 + DELAY_MARGIN
+        {
+            self.announced_delay = median;
+            self.informed_at.clear();
+        }
+        self.announced_delay
     }
 
     /// Takes the round trip to each connected validator, with zero for this node. A validator becomes
@@ -158,6 +182,17 @@ mod tests {
             let anchors = [localities.get_own_anchor(), localities.get_anchor(&peer)];
             assert_eq!(anchors, [Some(build_key(expected_index)); 2], "at {now_ms} ms");
         }
+    }
+
+    #[test]
+    fn only_a_lasting_and_large_change_of_the_vote_delay_is_announced() {
+        let (mut localities, peers) = (Localities::default(), [build_key(1)]);
+        update_anchor(&mut localities, 1, &peers, 0);
+        let announced_ms = [2, 3, 90, 90, 90, 2, 40, 45, 50, 55].map(|sample_ms| {
+            let delay = localities.update_vote_delay(Duration::from_millis(sample_ms));
+            update_anchor(&mut localities, 1, &peers, 0).1.first().map(|_| delay.as_millis())
+        });
+        assert_eq!(announced_ms, [None, None, None, None, None, None, Some(40), None, None, None]);
     }
 
     #[test]

@@ -88,7 +88,11 @@ pub enum Message {
     Unsubscribe,
     Committed(Box<CommittedBlocks>),
     /// The lowest identity near the sender. Peers that name the same one are near each other.
-    Locality(PublicKey),
+    Locality {
+        anchor: PublicKey,
+        /// How long the sender's votes usually wait for its threads and its disk.
+        vote_delay_ms: u16,
+    },
     /// A handoff step. The receiver sends it to the proposers too, and complains if it stays out.
     Command(ReconfigurationCommand),
     RoundTrips {

@@ -227,7 +227,10 @@ impl Simulation {
                         barriers: vec![Barrier(self.randomness.sample_bytes()); 64],
                         ..Segment::default()
                     }),
-                    1 => Message::Locality(PublicKey(self.randomness.sample_bytes())),
+                    1 => Message::Locality {
+                        anchor: PublicKey(self.randomness.sample_bytes()),
+                        vote_delay_ms: 0,
+                    },
                     2 => Message::Subscribe,
                     3 => Message::Probe { challenge: Barrier(self.randomness.sample_bytes()) },
                     _ => {

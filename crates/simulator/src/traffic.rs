@@ -40,7 +40,7 @@ fn get_kind_name(content: &Content) -> &'static str {
 impl Traffic {
     fn record_packet(&mut self, Packet { sender, recipient, content, .. }: &Packet) {
         match content {
-            Content::Consensus(Message::Locality(anchor)) => {
+            Content::Consensus(Message::Locality { anchor, .. }) => {
                 self.anchors.insert(*sender, *anchor);
             }
             Content::Consensus(Message::Proposal { proposal, .. }) => {

@@ -376,6 +376,16 @@ impl Consensus {
         self.condition.get_sync_delay()
     }
 
+    /// Returns how long this node's last votes have waited for its threads, its disk and its signer.
+    pub fn get_own_vote_delay(&self) -> Duration {
+        self.own_votes.sync_delay
+    }
+
+    /// Records a validator's announcement of its usual vote delay. A slow validator gets no role.
+    pub fn record_vote_delay(&mut self, index: ValidatorIndex, delay: Duration) {
+        self.health[index].vote_delay = delay;
+    }
+
     /// Returns the mean payload size of the recently committed blocks.
     pub fn get_block_bytes(&self) -> usize {
         self.condition.block_bytes

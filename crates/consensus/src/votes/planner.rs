@@ -3,6 +3,9 @@
 //! Roles are random by stake, so many small validators gain none. A *large* validator is one of
 //! those that hold the first third of the stake. When they stop, a quorum needs every region. So
 //! each role has at most one of them, and none is a standby while another can be.
+//!
+//! A role on a slow host delays its whole group, and its own clients even more. So a validator that
+//! announces a vote delay far above the median gets none while another can take it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -12,10 +15,14 @@ use std::time::Duration;
 use handoff_types::{Round, Signers, Threshold, ValidatorIndex, VoteKind};
 
 use super::routing::{MAX_AGGREGATORS, MAX_GROUPS, REDUNDANCY, ROLE_SLOTS};
-use crate::condition::NetworkCondition;
+use crate::condition::{NetworkCondition, find_confirmed_delay};
 use crate::context::EpochContext;
 use crate::health::{PeerHealth, is_within};
 use crate::{RoundTrips, Routing, Schedule, VoteGroup};
+
+/// A validator is slow if its vote delay exceeds twice the median by this much. It loses a role only
+/// at twice that limit, since the role itself raises its delay.
+const SLOW_MARGIN: Duration = Duration::from_millis(3);
 
 /// What the leader knows when it proposes.
 pub(crate) struct PlanningView<'a> {
@@ -60,6 +67,8 @@ pub(crate) struct RoutePlanner {
     context: Arc<EpochContext>,
     /// A validator with more stake than this is large.
     max_small_stake: u128,
+    /// A validator with a longer vote delay is slow.
+    max_vote_delay: Duration,
     routing: Routing,
     assignments: BTreeMap<ValidatorIndex, Assignment>,
     /// For each validator, whether its group's last sum lacked it. It may have stopped together with
@@ -76,10 +85,10 @@ impl RoutePlanner {
             remaining_stake = remaining_stake.saturating_sub(*stake);
             remaining_stake == 0
         });
-        let (routing, assignments) = Default::default();
+        let (max_vote_delay, routing, assignments) = Default::default();
         let is_missing_vote = vec![false; validators.get_members().len()];
         let max_small_stake = last_stake.unwrap_or_default();
-        Self { max_small_stake, context, routing, assignments, is_missing_vote }
+        Self { max_small_stake, max_vote_delay, context, routing, assignments, is_missing_vote }
     }
 
     /// Starts from these roles: none in a new term, and the present ones after a takeover or a switch.
@@ -122,6 +131,10 @@ impl RoutePlanner {
 
     /// Returns the roles for the next proposal. It keeps those that work.
     pub fn plan_routing(&mut self, view: &PlanningView, health: &mut PeerHealth) -> Routing {
+        let validators = &self.context.validators;
+        let half_stake = validators.get_required_stake(Threshold::OneHalf);
+        let median = find_confirmed_delay(validators, half_stake, |index| health[index].vote_delay);
+        self.max_vote_delay = 2 * median + SLOW_MARGIN;
         self.remove_failed_aggregators(view, health);
         let groups = self.split_localities(view.localities).into_iter().map(|members| VoteGroup {
             aggregators: self.select_aggregators(view, health, &members),
@@ -203,6 +216,26 @@ impl RoutePlanner {
         self.context.validators.sum_stake([index]) > self.max_small_stake
     }
 
+    fn is_slow(&self, health: &PeerHealth, index: ValidatorIndex) -> bool {
+        health[index].vote_delay > self.max_vote_delay
+    }
+
+    /// Returns `holder`, or the best candidate if there is no holder or a much faster one exists.
+    fn keep_or_replace(
+        &self,
+        health: &PeerHealth,
+        holder: Option<ValidatorIndex>,
+        find_best: impl FnOnce() -> Option<ValidatorIndex>,
+    ) -> Option<ValidatorIndex> {
+        match holder {
+            None => find_best(),
+            Some(index) if health[index].vote_delay > 2 * self.max_vote_delay => {
+                find_best().filter(|best| !self.is_slow(health, *best)).or(holder)
+            }
+            Some(_) => holder,
+        }
+    }
+
     fn select_aggregators(
         &self,
         view: &PlanningView,
@@ -223,17 +256,26 @@ impl RoutePlanner {
         let mut slots: Vec<_> = (0..slot_count).map(find_holder).collect();
         for slot in 0..slot_count {
             let role_slots = ROLE_SLOTS.into_iter().find(|role_slots| role_slots.contains(&slot));
-            let mut partners =
-                role_slots.into_iter().flatten().filter_map(|slot| *slots.get(slot)?);
+            let mut partners = role_slots
+                .into_iter()
+                .flatten()
+                .filter(|other| *other != slot)
+                .filter_map(|slot| *slots.get(slot)?);
             let has_large = partners.any(|partner| self.is_large(partner));
             let is_free =
                 |index: &_| !slots.contains(&Some(*index)) && view.is_eligible(health, *index);
-            slots[slot] = slots[slot].or_else(|| {
+            slots[slot] = self.keep_or_replace(health, slots[slot], || {
                 members.iter().copied().filter(is_free).min_by_key(|&index| {
                     let is_busy = self.routing.standbys.contains(&index);
                     let rank = view.schedule.rank_validator(view.round.get_term(), index);
                     let is_missing = self.is_missing_vote[usize::from(index)];
-                    let preference = (has_large && self.is_large(index), is_missing, is_busy, rank);
+                    let preference = (
+                        has_large && self.is_large(index),
+                        self.is_slow(health, index),
+                        is_missing,
+                        is_busy,
+                        rank,
+                    );
                     (!view.is_active(health, index), health[index].failed_at, preference)
                 })
             });
@@ -258,13 +300,20 @@ impl RoutePlanner {
             let is_misplaced =
                 |index| view.localities.len() > 1 && is_near(index) != should_be_near;
             let mut current = self.routing.standbys.iter().copied().filter(is_free);
-            let best = current.find(|index| !is_misplaced(*index)).or_else(|| {
+            let holder = current.find(|index| !is_misplaced(*index));
+            let best = self.keep_or_replace(health, holder, || {
                 self.context.iter_indices().filter(is_free).min_by_key(|&index| {
                     let round_trip = (view.get_round_trip)(index).unwrap_or_default();
                     let distance = round_trip.div_duration_f64(self.context.tuning.takeover_margin);
                     let is_busy = self.assignments.contains_key(&index);
                     let rank = view.schedule.rank_validator(view.round.get_term(), index);
-                    let preference = (health[index].failed_at, self.is_large(index), is_busy, rank);
+                    let preference = (
+                        health[index].failed_at,
+                        self.is_large(index),
+                        self.is_slow(health, index),
+                        is_busy,
+                        rank,
+                    );
                     (is_misplaced(index), distance.round() as u64, preference)
                 })
             });

@@ -223,3 +223,24 @@ fn a_certificate_goes_to_the_other_groups_if_it_precedes_the_partial_aggregate()
     };
     assert!(committee.poll_node().iter().any(is_expected));
 }
+
+#[test]
+fn a_slow_validator_is_an_aggregator_only_while_no_faster_one_is_free() {
+    let mut committee = start_committee(&[9, 9, 9, 9, 9, 9, 1, 1], OWN_INDEX);
+    committee.deliver_timeout_certificate(1, None);
+    let mut list_aggregators = |delays_ms: &[(ValidatorIndex, u64)]| {
+        for (index, delay_ms) in delays_ms {
+            committee.node.record_vote_delay(*index, Duration::from_millis(*delay_ms));
+        }
+        let localities = [vec![0, 1, 2], vec![3, 4, OWN_INDEX, 6, 7]];
+        let proposal =
+            committee.node.propose(Arc::default(), &localities, &get_round_trip, committee.now);
+        let mut aggregators = proposal.routing.find_group(0).unwrap().aggregators.clone();
+        aggregators.sort_unstable();
+        aggregators
+    };
+    assert_eq!(list_aggregators(&[(0, 4)]), [1, 2]);
+    assert_eq!(list_aggregators(&[(0, 0), (1, 6)]), [1, 2], "a holder may be twice as slow");
+    assert_eq!(list_aggregators(&[(1, 7)]), [0, 2]);
+    assert_eq!(list_aggregators(&[(2, 50)]), [0, 2], "the only candidate is slow too");
+}

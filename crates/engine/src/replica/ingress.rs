@@ -226,7 +226,13 @@ impl Replica {
                 }
             }
             // A joiner's locality must be known when its first proposal is due.
-            Message::Locality(anchor) => {
+            Message::Locality { anchor, vote_delay_ms } => {
+                for live in self.epochs.iter_mut() {
+                    if let Some(index) = live.state.get_validators().find_peer(&sender.peer) {
+                        live.consensus
+                            .record_vote_delay(index, Duration::from_millis(vote_delay_ms.into()));
+                    }
+                }
                 for identity in sender.peer.get_identities() {
                     self.localities.record_anchor(*identity, anchor, now);
                 }

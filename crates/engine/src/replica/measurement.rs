@@ -61,6 +61,8 @@ impl Replica {
             .map(|(round_trip, index)| (validators[*index].keys.identity_key, *round_trip));
         let max_round_trip = (consensus.get_quorum_round_trip() / NEAR_ROUND_TRIP_DIVISOR)
             .max(consensus.get_tuning().max_near_round_trip);
+        let vote_delay = self.localities.update_vote_delay(consensus.get_own_vote_delay());
+        let vote_delay_ms = vote_delay.as_millis().try_into().unwrap_or(u16::MAX);
         let (proposers, mut peers) = (self.list_proposers(true), host.list_peers());
         peers.sort_by_key(|peer| !proposers.contains(peer));
         let Some((anchor, peers)) =
@@ -77,7 +79,7 @@ impl Replica {
             }
             return;
         };
-        Message::Locality(anchor).send(&peers, host);
+        Message::Locality { anchor, vote_delay_ms }.send(&peers, host);
         if last_of_quorum.is_some() {
             self.report_round_trips(&round_trips, host);
         }

@@ -54,7 +54,7 @@ fn count_shards_between_regions(stranger_count: usize) -> Result<usize, Violatio
     let mut randomness = Randomness::from_seed(2);
     for _ in 0..stranger_count {
         let identity = PublicKey(randomness.sample_bytes());
-        let bytes = encode(&Message::Locality(identity));
+        let bytes = encode(&Message::Locality { anchor: identity, vote_delay_ms: 0 });
         for node in 0..VALIDATOR_COUNT {
             let bytes = bytes.clone().into();
             simulation.inject_from_stranger(identity, node, Channel::Consensus, bytes);
