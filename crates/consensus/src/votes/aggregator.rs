@@ -1,6 +1,6 @@
 //! Turning votes and partial aggregates into certificates, at an aggregator or at the leader.
 //!
-//! An aggregator sends the sum of its group's votes to the other groups' aggregators as soon as the
+//! An aggregator sends the sum of its group's votes to the other groups' aggregators as soon as most
 //! expected votes are in, and again if more follow. It verifies each sum first, so an invalid one
 //! is its sender's fault. The leader gets the sums that its routing asks for.
 
@@ -25,6 +25,9 @@ use crate::{ConsensusMessage, OrderingCore, PartialAggregate, VoteGroup};
 /// A partial aggregate leaves out the smallest votes, up to this fraction of their stake. So many
 /// tiny validators cannot make an aggregator search their signatures.
 const NEGLIGIBLE_FRACTION: u128 = 1000;
+/// A later sum waits for one linger if it adds this fraction of its group's stake, and proportionally
+/// longer if it adds less, up to this many lingers.
+const MAX_LINGER_FACTOR: u128 = 8;
 /// This many of each sender's contributions wait for a header that has not arrived.
 const MAX_EARLY_CONTRIBUTIONS: usize = 4;
 /// The leader gets two of this many rounds' certificates from every group, so that faulty
@@ -43,7 +46,6 @@ struct Tally {
     unsent_since: Option<Duration>,
     /// When the votes first held half of the stake that this node expects.
     majority_at: Option<Duration>,
-    partial_count: u32,
     /// The stake of the votes from which the last partial aggregate was summed.
     sent_stake: u128,
 }
@@ -84,7 +86,6 @@ impl Aggregator {
             is_changed: false,
             unsent_since: None,
             majority_at: None,
-            partial_count: 0,
             sent_stake: 0,
         });
         // A valid sum with one signer from each other group would displace their sums.
@@ -153,7 +154,7 @@ impl Aggregator {
                 && let Some(due_at) = tally.get_send_time(context, group, (health, condition), now)
                 && outbox.poll_deadline(due_at, now)
             {
-                (tally.unsent_since, tally.partial_count) = (None, tally.partial_count + 1);
+                tally.unsent_since = None;
                 let stake: u128 = tally.iter_votes(group).map(|vote| vote.stake).sum();
                 tally.sent_stake = stake;
                 let stakes = (1, stake - stake / NEGLIGIBLE_FRACTION);
@@ -213,7 +214,11 @@ impl Tally {
     }
 
     /// Returns when the next partial aggregate is due. Each costs a verification and a packet for
-    /// every other aggregator, so the wait for the remaining votes doubles after each.
+    /// every other aggregator.
+    ///
+    /// A quorum waits only for its most distant group, and needs only a part of that group's stake. So
+    /// a large group's first sum leaves with three quarters, and the later ones complete it while the
+    /// other groups wait for a more distant one. The less stake a sum adds, the longer it waits.
     fn get_send_time(
         &mut self,
         context: &EpochContext,
@@ -239,11 +244,21 @@ impl Tally {
         }
         let linger = context.tuning.vote_linger.max(condition.get_queue_delay())
             + compute_transfer_time(condition.block_bytes / 8);
+        let expected_stake = stake + missing_stake;
+        if self.sent_stake > 0 {
+            let factor = expected_stake / (MAX_LINGER_FACTOR * (stake - self.sent_stake));
+            return Some(unsent_since + linger * factor.clamp(1, MAX_LINGER_FACTOR) as u32);
+        }
+        if group.has_separate_roles()
+            && 4 * stake >= 3 * expected_stake
+            && condition.get_queue_delay() < context.tuning.block_interval
+        {
+            return Some(now);
+        }
         if stake >= missing_stake {
             self.majority_at.get_or_insert(now);
         }
         let waiting_since = self.majority_at.unwrap_or(Duration::MAX);
-        let waiting_since = waiting_since.clamp(unsent_since, unsent_since + 4 * linger);
-        Some(waiting_since + linger * (1 << self.partial_count.min(5)))
+        Some(waiting_since.clamp(unsent_since, unsent_since + 4 * linger) + linger)
     }
 }

@@ -77,7 +77,7 @@ fn a_member_gets_about_one_copy_of_each_message_and_the_leader_a_sample_of_the_s
     let [proposal_count, certificate_count, sum_count] = counts.take();
     assert!((90..=120).contains(&proposal_count), "{proposal_count} proposals");
     assert!((180..=220).contains(&certificate_count), "{certificate_count} certificates");
-    assert!((100..=150).contains(&sum_count), "{sum_count} of 720 sums");
+    assert!((100..=250).contains(&sum_count), "{sum_count} of 1,440 sums");
     simulation.finish_probes(MAX_HEALTHY_LATENCY).map(drop)
 }
 
