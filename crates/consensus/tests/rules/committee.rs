@@ -77,6 +77,8 @@ pub struct Committee {
     pub node: Consensus,
     pub safety: SafetyRules,
     pub now: Time,
+    /// The routing of the blocks that the test delivers.
+    pub routing: Routing,
 }
 
 impl Committee {
@@ -122,7 +124,13 @@ impl Committee {
             boundary: None,
         };
         let node = Consensus::new(config, &safety, None, Duration::ZERO);
-        Self { keyring, node, safety, now: Time { monotonic: Duration::ZERO, wall_ms: 1000 } }
+        Self {
+            keyring,
+            node,
+            safety,
+            routing: Routing::default(),
+            now: Time { monotonic: Duration::ZERO, wall_ms: 1000 },
+        }
     }
 
     pub fn sign_message(&self, message: &[u8], signers: &[ValidatorIndex]) -> MultiSignature {
@@ -197,7 +205,7 @@ impl Committee {
             header: block.header.clone(),
             justification: justification.map(Box::new),
             certificates: Vec::new(),
-            routing: Routing::default(),
+            routing: self.routing.clone(),
             max_gap_ms: 100,
             delay_ms: 0,
         };

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_consensus::ConsensusError;
+use handoff_consensus::{ConsensusError, ConsensusMessage, VoteGroup};
 use handoff_crypto::{GroupKey, ThresholdSignature};
 use handoff_types::{
     Barrier, Block, CommitProof, CommittedBlocks, HandoffStatement, Hash, MultiSignature, Payload,
     ReconfigurationCommand, Round, SWITCH_TAIL_LENGTH, SignedHandoff, Switch, VoteKind,
 };
 
-use crate::committee::{Committee, EPOCH, QUORUM, TWO_THIRDS, build_block, build_round};
+use crate::committee::{Committee, EPOCH, OWN_INDEX, QUORUM, TWO_THIRDS, build_block, build_round};
 
 fn build_chain(rounds: [Round; 3]) -> [Block; 3] {
     let first = build_block(None, rounds[0]);
@@ -126,6 +126,24 @@ fn the_leader_of_a_switch_gets_no_vote_past_the_boundary() {
         block = build_block(Some(&block), build_round(1, index));
     }
     assert!(!committee.request_vote(&block, None));
+}
+
+#[test]
+fn a_collector_passes_on_the_last_certificate_after_it_has_finished_the_epoch() {
+    let (mut committee, mut block) = (Committee::new(), build_switch_block(build_round(1, 0)));
+    let group =
+        VoteGroup { members: [4, OWN_INDEX].into_iter().collect(), aggregators: vec![OWN_INDEX] };
+    committee.routing.groups.push(group);
+    committee.deliver_block(&block, None).unwrap();
+    for index in 1..=SWITCH_TAIL_LENGTH {
+        block = build_block(Some(&block), build_round(1, index));
+        committee.deliver_block(&block, None).unwrap();
+    }
+    committee.deliver_certificate(VoteKind::Commit, &block);
+    committee.node.take_committed_blocks(Duration::ZERO).unwrap();
+    assert!(committee.node.core.is_finished());
+    let messages = committee.run_node();
+    assert!(matches!(messages[..], [ConsensusMessage::Certificate(_)]), "{messages:?}");
 }
 
 #[test]
