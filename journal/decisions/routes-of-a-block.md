@@ -55,6 +55,33 @@ and so the same roles and blocks, with the five largest paused for 3 s. Each is 
 The 659 is the half second in which the paused nodes returned. Each resent its old votes to the leader, which then asked every gateway to serve every member.
 That half second still has a p99 of 619. The leader needs 1.85 of its two cores, on a host of up to twice the usual costs.
 
+## Slow hosts
+
+Traces of two real reference runs, with everything above except compression and the shorter linger, showed what the simulator lacked. About one host in twelve is slow
+for tens of seconds at a time, with or without a role. From a certificate to its own commit vote, the 80th percentile of such a host is 28 to 64 ms, against a median host's 4.
+
+| From the median member's vote, ms | First sum | Sum with 90% of the stake | Sums for each vote phase |
+| --- | --- | --- | --- |
+| A typical collector | 7 to 13 | 8 to 31 | 2.1 to 3.2 |
+| The four slowest collectors | 34 to 73 | 38 to 79 | 1.5 to 2.0 |
+
+Some vote is always late, so the first sum always waited its whole linger, and the next ones 10 and 20 ms. With the largest paused, the median commit followed the most
+distant group's *first* sum by one message delay and 6 ms. Forwarding was only about 6 ms above its floor.
+
+A leader could find slow hosts from the sums, but only a second into each term, and only after it had given them roles. So each validator announces its own delay. A false
+claim gains little: validators at up to twice the median rank equally, and a silent aggregator is replaced as before.
+
+These rows add `--slow-host-count 18`, and pause the ten largest without the leader.
+
+| | Steady p50 | Steady p99 | Handoff p99 | A collector's messages |
+| --- | --- | --- | --- | --- |
+| Before | 405, 408 | 448, 456 | 536, 548 | 4,268, 4,154 |
+| Slow validators get no role | 405, 405 | 444, 445 | 523, 531 | 4,117, 4,081 |
+| The first sum leaves with three quarters, and later waits do not double | 403, 402 | 445, 444 | 532, 520 | 4,579, 4,649 |
+
+The last row gains little here, and costs a quarter more sums. Under jitter, without slow hosts, it lowered the p50 of seed 10 from 446 to 442. It was kept for the p50.
+Neither row has its own real run. A slow host still delays its own clients.
+
 ## Rejected, by calculation
 
 | Option | Reason |
