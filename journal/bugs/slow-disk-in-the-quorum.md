@@ -39,3 +39,11 @@ answers pings has not been built. It would delay a client's failover from a node
 
 **Reads.** A barrier commits after two vote phases, each of which needs a sync of the slow disk. Once the timeouts had adapted, reads took 5.9 s at the median and up to 9.7 s.
 A node that cannot commit a barrier must answer within 5 s, so no value of the barrier timeout answers even half of them. A fix needs a read protocol without a commit, and has not been built.
+
+## Submissions are admitted, and reads stay open
+
+A node that has become stale now admits transactions for up to 10 s more, while a quorum responds and can sign and no validator is ahead. Its status is unchanged. The test of submissions passes.
+If the quorum's disk hangs instead, a submission is refused after about 7 s instead of 2.7. A submission with `wait=false` still needs a barrier.
+
+A read protocol without a commit would not pass the other test. To rule out a commit above some round, more than 2/3 of the stake must deny a commit vote for it, since up to a third may lie.
+The two fast validators have nearly always signed one that awaits the slow disk, so the reader must wait for that disk's current sync and often the next, which take up to 3 s each.

@@ -17,6 +17,7 @@ With a silent aggregator and 60 ms between the localities, the longest commit ga
 **Tests.** `a_leader_whose_region_has_only_silent_aggregators_does_not_time_out` in `crates/simulator/tests/scenarios/aggregators.rs` shows the cause, and
 `an_adversary_that_never_leads_causes_no_timeout_among_four_validators` in `seeds.rs` runs both seeds.
 
-**Open part.** Timeouts follow the round trip to the nearest connected quorum. If a member of it stops voting and the other locality is 300 ms away, no routing commits within the margin
-of 250 ms, and the longest commit gap was 2.3 s. At 200 ms, no term times out. `a_leader_does_not_time_out_if_silent_validators_leave_only_a_distant_quorum` is marked `should_panic`.
+**A distant quorum.** Timeouts followed the round trip to the nearest connected quorum. If a member of it stops voting and the other locality is 300 ms away, no routing commits within the margin
+of 250 ms, and the longest commit gap was 2.3 s. At 200 ms, no term times out. `a_leader_does_not_time_out_if_silent_validators_leave_only_a_distant_quorum` shows that.
 An attempt that measures the farthest connected validator passes that test. It was not merged, since any one validator could then extend every timeout by delaying its answers.
+The commit timeout now covers two round trips to 90% of the stake, of at most 400 ms each, and the test passes. A tenth of the stake can thus add up to 0.8 s. In the benchmark's regions, the timeouts were already about that long.

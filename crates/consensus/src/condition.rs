@@ -20,6 +20,10 @@ const MAX_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// The network counts as congested from this `late_pong_count`, which stops at twice as much.
 const CONGESTED_PONG_COUNT: u8 = 3;
 
+/// A validator is near within this fraction of the round trip to a quorum, or within the tuning's
+/// limit. A locality then tolerates as much jitter as is small beside a commit's message delays.
+const NEAR_ROUND_TRIP_DIVISOR: u32 = 5;
+
 #[derive(Clone, Copy, Default)]
 struct Delays {
     /// The time that a ping and its answer took beyond the connection's round trip.
@@ -277,6 +281,11 @@ impl NetworkCondition {
     /// Returns how long a commit takes at most in a healthy network.
     pub fn get_base_timeout(&self) -> Duration {
         self.tuning.processing_margin + 2 * self.quorum_round_trip
+    }
+
+    /// Returns the round trip within which validators form a locality.
+    pub fn get_near_round_trip(&self) -> Duration {
+        (self.quorum_round_trip / NEAR_ROUND_TRIP_DIVISOR).max(self.tuning.max_near_round_trip)
     }
 
     /// Returns the round trip to a quorum that votes. Validators that hang stay connected, so it may

@@ -20,7 +20,7 @@ pub enum Recipients {
 pub enum Effect {
     /// Append the block to the journal, before the next safety record or commit.
     Append(Block),
-    /// Call [`crate::OrderingCore::approve_payload`] if a vote may vouch for the payload.
+    /// Call [`crate::Consensus::approve_payload`] if a vote may vouch for the payload.
     VerifyPayload(Block),
     Send(Recipients, ConsensusMessage),
     /// This node has left the branch that it followed, so some proposed blocks may never commit.

@@ -55,6 +55,12 @@ impl PeerRecord {
         self.unanswered_pings.is_some_and(|(since, _)| now >= since + PING_TIMEOUT)
     }
 
+    /// Whether it has recently shown that it runs, and has not since failed to say that it can sign.
+    pub fn is_responding(&self, now: Duration) -> bool {
+        is_within(self.active_at.max(self.answered_at), PING_TIMEOUT, now)
+            && !self.has_overdue_ping(now)
+    }
+
     pub fn is_silent(&self, now: Duration) -> bool {
         (self.unanswered_pings).is_some_and(|(since, count)| {
             count >= SILENT_PING_COUNT && now >= since + SILENCE_TIMEOUT

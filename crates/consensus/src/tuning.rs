@@ -62,7 +62,8 @@ pub struct TuningProfile {
     /// A leader names its successor this long ahead, so that no transaction in flight misses both.
     pub handover_notice: Duration,
     /// A restarted validator cannot vote until the term ends. So a term ends after
-    /// `short_term_duration` once `abstention_percent` of the stake abstains.
+    /// `short_term_duration` once `abstention_percent` of the stake abstains. It is also the term of a
+    /// leader outside the best location.
     pub short_term_duration: Duration,
     pub abstention_percent: u128,
     /// A validator shortens at most one term in this time, which bounds what a false claim gains.

@@ -3,6 +3,7 @@
 //! The `handle_*` methods only verify and record. [`Consensus::poll`] then certifies, votes and
 //! complains, so a node that has fallen behind signs for only a few of the blocks in its queue.
 
+mod blocks;
 mod following;
 mod messages;
 mod monitoring;
@@ -14,8 +15,7 @@ use std::time::Duration;
 
 use handoff_signer::{Membership, SafetyRules, Voter};
 use handoff_types::{
-    Block, Certificate, ChainHead, CommittedBlocks, Epoch, Hash, Height, Term, Time,
-    ValidatorIndex, VoteDomains,
+    Certificate, ChainHead, Epoch, Hash, Height, Term, Time, ValidatorIndex, VoteDomains,
 };
 
 pub use following::Acceptance;
@@ -28,10 +28,7 @@ use crate::health::{PeerHealth, is_within};
 use crate::leaders::{LeaderMonitor, Leadership, Pacer, Resignation, Succession, Tip, ViewChange};
 use crate::ordering::OwnVotes;
 use crate::votes::{Aggregator, ConflictDetector, RoutePlanner, SpareVoters, VoteRouter};
-use crate::{
-    ConsensusError, Effect, MissingBlock, OrderingCore, RoundTrips, Routing, Schedule,
-    TuningProfile,
-};
+use crate::{Effect, OrderingCore, RoundTrips, Routing, Schedule, TuningProfile};
 
 pub struct EpochConfig {
     pub domains: VoteDomains,
@@ -49,7 +46,7 @@ pub struct EpochConfig {
 }
 
 pub struct Consensus {
-    pub core: OrderingCore,
+    core: OrderingCore,
     context: Arc<EpochContext>,
     voter: Option<Voter>,
     own_votes: OwnVotes,
@@ -261,57 +258,6 @@ impl Consensus {
         self.outbox.deadline
     }
 
-    /// Removes the blocks that the commit certificate decides, for the caller to execute. The
-    /// caller first applies the effects, which put them in the journal.
-    pub fn take_committed_blocks(&mut self, now: Duration) -> Option<CommittedBlocks> {
-        self.core.find_decided_blocks().map(|page| self.commit_blocks(page, now))
-    }
-
-    /// Verifies a page of blocks against its commit proof. Returns those above the head, like
-    /// [`Consensus::take_committed_blocks`].
-    pub fn handle_committed_blocks(
-        &mut self,
-        mut page: CommittedBlocks,
-        now: Duration,
-    ) -> Result<Option<CommittedBlocks>, ConsensusError> {
-        Ok(self.core.verify_page(&mut page)?.map(|certificate| {
-            self.adopt_certificate(&certificate, now);
-            self.commit_blocks(page, now)
-        }))
-    }
-
-    fn commit_blocks(&mut self, mut page: CommittedBlocks, now: Duration) -> CommittedBlocks {
-        for block in &page.blocks {
-            let node = self.core.tree.get_node(&block.header.compute_hash());
-            self.condition.record_committed_block(node.map_or(0, |node| node.payload_bytes));
-        }
-        self.core.commit_blocks(&mut page, &mut self.outbox);
-        let head = *self.core.get_head();
-        if let Some(block) = page.blocks.last() {
-            self.follow_header(head.block_hash, &block.header, now);
-        }
-        page
-    }
-
-    /// Lists what the certificates and the leader's newest block lack, the most urgent first.
-    pub fn list_missing_blocks(&self) -> Vec<MissingBlock> {
-        self.core.list_missing_blocks(self.leadership.tip.map(Tip::get_id))
-    }
-
-    /// Stores `block` if [`Consensus::list_missing_blocks`] names it. Returns whether it did.
-    pub fn add_missing_block(
-        &mut self,
-        block: &Block,
-        now: Duration,
-    ) -> Result<bool, ConsensusError> {
-        let added = self.core.add_missing_block(block, self.leadership.tip.map(Tip::get_id))?;
-        // A node on another branch may never have the highest certified block, which moves on.
-        if let Some(MissingBlock { hash, is_certified: true, .. }) = added {
-            self.follow_header(hash, &block.header, now);
-        }
-        Ok(added.is_some())
-    }
-
     /// Follows a change of the key file.
     pub fn set_membership(&mut self, membership: Option<Membership>) {
         let EpochContext { ref domains, epoch, start_block_hash, .. } = *self.context;
@@ -359,6 +305,11 @@ impl Consensus {
 
     pub fn get_quorum_round_trip(&self) -> Duration {
         self.condition.quorum_round_trip
+    }
+
+    /// Returns the round trip within which validators form a locality.
+    pub fn get_near_round_trip(&self) -> Duration {
+        self.condition.get_near_round_trip()
     }
 
     /// Returns how long a commit takes at most in a healthy network.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use handoff_signer::SafetyRules;
-use handoff_types::{Certificate, ValidatorIndex, VoteKind, VotingRecord};
+use handoff_types::{Certificate, Threshold, ValidatorIndex, VoteKind, VotingRecord};
 
 use super::Consensus;
 use crate::{Certificates, ConsensusMessage, RoundTrips};
@@ -17,6 +17,14 @@ impl Consensus {
     /// Whether the validator has long left this node's pings unanswered, or says that it cannot sign.
     pub fn is_silent(&self, index: ValidatorIndex, now: Duration) -> bool {
         self.health[index].is_silent(now)
+    }
+
+    /// Whether a quorum is running and can sign, as it is while it only waits for a slow disk.
+    pub fn is_quorum_responding(&self, now: Duration) -> bool {
+        let validators = &self.context.validators;
+        let indices =
+            self.context.iter_indices().filter(|index| self.health[*index].is_responding(now));
+        validators.sum_stake(indices) >= validators.get_required_stake(Threshold::TwoThirds)
     }
 
     /// Selects the connected validators with an overdue answer in turn, since the rotation seldom

@@ -14,7 +14,7 @@
 //! | 1 | The first standby claims the term |
 //! | 2 | Without a claim, the leader proposes and the voters vote after all |
 //! | 5/2, and a round trip | The second standby claims the term |
-//! | 3 or later | Voters complain |
+//! | 5/2, a round trip to a quorum and a stage timeout | Voters complain |
 
 use std::time::Duration;
 
@@ -189,8 +189,8 @@ impl Policy<'_> {
         let silence_timeout =
             (condition.commit_round_trip + condition.get_stage_timeout()) * factor;
         let standby_timeout =
-            3 * self.get_takeover_margin() * observed.has_connected_standby.into();
-        let silent_at = self.get_proposal_deadline() + silence_timeout.max(standby_timeout);
+            self.get_takeover_margin() * 5 / 2 * observed.has_connected_standby.into();
+        let silent_at = self.get_proposal_deadline() + standby_timeout + silence_timeout;
         let split_timeout = 2 * condition.get_voting_round_trip() + condition.get_stage_timeout();
         let is_pace_slow =
             !monitor.awaits_leader() && monitor.total_lateness > 4 * get_pace_margin(condition);

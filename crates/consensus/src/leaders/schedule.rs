@@ -14,6 +14,8 @@ const ROTATION_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 /// The candidates that stand in, in this order, for a first candidate that is not running.
 const PREFERRED_SUBSTITUTE_COUNT: u8 = 5;
 const OTHER_SUBSTITUTE_COUNT: u8 = 2;
+/// Scores that differ by at most this much count as equal.
+const SCORE_TOLERANCE_MS: u16 = 5;
 /// After this many consecutive timeouts, the preferred leaders have no priority.
 pub(crate) const MAX_PREFERRED_TIMEOUTS: u64 = 2;
 
@@ -45,6 +47,8 @@ pub struct Schedule {
     validators: Arc<ValidatorSet>,
     seed: Hash,
     preferred_leaders: Vec<ValidatorIndex>,
+    /// The preferred leaders with the best score, or all of them if the scores are unknown.
+    best_leaders: Vec<ValidatorIndex>,
     preferred_rotation: Rotation,
     full_rotation: Rotation,
 }
@@ -61,9 +65,23 @@ impl Schedule {
             preferred_rotation: Rotation::new(&seed, &validators, preferred_leaders.to_vec()),
             full_rotation: Rotation::new(&seed, &validators, members),
             preferred_leaders: preferred_leaders.to_vec(),
+            best_leaders: preferred_leaders.to_vec(),
             validators,
             seed,
         }
+    }
+
+    /// `scores_ms` has each validator's round trip to a quorum.
+    pub fn with_scores(mut self, scores_ms: &[u16]) -> Self {
+        let get_score = |index: &ValidatorIndex| scores_ms[usize::from(*index)];
+        let best_ms = self.preferred_leaders.iter().map(get_score).min().unwrap_or_default();
+        self.best_leaders = self.preferred_leaders.clone();
+        self.best_leaders.retain(|index| get_score(index) - best_ms <= SCORE_TOLERANCE_MS);
+        self
+    }
+
+    pub fn get_best_leaders(&self) -> &[ValidatorIndex] {
+        &self.best_leaders
     }
 
     pub fn get_validators(&self) -> &Arc<ValidatorSet> {

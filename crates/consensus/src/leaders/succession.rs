@@ -15,6 +15,20 @@ use crate::condition::NetworkCondition;
 use crate::health::{PeerHealth, is_within};
 use crate::votes::PlanningView;
 
+/// A leader takes a short term if another location has a better score than its own. False reports
+/// can lower the liars' own scores, so a location counts with the best score in it.
+fn compute_term_duration(view: &PlanningView) -> Duration {
+    let tuning = &view.condition.tuning;
+    let max_round_trip = view.condition.get_near_round_trip();
+    let is_near = |index| (view.get_round_trip)(index).is_some_and(|time| time <= max_round_trip);
+    let mut best_leaders = view.schedule.get_best_leaders().iter().copied();
+    let is_connected = |index| (view.get_round_trip)(index).is_some();
+    match best_leaders.clone().any(is_near) || !best_leaders.any(is_connected) {
+        true => tuning.term_duration,
+        false => tuning.short_term_duration,
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Succession {
     /// Since when this node, as the leader, has been pinging the candidates.
@@ -23,6 +37,8 @@ pub(crate) struct Succession {
     announcement: Option<(ValidatorIndex, Duration)>,
     /// The validators that have told this node that they cannot vote in the followed term.
     pub abstainers: BTreeSet<ValidatorIndex>,
+    /// How long this node leads the term. It is measured once for each schedule.
+    own_term_duration: Option<Duration>,
     /// The candidates that recent handovers passed over, each with its term and the end of its time
     /// to answer.
     skipped: Vec<(ValidatorIndex, Term, Duration)>,
@@ -42,7 +58,7 @@ impl Succession {
 
     /// Call it when the candidates change.
     pub fn restart_probing(&mut self) {
-        (self.probing_since, self.announcement) = (None, None);
+        (self.probing_since, self.announcement, self.own_term_duration) = (None, None, None);
     }
 
     /// Lists the candidates whose presence this node needs to know.
@@ -122,7 +138,10 @@ impl Succession {
     ) -> (ValidatorIndex, bool) {
         let PlanningView { schedule, condition, leader, now, .. } = *view;
         let (tuning, validators) = (&condition.tuning, schedule.get_validators());
-        let mut ends_at = monitor.leading_since + tuning.term_duration;
+        let duration = *self.own_term_duration.get_or_insert_with(|| compute_term_duration(view));
+        let is_shortened = leadership.timeout_count < MAX_PREFERRED_TIMEOUTS;
+        let mut ends_at =
+            monitor.leading_since + if is_shortened { duration } else { tuning.term_duration };
         let abstaining_stake = validators.sum_stake(self.abstainers.iter().copied());
         if abstaining_stake * 100 >= validators.get_total_stake() * tuning.abstention_percent {
             ends_at = ends_at.min(monitor.term_started_at + tuning.short_term_duration);

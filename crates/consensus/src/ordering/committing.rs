@@ -11,7 +11,7 @@ use crate::{ConsensusError, Effect};
 
 impl OrderingCore {
     /// Moves the head to a later block of this epoch, whose state was verified by other means.
-    pub fn skip_to(&mut self, head: ChainHead, boundary: Option<Height>) {
+    pub(crate) fn skip_to(&mut self, head: ChainHead, boundary: Option<Height>) {
         self.tree.set_head(head);
         (self.boundary, self.next_proposer) = (boundary, None);
     }

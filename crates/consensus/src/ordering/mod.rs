@@ -128,14 +128,14 @@ impl OrderingCore {
     /// Whether the tree takes `header`, which no certificate vouches for. `is_exempt` lifts the
     /// limit on the number of blocks.
     pub(crate) fn can_admit(&self, header: &Header, is_exempt: bool) -> bool {
-        let has_room =
+        let has_capacity =
             self.tree.get_size().block_count < self.context.tuning.tree_limit.block_count;
         self.check_header_form(header).is_ok()
             && header.round > self.get_head().round
             && (header.round.get_term() <= self.get_term().next()
                 || planted_bug!("fetched-handovers", "future-term-ancestors"))
             && self.is_within_reach(header.height)
-            && (has_room || is_exempt)
+            && (has_capacity || is_exempt)
             && !self.is_finished()
     }
 
@@ -162,7 +162,7 @@ impl OrderingCore {
     }
 
     /// Stores the payload of an accepted proposal. Returns the block if this completes it.
-    pub fn add_payload(
+    pub(crate) fn add_payload(
         &mut self,
         block_hash: &Hash,
         payload: &Arc<Payload>,
@@ -178,13 +178,13 @@ impl OrderingCore {
     }
 
     /// Answers [`crate::Effect::VerifyPayload`].
-    pub fn approve_payload(&mut self, block_hash: &Hash) {
+    pub(crate) fn approve_payload(&mut self, block_hash: &Hash) {
         if let Some(node) = self.tree.get_node_mut(block_hash) {
             node.verification = node.verification.max(Verification::Approved);
         }
     }
 
-    /// Whether a vote still waits for [`OrderingCore::approve_payload`].
+    /// Whether a vote still waits for [`crate::Consensus::approve_payload`].
     pub fn is_awaiting_approval(&self, block_hash: &Hash) -> bool {
         self.tree.get_node(block_hash).is_some_and(|node| {
             node.verification == Verification::Requested
@@ -193,7 +193,7 @@ impl OrderingCore {
     }
 
     /// Stores a block of this epoch from this node's own journal.
-    pub fn add_journaled_block(&mut self, Block { header, payload }: Block) {
+    pub(crate) fn add_journaled_block(&mut self, Block { header, payload }: Block) {
         if header.round > self.get_head().round {
             let hash = header.compute_hash();
             self.tree.insert_header(hash, &header).is_journaled = true;

@@ -114,7 +114,7 @@ fn invalid_votes_of_850_tiny_validators_cost_a_leader_at_most_one_search() {
         }
         deliver_votes(&mut committee, target, QUORUM);
         assert_eq!(count_poll_pairings(&mut committee), VERIFICATION_PAIRINGS, "round {index}");
-        assert_eq!(*committee.node.core.get_certificates().highest.get_target(), target);
+        assert_eq!(*committee.node.get_core().get_certificates().highest.get_target(), target);
     }
 }
 
@@ -122,7 +122,7 @@ fn invalid_votes_of_850_tiny_validators_cost_a_leader_at_most_one_search() {
 fn invalid_timeouts_of_850_tiny_validators_cost_at_most_one_search() {
     let (mut committee, invalid_signature) = start_with_tiny_validators(0);
     for term in (1..=6).map(Term) {
-        let certificates = committee.node.core.get_certificates().clone();
+        let certificates = committee.node.get_core().get_certificates().clone();
         let cause = committee.sign_complaints(term, QUORUM);
         let deliver_timeout = |committee: &mut Committee, sender, signature| {
             let timeout = Timeout {
@@ -146,7 +146,7 @@ fn invalid_timeouts_of_850_tiny_validators_cost_at_most_one_search() {
             deliver_timeout(&mut committee, *sender, signature);
         }
         assert_eq!(count_poll_pairings(&mut committee), VERIFICATION_PAIRINGS, "{term}");
-        assert_eq!(committee.node.core.get_term(), term.next());
+        assert_eq!(committee.node.get_core().get_term(), term.next());
     }
 }
 
@@ -183,7 +183,7 @@ fn a_valid_sum_across_groups_does_not_displace_their_partial_aggregates() {
         committee.deliver_message(sender, partial).unwrap();
     }
     committee.run_node();
-    assert_eq!(*committee.node.core.get_certificates().highest.get_target(), target);
+    assert_eq!(*committee.node.get_core().get_certificates().highest.get_target(), target);
 }
 
 #[test]

@@ -178,7 +178,7 @@ impl Committee {
 
     pub fn deliver_complaint(&mut self, sender: ValidatorIndex, term: Term) {
         let signature = self.sign_complaints(term, &[sender]).complaints.signature;
-        let certificates = self.node.core.get_certificates().clone();
+        let certificates = self.node.get_core().get_certificates().clone();
         let message =
             ConsensusMessage::Complaint(Box::new(Complaint { term, certificates, signature }));
         self.deliver_message(sender, message).expect("the complaint is valid");
@@ -211,7 +211,7 @@ impl Committee {
         };
         let acceptance = self.node.handle_proposal(&proposal, self.now.monotonic);
         if let Acceptance::Accepted(hash) = acceptance? {
-            self.node.core.add_payload(&hash, &block.payload)?;
+            self.node.add_payload(&hash, &block.payload)?;
         }
         Ok(())
     }
@@ -256,7 +256,7 @@ impl Committee {
             for effect in self.poll_node() {
                 match effect {
                     Effect::VerifyPayload(it) => {
-                        self.node.core.approve_payload(&it.header.compute_hash())
+                        self.node.approve_payload(&it.header.compute_hash())
                     }
                     Effect::Send(_, message) => messages.push(message),
                     _ => {}

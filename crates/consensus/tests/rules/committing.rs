@@ -89,7 +89,7 @@ fn a_timeout_keeps_the_ancestors_of_a_block_that_may_be_certified() {
         (build_block(None, build_round(2, 0)), build_block(Some(&parent), build_round(3, 0)));
     assert!(committee.request_vote(&parent, None));
     assert!(committee.request_vote(&conflicting, Some(committee.build_justification(1, None))));
-    committee.node.core.add_journaled_block(child.clone());
+    committee.node.add_journaled_block(child.clone());
     committee.deliver_timeout_certificate(3, Some(&conflicting));
     committee.deliver_certificate(VoteKind::Commit, &child);
     assert_eq!(committee.node.take_committed_blocks(Duration::ZERO).unwrap().blocks.len(), 2);
@@ -141,7 +141,7 @@ fn a_collector_passes_on_the_last_certificate_after_it_has_finished_the_epoch() 
     }
     committee.deliver_certificate(VoteKind::Commit, &block);
     committee.node.take_committed_blocks(Duration::ZERO).unwrap();
-    assert!(committee.node.core.is_finished());
+    assert!(committee.node.get_core().is_finished());
     let messages = committee.run_node();
     assert!(matches!(messages[..], [ConsensusMessage::Certificate(_)]), "{messages:?}");
 }
@@ -150,7 +150,7 @@ fn a_collector_passes_on_the_last_certificate_after_it_has_finished_the_epoch() 
 fn a_certified_legacy_switch_commits_through_an_empty_descendant_only() {
     for barriers in [Vec::new(), vec![Barrier::default()]] {
         let (mut committee, switch) = (Committee::new(), build_switch_block(Round(5)));
-        committee.node.core.add_journaled_block(switch.clone());
+        committee.node.add_journaled_block(switch.clone());
         let payload = Payload { barriers, ..Payload::default() };
         let child = replace_payload(build_block(Some(&switch), build_round(2, 0)), payload);
         let justification = committee.build_justification(1, Some(&switch));
@@ -160,6 +160,6 @@ fn a_certified_legacy_switch_commits_through_an_empty_descendant_only() {
         assert_eq!((page.blocks.len(), &page.proof.descendants[..]), (1, &[child.header][..]));
         let mut other = Committee::new();
         other.node.handle_committed_blocks(page, Duration::ZERO).unwrap();
-        assert!(other.node.core.is_finished());
+        assert!(other.node.get_core().is_finished());
     }
 }

@@ -48,7 +48,7 @@ fn an_invalid_signer_neither_counts_nor_prevents_a_certificate() {
     let (kind, target) = (VoteKind::Prepare, proposal.header.compute_vote_target());
     committee.run_node();
     for (sender, signer) in [(0, 1), (1, 1), (2, 2), (3, 3), (0, 0), (4, 4)] {
-        assert_eq!(committee.node.core.get_certificates().highest.get_round(), Round(0));
+        assert_eq!(committee.node.get_core().get_certificates().highest.get_round(), Round(0));
         let message = target.encode_message(kind, &build_domains());
         let signature = committee.sign_message(&message, &[signer]).signature;
         committee
@@ -56,7 +56,7 @@ fn an_invalid_signer_neither_counts_nor_prevents_a_certificate() {
             .unwrap();
         committee.run_node();
     }
-    let certificate = &committee.node.core.get_certificates().highest;
+    let certificate = &committee.node.get_core().get_certificates().highest;
     assert_eq!(*certificate.get_target(), target);
     assert!(!certificate.quorum.votes.signers.contains(0));
 }

@@ -94,7 +94,7 @@ fn a_vote_waits_for_the_signer_and_the_journal_and_covers_a_failed_one() {
 
     committee.deliver_block(&second, None).unwrap();
     committee.poll_node();
-    committee.node.core.approve_payload(&second.header.compute_hash());
+    committee.node.approve_payload(&second.header.compute_hash());
     let message =
         second.header.compute_vote_target().encode_message(VoteKind::Prepare, &build_domains());
     let request = signer

@@ -31,7 +31,7 @@ fn deliver_leader_block(
     let hash = block.header.compute_hash();
     let acceptance = committee.node.handle_proposal(&proposal, committee.now.monotonic);
     assert_eq!(acceptance.expect("the proposal is well-formed"), Acceptance::Accepted(hash));
-    committee.node.core.add_payload(&hash, &block.payload).expect("the payload matches");
+    committee.node.add_payload(&hash, &block.payload).expect("the payload matches");
     committee.run_node();
     block
 }

@@ -30,7 +30,7 @@ fn a_vote_waits_for_both_the_sync_and_the_verification() {
             assert!(!has_vote(&effects));
             match is_sync {
                 true => committee.complete_sync(),
-                false => committee.node.core.approve_payload(&block.header.compute_hash()),
+                false => committee.node.approve_payload(&block.header.compute_hash()),
             }
             effects = committee.poll_node();
         }
@@ -141,7 +141,7 @@ fn a_certificate_from_two_thirds_of_stake_is_refused() {
             Err(ConsensusError::Certificate(_))
         ));
     }
-    assert_eq!(committee.node.core.get_certificates().highest.get_round(), Round(0));
+    assert_eq!(committee.node.get_core().get_certificates().highest.get_round(), Round(0));
 }
 
 #[test]

@@ -120,7 +120,7 @@ impl PayloadActor {
         let is_staked = |key| state.iter_sets().any(|set| set.find_identity(key).is_some());
         let conditions = Conditions {
             state: &ChainState(&self.chain),
-            is_current: self.view.is_current,
+            is_current: self.view.admits_transactions,
             max_expiry_ms: latest_time_ms + self.chain.get_parameters().max_expiry_ms,
             max_clock_drift_ms: MAX_CLOCK_DRIFT_MS,
             validator_count: state.get_validators().get_members().len(),
@@ -136,7 +136,7 @@ impl PayloadActor {
         let previous_block_at = self.mempool.arrivals.newest_at;
         self.inform_new_targets(&previous.targets, host);
         events.into_iter().for_each(|event| self.apply_event(event, host));
-        if previous.is_current && !self.view.is_current {
+        if previous.admits_transactions && !self.view.admits_transactions {
             self.mempool.report_stale();
         }
         if self.mempool.arrivals.newest_at != previous_block_at {

@@ -43,7 +43,7 @@ pub struct ConsensusView {
     /// The validators and the vote groups of each live epoch, newest first.
     pub groups: Vec<(Arc<ValidatorSet>, Vec<VoteGroup>)>,
     pub subscribers: Vec<PublicKey>,
-    pub is_current: bool,
+    pub admits_transactions: bool,
     pub is_aggregating: bool,
     pub is_leading: bool,
     /// Whether the load is too high for a stream to take several gateways.

@@ -65,8 +65,8 @@ pub(super) struct BlockFetcher {
 /// show that, but the time since the last commit does.
 fn is_lagging(epochs: &LiveEpochs, last_commit_at: Option<Duration>, now: Duration) -> bool {
     let consensus = &epochs.current.consensus;
-    let Some(commit) = &consensus.core.get_certificates().commit else { return false };
-    let (head_round, commit_round) = (consensus.core.get_head().round, commit.get_round());
+    let Some(commit) = &consensus.get_core().get_certificates().commit else { return false };
+    let (head_round, commit_round) = (consensus.get_core().get_head().round, commit.get_round());
     let is_distant = commit_round.next().get_term() == head_round.next().get_term()
         && commit_round.0 > head_round.0.saturating_add(MAX_LAG_ROUNDS);
     let is_stalled = last_commit_at.is_none_or(|at| now >= at + consensus.get_base_timeout());
@@ -151,7 +151,7 @@ impl BlockFetcher {
                 self.outstanding_request = Some((peer, now + FULL_LINK_TIMEOUT));
             }
             tracing::debug!(%hash, attempt_count, "fetching a block");
-            let above = (!block.has_header).then_some(live.consensus.core.get_head().height);
+            let above = (!block.has_header).then_some(live.consensus.get_core().get_head().height);
             Message::FetchBlocks { hash, above }.send(&recipients, host);
             let round_trip = peer.and_then(|peer| host.get_round_trip(&peer)).unwrap_or_default();
             if is_limited {

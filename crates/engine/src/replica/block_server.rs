@@ -47,7 +47,8 @@ impl BlockServer {
             return Vec::new();
         }
         let find_block = |hash: &Hash| {
-            let uncommitted = epochs.iter().find_map(|live| live.consensus.core.get_block(hash));
+            let uncommitted =
+                epochs.iter().find_map(|live| live.consensus.get_core().get_block(hash));
             uncommitted.or_else(|| self.find_block(hash))
         };
         let find_parent = |Block { header, .. }: &Block| {

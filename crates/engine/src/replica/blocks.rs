@@ -216,7 +216,7 @@ impl Replica {
         now: Duration,
     ) -> Result<(), ConsensusError> {
         let mut results =
-            self.epochs.iter_mut().map(|it| it.consensus.core.add_payload(block_hash, &payload));
+            self.epochs.iter_mut().map(|it| it.consensus.add_payload(block_hash, &payload));
         let block = results.find_map(Result::transpose).transpose()?;
         drop(results);
         block.into_iter().for_each(|block| self.record_proposed_block(&block, now));

@@ -170,10 +170,11 @@ impl LiveEpochs {
             self.current = next.unwrap_or_else(|| start_epoch(state, head, origin, environment));
         }
         let current = &mut self.current;
-        if head.height > current.consensus.core.get_head().height {
-            current.consensus.core.skip_to(head, get_boundary(state));
+        if head.height > current.consensus.get_core().get_head().height {
+            current.consensus.skip_to(head, get_boundary(state));
         }
-        if current.consensus.get_schedule().get_preferred_leaders() != state.get_preferred_leaders()
+        if !Arc::ptr_eq(&current.state, state)
+            && current.state.leader_preference != state.leader_preference
         {
             current.consensus.set_schedule(build_schedule(state));
         }
@@ -231,6 +232,7 @@ fn build_tuning(
 fn build_schedule(state: &EpochState) -> Schedule {
     let seed = Domain::Leader.hash(&state.summary.group_key);
     Schedule::new(state.get_validators().clone(), seed, state.get_preferred_leaders())
+        .with_scores(&state.leader_preference.scores_ms)
 }
 
 fn start_epoch(
@@ -255,7 +257,7 @@ fn start_epoch(
     let blocks = journaled_blocks.extract_if(.., |block| block.header.epoch <= epoch);
     blocks
         .filter(|block| block.header.epoch == epoch)
-        .for_each(|it| consensus.core.add_journaled_block(it));
+        .for_each(|it| consensus.add_journaled_block(it));
     LiveEpoch {
         state: state.clone(),
         consensus,

@@ -134,7 +134,7 @@ impl Replica {
             self.report_progress(host);
         }
         let now = host.get_time();
-        let core = &self.epochs.current.consensus.core;
+        let core = self.epochs.current.consensus.get_core();
         let (epoch, height) = (core.get_epoch(), core.get_head().height);
         while let Some((page, origin, bytes)) = self.execution.take_page(epoch, height) {
             let result = if origin != Origin::Synchronizer && is_early(&page, epoch, height) {
@@ -285,7 +285,8 @@ impl Replica {
     pub(super) fn journal_snapshot_commit(&mut self) {
         let ChainHead { height, block_hash, .. } = self.chain.get_head();
         if self.execution.lacks_commit_record
-            && let Some(commit) = &self.epochs.current.consensus.core.get_certificates().commit
+            && let Some(commit) =
+                &self.epochs.current.consensus.get_core().get_certificates().commit
             && commit.get_target().block_hash == block_hash
             && !commit.get_round().is_legacy()
         {

@@ -131,7 +131,8 @@ impl Replica {
         self.generations.record_claim(sender.identity, number);
         let lineage = &self.generations.lineage;
         if number < lineage.get_number() {
-            let certificate = self.epochs.current.consensus.core.get_certificates().highest.clone();
+            let certificate =
+                self.epochs.current.consensus.get_core().get_certificates().highest.clone();
             let mut proof = GenerationProof::new(lineage, &self.chain, certificate, number);
             trusted_hash
                 .into_iter()

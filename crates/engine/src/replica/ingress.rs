@@ -213,7 +213,7 @@ impl Replica {
             }
             Message::Unsubscribe => self.streams.subscribers.remove_subscriber(&identity),
             Message::Committed(page) => {
-                let core = &self.epochs.current.consensus.core;
+                let core = self.epochs.current.consensus.get_core();
                 let has_new_block = || {
                     page.blocks.last().is_some_and(|Block { header, .. }| {
                         header.height > core.get_head().height

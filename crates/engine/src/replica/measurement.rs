@@ -9,9 +9,6 @@ use super::Replica;
 use crate::{Host, Message};
 
 pub(super) const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
-/// A validator is near within this fraction of the round trip to a quorum, or within the tuning's
-/// limit. A locality then tolerates as much jitter as is small beside a commit's message delays.
-const NEAR_ROUND_TRIP_DIVISOR: u32 = 5;
 
 impl Replica {
     pub(super) fn measure_network(&mut self, host: &mut dyn Host) {
@@ -59,8 +56,7 @@ impl Replica {
         let by_identity = connected
             .iter()
             .map(|(round_trip, index)| (validators[*index].keys.identity_key, *round_trip));
-        let max_round_trip = (consensus.get_quorum_round_trip() / NEAR_ROUND_TRIP_DIVISOR)
-            .max(consensus.get_tuning().max_near_round_trip);
+        let max_round_trip = consensus.get_near_round_trip();
         let vote_delay = self.localities.update_vote_delay(consensus.get_own_vote_delay());
         let vote_delay_ms = vote_delay.as_millis().try_into().unwrap_or(u16::MAX);
         let (proposers, mut peers) = (self.list_proposers(true), host.list_peers());

@@ -127,7 +127,7 @@ impl Replica {
             targets: self.payloads.targets.clone(),
             groups: groups.collect(),
             subscribers: self.streams.subscribers.list_identities(),
-            is_current: self.status.is_current(),
+            admits_transactions: self.status.admits_transactions,
             is_aggregating: self.epochs.iter().any(|live| live.consensus.is_aggregating()),
             is_leading,
             is_loaded,

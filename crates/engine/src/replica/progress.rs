@@ -183,7 +183,7 @@ impl Replica {
         let is_stalled = self.resumption.measure_stall(current, now).is_some();
         let can_resume = is_stalled
             && super::resumption::has_reached_floor(&self.epochs, &self.resumption.floor);
-        let mut certificates = Box::new(current.consensus.core.get_certificates().clone());
+        let mut certificates = Box::new(current.consensus.get_core().get_certificates().clone());
         let journaled_commit = self.journaled_commit.clone().filter(|commit| {
             commit.kind == VoteKind::Commit && commit.get_target().epoch == certificates.get_epoch()
         });
@@ -198,7 +198,7 @@ impl Replica {
                 .epochs
                 .next
                 .as_ref()
-                .map(|live| Box::new(live.consensus.core.get_certificates().clone())),
+                .map(|live| Box::new(live.consensus.get_core().get_certificates().clone())),
             vote_domains: self
                 .epochs
                 .iter()

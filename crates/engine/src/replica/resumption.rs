@@ -64,7 +64,7 @@ fn get_stall_timeout(live: &LiveEpoch) -> Duration {
 pub(super) fn has_reached_floor(epochs: &LiveEpochs, floor: &ResumeFloor) -> bool {
     epochs.current.state.get_epoch() >= floor.epoch
         && epochs.iter().all(|live| {
-            let core = &live.consensus.core;
+            let core = live.consensus.get_core();
             let (head, highest) = (core.get_head(), core.get_certificates().highest.get_target());
             let height = match core.get_block(&highest.block_hash) {
                 Some(block) => block.header.height,
@@ -196,9 +196,9 @@ impl Resumption {
         if self.nonce.take_if(|nonce| barriers.contains(&nonce.barrier)).is_some()
             && !safety.has_recovered_all_keys()
         {
-            tracing::info!(epoch = %consensus.core.get_epoch(), "recovered: the nonce is committed");
+            tracing::info!(epoch = %consensus.get_core().get_epoch(), "recovered: the nonce is committed");
             consensus.abandon_for_recovery(safety, true);
-            safety.recover_with_nonce(consensus.core.get_epoch(), follows_switch);
+            safety.recover_with_nonce(consensus.get_core().get_epoch(), follows_switch);
             if safety.has_recovered_all_keys() {
                 self.record_witness();
             }
@@ -210,7 +210,7 @@ impl Resumption {
     }
 
     pub fn get_record_state(&self, live: &LiveEpoch, safety: &SafetyRules) -> RecordState {
-        let head = live.consensus.core.get_head();
+        let head = live.consensus.get_core().get_head();
         let stored_state = if self.get_recovery_state(live, safety) == RecoveryState::AwaitingNonce
         {
             RecordState::Missing
@@ -250,7 +250,7 @@ impl Resumption {
     /// Reports the highest certified block during a stall.
     pub fn detect_stall(&mut self, live: &LiveEpoch, now: Duration) {
         if self.measure_stall(live, now).is_some() {
-            let core = &live.consensus.core;
+            let core = live.consensus.get_core();
             let highest = core.get_certificates().highest.get_target();
             // A node that is further behind than a voter can be is catching up.
             let window = live.consensus.get_tuning().voter_window.block_count as u64;

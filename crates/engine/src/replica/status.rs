@@ -18,6 +18,8 @@ const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) struct StatusTracker {
     /// Whether this node has recovered and is committing.
     is_current: bool,
+    /// Whether it is current, or has only been waiting for a quorum that is running.
+    pub admits_transactions: bool,
     /// Whether it is current and every key has recovered durably, so that it can vote in the next epoch.
     is_ready: bool,
     /// The oldest pending sync of the safety record, and since when it is that.
@@ -97,11 +99,23 @@ impl Replica {
             host.post(JournalInput::HistoryConfirmed);
         }
         // A nonce in the tail recovers only the epoch that is ending, which makes no node current.
-        let is_current = super::resumption::has_recovered(&self.epochs.current, &self.safety)
-            && self.safety.has_recovered_any_key()
-            && self.progress.last_live_commit_at.is_some_and(|at| now < at + max_age);
+        let can_follow = super::resumption::has_recovered(&self.epochs.current, &self.safety)
+            && self.safety.has_recovered_any_key();
+        let has_commit_within =
+            |age| can_follow && self.progress.last_live_commit_at.is_some_and(|at| now < at + age);
+        let is_current = has_commit_within(max_age);
+        // While the quorum waits for a slow disk, only a node that is ahead would serve a client better.
+        let admits_transactions = is_current
+            || (self.status.admits_transactions
+                && has_commit_within(max_age + SYNC_TIMEOUT)
+                && self.progress.get_credible_height(|| true).is_none()
+                && self.epochs.current.consensus.is_quorum_responding(now));
         if self.status.set_current(is_current) {
             tracing::info!(is_current, height = %self.chain.get_head().height, "the sync status changed");
+        }
+        if std::mem::replace(&mut self.status.admits_transactions, admits_transactions)
+            != admits_transactions
+        {
             self.post_update(host);
         }
         let has_recovered =
@@ -147,7 +161,7 @@ impl Replica {
             head,
             head_state: self.chain.clone().into(),
             log_size: self.chain.get_log_size(),
-            round: live.consensus.core.get_round(),
+            round: live.consensus.get_core().get_round(),
             leader: live.consensus.get_leader(),
             own_index: live.consensus.get_own_index(),
             recovery: self.resumption.get_recovery_state(live, &self.safety),

@@ -50,7 +50,8 @@ impl VerificationQueue {
         let superseded_ids = &self.session_ids[..self.session_ids.len().saturating_sub(1)];
         self.blocks.retain(|(hash, block)| {
             let live = epochs.find_epoch(block.header.epoch);
-            let Some(live) = live.filter(|it| it.consensus.core.is_awaiting_approval(hash)) else {
+            let Some(live) = live.filter(|it| it.consensus.get_core().is_awaiting_approval(hash))
+            else {
                 return false;
             };
             let state = match &block.payload.command {
@@ -81,7 +82,7 @@ impl VerificationQueue {
                 _ => Some(live.state.clone()),
             };
             if block.payload.is_empty() {
-                live.consensus.core.approve_payload(hash);
+                live.consensus.approve_payload(hash);
             } else if self.payload_job_count < MAX_PAYLOAD_JOBS {
                 self.payload_job_count += 1;
                 host.post(VerifierInput::Verify(VerificationJob::Payload {
@@ -127,7 +128,7 @@ impl Replica {
                     tracing::warn!(%epoch, %block_hash, %error, "refusing a payload");
                 } else if let Some(live) = self.epochs.find_epoch(epoch) {
                     tracing::trace!(%epoch, %block_hash, "verified");
-                    live.consensus.core.approve_payload(&block_hash);
+                    live.consensus.approve_payload(&block_hash);
                 }
             }
             VerificationResult::Command { peer, result } => {

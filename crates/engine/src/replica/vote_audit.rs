@@ -76,14 +76,14 @@ impl VoteAudits {
         let now = host.get_time().monotonic;
         self.records.retain(|identity, _| validators.find_identity(identity).is_some());
         self.led_at.retain(|identity, _| validators.find_identity(identity).is_some());
-        let position = (live.state.get_epoch(), consensus.core.get_head().round);
+        let position = (live.state.get_epoch(), consensus.get_core().get_head().round);
         if std::mem::replace(&mut self.position, position) == position {
             // A stopped chain has no new votes, and its validators may be overloaded.
             self.lead_period = None;
             return;
         }
         self.record_leader(consensus.get_leader().map(|index| live.get_identity(index)), now);
-        let certificates = consensus.core.get_certificates();
+        let certificates = consensus.get_core().get_certificates();
         for (identity, index) in validators.iter_identities().zip(0..) {
             let mut certificates = certificates.commit.iter().chain([&certificates.highest]);
             let record = self.records.entry(identity).or_insert(Record::Voted(now));
@@ -182,7 +182,7 @@ impl VoteAudits {
             Ok(()) => *record = Record::Voted(now),
             Err(_) => audit.next_request_at = now + REQUEST_INTERVAL_AFTER_INVALID_VOTE,
         }
-        target.round <= live.consensus.core.get_head().round
+        target.round <= live.consensus.get_core().get_head().round
     }
 }
 

@@ -176,13 +176,17 @@ fn the_second_of_two_consecutive_leaders_with_slow_clocks_is_replaced() {
         }
         let skew = Fault::NetworkTimeSkew { skew_ms: -60_000 };
         simulation.inject_fault(&slow_nodes, skew, INDEFINITELY).unwrap();
+        let mut timeout = 4 * SECOND;
         for &node in &slow_nodes {
             assert_eq!(simulation.find_leader(), Some(node));
             let is_leader = |simulation: &Simulation| {
                 simulation.find_leader().is_none_or(|leader| leader == node)
             };
-            let has_timed_out = simulation.run_while(4 * SECOND, is_leader).unwrap();
+            let has_timed_out = simulation.run_while(timeout, is_leader).unwrap();
             assert!(!has_timed_out, "node {node} of {slow_nodes:?} has stopped chain time for 4 s");
+            // The first node in the new term may expect another candidate until the first proposal.
+            simulation.run_for(SECOND / 10).unwrap();
+            timeout -= SECOND / 10;
         }
         slow_nodes.push(simulation.find_leader().unwrap());
     }

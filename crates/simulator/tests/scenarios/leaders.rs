@@ -293,7 +293,6 @@ fn reads_are_answered_if_the_quorum_needs_a_validator_with_a_slow_disk() {
 }
 
 #[test]
-#[should_panic(expected = "nodes refuse submissions after a disk has become slow")]
 fn submissions_are_accepted_while_the_timeouts_adapt_to_a_slow_disk() {
     for seed in 1..=4 {
         let mut simulation = start_quorum_with_slow_disk(seed).unwrap();

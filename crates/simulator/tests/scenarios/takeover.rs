@@ -195,3 +195,19 @@ fn a_slow_leader_resigns_unless_its_peers_are_slow_too() -> Outcome {
     }
     Ok(())
 }
+
+#[test]
+fn the_preferred_leaders_in_the_best_location_lead_most_of_the_time() -> Outcome {
+    let mut config = Config::with_default_parameters(6, vec![1; 10]);
+    config.regions = Some(Regions::load_benchmark());
+    let mut simulation = start_configured_network(config)?;
+    simulation.run_for(5 * SECOND)?;
+    let mut seconds_by_region = [0; 5];
+    for _ in 0..60 {
+        simulation.run_for(SECOND)?;
+        seconds_by_region[simulation.find_leader().unwrap() % 5] += 1;
+    }
+    let [east, west, ..] = seconds_by_region;
+    assert!(east >= 45 && west > 0 && east + west == 60, "found {seconds_by_region:?}");
+    Ok(())
+}

@@ -104,11 +104,12 @@ fn a_voter_complains_at_the_earliest_deadline() {
     let only_proposals = Vec::from_iter((0..32).map(|index| (25 * index, Proposal(60_000))));
     for (events, observed, expected) in [
         (&[proposal][..], settled, (125, Silent)),
-        (&[proposal], with_standby, (205, Silent)),
+        (&[proposal], with_standby, (250, NoCommit)),
+        (&[proposal, (0, Commit)], with_standby, (275, Silent)),
         (&[proposal], Observation::default(), (250, NoCommit)),
         (&[proposal], at_boundary, (250, NoCommit)),
         (&[proposal, (0, Disconnection)], settled, (0, Silent)),
-        (&[proposal, (0, Disconnection)], with_standby, (205, Silent)),
+        (&[proposal, (0, Disconnection)], with_standby, (250, NoCommit)),
         (&[], Observation { has_declined_term: true, ..settled }, (0, Silent)),
         (&[no_gap_limit, (50, Commit)], settled, (400, NoCommit)),
         (&only_proposals, settled, (250, NoCommit)),

@@ -113,7 +113,7 @@ impl Feed {
 
 /// Whether the unverified `certificates` commit a block that `consensus` lacks.
 pub(crate) fn is_feed_candidate(consensus: &Consensus, certificates: &Certificates) -> bool {
-    let core = &consensus.core;
+    let core = consensus.get_core();
     let known_round = core.get_certificates().commit.as_ref().map(Certificate::get_round);
     certificates.commit.as_ref().map(Certificate::get_target).is_some_and(|target| {
         certificates.get_epoch() == core.get_epoch()

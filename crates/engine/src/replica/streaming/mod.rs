@@ -129,7 +129,7 @@ impl Replica {
         if gets_proposals && (is_loaded || is_member(state.get_validators())) {
             return self.streams.upstreams.remove_all(host);
         }
-        let commit = &self.epochs.current.consensus.core.get_certificates().commit;
+        let commit = &self.epochs.current.consensus.get_core().get_certificates().commit;
         let has_just_voted = |peer: &PublicKey| {
             let index = state.get_validators().find_identity(peer);
             commit
