@@ -33,7 +33,7 @@ also contain the changes to routing and clocks that landed between them, so a ro
 
 Before, `stalling-leader` with 40 validators and the four largest paused had 648 and 2,122, with five timeouts in 24 seeds.
 
-| 150 validators; handoff p99 of seeds 0 and 1 | Before | After, without refusals and short terms |
+| 150 validators; handoff p99 of seeds 0 and 1 | Before | After, without skips and short terms |
 | --- | --- | --- |
 | The leader and the nine largest pause | 615, 649 | 589, 589 |
 | The leader stops at the transcript | 533, 720 | 501, 506 |
@@ -82,11 +82,12 @@ without a role. Of 68 hosts in the US, the median took 6 ms from a payload to it
 | A slow leader ends its term early | Not built. A handover needs probing and a notice, and is forbidden during a command |
 | **It resigns to its standby** | The standby has the transfers. It acts after about a second, so it shortens a slow term but cannot save a p99 |
 | The leader measures its candidates | Not built. It pings a small validator twice a minute |
-| **A slow validator refuses the role** | One message. It measures itself only while it has no role, so a load that slows every aggregator causes no refusal |
+| A slow validator refuses a role by a message | Built, and dropped for the next row, in which the leader knows before it names anyone |
+| **A handover skips a candidate that announces slow votes** | The same announcements keep slow hosts from being standbys and aggregators. The candidate's own pongs prevent a dispute, so a leader cannot skip a fast one |
 | **Voters wait for the second standby** | It adds 150 ms if both standbys have failed |
 
 A resignation compares the leader with its predecessor and with its peers. The first version had only the former, and resigned at the onset of each general shortage.
-The thresholds come from those two runs. A validator that is always an aggregator, as in a region of two, never measures itself.
+The thresholds come from those two runs. Stake that is slow leaves its terms to the other candidates, Byzantine ones included.
 
 ## Better-placed leaders
 
@@ -107,7 +108,7 @@ The mean term falls from 10 s to about 6.
 ## The structure
 
 `LeaderMonitor` only records. `Policy` derives the time of each role's takeover and the first fault as pure functions, with tables as tests. One `Backoff` replaces three factors, and the inclusion bound reads its value at the term's start.
-**The code did not shrink.** Each of the fault conditions has a test of an attack or an outage that no other covers, and resignations and refusals are new. The profile lost two numbers and gained one.
+**The code did not shrink.** Each of the fault conditions has a test of an attack or an outage that no other covers, and resignations are new. The profile lost two numbers and gained one.
 
 ## What remains
 

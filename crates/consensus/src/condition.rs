@@ -24,6 +24,10 @@ const CONGESTED_PONG_COUNT: u8 = 3;
 /// limit. A locality then tolerates as much jitter as is small beside a commit's message delays.
 const NEAR_ROUND_TRIP_DIVISOR: u32 = 5;
 
+/// A validator is slow if its vote delay exceeds twice the median by this much. It loses a role only
+/// at twice that limit, since the role itself raises its delay.
+const SLOW_MARGIN: Duration = Duration::from_millis(3);
+
 #[derive(Clone, Copy, Default)]
 struct Delays {
     /// The time that a ping and its answer took beyond the connection's round trip.
@@ -33,7 +37,7 @@ struct Delays {
 }
 
 /// Returns the highest delay that validators with `required_stake` reach.
-pub(crate) fn find_confirmed_delay(
+fn find_confirmed_delay(
     validators: &ValidatorSet,
     required_stake: u128,
     get_delay: impl Fn(ValidatorIndex) -> Duration,
@@ -47,6 +51,12 @@ pub(crate) fn find_confirmed_delay(
         stake >= required_stake
     });
     confirmed.unwrap_or_default().0
+}
+
+/// Returns the announced vote delay above which a validator is slow.
+pub(crate) fn compute_max_vote_delay(validators: &ValidatorSet, health: &PeerHealth) -> Duration {
+    let half_stake = validators.get_required_stake(Threshold::OneHalf);
+    2 * find_confirmed_delay(validators, half_stake, |index| health[index].vote_delay) + SLOW_MARGIN
 }
 
 #[derive(Clone)]
@@ -64,6 +74,8 @@ pub(crate) struct NetworkCondition {
     pub commit_round_trip: Duration,
     /// The round trip within which the transport reaches nearly all of the connected stake.
     distant_round_trip: Duration,
+    /// A validator that announces a longer vote delay is slow.
+    pub max_vote_delay: Duration,
     /// The mean payload size of the recently committed blocks.
     pub block_bytes: usize,
     /// The factor by which late commits stretch the block interval.
@@ -92,6 +104,7 @@ impl NetworkCondition {
             quorum_round_trip: Duration::ZERO,
             commit_round_trip: Duration::ZERO,
             distant_round_trip: Duration::ZERO,
+            max_vote_delay: Duration::MAX,
             block_bytes: 0,
             slowdown: 1.0,
             samples: vec![Sample::Complete(Delays::default()); tuning.ping_sample_count].into(),
@@ -143,6 +156,7 @@ impl NetworkCondition {
         let round_trips: Vec<_> = indices.map(get_round_trip).collect();
         let get_round_trip = |index: ValidatorIndex| round_trips[usize::from(index)];
         self.update_quorum_sync(validators, (health, &get_round_trip), now);
+        self.max_vote_delay = compute_max_vote_delay(validators, health);
         let distant_stake = validators.get_total_stake() / 10 + 1;
         let get_delay = |index| get_round_trip(index).unwrap_or_default();
         self.distant_round_trip =

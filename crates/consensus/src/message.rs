@@ -115,8 +115,8 @@ pub enum ConsensusMessage {
         sync_delay_ms: u16,
         /// How long work has last waited on the sender's host.
         delay_ms: u16,
-        /// For how long the sender has run without a stall since its recovery. It is `None` before
-        /// that recovery, when the sender could not lead the next term.
+        /// For how long the sender has run without a stall or a slow host since its recovery. It is `None`
+        /// before that recovery, when the sender could not lead the next term.
         available_ms: Option<u16>,
         /// Whether the sender has recovered, and its disk and its signer complete its votes.
         can_sign: bool,

@@ -176,7 +176,7 @@ impl Succession {
         (successor, is_due || (is_term_short && remaining_rounds == 0))
     }
 
-    /// Returns the first candidate that is not absent, once it is known to be running.
+    /// Returns the first candidate that is neither absent nor slow, once it is known to be running.
     fn select_successor(
         &mut self,
         view: &PlanningView,
@@ -185,7 +185,9 @@ impl Succession {
         let PlanningView { condition, now, .. } = *view;
         let probing_since = *self.probing_since.get_or_insert(now);
         let candidates = view.schedule.list_candidates(view.round.get_term().next(), 0);
-        for &candidate in &candidates {
+        // The candidate finds itself slow from half of this delay, so its pongs cause no dispute.
+        let is_fast = |index: &&_| health[**index].vote_delay / 2 <= condition.max_vote_delay;
+        for &candidate in candidates.iter().filter(is_fast) {
             let Some(round_trip) = (view.get_round_trip)(candidate) else { continue };
             let heard_at = health[candidate].active_at.max(health[candidate].answered_at);
             let max_age = condition.tuning.ping_interval + condition.get_stage_timeout();

@@ -15,14 +15,10 @@ use std::time::Duration;
 use handoff_types::{Round, Signers, Threshold, ValidatorIndex, VoteKind};
 
 use super::routing::{MAX_AGGREGATORS, MAX_GROUPS, REDUNDANCY, ROLE_SLOTS};
-use crate::condition::{NetworkCondition, find_confirmed_delay};
+use crate::condition::{NetworkCondition, compute_max_vote_delay};
 use crate::context::EpochContext;
 use crate::health::{PeerHealth, is_within};
 use crate::{RoundTrips, Routing, Schedule, VoteGroup};
-
-/// A validator is slow if its vote delay exceeds twice the median by this much. It loses a role only
-/// at twice that limit, since the role itself raises its delay.
-const SLOW_MARGIN: Duration = Duration::from_millis(3);
 
 /// What the leader knows when it proposes.
 pub(crate) struct PlanningView<'a> {
@@ -131,10 +127,7 @@ impl RoutePlanner {
 
     /// Returns the roles for the next proposal. It keeps those that work.
     pub fn plan_routing(&mut self, view: &PlanningView, health: &mut PeerHealth) -> Routing {
-        let validators = &self.context.validators;
-        let half_stake = validators.get_required_stake(Threshold::OneHalf);
-        let median = find_confirmed_delay(validators, half_stake, |index| health[index].vote_delay);
-        self.max_vote_delay = 2 * median + SLOW_MARGIN;
+        self.max_vote_delay = compute_max_vote_delay(&self.context.validators, health);
         self.remove_failed_aggregators(view, health);
         let groups = self.split_localities(view.localities).into_iter().map(|members| VoteGroup {
             aggregators: self.select_aggregators(view, health, &members),

@@ -76,6 +76,11 @@ impl Replica {
             return;
         };
         Message::Locality { anchor, vote_delay_ms }.send(&peers, host);
+        for live in self.epochs.iter_mut() {
+            if let Some(own_index) = live.consensus.get_own_index() {
+                live.consensus.record_vote_delay(own_index, vote_delay);
+            }
+        }
         if last_of_quorum.is_some() {
             self.report_round_trips(&round_trips, host);
         }

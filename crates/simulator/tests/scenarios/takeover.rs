@@ -211,3 +211,24 @@ fn the_preferred_leaders_in_the_best_location_lead_most_of_the_time() -> Outcome
     assert!(east >= 45 && west > 0 && east + west == 60, "found {seconds_by_region:?}");
     Ok(())
 }
+
+#[test]
+fn a_handover_skips_a_validator_on_a_slow_host_without_a_dispute() -> Outcome {
+    const SLOW_NODE: NodeIndex = 0;
+    let mut config = Config::with_default_parameters(5, vec![3, 1, 1, 1, 1, 1, 1, 1]);
+    (config.hardware, config.chain.leader_term_rounds) = (Some(Hardware::default()), 20);
+    config.regions = Some("region,a,b\na,2,60\nb,60,2".parse().unwrap());
+    let mut simulation = start_configured_network(config)?;
+    let is_leading = |simulation: &Simulation| simulation.find_leader() == Some(SLOW_NODE);
+    simulation.run_for(3 * SECOND)?;
+    simulation.run_until(TIMEOUT, is_leading)?;
+    let (_, timeout_count) = count_changes(&simulation, 1);
+    simulation.get_hardware_mut(SLOW_NODE).sync_ms = 25;
+    simulation.run_for(6 * SECOND)?;
+    let has_never_led = simulation.run_while(20 * SECOND, |simulation| !is_leading(simulation))?;
+    assert!(has_never_led, "the slow node leads at {:?}", simulation.get_time());
+    simulation.get_hardware_mut(SLOW_NODE).sync_ms = 1;
+    simulation.run_until(TIMEOUT, is_leading)?;
+    assert_eq!(count_changes(&simulation, 1).1, timeout_count);
+    Ok(())
+}
