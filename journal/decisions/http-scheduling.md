@@ -43,6 +43,13 @@ here shows whether a target is met.** `scripts/benchmark-http.sh` repeats the ru
 The three later pairs are worse after the change. Other processes took most of the nodes' cores then, which is when a preempted holder of a lock delays the replica most. The status
 still had its lock in those runs. That this was the cause is a guess.
 
+Afterwards, two clusters ran at the same time, so that they shared the noise. Each cell is a p99 in ms, and 60,000 reads a second were offered.
+
+| Pair | First | Second |
+| --- | --- | --- |
+| No reads; a flood | 36; 39, with 48,000 answered a second | 908; 805 |
+| A flood before these changes; after them | 1,086; 545 | 108; 57 |
+
 A quarter of the main thread's remaining time is in glibc's allocator, and the rest of its profile is flat.
 
 The heartbeat interval of 100 ms on a crowded machine is the change of [the second attempt](one-protocol.md#the-second-attempt), which measured 2.4 cores before it and 1.5 after.

@@ -35,5 +35,9 @@ One validator with 180,000 entries, a release build, and a machine at a load ave
 | One in 82 | 1,092 | 6,022 | 753 | 41 |
 | One in 1,053 | 157 | 1,443 | 1,004 | 60 |
 
-A scattered entry costs the hashes of its whole group. That matters little, because an account with 100,000 deposits a second has a large part of the log. The limit of
-8,192 hashes bounds the work of a scattered page.
+A scattered entry costs the hashes of its whole group. That matters little, because an account with 100,000 deposits a second has a large part of the log. A limit on
+the proof's length bounds the work of a scattered page.
+
+That limit was 8,192 hashes in the table, and a longer page was halved. So a page with one entry in four was read in full and sent in half. The limit is now 16,384, a page is cut in
+proportion, and up to four jobs compute its hashes at once. With one entry in seven, an entry took 6.3, 5.8 and 5.3 µs of CPU time before, and 5.5, 4.9 and 5.3 after. The wall times, 6 to 15 µs at a
+load average of 100, show no difference, so the gain of the concurrent jobs is not measured. The profile is flat: SHA-256 has 17% of it, and JSON's escaping 8%.

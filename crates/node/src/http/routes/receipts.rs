@@ -1,9 +1,11 @@
 //! Pages of the log and of an account, each with one proof against a signed checkpoint.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::response::Response;
+use futures_util::future::try_join_all;
 use handoff_api::{Cursor, MAX_RECEIPT_PAGE_SIZE, ReceiptPage};
 use handoff_storage::{AccountPage, ReadError};
 use handoff_types::merkle::list_multiproof_subtrees;
@@ -17,19 +19,31 @@ use crate::http::stored::{LogReader, LogResult};
 use crate::http::{Api, ApiState, Result};
 
 /// A page of scattered entries ends early, so that its proof has at most this many hashes.
-const MAX_PROOF_LENGTH: usize = 8192;
+const MAX_PROOF_LENGTH: usize = 16_384;
+/// The hashes of a proof are computed in concurrent jobs of this length.
+const PROOF_JOB_LENGTH: usize = 4096;
+
+/// Returns how many of `positions` fit a proof of [`MAX_PROOF_LENGTH`], and that proof's subtrees.
+fn limit_proof_length(mut positions: &[u64], log_size: u64) -> (usize, Vec<Range<u64>>) {
+    loop {
+        let subtrees = list_multiproof_subtrees(positions, log_size);
+        if subtrees.len() <= MAX_PROOF_LENGTH {
+            return (positions.len(), subtrees);
+        }
+        positions = &positions[..positions.len() * MAX_PROOF_LENGTH / subtrees.len()];
+    }
+}
 
 impl LogReader<'_> {
-    /// Proves up to `limit` entries of `account` or of the log. The first one is at `first`, which
-    /// is in the log of `checkpoint`.
-    fn prove_page(
+    /// Reads up to `limit` entries of `account` or of the log, and lists the subtrees of their proof.
+    /// The first one is at `first`, which is below `log_size`.
+    fn read_provable_page(
         &self,
         account: Option<AccountId>,
         first: Position,
         limit: usize,
-        checkpoint: SignedCheckpoint,
-    ) -> LogResult<ProvedPage> {
-        let log_size = checkpoint.checkpoint.log_size;
+        log_size: u64,
+    ) -> LogResult<(AccountPage, Vec<Range<u64>>)> {
         let AccountPage { mut entries, mut next_position } = match account {
             Some(account) => self.read_account_page(&account, first.0..log_size, limit)?,
             None => {
@@ -41,18 +55,34 @@ impl LogReader<'_> {
             return Err(ReadError::Gap { position: first }.into());
         }
         let positions = Vec::from_iter(entries.iter().map(|entry| entry.position.0));
-        let mut subtrees = list_multiproof_subtrees(&positions, log_size);
-        while subtrees.len() > MAX_PROOF_LENGTH {
-            entries.truncate(entries.len() / 2);
-            next_position = Position(positions[entries.len()]);
-            subtrees = list_multiproof_subtrees(&positions[..entries.len()], log_size);
+        let (entry_count, subtrees) = limit_proof_length(&positions, log_size);
+        if let Some(omitted) = entries.drain(entry_count..).next() {
+            next_position = omitted.position;
         }
-        let proof = self.read_subtree_roots(&subtrees)?;
-        Ok(ProvedPage { entries, proof, checkpoint, next_position })
+        Ok((AccountPage { entries, next_position }, subtrees))
     }
 }
 
 impl Api {
+    async fn prove_page(
+        self: &Arc<Self>,
+        account: Option<AccountId>,
+        first: Position,
+        limit: usize,
+        checkpoint: SignedCheckpoint,
+    ) -> Result<ProvedPage> {
+        let log_size = checkpoint.checkpoint.log_size;
+        let read_page =
+            move |log: &LogReader| log.read_provable_page(account, first, limit, log_size);
+        let (AccountPage { entries, next_position }, subtrees) =
+            self.read_log(None, read_page).await?;
+        let jobs = subtrees.chunks(PROOF_JOB_LENGTH).map(Arc::<[_]>::from).map(|subtrees| {
+            self.read_log(None, move |log: &LogReader| log.read_subtree_roots(&subtrees))
+        });
+        let proof = try_join_all(Vec::from_iter(jobs)).await?.concat();
+        Ok(ProvedPage { entries, proof, checkpoint, next_position })
+    }
+
     /// Responds with the page whose first entry is at `first`, once a checkpoint covers that.
     async fn send_receipts(
         self: &Arc<Self>,
@@ -67,10 +97,7 @@ impl Api {
         let key = PageKey::Receipts { account, first, limit, height: checkpoint.checkpoint.height };
         let checkpoint = &checkpoint;
         let encode_page = |generation| async move {
-            let checkpoint = checkpoint.clone();
-            let prove_page =
-                move |log: &LogReader| log.prove_page(account, first, limit, checkpoint);
-            let page = self.read_log(None, prove_page).await?;
+            let page = self.prove_page(account, first, limit, checkpoint.clone()).await?;
             let state = self.read_fee_state(&page.entries).await?;
             self.run_blocking(move |_| {
                 let mut fees =
@@ -149,5 +176,21 @@ pub async fn get_account_receipts(
     match page.entries.first() {
         Some(first) => api.send_receipts(Some(account), first.position, cursor, &query).await,
         None => api.send_no_receipts(cursor, page.next_position).await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_page_of_scattered_entries_ends_early_and_near_the_limit() {
+        // An entry among 2^n needs n hashes.
+        for (level, expected_counts) in [(3, 5000..=5000), (4, 4080..=4096), (40, 400..=409)] {
+            let positions = Vec::from_iter((0..5000).map(|index| index << level));
+            let (count, subtrees) = limit_proof_length(&positions, u64::MAX);
+            assert!(expected_counts.contains(&count), "{count} entries at level {level}");
+            assert_eq!(subtrees, list_multiproof_subtrees(&positions[..count], u64::MAX));
+        }
     }
 }
