@@ -50,6 +50,10 @@ Afterwards, two clusters ran at the same time, so that they shared the noise. Ea
 | No reads; a flood | 36; 39, with 48,000 answered a second | 908; 805 |
 | A flood before these changes; after them | 1,086; 545 | 108; 57 |
 
+**110,000 single requests a second were not reached.** Offered that rate, four validators committed 71,699, 76,360 and 25,069 a second, and 35,666 in one run before the changes. The driver
+sent late in each run, by 0.4 to 5.7 s at the p99, and the CPU time of the same work varied fourfold. Offered 80,000, they committed 76,856 at a p99 of 550 ms. One run with 300,000 a second
+in batches committed 56,243, with the driver 5.7 s late. Whether the pool for submissions gains anything by itself was not measured.
+
 A quarter of the main thread's remaining time is in glibc's allocator, and the rest of its profile is flat.
 
 The heartbeat interval of 100 ms on a crowded machine is the change of [the second attempt](one-protocol.md#the-second-attempt), which measured 2.4 cores before it and 1.5 after.
