@@ -1,8 +1,8 @@
 //! The journal of `handoff pay`. Each line is a CRC-32 in hex, a space and a JSON value.
 //!
 //! The first line has the [`Plan`]. It is written atomically, and is durable before any transaction is
-//! signed. Each later line is a [`Record`], which only saves reading the log again. So a torn or
-//! damaged record is discarded with those that follow it.
+//! signed. Each later line has a [`Record`] and the cursor that it continues, and only saves reading the
+//! log again. So the records from a torn, damaged or missing line on are discarded.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
@@ -104,10 +104,11 @@ impl Journal {
             Self { path: path.into(), file, plan: Arc::new(plan), cursor: start, entries };
         let mut valid_length = first_line.len();
         for line in lines {
-            let has_valid_rows = |record: &Record| {
-                record.entries.iter().all(|(row_index, _)| *row_index < journal.entries.len())
+            let is_applicable = |(previous_cursor, record): &(Cursor, Record)| {
+                *previous_cursor == journal.cursor
+                    && record.entries.iter().all(|(index, _)| *index < journal.entries.len())
             };
-            let Some(record) = decode_line(line).filter(has_valid_rows) else { break };
+            let Some((_, record)) = decode_line(line).filter(is_applicable) else { break };
             journal.apply_record(&record);
             valid_length += line.len();
         }
@@ -145,8 +146,8 @@ impl Journal {
         if record.cursor == self.cursor {
             return Ok(());
         }
+        let result = self.file.write_all(&encode_line(&(self.cursor, record)));
         self.apply_record(record);
-        let result = self.file.write_all(&encode_line(record));
         result.map_err(|error| FileError::from_write_error(&self.path, error))
     }
 
@@ -173,6 +174,26 @@ mod tests {
         let entries = row_index.map(|row_index| (row_index, RowEntry { commit, fee: None }));
         let cursor = Cursor { position: Position(position), generation };
         Record { cursor, entries: entries.into_iter().collect() }
+    }
+
+    /// A later record would move the cursor past the entries of the missing one.
+    #[test]
+    fn records_after_a_missing_line_are_discarded() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = &directory.path().join("journal");
+        Journal::create_file(path, build_plan(), Cursor::default())?;
+        let mut journal = Journal::open_file(path)?;
+        for (position, row_index) in [(5, 0), (7, 1), (9, 2)] {
+            journal.append_record(&build_record(position, 0, Some(row_index)))?;
+        }
+        drop(journal);
+        let text = std::fs::read_to_string(path)?;
+        let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+        lines.remove(2);
+        std::fs::write(path, lines.concat())?;
+        let journal = Journal::open_file(path)?;
+        assert_eq!((journal.get_cursor().position, journal.count_entries()), (Position(5), 1));
+        Ok(())
     }
 
     #[test]

@@ -13,7 +13,10 @@ use handoff_devnet::Signal;
 use handoff_node::files::{OwnerKeyFile, PassphraseSource};
 use handoff_types::{AccountId, Action, Amount, Parameters, Randomness};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
+use tokio::sync::watch;
 
 use crate::cluster::{Cluster, KEYS, retry_request, wait_until};
 use crate::command::{assert_failure, build_command, run_command};
@@ -40,11 +43,12 @@ fn get_recipient() -> AccountId {
 
 impl Fixture {
     async fn start(row_count: usize) -> Result<Self> {
-        let parameters = Parameters {
-            transaction_fee: Amount(FEE),
-            max_expiry_ms: MAX_EXPIRY_MS,
-            ..Default::default()
-        };
+        Self::start_with_max_expiry(row_count, MAX_EXPIRY_MS).await
+    }
+
+    async fn start_with_max_expiry(row_count: usize, max_expiry_ms: u64) -> Result<Self> {
+        let parameters =
+            Parameters { transaction_fee: Amount(FEE), max_expiry_ms, ..Default::default() };
         let cluster = Cluster::start_with_parameters(parameters).await?;
         let root = cluster.directory.path();
         run_command(root, "keys generate-owner --output hot.key", 0).await?;
@@ -249,5 +253,91 @@ async fn invalid_input_pays_nothing_and_lost_rows_are_paid_again_after_a_recover
     let results = fixture.run_pay_command("journal", 0).await?;
     fixture.assert_paid_once(&results).await?;
     assert_eq!(fixture.run_pay_command("journal", 0).await?, results);
+    Ok(())
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ProxyState {
+    Idle,
+    HoldingSubmission,
+    Released,
+}
+
+/// Forwards connections to `address`, and holds each submission until `state` is `Released`.
+async fn run_proxy(
+    listener: TcpListener,
+    address: String,
+    state: watch::Sender<ProxyState>,
+) -> Result<()> {
+    loop {
+        let (address, state, (mut client, _)) =
+            (address.clone(), state.clone(), listener.accept().await?);
+        tokio::spawn(async move {
+            let mut server = TcpStream::connect(address).await?;
+            let ((mut client_reader, mut client_writer), (mut server_reader, mut server_writer)) =
+                (client.split(), server.split());
+            let forward_requests = async {
+                let mut buffer = vec![0; 1 << 16];
+                while let length @ 1.. = client_reader.read(&mut buffer).await? {
+                    if buffer.starts_with(b"POST ") {
+                        state.send_modify(|state| {
+                            if *state == ProxyState::Idle {
+                                *state = ProxyState::HoldingSubmission;
+                            }
+                        });
+                        state.subscribe().wait_for(|state| *state == ProxyState::Released).await?;
+                    }
+                    server_writer.write_all(&buffer[..length]).await?;
+                }
+                anyhow::Ok(())
+            };
+            tokio::select! {
+                result = forward_requests => result,
+                result = tokio::io::copy(&mut server_reader, &mut client_writer) => Ok(result.map(drop)?),
+            }
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_whose_funds_are_spent_meanwhile_is_rejected_and_never_paid_again() -> Result<()> {
+    // The held transactions must not expire, so the period is 60 s.
+    let fixture = Fixture::start_with_max_expiry(3, Parameters::default().max_expiry_ms).await?;
+    fixture.fund_sender(fixture.get_cost()).await?;
+    let (listener, state) =
+        (TcpListener::bind("127.0.0.1:0").await?, watch::Sender::new(ProxyState::Idle));
+    let arguments = format!(
+        "pay rows.csv --journal journal --owner-key hot.key --json --node http://{}",
+        listener.local_addr()?
+    );
+    let address = fixture.cluster.get_node(0).get_url().trim_start_matches("http://");
+    tokio::spawn(run_proxy(listener, address.into(), state.clone()));
+    let mut command = build_command(fixture.get_root(), &arguments);
+    let process =
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true).spawn()?;
+    wait_until(async || *state.borrow() == ProxyState::HoldingSubmission).await?;
+    // The remainder covers two amounts and three fees.
+    let other_account = KEYS.derive_load_key(0).get_public_key();
+    fixture.send_amount(&fixture.key, other_account, AMOUNT - FEE).await?;
+    state.send_replace(ProxyState::Released);
+    let output = process.wait_with_output().await?;
+    assert_eq!(output.status.code(), Some(5), "{}", String::from_utf8(output.stderr)?);
+    let lines = str::from_utf8(&output.stdout)?.lines();
+    let results: Vec<Value> = lines.map(serde_json::from_str).collect::<Result<_, _>>()?;
+    let format_result =
+        |result: &Value| format!("{} {} {}", result["status"], result["reason"], result["fee"]);
+    let mut actual = Vec::from_iter(results.iter().map(format_result));
+    actual.sort();
+    let [paid, rejected] = [r#""paid" null "3""#, r#""rejected" "insufficient_balance" "3""#];
+    assert_eq!(actual, [paid, paid, rejected]);
+
+    fixture.fund_sender(fixture.get_cost()).await?;
+    let text = std::fs::read_to_string(fixture.get_root().join("journal"))?;
+    let header = text.split_inclusive('\n').next().context("the journal is empty")?;
+    std::fs::write(fixture.get_root().join("copy"), header)?;
+    for journal_name in ["journal", "copy"] {
+        assert_eq!(fixture.run_pay_command(journal_name, 5).await?, results);
+    }
+    assert_eq!(fixture.fetch_balance().await?, fixture.get_cost());
     Ok(())
 }
