@@ -33,7 +33,7 @@ function listGenerations(records: readonly HandoffRecord[]): Generation[] {
 }
 
 /** Returns the highest generation that one of `records` proves. */
-function findNewestGeneration(records: readonly HandoffRecord[]): Generation | undefined {
+export function findNewestGeneration(records: readonly HandoffRecord[]): Generation | undefined {
   let newest: Generation | undefined;
   for (const record of records) {
     const generation = record.generation_preimage?.generation;

@@ -12,7 +12,7 @@ import { type ProvenBalance, verifyBalance } from "./balance.js";
 import type { Client, NodeClient } from "./client.js";
 import { NodeComparison, isTimeout } from "./comparison.js";
 import { ApiError, VerificationError, hasApiErrorCode } from "./errors.js";
-import { findReplacement, getGenerationNumber } from "./forks.js";
+import { findNewestGeneration, findReplacement, getGenerationNumber } from "./forks.js";
 import type { Handoff } from "./generation.js";
 import {
   appendHandoffs,
@@ -22,6 +22,7 @@ import {
   replaceRecords,
 } from "./history.js";
 import type { Cursor, LogEntry, LogPage } from "./log.js";
+import { checkPageGeneration, fetchProvenGeneration } from "./page-generation.js";
 import { verifyPage } from "./page.js";
 import {
   Verification,
@@ -172,8 +173,12 @@ export class LightClient {
    * They are those that `account` sent or received, or all entries without one. Continue from
    * `getNextCursor(page)`, or after the `ApiError` `history_replaced` from its `resumeFrom`.
    */
-  fetchEntries(account: string | undefined, cursor: Cursor, waitMs = 0): Promise<Update & LogPage> {
-    return this.#enqueueCall(async (verification) => {
+  async fetchEntries(
+    account: string | undefined,
+    cursor: Cursor,
+    waitMs = 0,
+  ): Promise<Update & LogPage> {
+    const result = await this.#enqueueCall(async (verification) => {
       const { node, trusted } = verification;
       const request = {
         from: cursor.position,
@@ -181,16 +186,31 @@ export class LightClient {
       };
       const response = await node.getReceiptPage(request.account, cursor, waitMs);
       const isTrustValid = this.getTimeMs() < trusted.trusted_at_ms + trusted.trusting_period_ms;
-      if (this.#uncomparedProviders && isTrustValid) {
+      const isSameGeneration =
+        response.generation === cursor.generation &&
+        verification.getGenerationNumber() <= cursor.generation;
+      if (this.#uncomparedProviders && isTrustValid && isSameGeneration) {
         const page = await verifyBacklogPage(node, trusted, response, request);
         if (page) return { content: page, isCompared: true };
       }
       await verification.followHandoffs(response.checkpoint);
       const { state, page } = verifyPage(verification.state, response, request, this.getTimeMs());
       await checkLog(node, trusted, response.checkpoint);
+      verification.needsGeneration = true;
+      const claimed = page.generation === cursor.generation ? 0 : page.generation;
+      checkPageGeneration(
+        cursor,
+        page.generation,
+        await fetchProvenGeneration(verification, claimed),
+      );
       verification.state = state;
       return { content: page };
     });
+    // The comparison may have supplied a preimage that the page's node has withheld.
+    const proven = findNewestGeneration(getRecords(result.state));
+    if (proven && proven.number > result.generation)
+      checkPageGeneration(cursor, result.generation, proven);
+    return result;
   }
 
   /**
@@ -386,7 +406,9 @@ export class LightClient {
     const hasConflict = verifications.some(({ conflict }) => conflict);
     const generation = this.#findHighestGeneration(verifications);
     const differs = verifications.some((other) => other.getGenerationNumber() < generation);
-    const isUnchecked = !this.#hasRequestedPreimage && source?.handoffs.length === 0;
+    const isUnchecked =
+      !this.#hasRequestedPreimage &&
+      (source?.handoffs.length === 0 || source?.needsGeneration === true);
     if (!hasConflict && !differs && !isUnchecked) return;
     const last = (source?.records ?? getRecords(this.#trusted)).at(-1);
     const proofs: Pick<Handoff, "generation_preimage">[] = verifications.flatMap(

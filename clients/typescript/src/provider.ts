@@ -128,6 +128,8 @@ export class Verification {
   conflict: VerificationError | undefined;
   /** The epoch that the node's checkpoint names. It is unverified. */
   claimedEpoch: number | undefined;
+  /** Whether the call's result depends on the generation even without a conflict. */
+  needsGeneration = false;
 
   constructor(
     readonly node: NodeClient,

@@ -34,6 +34,8 @@ interface History {
   checkpoint: SignedMessage;
   /** The server delays its checkpoint by this time. */
   delayMs?: number;
+  /** The generation of its pages, which are empty. */
+  pageGeneration?: number;
 }
 
 const vectors = JSON.parse(readVectorFile("generations.json")) as {
@@ -45,12 +47,17 @@ const [recovered, discarded] = [getHistory("recovered"), getHistory("discarded_i
 const initialState = lightClientVectors.initial_state;
 
 /** The server answers `not_found` in place of `undefined`, as for a position from `log_size` on. */
-function findResponse({ handoffs, checkpoint }: History, { pathname, searchParams }: URL): unknown {
+function findResponse(history: History, { pathname, searchParams }: URL): unknown {
+  const { handoffs, checkpoint, pageGeneration: generation } = history;
   if (pathname === "/v1/checkpoint") return checkpoint;
   if (pathname === "/v1/genesis") return JSON.parse(readVectorFile("genesis.json"));
   if (pathname === "/v1/handoffs")
     return { handoffs: handoffs.slice(Number(searchParams.get("from")) - 1) };
-  const { log_size } = decodeCheckpoint(checkpoint.message);
+  const { log_size, log_root } = decodeCheckpoint(checkpoint.message);
+  if (pathname === "/v1/receipts") {
+    const next_position = Number(searchParams.get("from"));
+    return { leaves: [], proof: [log_root], checkpoint, next_position, generation };
+  }
   const position = Number(/^\/v1\/receipts\/(\d+)$/.exec(pathname)?.[1]);
   const inclusion = logVectors.proofs.find(
     (vector) => vector.log_size === log_size && vector.position === position,
@@ -244,4 +251,36 @@ test("minProviders waits for a slow node, and counts only nodes that agree", asy
     startClient(context, initialState, [recovered], { minProviders: 2 }),
     TypeError,
   );
+});
+
+test("a page can neither invent a generation nor hide that its cursor is replaced", async (context) => {
+  // The recovery has replaced the log from position 5.
+  for (const [history, position, generation, pageGeneration, isValid] of [
+    [discarded, 1, 0, 0, true],
+    [discarded, 1, 0, 99, false],
+    [discarded, 1, 10, 0, false],
+    [recovered, 5, 0, 10, true],
+    [recovered, 6, 10, 10, true],
+    [recovered, 6, 0, 10, false],
+    [recovered, 6, 0, 0, false],
+    [recovered, 6, 10, 99, false],
+  ] as const) {
+    const light = await startClient(context, initialState, [{ ...history, pageGeneration }]);
+    const result = light.fetchEntries(undefined, { position, generation });
+    if (isValid) assert.equal((await result).generation, pageGeneration);
+    else await assert.rejects(result, { code: "stale" });
+  }
+  const histories = [99, 10].map((pageGeneration) => ({ ...recovered, pageGeneration }));
+  const stateWithoutPreimage = await followHistory(context, withholdPreimages(recovered));
+  for (const state of [initialState, stateWithoutPreimage]) {
+    const light = await startClient(context, state, histories);
+    const page = await light.fetchEntries(undefined, { position: 0, generation: 0 });
+    assert.equal(page.generation, 10);
+  }
+  const withholding = { ...withholdPreimages(recovered), pageGeneration: 0 };
+  for (const state of [initialState, stateWithoutPreimage]) {
+    const light = await startClient(context, state, [withholding, recovered]);
+    const result = light.fetchEntries(undefined, { position: 6, generation: 0 });
+    await assert.rejects(result, { code: "stale" });
+  }
 });

@@ -104,12 +104,18 @@ impl LightClient {
             };
             let is_update_due = !self.is_compared
                 || response.leaves.is_empty()
+                || response.generation != cursor.generation
                 || response.next_position.0 > self.get_trusted_log_size();
             if is_update_due {
                 self.update_state().await?;
             }
             let is_first_update = is_update_due && !std::mem::replace(&mut is_updated, true);
-            match self.verify_response(&provider, response, request).await? {
+            let result = self.verify_response(&provider, response, request).await?;
+            let check_page = |page: VerifiedPage| {
+                let result = self.check_generation(cursor, page.next_cursor.generation);
+                result.map(|()| page).map_err(|cause| create_stale_error(&provider, cause))
+            };
+            match result.and_then(check_page) {
                 Ok(page) => {
                     self.page_provider_url = provider.get_url().into();
                     return Ok(page);
@@ -136,6 +142,24 @@ impl LightClient {
     /// Returns the log size of the trusted checkpoint, or 0 without one.
     pub fn get_trusted_log_size(&self) -> u64 {
         self.state.checkpoint.as_ref().map_or(0, |signed| signed.checkpoint.log_size)
+    }
+
+    /// No proof of a page covers its generation `actual`. With a higher one, all other nodes would refuse
+    /// the next cursor. With a lower one, or without `history_replaced`, the caller would miss a recovery.
+    fn check_generation(&self, cursor: Cursor, actual: u64) -> std::result::Result<(), String> {
+        let newest = self.history.find_newest_generation();
+        let recovery = newest.filter(|generation| generation.number > cursor.generation);
+        let expected = recovery.map_or(cursor.generation, |generation| generation.number);
+        match recovery {
+            _ if actual != expected => Err(format!(
+                "sent generation {actual}, expected {expected} from the cursor and the handoffs"
+            )),
+            Some(recovery) if recovery.log_size < cursor.position.0 => Err(format!(
+                "served position {}, but generation {expected} has replaced the log from position {}",
+                cursor.position, recovery.log_size
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// The outer error ends the call, and the inner one concerns only `provider`.

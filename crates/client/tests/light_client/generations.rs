@@ -1,8 +1,9 @@
 //! Histories before and after recoveries with a loss. A test chain executes each of them.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
-use handoff_api::Handoff;
+use handoff_api::{Cursor, Handoff, ReceiptPage};
 use handoff_client::{LightClient, LightClientError, get_unix_time_ms};
 use handoff_ledger::prove_balance;
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
@@ -329,4 +330,43 @@ async fn messages_of_a_key_that_both_histories_share_stop_no_client() {
         let client = start_client(&follow_history(discarded).await, &[&recovered]).await;
         assert_replaced(client, Replacement { generation: 10, log_size: 2 }).await;
     }
+}
+
+/// Returns `proofs` with an empty page that ends at the end of its log, and names `generation`.
+fn add_empty_page(proofs: &Proofs, generation: u64) -> Proofs {
+    let Checkpoint { log_size, log_root, .. } = proofs.checkpoint.checkpoint;
+    let page = ProvedPage {
+        entries: Vec::new(),
+        proof: vec![log_root],
+        checkpoint: proofs.checkpoint.clone(),
+        next_position: Position(log_size),
+    };
+    let receipt_page = Some(ReceiptPage { generation, ..ReceiptPage::from(&page) });
+    Proofs { receipt_page, ..proofs.clone() }
+}
+
+#[tokio::test]
+async fn a_page_can_neither_invent_a_generation_nor_hide_that_its_cursor_is_replaced() {
+    // The recovery has replaced the log from position 2.
+    let (original, recovered) = (build_history(&[Transfer(3)]), build_recovered());
+    for (proofs, (position, generation), page_generation, is_valid) in [
+        (&original, (1, 0), 0, true),
+        (&original, (1, 0), 99, false),
+        (&original, (1, 10), 0, false),
+        (&recovered, (2, 0), 10, true),
+        (&recovered, (3, 10), 10, true),
+        (&recovered, (3, 0), 10, false),
+        (&recovered, (3, 0), 0, false),
+        (&recovered, (3, 10), 99, false),
+    ] {
+        let mut client = start_client(&START.0, &[&add_empty_page(proofs, page_generation)]).await;
+        let cursor = Cursor { position: Position(position), generation };
+        let result = client.fetch_entries(Some(derive_account(0)), cursor, Duration::ZERO).await;
+        let actual = result.as_ref().ok().map(|page| page.next_cursor.generation);
+        assert_eq!(actual, is_valid.then_some(page_generation), "{cursor:?}: {result:?}");
+    }
+    let providers = [99, 0].map(|generation| add_empty_page(&original, generation));
+    let mut client = start_client(&START.0, &providers.each_ref()).await;
+    let result = client.fetch_entries(Some(derive_account(0)), Cursor::default(), Duration::ZERO);
+    assert_eq!(result.await.expect("one page is valid").next_cursor.generation, 0);
 }

@@ -41,7 +41,8 @@ impl HandoffHistory {
         self.iter_preimages().map(|preimage| &preimage.generation)
     }
 
-    fn find_newest_generation(&self) -> Option<&Generation> {
+    /// Returns the highest generation that the handoffs prove, unless that is generation 0.
+    pub fn find_newest_generation(&self) -> Option<&Generation> {
         let proven = self.records.iter().filter_map(|record| {
             find_proven_generation(&record.handoff, record.generation_preimage.as_ref()?)
         });
