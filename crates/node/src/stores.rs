@@ -51,17 +51,19 @@ pub(crate) fn create_stored_log(
 #[rustfmt::skip]
 pub(crate) fn register_metrics(registry: &mut Registry, node: &Node) {
     let statuses = node.latest.sync_status.borrow().stores.clone();
-    let mut register_gauge = |name, help, get_value: fn(&StoreStatus) -> u64| {
+    let mut register_gauge = |name, help, get_value: fn(&StoreStatus) -> Option<u64>| {
         let family = Family::<_, Gauge>::default();
         for status in &statuses {
-            family.get_or_create(&[("store", status.name.clone())]).set(get_value(status) as i64);
+            if let Some(value) = get_value(status) {
+                family.get_or_create(&[("store", status.name.clone())]).set(value as i64);
+            }
         }
         registry.register(name, help, family);
     };
-    register_gauge("store_has_error", "1 if requests to a store fail", |status| status.error.is_some().into());
-    register_gauge("store_is_copy", "1 unless a store shares its disk or bucket with the node or an earlier store", |status| status.uncounted_reason.is_none().into());
+    register_gauge("store_has_error", "1 if requests to a store fail", |status| Some(status.error.is_some().into()));
+    register_gauge("store_is_copy", "1 unless a store shares its disk or bucket with the node or an earlier store", |status| Some(status.uncounted_reason.is_none().into()));
     register_gauge("store_unpublished_entries", "Entries of whole subtrees that this node has yet to publish", |status| status.unpublished_entry_count);
-    register_gauge("store_damaged_entries", "Entries in missing or altered objects that this node cannot repair", StoreStatus::count_damaged_entries);
+    register_gauge("store_damaged_entries", "Entries in missing or altered objects that this node cannot repair", |status| Some(status.count_damaged_entries()));
     let [repairs, read_bytes, written_bytes] = [(); 3].map(|()| Family::<_, Counter>::default());
     let traffic = node.stored_log.iter().flat_map(|log| log.get_stores().iter_traffic());
     for (status, traffic) in statuses.iter().zip(traffic) {

@@ -281,8 +281,9 @@ impl ObjectStores for Stores {
                 .iter()
                 .filter(|(_, verification)| is_recent(verification.confirmed_at));
             let damaged = state.damage.iter().filter(|(_, damage)| damage.failed_repair_count > 0);
-            let unpublished =
-                state.unpublished.iter().flatten().map(|range| range.end - range.start);
+            let count_entries = |subtrees: &Vec<Range<u64>>| {
+                subtrees.iter().map(|range| (range.end - range.start) * SUBTREE_LENGTH).sum()
+            };
             let is_publishing = state.errors.keys().all(|task| *task > Task::Publisher);
             StoreReport {
                 identity: state.identity.as_ref().map(|identity| identity.hash),
@@ -297,7 +298,7 @@ impl ObjectStores for Stores {
                     name: self.stores[index].bucket.name.clone(),
                     uncounted_reason: local_reason.or(shared_reason),
                     error: state.errors.values().next().cloned(),
-                    unpublished_entry_count: unpublished.sum::<u64>() * SUBTREE_LENGTH,
+                    unpublished_entry_count: state.unpublished.as_ref().map(count_entries),
                     damaged_positions: join_subtrees(damaged.map(|(index, _)| *index)),
                     repair_count: state.repair_count,
                 },

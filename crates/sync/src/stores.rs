@@ -51,8 +51,9 @@ pub struct StoreStatus {
     pub uncounted_reason: Option<String>,
     /// Why requests to the store fail.
     pub error: Option<String>,
-    /// The entries of whole subtrees that this node holds and has yet to publish.
-    pub unpublished_entry_count: u64,
+    /// The entries of whole subtrees that this node holds and has yet to publish. It is unknown until
+    /// the store has responded, since what is published depends on the store's identity.
+    pub unpublished_entry_count: Option<u64>,
     /// The positions of missing or altered objects that this node could not repair.
     pub damaged_positions: Vec<Range<u64>>,
     /// The objects that this node has written again since its start.

@@ -150,8 +150,8 @@ impl Plan {
         for gap in gaps {
             let mut text = format!(
                 "No report holds log positions {} to {}. The balances include those transactions, \
-                 but their entries and receipts are lost unless an archive or a backup has them. \
-                 Add the report of such a node.",
+                 but their entries and receipts are lost unless an archive, a backup or an object \
+                 store has them. Add the report of such a node. A plan neither reads nor changes a store.",
                 gap.start,
                 gap.end - 1
             );

@@ -27,6 +27,8 @@ struct Progress {
     subtrees: Vec<Range<u64>>,
     /// The root of the last subtree, which a recovery changes if it changes any.
     last_root: Hash,
+    /// The generation of the log. `last_root` shows a recovery only once the log has that subtree again.
+    generation: u64,
 }
 
 impl Progress {
@@ -80,6 +82,22 @@ impl<'a> Publisher<'a> {
         }
     }
 
+    /// Reads the record, and removes the subtrees that a recovery has replaced since it was written.
+    fn load_progress(&self, store_key: Hash) -> Result<Progress> {
+        let mut progress: Progress = self.log.catalog.read_progress(store_key)?.unwrap_or_default();
+        let lineage = self.log.storage.read_lineage()?;
+        if let Some(shared_size) = lineage.find_shared_log_size(progress.generation) {
+            let shared_count = shared_size / SUBTREE_LENGTH;
+            progress.subtrees.retain(|range| range.start < shared_count);
+            if let Some(last) = progress.subtrees.last_mut() {
+                last.end = last.end.min(shared_count);
+                let root = self.log.find_root(NodeId::from_subtree(last.end - 1))?;
+                progress.last_root = root.unwrap_or_default();
+            }
+        }
+        Ok(Progress { generation: lineage.get_number(), ..progress })
+    }
+
     /// Returns the subtree's root. A read-only store receives nothing, and the catalog still does.
     fn publish_subtree(&self, index: u64) -> Result<Hash> {
         let (node, bucket) = (NodeId::from_subtree(index), &self.store.bucket);
@@ -123,13 +141,13 @@ impl<'a> Publisher<'a> {
         let store_key =
             hash_parts(&[&identity.hash.0, &[self.store.bucket.config.read_only.into()]]);
         if self.store_key != Some(store_key) {
-            self.progress = self.log.catalog.read_progress(store_key)?.unwrap_or_default();
+            self.progress = self.load_progress(store_key)?;
             self.store_key = Some(store_key);
         }
         if let Some(last) = self.progress.subtrees.last() {
             let root = self.log.find_root(NodeId::from_subtree(last.end - 1))?;
             if root.is_some_and(|root| root != self.progress.last_root) {
-                self.progress = Progress::default();
+                self.progress.subtrees.clear();
             }
         }
         let indices: Vec<_> = self

@@ -4,5 +4,6 @@ mod copies;
 mod damage;
 mod fixtures;
 mod power_loss;
+mod publication;
 mod queries;
 mod settings;
