@@ -53,8 +53,8 @@ REPORT_FIELDS = [
 ]
 
 
-def read_round_trips_ms() -> list[list[float]]:
-    with (Path(__file__).parent / "regions.csv").open(newline="") as file:
+def read_round_trips_ms(path: Path) -> list[list[float]]:
+    with path.open(newline="") as file:
         return [[float(cell) for cell in row[1:]] for row in list(csv.reader(file))[1:]]
 
 
@@ -70,7 +70,7 @@ def write_hosts(path: Path, host_indices: range) -> Path:
 
 def run_scenario(options: argparse.Namespace, programs: Path, loss_percent: float, directory: Path) -> dict[str, Any]:
     """Return driver 0's report, with the forwarder's counts as `forwarder`."""
-    round_trips_ms = read_round_trips_ms()
+    round_trips_ms = read_round_trips_ms(options.regions)
     region_count = len(round_trips_ms)
     # The first hosts are the drivers, so every host's region is its index modulo `region_count`.
     node_indices = range(region_count, region_count + options.validators + 2 * options.churn)
@@ -119,6 +119,7 @@ def main() -> None:
     add_option = parser.add_argument
     add_option("programs", type=Path, nargs="+", help="directories with handoff and handoff-bench")
     add_option("--validators", type=int, default=25)
+    add_option("--regions", type=Path, default=Path(__file__).parent / "regions.csv")
     add_option("--loss-percent", type=float, nargs="+", default=[0, 0.1, 1])
     add_option("--jitter-ms", type=float, default=0)
     add_option("--mtu", type=int, default=1500)

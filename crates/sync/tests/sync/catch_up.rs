@@ -20,6 +20,16 @@ fn node_slightly_behind_fetches_blocks_across_a_switch() {
 }
 
 #[test]
+fn node_fetches_blocks_that_are_smaller_than_the_balances_and_the_replay_window() {
+    let mut cluster = Cluster::new(1, 20);
+    // These take 6.6 MB as blocks and 1.6 MB in the replay window. The balances take 1.4 MB.
+    (0..40).for_each(|_| cluster.commit_transfers(1000));
+    cluster.publish_blocks();
+    cluster.run_until(2000, Cluster::is_client_current);
+    assert_eq!(cluster.installed_count, 0);
+}
+
+#[test]
 fn node_five_epochs_behind_needs_three_round_trips() {
     let mut cluster = Cluster::new(1, 250);
     cluster.run_epochs(5);
