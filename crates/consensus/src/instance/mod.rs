@@ -190,7 +190,9 @@ impl Consensus {
             self.router.send_vote(vote, leader, &self.health, &mut self.outbox, now);
         }
         let peers = (&mut self.health, &self.condition);
-        for certificate in self.aggregator.poll_tallies(&self.core, peers, &mut self.outbox, now) {
+        for certificate in
+            self.aggregator.poll_tallies(&self.core, peers, get_round_trip, &mut self.outbox, now)
+        {
             self.adopt_certificate(&certificate, now);
         }
         self.follow_certified_block(now);

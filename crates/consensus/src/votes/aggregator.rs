@@ -4,6 +4,7 @@
 //! expected votes are in, and again if more follow. It verifies each sum first, so an invalid one
 //! is its sender's fault. The leader gets the sums that its routing asks for.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use crate::context::EpochContext;
 use crate::effect::Outbox;
 use crate::health::{PeerHealth, is_within};
 use crate::ordering::is_common_vote;
-use crate::{ConsensusMessage, OrderingCore, PartialAggregate, VoteGroup};
+use crate::{ConsensusMessage, OrderingCore, PartialAggregate, RoundTrips, VoteGroup};
 
 /// A partial aggregate leaves out the smallest votes, up to this fraction of their stake. So many
 /// tiny validators cannot make an aggregator search their signatures.
@@ -122,6 +123,7 @@ impl Aggregator {
         &mut self,
         core: &OrderingCore,
         (health, condition): (&mut PeerHealth, &NetworkCondition),
+        get_round_trip: RoundTrips,
         outbox: &mut Outbox,
         now: Duration,
     ) -> Vec<Certificate> {
@@ -171,11 +173,16 @@ impl Aggregator {
                         Contribution::new(&context.validators, own_index, signers, votes.signature);
                     tally.partials.insert(own_index, sum);
                     let peers = route.routing.iter_collectors(round);
-                    let peers = peers.filter(|peer| !group.aggregators.contains(peer));
+                    let mut peers =
+                        Vec::from_iter(peers.filter(|peer| !group.aggregators.contains(peer)));
+                    // The copies leave one after another, and a quorum waits for the longest path.
+                    peers.sort_by_cached_key(|peer| Reverse(get_round_trip(*peer)));
                     let partial = PartialAggregate { kind, target, votes };
                     let message = ConsensusMessage::PartialAggregate(partial);
-                    outbox
-                        .send_message(peers.chain(is_reported.then_some(route.proposer)), message);
+                    outbox.send_message(
+                        peers.into_iter().chain(is_reported.then_some(route.proposer)),
+                        message,
+                    );
                 }
             }
             let contributions = tally.votes.values().chain(tally.partials.values());
