@@ -82,6 +82,20 @@ These rows add `--slow-host-count 18`, and pause the ten largest without the lea
 The last row gains little here, and costs a quarter more sums. Under jitter, without slow hosts, it lowered the p50 of seed 10 from 446 to 442. It was kept for the p50.
 Neither row has its own real run. A slow host still delays its own clients.
 
+## Result
+
+Seeds 12 and 13 were not used for tuning. The ten largest pause for 3 s, without the leader and without slow hosts. The last two rows also have the concurrent changes to
+leaders and upstreams.
+
+| | Steady p50 | Steady p99 | Handoff p99 | Gate | Mean messages | Mean cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0's routes | 412, 413 | 454, 457 | 550, 550 | 1,833, 1,910 | 1,114 in seed 11 | 0.557 in seed 11 |
+| Everything above | 400, 401 | 444, 447 | 519, 523 | 1,785, 1,864 | 1,053 | 0.549 |
+| Sums go to the most distant group first | 400, 398 | 445, 442 | 520, 518 | 1,795, 1,782 | 1,054 | 0.550 |
+
+The last step is within the noise, and saves about 1 ms in each phase by calculation. **The early sum takes back most of the saved CPU time** on these hosts, whose
+votes otherwise fit one sum. Real collectors already sent two or three.
+
 ## Rejected, by calculation
 
 | Option | Reason |
