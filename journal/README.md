@@ -11,16 +11,23 @@ Each entry has the problem, the options with their numbers, and the reason for t
 
 - [Account history and balance proofs](decisions/account-history.md)
 - [Reproductions whose set-up the fixes changed](decisions/adapted-reproductions.md)
+- [Warnings for an unreachable address and for scarce resources](decisions/address-and-resource-warnings.md)
 - [Aggregation: staggered aggregators, a tree, or everyone verifies every dealing](decisions/aggregation.md)
 - [Splitting the ledger into epoch, chain and application](decisions/application-boundary.md)
+- [Two upstreams for nodes outside the set](decisions/backup-upstream.md)
 - [The benchmark harness](decisions/benchmark-harness.md)
 - [Raising the capacity across regions](decisions/block-stream.md)
 - [Transaction signatures cover the genesis hash, and say so in one bit](decisions/bound-signatures.md)
+- [A recovery report reads the log for a fixed time](decisions/bounded-recovery-report.md)
+- [Paying a CSV file exactly once](decisions/bulk-payments.md)
 - [Catch-up: one request, and the server chooses](decisions/catch-up.md)
+- [Cheaper blocks on one machine](decisions/cheaper-blocks-on-one-machine.md)
 - [CI runs as timed stages, and the planted bugs are switches](decisions/ci-stages.md)
 - [Client failover](decisions/client-failover.md)
 - [Client heartbeats](decisions/client-heartbeats.md)
 - [Final answers and checked input](decisions/client-input-and-outcomes.md)
+- [The SDKs' retry budget](decisions/client-retry-budget.md)
+- [The throughput of one client process](decisions/client-throughput.md)
 - [Pruning waits for archives](decisions/confirmed-pruning.md)
 - [The consensus protocol](decisions/consensus.md)
 - [Heartbeats and buffers for 1,000 validators](decisions/constant-cost-heartbeats.md)
@@ -44,11 +51,14 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [A generative adversary](decisions/generative-adversary.md)
 - [An exit from a late handoff, and votes](decisions/governance.md)
 - [Health by votes, and two processes with one key](decisions/health-by-votes.md)
+- [A start reads one catalog for each 1,024 segments](decisions/history-shards.md)
 - [One byte budget for the HTTP API](decisions/http-memory.md)
 - [HTTP reads](decisions/http-reads.md)
+- [Submissions ahead of reads](decisions/http-scheduling.md)
 - [Running another application on a node](decisions/key-value-application.md)
 - [Leader faults in the harness, and load from several machines](decisions/leader-faults-and-drivers.md)
 - [Leader placement: scores from committed round trips](decisions/leader-placement.md)
+- [One leader policy, and the causes of timeouts in a handoff](decisions/leader-policy.md)
 - [Stable leaders or rotation](decisions/leaders.md)
 - [The ledger's state: persistent Merkle vectors](decisions/ledger-state.md)
 - [Light clients order histories by generation](decisions/light-client-generations.md)
@@ -58,9 +68,13 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [What a recovery or an export may lose, and who learns of it](decisions/lost-history.md)
 - [The memory allocator](decisions/memory-allocator.md)
 - [Rules ask for a named feature](decisions/named-features.md)
+- [Network time](decisions/network-time.md)
 - [What a node can know about its disk, its keys and its clock](decisions/node-health.md)
+- [The old log in untrusted object stores](decisions/object-stores.md)
 - [One protocol on one machine](decisions/one-protocol.md)
 - [Recovery by the operators](decisions/operator-recovery.md)
+- [One multiproof for each page](decisions/page-multiproofs.md)
+- [A long gap is restored in parallel](decisions/parallel-restore.md)
 - [The participation record](decisions/participation-record.md)
 - [Searching for peers during a stall](decisions/peer-search.md)
 - [The peer transport](decisions/peer-transport.md)
@@ -69,12 +83,14 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [The campaign missed six liveness bugs](decisions/prolonged-faults.md)
 - [Pruning whole epochs](decisions/pruning-whole-epochs.md)
 - [`Ready` commits with the transcript](decisions/ready-before-endorsement.md)
+- [A saved receipt is linked by a consistency proof](decisions/receipt-links.md)
 - [Relaying between validators without a link](decisions/relay.md)
 - [The relayer, and halting the contract](decisions/relayer.md)
 - [What one faulty aggregator, relay or leader can cost](decisions/relays-and-aggregators.md)
 - [Passphrases and the remote signer](decisions/remote-signer.md)
 - [Resumption is a pure state machine](decisions/resume-machine.md)
 - [The configuration states whether a node is a validator](decisions/roles.md)
+- [The routes of a block: localities, gateways, copies and sums](decisions/routes-of-a-block.md)
 - [Sealed exports](decisions/sealed-exports.md)
 - [Bounds in the simulator](decisions/simulator-bounds.md)
 - [The simulator](decisions/simulator.md)
@@ -88,6 +104,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [The unmerged speed work](decisions/unmerged-speed-work.md)
 - [`handoff upgrade check`, and data directory version 6](decisions/upgrade-check.md)
 - [Carrying 0.3.0 chains over](decisions/upgrade.md)
+- [Validators audit each other's votes](decisions/vote-audits.md)
 - [Votes name their history, and a recovery with a loss begins a generation](decisions/vote-domain-and-generations.md)
 - [A validator resumes only with a witness or a confirmation](decisions/witnesses.md)
 
@@ -113,12 +130,15 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Commit gaps when many validators restart](measurements/mass-restarts.md)
 - [What a minority can do after the rewrite](measurements/minority-review.md)
 - [Model checks of consensus, recovery and the switch](measurements/model-check.md)
+- [Publishing to, reading from and restoring from an object store](measurements/object-stores.md)
 - [Latency through a handoff on one machine](measurements/one-machine-latency.md)
 - [Operator drills](measurements/operator-drills.md)
+- [Real TCP under loss at an MTU of 1,500](measurements/packet-loss.md)
 - [The promise checker at 150 validators](measurements/promise-check-of-0.5.0.md)
 - [An independent check of the promises](measurements/promise-check.md)
 - [Speed of the PVSS and of certificates](measurements/pvss-performance.md)
 - [Two lossy recoveries and a sealed export on real processes](measurements/recoveries-with-generations.md)
+- [The reference run after the rebuilt speed work](measurements/reference-runs-of-0-6.md)
 - [Validators that return together](measurements/returning-validators.md)
 - [1,000 validators, and shortages of one resource](measurements/scale.md)
 - [The violations that a second checker reported for 0.5.0](measurements/second-checker-on-0.5.0.md)
@@ -126,6 +146,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [What a remote signer adds to a commit](measurements/signer-latency.md)
 - [A simulated baseline with jitter and unequal hosts](measurements/simulated-jitter-and-unequal-hosts.md)
 - [Where a transfer's time goes](measurements/stage-timings.md)
+- [Object stores, `handoff pay` and verified pages under faults](measurements/stores-payments-and-pages-under-faults.md)
 - [The pipelined protocol on 150 machines](measurements/wan-pipelined.md)
 - [Running on a wide-area network](measurements/wan.md)
 - [Restarts with witnesses, and the cost of the write](measurements/witnesses.md)
@@ -259,6 +280,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [Every node refused the longest lifetime while chain time lagged](bugs/lagging-chain-time-refused-transfers.md)
 - [An honest provider caused exit code 7 or 8](bugs/lagging-provider-exit-code.md)
 - [The largest client timeout panicked](bugs/largest-timeout-panics.md)
+- [The certificate of an epoch's last block was not passed on](bugs/last-certificate-not-passed-on.md)
 - [The only copy of the log was reported as removable](bugs/last-copy-reported-removable.md)
 - [A late checkpoint matched no retained state](bugs/late-checkpoint-matched-no-state.md)
 - [One batch puts 1,000 transfers into blocks for one fee](bugs/late-expiry-evades-fee-reservation.md)
@@ -348,6 +370,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [A slow relay lost its routes, and the retries kept it slow](bugs/relay-backlog.md)
 - [One validator could exhaust the relay budgets of others](bugs/relay-budget-abuse.md)
 - [Route probes exhausted a link's relay budget](bugs/relay-probe-budget.md)
+- [A shortage of CPU time started relays](bugs/relay-storm-in-a-cpu-shortage.md)
 - [The relayer ran forever with a wrong `--contract`](bugs/relayer-address-without-code.md)
 - [The relayer relayed nothing if its batch exceeded the balance or a fee cap](bugs/relayer-batch-above-balance-or-fee-cap.md)
 - [The relayer relayed nothing if its batch exceeded the gas limit](bugs/relayer-batch-above-gas-limit.md)
@@ -388,6 +411,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [Resends filled a slow link](bugs/resends-fill-slow-link.md)
 - [A restarted archive forgot its damaged entries](bugs/restart-forgot-damage.md)
 - [Restored validators resumed beside a restarted archive](bugs/restarted-archive-not-awaited.md)
+- [Restarts one at a time moved chain time by an hour](bugs/restarts-add-up-to-a-clock-jump.md)
 - [Restarts kept a full disk from being pruned](bugs/restarts-filled-the-journal.md)
 - [A restored chain gave exit code 4](bugs/restored-chain-seemed-unavailable.md)
 - [A resubmission inherited an earlier refusal](bugs/resubmission-inherits-refusal.md)
@@ -442,6 +466,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [An intact node installed another fork's snapshot](bugs/snapshot-of-another-fork.md)
 - [An installed snapshot satisfied the resume floor](bugs/snapshot-satisfied-resume-floor.md)
 - [A node installed another fork's snapshot if no peer sent the linking page](bugs/snapshot-without-linking-page.md)
+- [Snapshots filled the queue of a stalled journal](bugs/snapshots-fill-stalled-journal.md)
 - [A stake change overtook one that waited for a barrier](bugs/stake-change-overtook-waiting-one.md)
 - [Votes and joins expired behind stake changes that the ledger rejects](bugs/stake-changes-behind-rejections.md)
 - [An interrupted upgrade left stale journal bounds](bugs/stale-journal-bounds.md)
