@@ -11,6 +11,7 @@ Unless a row says otherwise, that was on four validator processes with epochs of
 | Add stores to a node, and wait until `unpublished_entry_count` is 0, while the stores are down | It was 0 with 131,072 entries unpublished, as it is just after any start. An operator could then delete the archive | An unknown count was reported as 0. It is now null, and the metric is absent |
 | Fetch a verified page from a mock node that names generation 99 | The client returned it as the next cursor, which every honest node refuses as `stale`. A node could also serve a replaced cursor, so that the caller reverses no lost deposit and skips the new ones | No proof covers the field, and neither SDK compared it. Both now compare it with the cursor and the verified handoffs |
 | Replace the disk of a node with stores, and read position 0 once it is ready | `pruned` (410), which is not retryable, for 3 s | The node lacked the subtrees' roots, and fell back to the local error. It now answers `history_unavailable`. With one subtree the frontier has the root, so a cluster test would need two, and a unit test covers the rule instead |
+| The only directory store, with `archives = []`, disappears while the nodes run and returns later. A rename stood for the unmount | The nodes created a new store at that path without a warning, counted it and pruned. **65,536 entries were then in no visible store** | A write created every missing directory. A node now never creates a store's own directory. A store that is itself the mount point still looks like a new empty one, so the manual says to use a subdirectory |
 | A recovery discards more than one subtree boundary on a node that had published them (on a memory disk with a directory store) | The replaced subtree was not published, and not counted as unpublished, until the log regained its old length or the scrubber found it. Pruning still verified its copies | The record of the published subtrees was checked only by its last root. It now has its generation |
 
 For the generation, the first idea was to keep the cursor's own number whenever the page's is unproven. The next request would then get `history_replaced`, and the caller would
@@ -36,6 +37,7 @@ of one, so only `fetchEntries` does that.
 | Files with a byte order mark, `sep=;`, empty columns, CR alone, tabs, and the references `=SUM(A1;"x")`, `@cmd` and `-1+1` | Paid, with unchanged references |
 | UTF-16, Latin-1, `1E+15`, `"1,000"`, `5,00`, a line break in a field, only a header | Exit code 3, with the cause |
 | A replaced disk while one bucket is lost | The account's whole history, and look-ups by id. The new bucket was filled in 2 s |
+| `history/store-catalog-*` copied into an empty data directory | The node started, and served the account's whole history |
 | An archive from an empty disk, while the other server is paused and every peer has pruned | Restored from the refilled bucket. `verify-entries --deposits` listed every deposit |
 | A recovery from backups that loses 130,000 published and pruned entries | `pay` paid the lost rows once. The stores had both histories, and the nodes served only the new one. The old cursor got exit code 9 |
 | `wait --disk-removable` after both buckets have lost a subtree that only the leaver holds | It returned after 10 s, when both had it again |

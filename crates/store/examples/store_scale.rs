@@ -155,6 +155,7 @@ fn main() -> Result<()> {
         (tempfile::tempdir_in(directory)?, START + subtree_count.parse::<u64>()? * SUBTREE_LENGTH);
     let url =
         std::env::var("STORE_URL").unwrap_or(directory.path().join("store").display().to_string());
+    std::fs::create_dir(directory.path().join("store"))?;
     let (config, mut settings) = (StoreConfig::new(url), LogSettings::new(CHAIN_ID));
     if let [thread_count] = thread_count {
         settings.restore_thread_count = thread_count.parse()?;

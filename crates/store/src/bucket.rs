@@ -204,8 +204,22 @@ impl Bucket {
         }
     }
 
+    /// A write would create the directory of an unmounted store on the mount point's file system. Pruning
+    /// would count that copy, and the next mount would hide it.
+    fn check_directory(&self) -> Result<()> {
+        match &self.backend {
+            Backend::Directory(path) if !path.is_dir() => Err(StoreError::Unavailable {
+                store: self.name.clone(),
+                cause: "it is not a directory: mount its file system, or create it if it is new"
+                    .into(),
+            }),
+            _ => Ok(()),
+        }
+    }
+
     /// Creates or replaces an object atomically and durably.
     pub fn write_object(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.check_directory()?;
         let (path, length) = (self.get_path(name), bytes.len() as u64);
         self.run_request(name, TRANSFER_TIMEOUT, self.store.put(&path, bytes.into()))?;
         self.written_bytes.fetch_add(length, Ordering::Relaxed);
@@ -214,6 +228,7 @@ impl Bucket {
 
     /// Writes a small object unless one of that name exists. Returns whether it did.
     pub fn create_object(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        self.check_directory()?;
         self.run_request(name, REQUEST_TIMEOUT, async {
             match self
                 .store

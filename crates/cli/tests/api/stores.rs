@@ -134,6 +134,7 @@ async fn a_directory_on_the_own_disk_serves_pruned_entries_but_is_no_further_cop
     let (local, archive, node) = (&cluster.nodes[0], &cluster.nodes[3], cluster.get_node(0));
     let (store, archive_address) =
         (cluster.directory.path().join("a \"store\""), archive.node.peer_address.clone());
+    std::fs::create_dir(&store)?;
     let store_config = StoreConfig::new(store.to_str().context("the path is not UTF-8")?);
     cluster.nodes[..3].iter().try_for_each(|local| enable_pruning(local, None))?;
     edit_config(local, |config| {

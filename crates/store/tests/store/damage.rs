@@ -118,6 +118,7 @@ fn an_emptied_store_is_read_around_and_filled_from_the_other_one() {
     node.run_tasks_during(|| node.wait_for_publication());
     node.prune_subtrees(2);
     std::fs::remove_dir_all(&stores[0]).unwrap();
+    std::fs::create_dir(&stores[0]).unwrap();
     assert_eq!(node.log.read_entry(Position(7)).unwrap(), build_entry(7));
     node.run_tasks_during(|| wait_until(|| list_objects(&stores[0], "log").len() == 2));
     let [restored, original] = stores.each_ref().map(|store| {

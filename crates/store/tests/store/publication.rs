@@ -8,15 +8,13 @@ use crate::fixtures::*;
 #[test]
 fn the_count_is_not_zero_before_the_store_has_responded() {
     let (parent, (disk, _)) = (create_directory(), create_disk(SUBTREE_LENGTH, build_entry));
-    // A file in place of the directory fails every request.
     let store = parent.path().join("store");
-    std::fs::write(&store, "").unwrap();
     let node = Node::open(&disk, &[build_config(&store)]);
     assert_eq!(node.get_report(0).status.unpublished_entry_count, None);
     node.run_tasks_during(|| {
         wait_until(|| node.get_report(0).status.error.is_some());
         assert_eq!(node.get_report(0).status.unpublished_entry_count, None);
-        std::fs::remove_file(&store).unwrap();
+        std::fs::create_dir(&store).unwrap();
         wait_until(|| node.get_report(0).status.unpublished_entry_count == Some(0));
         assert_eq!(list_objects(&store, "log").len(), 1);
     });
