@@ -105,6 +105,18 @@ liars can take the best scores in every location, and would then lead five times
 
 The mean term falls from 10 s to about 6.
 
+The simulator has not measured this rule's gain. A test shows US east leading for at least 45 of 60 s.
+
+## Result
+
+| 40 validators; median, 90th percentile and worst seed | Handoff p99 | Commit gap | Slowest transfer |
+| --- | --- | --- | --- |
+| The leader and the three largest pause at any point of a term and a handoff, 24 seeds: before | 666, 812, 1,205 | 130, 335, 513 | 1,005, 1,487, 1,724 |
+| The same seeds with every change, including those to routing | 557, 631, 720 | 124, 142, 303 | 746, 778, 814 |
+
+Neither had a timeout. With eight slow hosts and no fault, skipping slow successors by itself took the worst handoff p99 of eight seeds from 658 to 507, the worst window from 658 to 621, and the takeovers from four to one.
+The campaign's seeds 81,000,000 to 81,000,399 passed before the short terms and the skips, and 82,000,000 to 82,000,499 after them.
+
 ## The structure
 
 `LeaderMonitor` only records. `Policy` derives the time of each role's takeover and the first fault as pure functions, with tables as tests. One `Backoff` replaces three factors, and the inclusion bound reads its value at the term's start.
