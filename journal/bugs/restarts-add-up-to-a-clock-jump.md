@@ -9,7 +9,27 @@ Chain time jumped by that hour, and stayed ahead after the clocks were corrected
 clock and reported that. After the second restart, such validators were the majority, and the last followed them. With a third of the stake absent or Byzantine,
 one restarted validator with more than a sixth can start this.
 
-**What held.** Each of these scenarios had five or seven validators, 200 transfers/s and four handoffs, with no violation and nothing unacknowledged.
+**Fix.** A pong says whether its sender is synchronized. A validator that no majority synchronizes takes the time of synchronized validators with more than a third of the stake, and counts
+its own stake for that time. One of them is honest, so a majority has confirmed that time. After an outage of all validators none is synchronized, and the system clocks apply as before.
+
+| Option that was not built | Problem |
+| --- | --- |
+| Count every report toward the third | Byzantine stake and a few starting validators with wrong clocks could move a right clock |
+| Follow the timestamps of live commits | After a real outage, a Byzantine leader could keep old timestamps, and restarted validators would take them for the time. A quorum that needs the restarted validator may commit nothing |
+| Store the offset with the boot id | It does not survive a reboot, and a simultaneous restart would no longer correct a wrong network time |
+| Report no network time before synchronization | Validators that all restart could never synchronize |
+
+**Costs and limits.** These come from reasoning.
+
+- Byzantine stake between a third and a half can now move a starting validator. Consensus is already unsafe there.
+- A restart that is meant to apply the system clocks at once needs 2/3 of the stake instead of half.
+- While all system clocks are wrong, a restarted validator and Byzantine ones that report its time can still be a majority. It cannot distinguish that from a restart of that majority after an outage.
+- With less than a quorum running, or for a validator with more than a third of the stake, restarts can still add up.
+
+**Tests.** With the new rule disabled, the unit test and the scenario of a rolling restart with one validator down both move time by the hour. With it they pass, as do seeds 7300000 to 7300199.
+The run on real processes was not repeated.
+
+**What held before the fix.** Each of these scenarios had five or seven validators, 200 transfers/s and four handoffs, with no violation and nothing unacknowledged.
 
 | Skew | Other faults |
 | --- | --- |

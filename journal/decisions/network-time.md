@@ -19,6 +19,7 @@ it, a running one slewed by 1%, and one that was 2 s from live commits stepped t
 | A node steps toward chain time | Without a target, a Byzantine leader could ratchet two groups of voters past each other | A step needs a majority's network times. Chain time only limits it |
 | A node is synchronized at its first target | After a power loss, machines that start before their time service agree on 1970, and then slew for millennia | No node synchronizes while it is behind chain time. An unsynchronized one reports its system clock, or the wrong time would sustain itself |
 | The handshake carries the clock | Relayed peers have no handshake, and the simulator would need a model of it | Only pongs carry it |
+| Only a majority moves a starting node | With one of four validators down, [restarts one at a time added up](../bugs/restarts-add-up-to-a-clock-jump.md) to a majority | Synchronized validators with more than 1/3 of the stake also move it |
 | Nothing for a joiner | It has no pongs before its epoch. If the right clocks of the new set hold exactly half, a slow joiner stays slow, and the check that withheld its `Ready` is gone | A joiner that is more than 2 s behind chain time starts from chain time |
 
 These options were not built:
@@ -31,7 +32,7 @@ These options were not built:
 
 ## Costs
 
-- A pong has 16 more bytes. No packet is added, and two message types are gone.
+- A pong has 17 more bytes. No packet is added, and two message types are gone.
 - Pings rotate by stake at 10 a second. So a validator that starts with a wrong clock needs about 7.5 s for a majority of 150 equal validators, and does not vote meanwhile. That figure is computed.
 - The stake that can move chain time by a simultaneous restart with slow clocks falls from 2/3 to 1/2. Forward it stays 2/3, plus validators that start meanwhile.
 - A *right* jump of all clocks also takes 100 times its size, as after a pause of all virtual machines. A simultaneous restart applies it at once.

@@ -135,6 +135,27 @@ fn a_rolling_restart_during_a_jump_of_all_clocks_keeps_chain_time() -> Outcome {
     Ok(())
 }
 
+/// While node 0 restarts, the running validators hold 61 of 130.
+#[test]
+fn a_rolling_restart_with_wrong_clocks_keeps_chain_time_while_a_validator_is_down() -> Outcome {
+    for skew_ms in [HOUR_MS, -HOUR_MS] {
+        let mut config = Config::with_default_parameters(1, vec![40, 31, 30, 29]);
+        config.chain.epoch_duration_ms = 2000;
+        let mut simulation = start_configured_network(config)?;
+        wait_for_handoffs(&mut simulation, 1)?;
+        simulation.inject_fault(&[3], Fault::Kill, INDEFINITELY)?;
+        simulation.inject_fault(&[0, 1, 2, 3], Fault::ClockSkew { skew_ms }, INDEFINITELY)?;
+        for node in [0, 2, 1] {
+            simulation.inject_fault(&[node], Fault::Kill, SECOND / 2)?;
+            simulation.run_for(10 * SECOND)?;
+        }
+        wait_for_handoffs(&mut simulation, 1)?;
+        let error_ms = get_chain_time_error_ms(&simulation);
+        assert!(error_ms.abs() < 1000, "a skew of {skew_ms} ms moved chain time by {error_ms} ms");
+    }
+    Ok(())
+}
+
 /// Nodes 5 and 6 also propose timestamps as far ahead as the voters allow.
 #[test]
 fn a_byzantine_minority_and_a_fast_clock_move_no_network_time() -> Outcome {

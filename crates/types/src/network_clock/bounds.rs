@@ -9,34 +9,35 @@ pub(super) struct Interval {
     pub max_ms: i64,
 }
 
-/// The range of the median of all clocks, whatever the unknown ones show.
+/// The range of offsets that no group of clocks with the required stake contradicts.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Bounds {
-    /// The clocks of more than half of the total stake have reached this offset.
+    /// The clocks of such a group have reached this offset.
     min_ms: i64,
-    /// The clocks of more than half of the total stake have not passed this offset.
+    /// The clocks of such a group have not passed this offset.
     max_ms: i64,
 }
 
 impl Bounds {
-    /// `clocks` has the stake and the interval of each known clock. Two majorities share a clock,
-    /// so the lower bound never exceeds the upper one.
-    pub fn find(mut clocks: Vec<(u128, Interval)>, total_stake: u128) -> Self {
-        let find_last_of_majority = |clocks: &[(u128, Interval)]| {
+    /// `clocks` has the stake and the interval of each known clock, and a group needs more than
+    /// `threshold_stake`. Two majorities share a clock, so their lower bound never exceeds their upper
+    /// one. For smaller groups it can, and then clocks of a group lie on each side of either bound.
+    pub fn find(mut clocks: Vec<(u128, Interval)>, threshold_stake: u128) -> Self {
+        let find_last_of_group = |clocks: &[(u128, Interval)]| {
             let mut stake_sum = 0;
             clocks.iter().find_map(|(stake, interval)| {
                 stake_sum += stake;
-                (2 * stake_sum > total_stake).then_some(*interval)
+                (stake_sum > threshold_stake).then_some(*interval)
             })
         };
         clocks.sort_unstable_by_key(|(_, interval)| Reverse(interval.min_ms));
-        let min_ms = find_last_of_majority(&clocks).map_or(i64::MIN, |interval| interval.min_ms);
+        let min_ms = find_last_of_group(&clocks).map_or(i64::MIN, |interval| interval.min_ms);
         clocks.sort_unstable_by_key(|(_, interval)| interval.max_ms);
-        let max_ms = find_last_of_majority(&clocks).map_or(i64::MAX, |interval| interval.max_ms);
+        let max_ms = find_last_of_group(&clocks).map_or(i64::MAX, |interval| interval.max_ms);
         Self { min_ms, max_ms }
     }
 
-    /// Returns the offset nearest to `offset_ms` that no majority contradicts.
+    /// Returns the offset nearest to `offset_ms` that no group contradicts, or else the upper bound.
     pub fn clamp(&self, offset_ms: i64) -> i64 {
         offset_ms.max(self.min_ms).min(self.max_ms)
     }

@@ -10,6 +10,9 @@
 //! | Unsynchronized | The system clock | It steps to them |
 //! | Synchronized | It slews toward the majority's system clocks, by 1% | It steps to them, but forward only as far as the system clock or chain time |
 //!
+//! A node that no majority synchronizes takes the time of synchronized validators with more than a
+//! third of the stake. Otherwise restarted nodes would add up to a majority, one at a time.
+//!
 //! The trusting period never uses network time, or retired validators could extend it.
 //! `docs/safety.md` has the bounds that these rules give.
 
@@ -51,6 +54,8 @@ pub struct ClockReport {
     /// An unsynchronized validator repeats no other validator's time here. Otherwise a wrong time
     /// would outlive the system clocks that it came from.
     pub network_ms: u64,
+    /// Whether a majority has confirmed `network_ms`.
+    pub is_synchronized: bool,
 }
 
 /// A peer's clocks as offsets from this node's uptime.
@@ -58,6 +63,7 @@ pub struct ClockReport {
 pub struct ClockSample {
     system: Interval,
     network: Interval,
+    is_synchronized: bool,
 }
 
 impl ClockSample {
@@ -71,6 +77,7 @@ impl ClockSample {
         Self {
             system: build_interval(report.system_ms),
             network: build_interval(report.network_ms),
+            is_synchronized: report.is_synchronized,
         }
     }
 }
@@ -87,7 +94,15 @@ impl SetClocks {
     fn find_bounds(&self, own_ms: i64, select_clock: fn(&ClockSample) -> Interval) -> Bounds {
         let own_interval = Interval { min_ms: own_ms, max_ms: own_ms };
         let intervals = self.samples.iter().map(|(stake, sample)| (*stake, select_clock(sample)));
-        Bounds::find(intervals.chain([(self.own_stake, own_interval)]).collect(), self.total_stake)
+        let clocks = intervals.chain([(self.own_stake, own_interval)]).collect();
+        Bounds::find(clocks, self.total_stake / 2)
+    }
+
+    /// More than a third of the stake includes an honest validator, whose time a majority confirmed.
+    fn find_synchronized_bounds(&self) -> Bounds {
+        let samples = self.samples.iter().filter(|(_, sample)| sample.is_synchronized);
+        let clocks = samples.map(|(stake, sample)| (*stake, sample.network)).collect();
+        Bounds::find(clocks, self.total_stake / 3)
     }
 }
 
@@ -123,6 +138,10 @@ fn compute_offset(uptime: Duration, unix_ms: u64) -> i64 {
     i64::try_from(unix_ms).unwrap_or(i64::MAX).saturating_sub(uptime.as_millis() as i64)
 }
 
+fn has_reached_chain_time(offset_ms: i64, chain_ms: i64) -> bool {
+    chain_ms.saturating_sub(offset_ms) <= MAX_CLOCK_DRIFT_MS as i64 + TOLERANCE_MS
+}
+
 impl ClockReading {
     /// Returns the Unix time of a clock that is `offset_ms` ahead of the uptime.
     pub fn add_offset(&self, offset_ms: i64) -> u64 {
@@ -150,7 +169,15 @@ impl NetworkClock {
                 now.system_ms.max(floor_ms.map_or(0, |floor_ms| now.add_offset(floor_ms)))
             }
         };
-        ClockReport { system_ms: now.system_ms, network_ms }
+        ClockReport {
+            system_ms: now.system_ms,
+            network_ms,
+            is_synchronized: self.is_synchronized(),
+        }
+    }
+
+    fn is_synchronized(&self) -> bool {
+        matches!(self.state, State::Synchronized { .. })
     }
 
     /// `set` is `None` while this node is not a validator.
@@ -168,13 +195,16 @@ impl NetworkClock {
             let own_ms = self.compute_own_offset(now.uptime, system_ms, system_bounds);
             let network_bounds = set.find_bounds(own_ms, |sample| sample.network);
             self.follow_majority(now.uptime, (own_ms, system_ms, chain_ms), network_bounds);
+            if !self.is_synchronized() {
+                self.follow_synchronized_peers(now.uptime, (system_ms, chain_ms), set);
+            }
             majority_ms = Some(system_bounds.clamp(self.offset_ms));
         } else {
             let is_slow = chain_ms.saturating_sub(system_ms) > MAX_CLOCK_DRIFT_MS as i64;
             self.state = State::Unsynchronized { floor_ms: is_slow.then_some(chain_ms) };
             self.offset_ms = system_ms;
         }
-        let is_synchronized = matches!(self.state, State::Synchronized { .. });
+        let is_synchronized = self.is_synchronized();
         self.monitor.build_status(now, (self.offset_ms, is_synchronized), majority_ms, chain_time)
     }
 
@@ -194,6 +224,22 @@ impl NetworkClock {
         }
     }
 
+    /// Takes the time of the synchronized peers as this node's own, for a majority to confirm or correct.
+    fn follow_synchronized_peers(
+        &mut self,
+        uptime: Duration,
+        (system_ms, chain_ms): (i64, i64),
+        set: &SetClocks,
+    ) {
+        let own_ms = set.find_synchronized_bounds().clamp(self.offset_ms);
+        if own_ms.saturating_sub(self.offset_ms).saturating_abs() > TOLERANCE_MS
+            && has_reached_chain_time(own_ms, chain_ms)
+        {
+            let network_bounds = set.find_bounds(own_ms, |sample| sample.network);
+            self.follow_majority(uptime, (own_ms, system_ms, chain_ms), network_bounds);
+        }
+    }
+
     fn follow_majority(
         &mut self,
         uptime: Duration,
@@ -201,7 +247,7 @@ impl NetworkClock {
         bounds: Bounds,
     ) {
         let mut target_ms = bounds.clamp(own_ms);
-        if matches!(self.state, State::Synchronized { .. }) {
+        if self.is_synchronized() {
             // Chain time follows a quorum for good, so a mere majority cannot pull this node forward.
             target_ms = target_ms.min(own_ms.max(system_ms).max(chain_ms));
         }
@@ -211,10 +257,8 @@ impl NetworkClock {
             self.state = INITIAL_STATE;
         }
         // A time before chain time is probably that of machines that await their time service.
-        let has_reached_chain =
-            chain_ms.saturating_sub(self.offset_ms) <= MAX_CLOCK_DRIFT_MS as i64 + TOLERANCE_MS;
-        if matches!(self.state, State::Unsynchronized { .. })
-            && has_reached_chain
+        if !self.is_synchronized()
+            && has_reached_chain_time(self.offset_ms, chain_ms)
             && bounds.is_within(self.offset_ms, TOLERANCE_MS)
         {
             self.state = State::Synchronized { slewed_until: uptime };

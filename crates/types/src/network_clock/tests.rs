@@ -71,7 +71,7 @@ impl Network {
         });
         let byzantine_reports = self.byzantine_errors_ms.iter().map(|&error_ms| {
             let time_ms = self.compute_time_ms(error_ms);
-            Some(ClockReport { system_ms: time_ms, network_ms: time_ms })
+            Some(ClockReport { system_ms: time_ms, network_ms: time_ms, is_synchronized: true })
         });
         let reports: Vec<_> = honest_reports.chain(byzantine_reports).collect();
         let timestamp_ms = self.compute_time_ms(self.chain_error_ms);
@@ -150,6 +150,50 @@ fn a_rolling_restart_keeps_network_time_and_a_simultaneous_one_resets_it() {
     assert_eq!(network.run_for(0), [200; 4]);
     (0..3).for_each(|index| network.restart_node(index));
     assert_eq!(network.run_for(1), [HOUR_MS; 4]);
+}
+
+#[test]
+fn a_rolling_restart_keeps_network_time_while_a_validator_is_down() {
+    for sign in [1, -1] {
+        let mut network = Network::start(&[0; 4]);
+        network.nodes[3].is_down = true;
+        network.set_errors(&[sign * HOUR_MS; 4]);
+        for index in 0..3 {
+            network.restart_node(index);
+            network.run_for(1);
+        }
+        assert_eq!(network.run_for(0)[..3], [0; 3]);
+        assert!(network.nodes[..3].iter().all(|node| node.status.is_synchronized));
+    }
+}
+
+#[test]
+fn a_byzantine_third_moves_no_starting_node_that_reaches_no_majority() {
+    for error_ms in [HOUR_MS, -HOUR_MS] {
+        let mut network = Network::start(&[0; 4]);
+        (1..4).for_each(|index| network.nodes[index].is_down = true);
+        (network.byzantine_errors_ms, network.chain_error_ms) = (vec![error_ms; 2], -HOUR_MS);
+        network.restart_node(0);
+        assert_eq!(network.run_for(10)[0], 0);
+    }
+}
+
+#[test]
+fn unsynchronized_peers_without_a_majority_move_no_starting_node() {
+    let mut network = Network::start(&[0; 5]);
+    (3..5).for_each(|index| network.nodes[index].is_down = true);
+    network.set_errors(&[0, HOUR_MS, HOUR_MS]);
+    (0..3).for_each(|index| network.restart_node(index));
+    assert_eq!(network.run_for(10)[..3], [0, HOUR_MS, HOUR_MS]);
+}
+
+#[test]
+fn synchronized_peers_move_no_starting_node_behind_chain_time() {
+    let mut network = Network::start(&[0; 4]);
+    network.nodes[3].is_down = true;
+    (1..3).for_each(|index| network.nodes[index].lost_uptime = Duration::from_secs(600));
+    network.restart_node(0);
+    assert_eq!(network.run_for(1)[..3], [0, -600_000, -600_000]);
 }
 
 #[test]
