@@ -45,8 +45,8 @@ pub struct FlowTuning {
     /// The same limit for a compressed payload that gateways pass on. Shards would cost the leader
     /// half as many bytes, but three times as many packets.
     pub max_compressed_bytes: usize,
-    /// The limit of a block's size times the number of validators. It keeps a commit short if all
-    /// copies of the block execute on the same cores.
+    /// The limit of a block's size times the number of validators, for each block interval since the
+    /// previous block. It keeps a commit short if all copies of the block execute on the same cores.
     pub max_replicated_bytes: usize,
     /// A node's queue counts as full once its oldest unsent transfer has waited this long. A leader
     /// change takes less, so it causes no refusal.
@@ -136,9 +136,11 @@ impl FlowTuning {
     /// Processes that share cores have no link to fill, but pay for every copy of a block together.
     pub fn new(has_shared_cores: bool) -> Self {
         match has_shared_cores {
-            true => {
-                Self { max_inline_bytes: 32 << 20, max_replicated_bytes: 24 << 20, ..Self::DEFAULT }
-            }
+            true => Self {
+                max_inline_bytes: 128 << 20,
+                max_replicated_bytes: 24 << 20,
+                ..Self::DEFAULT
+            },
             false => Self::DEFAULT,
         }
     }

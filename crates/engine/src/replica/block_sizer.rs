@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use handoff_consensus::TuningProfile;
 use handoff_mempool::FlowTuning;
 
 const TUNING: FlowTuning = FlowTuning::DEFAULT;
@@ -54,6 +55,20 @@ impl BlockSizer {
         now < self.last_block_at + block_interval
     }
 
+    /// Returns the most bytes that `validator_count` validators may each execute in a block at `now`.
+    /// The limit grows with the time since the previous block, so a slowdown lowers no throughput.
+    pub fn compute_replication_limit(
+        &self,
+        (flow, pacing): (&FlowTuning, &TuningProfile),
+        validator_count: usize,
+        now: Duration,
+    ) -> usize {
+        let span = now.saturating_sub(self.last_block_at);
+        let interval_count =
+            span.div_duration_f64(pacing.block_interval).clamp(1.0, pacing.max_slowdown.into());
+        ((flow.max_replicated_bytes / validator_count) as f64 * interval_count) as usize
+    }
+
     /// Returns the most bytes for the next block. `commit_delay` is the age of the oldest
     /// uncommitted one. At `commit_timeout`, the stream stays at its peak.
     pub fn update_limit(
@@ -79,6 +94,8 @@ impl BlockSizer {
 
 #[cfg(test)]
 mod tests {
+    use handoff_types::Parameters;
+
     use super::*;
 
     const INTERVAL: Duration = Duration::from_millis(100);
@@ -98,6 +115,43 @@ mod tests {
         assert!((BLOCK_BYTES * 5 / 4..BLOCK_BYTES * 3 / 2).contains(&quick), "{quick} bytes");
         assert!((BLOCK_BYTES / 5..BLOCK_BYTES / 4).contains(&late), "{late} bytes");
         assert_eq!(stalled, TUNING.min_block_bytes);
+    }
+
+    #[test]
+    fn a_backlog_on_shared_cores_drains_at_every_slowdown() {
+        const TRANSFERS_PER_SECOND: f64 = 4000.0;
+        let flow = FlowTuning::new(true);
+        for validator_count in [20, 75, 150, 200] {
+            let pacing = TuningProfile::new(&Parameters::default(), validator_count, true);
+            for slowdown in 1..=pacing.max_slowdown {
+                let interval = pacing.block_interval * slowdown;
+                let (mut sizer, mut now) = (BlockSizer::default(), Duration::ZERO);
+                let mut backlog_count = TRANSFERS_PER_SECOND as usize;
+                while now < 4 * SECOND {
+                    now += interval;
+                    backlog_count += (TRANSFERS_PER_SECOND * interval.as_secs_f64()) as usize;
+                    let limit_bytes = sizer
+                        .compute_replication_limit((&flow, &pacing), validator_count, now)
+                        .min(sizer.update_limit(interval, pacing.processing_margin, now));
+                    let transfer_count = backlog_count.min(limit_bytes / TRANSFER_BYTES);
+                    sizer.record_block(transfer_count, now);
+                    backlog_count -= transfer_count;
+                }
+                assert_eq!(backlog_count, 0, "{validator_count} validators, slowdown {slowdown}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_block_after_a_stall_on_shared_cores_is_bounded_and_inline() {
+        let (flow, validator_count) = (FlowTuning::new(true), 150);
+        let pacing = TuningProfile::new(&Parameters::default(), validator_count, true);
+        let limit_bytes = BlockSizer::default().compute_replication_limit(
+            (&flow, &pacing),
+            validator_count,
+            60 * SECOND,
+        );
+        assert!(limit_bytes * validator_count <= flow.max_inline_bytes, "{limit_bytes} bytes");
     }
 
     #[test]

@@ -95,15 +95,16 @@ impl Replica {
     }
 
     fn request_payload(&mut self, slot: &ProposalSlot, now: Duration) {
-        let state = &self.epochs.current.state;
+        let (live, due_at) = (&self.epochs.current, now.max(slot.busy_at));
         let tuning = FlowTuning::new(self.options.has_shared_cores);
-        let share_bytes = tuning.max_replicated_bytes / state.get_validators().get_members().len();
-        let commit_delay = slot.oldest_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
-        let limit_bytes = self.block_sizer.update_limit(
-            commit_delay,
-            self.get_base_timeout(),
-            now.max(slot.busy_at),
+        let share_bytes = self.block_sizer.compute_replication_limit(
+            (&tuning, live.consensus.get_tuning()),
+            live.state.get_validators().get_members().len(),
+            due_at,
         );
+        let commit_delay = slot.oldest_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
+        let limit_bytes =
+            self.block_sizer.update_limit(commit_delay, self.get_base_timeout(), due_at);
         let content_bytes = limit_bytes.min(share_bytes).max(tuning.min_block_bytes);
         let max_bytes = content_bytes.min(MAX_BLOCK_BYTES);
         self.follow_branch();
