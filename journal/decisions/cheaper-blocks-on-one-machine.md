@@ -48,6 +48,35 @@ That alone decided the worst p99, and a standby now takes over from a disconnect
 - **The interval** is 2/3 ms for each validator. It costs the median almost nothing on these cores, where a commit took most of 100 ms anyway. With AVX-512 and an idle machine it costs about 25 ms, by calculation.
 - **`mimalloc`** was a wrong guess for the third time. I suspected that an idle-priority thread is preempted while it holds the arena lock of a commit-path thread. If that happens, these runs do not show it.
 
+## A backlog on 20 cores
+
+**Cause.** Late commits stretch the interval by up to `max_slowdown`, but a block was limited to 24 MiB divided by the number of validators at any interval. With 150 validators that is about 1,000 transfers.
+`2d1cc5c7` raised `max_slowdown` on shared cores from 2 to 4, so at 400 ms the chain carried at most 2,500 of the offered 4,000 transfers/s. Raising it without measuring it was the lead's mistake.
+With `eb2d2541` on 20 cores, commit gaps stayed under 470 ms, no term timed out, and the nodes used about 17.5 cores while the backlog grew.
+
+**Fix.** The limit holds for each block interval since the previous block, up to `max_slowdown` intervals. It allows about 10,000 transfers/s at every slowdown, and at most about 4,000 in a block.
+A payload that is built early for a backlog counts the time until its block is overdue, so it can have that size before any slowdown.
+`max_inline_bytes` rose from 32 to 128 MiB, since blocks above 218 KiB would otherwise have gone as shards. The two changes were not measured separately.
+
+`handoff-bench run scenarios/faulty_dealers.toml` ran with seeds 3311, 3312 and 3313, and under `taskset -c 0-19` for 20 cores. The fix ran later than the others, on another machine with 32 AMD EPYC cores that ran nothing else.
+
+| Cores | Version | Worst window's p99, ms | CPU time, s |
+| --- | --- | --- | --- |
+| 20 | 0.5.0 | 6,129, 3,869, 8,644 | |
+| 20 | `eb2d2541` | 3,109, 25,117, 16,928 | |
+| 20 | The fix | 1,321, 1,375, 1,076 | 1,400, 1,339, 1,337 |
+| 32 | 0.5.0 | 869, 1,275, 1,431 | 2,159, 2,131, 2,058 |
+| 32 | `eb2d2541` | 585, 440, 446 | 1,693, 1,755, 1,748 |
+| 32 | The fix, seed 3311 only | 742 | 1,698 |
+
+The target on 20 cores is 3,776 ms. With the fix, the steady p50 there was 523, 381 and 348 ms, the longest gap 516, 934 and 592 ms, and the longest gate 6.4, 5.4 and 5.1 s. No term timed out, and every transfer was acknowledged.
+The two runs with seed 3311 together waited 38 s for the host's cores, and the others under 1 s, so the one figure on 32 cores neither shows nor excludes a higher p99. The CPU time there is still about 0.8 times that of 0.5.0, against a target of 0.7.
+
+One run on 20 cores had 8,000 transfers/s, one handoff and no fault. Its worst p99 was 1,788 ms and its gate 5.6 s, so the DKG still finishes at twice the load. A load above the machine's capacity was not measured.
+
+**Left unchanged.** `BlockSizer` credits at most 150 ms between blocks, but by calculation allows 1.3 MB until a commit takes 630 ms, and beyond that it protects against overload. The pacer's slowdown now costs no throughput, and saves CPU time.
+The fixed limit may also explain [the backlogs of 0.5.0](../measurements/main-job-with-generations.md), which was not tested.
+
 ## Not built
 
 | Idea | Why not |
