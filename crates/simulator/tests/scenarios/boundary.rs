@@ -133,8 +133,7 @@ fn peers_on_slow_links_still_vote_after_several_handoffs() -> Outcome {
 }
 
 /// Nodes 0 and 1 reach nodes 2 and 3 only through node 4, which leaves but keeps running.
-#[test]
-fn blocks_commit_after_the_only_relay_between_two_groups_has_left() {
+fn assert_blocks_commit_after_relay_leaves(restarted_nodes: &[usize]) {
     let mut config = Config::with_default_parameters(1, vec![1; 5]);
     config.chain.epoch_duration_ms = 8000;
     let mut simulation = start_configured_network(config).unwrap();
@@ -145,6 +144,16 @@ fn blocks_commit_after_the_only_relay_between_two_groups_has_left() {
     let id = simulation.change_stake(StakeChange::Leave { node: 4 }).unwrap();
     wait_for_commits(&mut simulation, vec![id]).unwrap();
     simulation.run_for(30 * SECOND).unwrap();
+    if !restarted_nodes.is_empty() {
+        // Without a newer snapshot, a node would replay the epochs in which the relay is a member.
+        let ids = simulation.submit_transfers(1, 1000);
+        wait_for_commits(&mut simulation, ids).unwrap();
+        simulation.run_for(10 * SECOND).unwrap();
+    }
+    for &node in restarted_nodes {
+        simulation.inject_fault(&[node], Fault::Kill, SECOND).unwrap();
+        simulation.run_for(10 * SECOND).unwrap();
+    }
     let height = simulation.get_model().get_height();
     simulation.run_for(10 * SECOND).unwrap();
     assert!(
@@ -152,4 +161,15 @@ fn blocks_commit_after_the_only_relay_between_two_groups_has_left() {
         "a handoff has removed the only relay, and no block commits in epoch {}",
         get_phase(&simulation).0
     );
+}
+
+#[test]
+fn blocks_commit_after_the_only_relay_between_two_groups_has_left() {
+    assert_blocks_commit_after_relay_leaves(&[]);
+}
+
+#[test]
+#[should_panic(expected = "a handoff has removed the only relay, and no block commits")]
+fn blocks_commit_after_a_rolling_restart_if_the_only_relay_has_left() {
+    assert_blocks_commit_after_relay_leaves(&[0, 1, 2, 3]);
 }

@@ -260,8 +260,8 @@ fn handoffs_continue_if_the_quorum_needs_a_joiner_with_a_slow_clock() -> Outcome
     wait_for_handoffs(&mut simulation, 2)
 }
 
-#[test]
-fn a_vote_to_freeze_completes_a_handoff_while_chain_time_is_ahead_of_all_clocks() -> Outcome {
+/// Returns a network whose chain time is about 14 s ahead of all clocks.
+fn start_with_chain_time_ahead() -> Result<Simulation, Violation> {
     let mut config = create_config(4);
     config.chain.epoch_duration_ms = HOUR_MS as u64;
     let mut simulation = start_configured_network(config)?;
@@ -271,6 +271,26 @@ fn a_vote_to_freeze_completes_a_handoff_while_chain_time_is_ahead_of_all_clocks(
         simulation.inject_fault(&[0, 1, 2, 3], Fault::Kill, SECOND / 2)?;
         simulation.run_for(duration)?;
     }
+    Ok(simulation)
+}
+
+#[test]
+fn transfers_commit_and_get_checkpoints_while_chain_time_is_ahead_of_all_clocks() -> Outcome {
+    let mut simulation = start_with_chain_time_ahead()?;
+    let expected_ms = simulation.get_status(0).unwrap().head.timestamp_ms;
+    let ids = simulation.submit_transfers(0, 10);
+    wait_for_commits(&mut simulation, ids)?;
+    let height = simulation.get_model().get_height();
+    simulation.run_until(TIMEOUT, |simulation| {
+        simulation.get_checkpoint(0).is_some_and(|checkpoint| checkpoint.height > height)
+    })?;
+    assert_eq!(simulation.get_status(0).unwrap().head.timestamp_ms, expected_ms);
+    Ok(())
+}
+
+#[test]
+fn a_vote_to_freeze_completes_a_handoff_while_chain_time_is_ahead_of_all_clocks() -> Outcome {
+    let mut simulation = start_with_chain_time_ahead()?;
     let expected_ms = simulation.get_status(0).unwrap().head.timestamp_ms;
     simulation.submit_votes(&Proposal::FreezeNow { epoch: Epoch(0) });
     wait_for_handoffs(&mut simulation, 1)?;

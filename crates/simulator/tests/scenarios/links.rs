@@ -186,11 +186,10 @@ fn a_burst_of_blocks_delays_an_observer_by_at_most_twice_its_transmission_time()
     assert!(outage_s <= 5, "reads have failed for {outage_s} s");
 }
 
-/// The filter models the relay threads at the only link between two halves, which handle 500 messages
-/// a second and drop those that would wait for 1 s. The classes of messages that have a backlog share
-/// that rate by their weights in the relay's queue.
-#[test]
-fn transfers_commit_through_a_relay_that_is_slower_than_the_traffic() {
+/// The filter models the relay threads at the only link between two halves, which handle
+/// `messages_per_s` and drop those that would wait for 1 s. The classes of messages that have a backlog
+/// share that rate by their weights in the relay's queue. The filter omits the probes of the routes.
+fn assert_transfers_commit_through_relay(messages_per_s: u32) {
     let mut simulation = start_configured_network(create_lan_config(20)).unwrap();
     let mut busy_until = BTreeMap::<Class, Duration>::new();
     simulation.set_filter(move |packet| {
@@ -209,7 +208,8 @@ fn transfers_commit_through_a_relay_that_is_slower_than_the_traffic() {
         busy_until.retain(|_, time| *time > packet.sent_at);
         let start = *busy_until.entry(class).or_insert(packet.sent_at);
         let total_weight: usize = busy_until.keys().map(|class| class.get_weight()).sum();
-        let service_time = SECOND * total_weight as u32 / (500 * class.get_weight() as u32);
+        let service_time =
+            SECOND * total_weight as u32 / (messages_per_s * class.get_weight() as u32);
         let delay = start + service_time - packet.sent_at;
         if delay > SECOND {
             return Verdict::Drop;
@@ -226,4 +226,15 @@ fn transfers_commit_through_a_relay_that_is_slower_than_the_traffic() {
     simulation.run_for(10 * SECOND).unwrap();
     ids.retain(|id| !simulation.get_model().positions.contains_key(id));
     assert!(ids.is_empty(), "{} transfers have not committed through the slow relay", ids.len());
+}
+
+#[test]
+fn transfers_commit_through_a_relay_that_is_slower_than_the_traffic() {
+    assert_transfers_commit_through_relay(500);
+}
+
+#[test]
+#[should_panic(expected = "transfers have not committed through the slow relay")]
+fn transfers_commit_through_a_relay_of_150_messages_a_second() {
+    assert_transfers_commit_through_relay(150);
 }

@@ -256,10 +256,9 @@ fn an_early_handover_without_a_certificate_causes_no_complaint_about_the_success
     check_conflicting_handovers(|handover| handover.next_leader, 3 * SECOND)
 }
 
-/// A full block follows each block of transfers. The leader holds each commit certificate for half
-/// of the term's age, up to 2 s.
-#[test]
-fn a_leader_that_pads_blocks_in_five_regions_leaves_the_p99_under_2_s() {
+/// The leader proposes a block of transfers and a full block in each `block_interval`. It holds each
+/// commit certificate for half of the term's age, up to 2 s.
+fn assert_p99_with_padding(block_interval: Duration) {
     let mut leader = ScriptedLeader::start_configured_term(|config| {
         (config.regions, config.chain.stakes) = (Some(Regions::load_benchmark()), vec![1; 5]);
     })
@@ -272,7 +271,7 @@ fn a_leader_that_pads_blocks_in_five_regions_leaves_the_p99_under_2_s() {
     leader.start_probes();
     while age < 5 * SECOND && count_timeouts(&leader.simulation) == initial_timeout_count {
         if age >= next_block_age {
-            next_block_age += SECOND / 2;
+            next_block_age += block_interval;
             let mut payload = std::mem::take(&mut leader.inbox.borrow_mut().forwarded);
             payload.transactions.retain(|transfer| nonces.insert(transfer.body.nonce));
             leader.propose_block(Arc::new(payload));
@@ -294,6 +293,17 @@ fn a_leader_that_pads_blocks_in_five_regions_leaves_the_p99_under_2_s() {
     }
     let p99 = leader.simulation.finish_probes(TIMEOUT).unwrap().transfers.p99;
     assert!(p99 <= 2 * SECOND, "padding delays transfers by more than 2 s: p99 is {p99:?}");
+}
+
+#[test]
+fn a_leader_that_pads_blocks_in_five_regions_leaves_the_p99_under_2_s() {
+    assert_p99_with_padding(SECOND / 2);
+}
+
+#[test]
+#[should_panic(expected = "padding delays transfers by more than 2 s")]
+fn a_leader_that_pads_a_block_every_750_ms_leaves_the_p99_under_2_s() {
+    assert_p99_with_padding(3 * SECOND / 4);
 }
 
 /// The quorum needs the leader or the restarted validator. The withheld commits that the leader
