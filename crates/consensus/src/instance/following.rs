@@ -8,7 +8,7 @@ use super::Consensus;
 use crate::leaders::{Leadership, Succession, Tip};
 use crate::ordering::{PathError, Verification};
 use crate::votes::{Aggregator, VoteRouter};
-use crate::{ConsensusError, ConsensusMessage, Effect, Proposal, Recipients, Schedule};
+use crate::{ConsensusError, ConsensusMessage, Effect, Proposal, Recipients, Routing, Schedule};
 
 /// What becomes of a proposal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -150,6 +150,11 @@ impl Consensus {
         });
         self.leadership.tip = own_descendant.or(Some(Tip::new(hash, header)));
         self.monitor.record_new_leader(header.timestamp_ms, now);
+    }
+
+    /// Fails unless `routing` is within its limits, and names only members of this epoch.
+    pub fn check_routing(&self, routing: &Routing) -> Result<(), ConsensusError> {
+        routing.check_form(&self.context)
     }
 
     /// Returns what [`Consensus::handle_proposal`] would make of a header without a justification,

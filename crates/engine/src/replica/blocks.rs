@@ -135,6 +135,10 @@ impl Replica {
             let message = Message::SignedProposal { proposal, payload, signature };
             return self.hold_early_message(sender.clone(), message, host);
         }
+        // No honest relay passes on an invalid routing, so the sender is at fault.
+        if let Err(error) = live.consensus.check_routing(&proposal.routing) {
+            return self.penalties.penalize_peer(sender, &error, now);
+        }
         // The block tree accepts a header once, and has limited room, which bounds the relaying.
         let is_new = matches!(acceptance, Acceptance::Accepted(_));
         let shares = is_new.then(|| live.find_gateway_shares(&proposal)).flatten();
