@@ -25,6 +25,12 @@ async fn submit_until_refusal(cluster: &Cluster) -> Result<[Transaction; 2]> {
                 assert!(error.message.contains("must also cover the genesis hash"), "{error}");
                 return Ok([committed, transfer]);
             }
+            // The refusal is final only once the restarted node has given it too.
+            Err(SubmitError::Unresolved(error))
+                if error.get_code() == Some(ErrorCode::InvalidTransaction) =>
+            {
+                continue;
+            }
             result => drop(result?),
         }
         committed = transfer;
