@@ -143,6 +143,37 @@ fn a_relayed_copy_with_another_payload_does_not_displace_the_correct_one() -> Ou
     simulation.finish().map(drop)
 }
 
+#[test]
+fn a_gateway_refuses_a_routing_whose_other_gateway_is_no_member() -> Outcome {
+    let (mut simulation, _) = start_regional_network(9)?;
+    let leader = simulation.find_leader().unwrap();
+    let state = filter_with_state(&mut simulation, move |state: &mut Option<_>, packet| {
+        if let Content::Consensus(Message::Proposal { proposal, .. }) = packet.content
+            && packet.sender == leader
+        {
+            *state = Some(proposal.clone());
+        }
+        Verdict::Deliver
+    });
+    simulation.run_until(TIMEOUT, |_| state.borrow().is_some())?;
+    let mut proposal = state.borrow_mut().take().unwrap();
+    proposal.routing.groups.iter_mut().for_each(|group| group.aggregators.insert(1, u16::MAX));
+    let payload = Delivery::Inline(Payload::default().into());
+    let keys = &simulation.get_keyring(leader).0[0];
+    let domains = &simulation.get_model().get_current().domains;
+    let signature = keys.sign_proposal(&hash_proposal(domains, &proposal, &payload));
+    let bytes = encode(&Message::SignedProposal { proposal, payload, signature });
+    // A copy from a gateway's own region arrives before the leader's valid one.
+    let regions = Regions::load_benchmark();
+    let mut far_nodes = list_nodes(&simulation);
+    far_nodes.retain(|node| regions.get_region(*node) == regions.get_region(leader + 1));
+    for (relay, gateway) in far_nodes.iter().zip(far_nodes.iter().cycle().skip(1)) {
+        simulation.inject_message(*relay, *gateway, Channel::Consensus, bytes.clone());
+    }
+    simulation.run_for(SECOND)?;
+    simulation.finish().map(drop)
+}
+
 fn count_timeouts(simulation: &Simulation, nodes: impl Iterator<Item = NodeIndex>) -> u64 {
     nodes.map(|node| simulation.get_status(node).unwrap().timeout_count).sum()
 }
