@@ -12,3 +12,6 @@ seen the signature, got that candidate's pongs, and disputed the handover. The r
 
 **What remains,** by reasoning and without a test: a Byzantine candidate can answer the voters and stay silent toward the leader, with the same effect. That costs one view change, which is less than
 the term that it could have wasted as the leader. A leader policy that lets the voters' evidence correct a skip, instead of punishing it, would remove it.
+
+**Seed 4271** of `79cf726` probably shows that remainder. A generative adversary is a candidate, and two voters complain with `OutOfTurn` about an honest handover. The view change took 0.25 s.
+I read the complaints and the proposals, and not the pongs. It was the only such failure in that day's searches, and 2,000 fresh seeds from 88,100,000 had none.
