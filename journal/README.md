@@ -122,6 +122,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Figures of releases 0.3.0 and 0.4.0](measurements/earlier-figures.md)
 - [Gas of the Solidity light client](measurements/evm-gas.md)
 - [Fault scenarios at 150 processes](measurements/fault-scenarios.md)
+- [Figures of releases 0.4.0 and 0.5.0](measurements/figures-of-0-5.md)
 - [A handoff on shared cores](measurements/handoff-on-shared-cores.md)
 - [Ten reproductions that were inconclusive on 0.5.0](measurements/inconclusive-reproductions.md)
 - [Ten million accounts and a real epoch's log](measurements/large-data.md)
@@ -140,6 +141,7 @@ These are the methods and results of benchmarks, checks, trials and reviews.
 - [Two lossy recoveries and a sealed export on real processes](measurements/recoveries-with-generations.md)
 - [The reference run after the rebuilt speed work](measurements/reference-runs-of-0-6.md)
 - [Validators that return together](measurements/returning-validators.md)
+- [A review of the changed tests, and the promise check before 0.6.0](measurements/review-of-the-changed-tests-of-0-6.md)
 - [1,000 validators, and shortages of one resource](measurements/scale.md)
 - [The violations that a second checker reported for 0.5.0](measurements/second-checker-on-0.5.0.md)
 - [The pipelined protocol on shared cores](measurements/shared-cores.md)
@@ -510,6 +512,7 @@ Each entry has the symptom, the cause, and the fix or the reason why the bug is 
 - [The TypeScript light client waited 15 s for a paused node](bugs/typescript-waits-for-silent-node.md)
 - [A pruning leaver was removable with entries that no archive had](bugs/unarchived-entries-reported-removable.md)
 - [A second handover caused complaints about an honest successor](bugs/uncertified-handover-blames-successor.md)
+- [A proposal's routing could crash a gateway](bugs/unchecked-routing-at-a-gateway.md)
 - [One fee put thousands of transfers into blocks](bugs/unfunded-transfers-in-blocks.md)
 - [`unknown_account` for a funded sender](bugs/unknown-account-without-barrier.md)
 - [Validators that stopped the chain were not listed](bugs/unlisted-on-stopped-chain.md)
