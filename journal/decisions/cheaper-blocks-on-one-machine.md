@@ -51,7 +51,7 @@ That alone decided the worst p99, and a standby now takes over from a disconnect
 ## A backlog on 20 cores
 
 **Cause.** Late commits stretch the interval by up to `max_slowdown`, but a block was limited to 24 MiB divided by the number of validators at any interval. With 150 validators that is about 1,000 transfers.
-`2d1cc5c7` raised `max_slowdown` on shared cores from 2 to 4, so at 400 ms the chain carried at most 2,500 of the offered 4,000 transfers/s. Raising it without measuring it was the lead's mistake.
+`2d1cc5c7` raised `max_slowdown` on shared cores from 2 to 4, so at 400 ms the chain carried at most 2,500 of the offered 4,000 transfers/s. Raising it without measuring it was my mistake.
 With `eb2d2541` on 20 cores, commit gaps stayed under 470 ms, no term timed out, and the nodes used about 17.5 cores while the backlog grew.
 
 **Fix.** The limit holds for each block interval since the previous block, up to `max_slowdown` intervals. It allows about 10,000 transfers/s at every slowdown, and at most about 4,000 in a block.
@@ -84,3 +84,18 @@ The fixed limit may also explain [the backlogs of 0.5.0](../measurements/main-jo
 | One write for the tail's 16 proposals | The switch's window was about 100 ms above the steady p99, and no longer decides the worst one |
 | A node without a waiting client defers its commit check | By calculation 8% of a node, but it delays every read and stream |
 | One transaction id for the payload, verifier and executor threads | Under 1%. Batches through the leader will replace that code |
+
+## The result
+
+`faulty_dealers` ran alternately on release 0.5.0 and `79cf726`, with seeds 3321 to 3323, on 32 cores without AVX-512. No run had a timeout, a violation or an unacknowledged transfer.
+
+| | 0.5.0 | `79cf726` | Ratio of the medians | Target |
+| --- | --- | --- | --- | --- |
+| Worst window's p99, ms | 1,603, 566, 1,743 | 317, 258, 1,155 | 0.20 | 0.5 |
+| The nodes' CPU time, s | 2,262, 2,163, 2,149 | 1,800, 1,741, 1,760 | **0.81** | 0.7 |
+| Steady p50, ms | 167, 138, 211 | 116, 113, 400 | | |
+| Longest gap, ms | 714, 387, 335 | 152, 119, 529 | | |
+| Largest node, MiB | 121, 131, 131 | 138, 142, 156 | | |
+| Waiting for the host, s. The new program's includes other benchmarks | 5, 3, 309 | 2, 1, 639 | | |
+
+The largest node grew by 11 to 25 MiB, which is not traced. On these cores the replica and verifier threads were half of the CPU time, mostly for signatures, so 0.7 needs a longer interval or a faster pairing without AVX-512.

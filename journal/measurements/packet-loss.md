@@ -46,3 +46,15 @@ In a profile of 150 processes, the network threads had 12,790 samples beside the
 | Reno instead of BBR on loopback | No difference in the benchmark. Not kept |
 
 Not built: reading the sockets on the replica's thread, which would save one of the two wake-ups for each message, and fewer heartbeats, which are under a tenth of a voter's messages by calculation.
+
+## 70 validators on an idle machine
+
+Commit `243818d` ran once for each rate, with seed 51361, on 32 cores. Each region then has three gateways. No term timed out, and nothing was unacknowledged.
+
+| Loss | Steady p50 | Steady p99 | Handoff p99 | Worst window |
+| --- | --- | --- | --- | --- |
+| None | 355 | 442 | 529 | 529 |
+| 0.1% | 371 | 479 | 499 | 513 |
+| 1% | 412 | 1,594 | 685 | 1,863 |
+
+So 0.1% meets its target, and **1% misses it** outside the handoffs. That window is not traced. Trace it before building shards: three copies should not all be late for over a second.
