@@ -115,9 +115,13 @@ impl VoteCounterFile {
         };
         self.written_file = self.written_file.take().and_then(|file| overwrite_file(file).ok());
         if self.written_file.is_none() {
-            write_file(&self.path, Visibility::Public, WriteMode::Replace, write_content)?;
-            let file = File::options().write(true).open(&self.path);
-            self.written_file = Some(file.map_err(|error| FileError::new(&self.path, error))?);
+            // The path may name no file as soon as it exists, so the handle is that of the write.
+            let mut created_file = None;
+            write_file(&self.path, Visibility::Public, WriteMode::Replace, |file| {
+                created_file = Some(file.try_clone()?);
+                write_content(file)
+            })?;
+            self.written_file = created_file;
         }
         self.counter = counter;
         Ok(())
