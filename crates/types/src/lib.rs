@@ -35,6 +35,7 @@ mod transaction_verifier;
 mod transport;
 mod trusted_hash;
 mod validator;
+mod version;
 mod vote;
 mod vote_domain;
 
@@ -61,7 +62,7 @@ pub use placement::{
     LeaderPreference, Placement, PlacementError, RoundTripReport, UNKNOWN_ROUND_TRIP_MS,
 };
 pub use proposal::{ParameterChanges, Proposal};
-pub use protocol::{Feature, ProtocolVersion};
+pub use protocol::Feature;
 pub use recovery_proof::RecoveryProof;
 pub use safety_record::*;
 pub use signing_domain::SigningDomain;
@@ -73,5 +74,6 @@ pub use transaction_verifier::TransactionVerifier;
 pub use transport::*;
 pub use trusted_hash::{TrustedHash, TrustedHashError};
 pub use validator::*;
+pub use version::{ProtocolVersion, VersionRange};
 pub use vote::*;
 pub use vote_domain::VoteDomains;

@@ -11,28 +11,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limited::read_list;
 use crate::limits::{MAX_BARRIERS_PER_BLOCK, MAX_TRANSACTIONS_PER_BLOCK};
-use crate::{Block, Payload, ReconfigurationCommand};
+use crate::{Block, Payload, ProtocolVersion, ReconfigurationCommand};
 
 /// The lowest bit of the byte that precedes a payload's command. The other bits name the version.
 const COMMAND_FLAG: u8 = 1;
-
-/// The default is the version of the blocks that this program builds.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-#[borsh(use_discriminant = true)]
-pub enum ProtocolVersion {
-    /// Release 0.3.0.
-    V1 = 1,
-    /// Release 0.4.0.
-    V2 = 2,
-    /// Commit `6d5550b`.
-    V3 = 3,
-    /// Release 0.5.0.
-    V4 = 4,
-    #[default]
-    V5 = 5,
-}
 
 macro_rules! define_features {
     ($($version:ident { $($(#[$attribute:meta])* $name:ident,)* })*) => {
@@ -129,12 +111,14 @@ impl ProtocolVersion {
     }
 
     fn encode_flags(self) -> u8 {
-        (self as u8).saturating_sub(Self::V2 as u8) << 1
+        self.0.saturating_sub(Self::V2.0) << 1
     }
 
     /// Returns `V2` for an unknown version, whose flags then fail to encode again.
     fn decode_flags(flags: u8) -> Self {
-        borsh::from_slice(&[(flags >> 1) + Self::V2 as u8]).unwrap_or(Self::V2)
+        Some(Self((flags >> 1) + Self::V2.0))
+            .filter(|version| *version <= Self::NEWEST)
+            .unwrap_or(Self::V2)
     }
 }
 

@@ -292,11 +292,13 @@ fn the_owners_can_end_a_handoff_to_a_set_of_only_absent_members() {
 
 #[test]
 fn a_removal_of_all_proven_stake_is_rejected_from_revision_4() {
-    use handoff_types::ProtocolVersion::{V3, V4};
+    use handoff_types::ProtocolVersion;
     let rejected = Outcome::Rejected(Rejection::TooMuchUnprovenStake);
-    for (protocol_version, removed_count, expected) in
-        [(V3, 4, Outcome::VoteRecorded), (V4, 3, Outcome::VoteRecorded), (V4, 4, rejected)]
-    {
+    for (protocol_version, removed_count, expected) in [
+        (ProtocolVersion::V3, 4, Outcome::VoteRecorded),
+        (ProtocolVersion::V4, 3, Outcome::VoteRecorded),
+        (ProtocolVersion::V4, 4, rejected),
+    ] {
         let mut chain = start_chain(Parameters { min_validators: 1, ..build_parameters() });
         chain.protocol_version = protocol_version;
         assert_eq!(chain.commit_action(5, build_join(5, 5, 100)), expect_change(1));

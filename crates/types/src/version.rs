@@ -1,0 +1,122 @@
+//! The number of a protocol version, and the range of versions that a program supports.
+
+use std::fmt::{self, Display, Formatter};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// Any number is valid, since the chain and the peers name versions that this program lacks.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct ProtocolVersion(pub u8);
+
+impl ProtocolVersion {
+    /// Release 0.3.0.
+    pub const V1: Self = Self(1);
+    /// Release 0.4.0.
+    pub const V2: Self = Self(2);
+    /// Commit `6d5550b`.
+    pub const V3: Self = Self(3);
+    /// Release 0.5.0.
+    pub const V4: Self = Self(4);
+    /// The first version that can be left while the chain runs.
+    pub const V5: Self = Self(5);
+
+    /// The newest version that this program implements. [`VersionRange::SUPPORTED`] follows from it.
+    pub const NEWEST: Self = Self::V5;
+
+    /// No program speaks an earlier version, although their blocks still replay.
+    pub const OLDEST_SPOKEN: Self = Self::V5;
+
+    pub const fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl Default for ProtocolVersion {
+    fn default() -> Self {
+        Self::NEWEST
+    }
+}
+
+impl Display for ProtocolVersion {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// The versions that a program speaks, including both ends. A peer's range can be empty.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct VersionRange {
+    pub oldest: ProtocolVersion,
+    pub newest: ProtocolVersion,
+}
+
+impl VersionRange {
+    /// The range of this program. Protocol code takes a range as an argument instead, so that the
+    /// simulator can mix programs.
+    pub const SUPPORTED: Self = Self::ending_at(ProtocolVersion::NEWEST);
+
+    /// Returns the range of a program that implements `newest`: that version and the one before it.
+    pub const fn ending_at(newest: ProtocolVersion) -> Self {
+        let has_predecessor = newest.0 > ProtocolVersion::OLDEST_SPOKEN.0;
+        let oldest = if has_predecessor { ProtocolVersion(newest.0 - 1) } else { newest };
+        Self { oldest, newest }
+    }
+
+    pub fn contains(self, version: ProtocolVersion) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+
+    /// Returns the newest version that both ranges contain.
+    pub fn find_common_version(self, other: Self) -> Option<ProtocolVersion> {
+        let version = self.newest.min(other.newest);
+        (self.contains(version) && other.contains(version)).then_some(version)
+    }
+}
+
+impl Default for VersionRange {
+    fn default() -> Self {
+        Self::SUPPORTED
+    }
+}
+
+impl Display for VersionRange {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        match self.oldest == self.newest {
+            true => self.newest.fmt(formatter),
+            false => write!(formatter, "{} to {}", self.oldest, self.newest),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{ProtocolVersion, VersionRange};
+
+    #[test]
+    fn programs_share_a_version_only_if_they_are_at_most_one_version_apart() {
+        let build_range = |newest| VersionRange::ending_at(ProtocolVersion(newest));
+        assert_eq!([5, 6, 7].map(|newest| build_range(newest).oldest.0), [5, 5, 6]);
+        for (first, second, expected) in
+            [(5, 5, Some(5)), (5, 6, Some(5)), (6, 6, Some(6)), (7, 6, Some(6)), (5, 7, None)]
+        {
+            let actual = build_range(first).find_common_version(build_range(second));
+            assert_eq!(actual, expected.map(ProtocolVersion), "{first} and {second}");
+        }
+    }
+}
