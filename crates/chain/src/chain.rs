@@ -8,7 +8,8 @@ use handoff_epoch::{BlockExecutor, EpochMachine, EpochTransition};
 use handoff_types::merkle::{Frontier, hash_leaf};
 use handoff_types::{
     AccountId, Amount, Block, ChainHead, Epoch, EpochState, Feature, Genesis, Hash, LogEntry,
-    Parameters, Position, ProtocolVersion, Transaction, TransactionId, ValidatorSet, encode_into,
+    Parameters, Position, ProtocolVersion, Transaction, TransactionId, ValidatorSet,
+    compute_transaction_ids, encode_into,
 };
 use parking_lot::RwLock;
 
@@ -62,7 +63,20 @@ impl Chain {
 
     /// `block` must be committed, and the next after the head. Its signatures are not verified here.
     pub fn execute_block(&mut self, block: &Block) -> ExecutedBlock {
+        let chain_id = &self.get_view().session.chain_id;
+        let ids = compute_transaction_ids(chain_id, &block.payload.transactions);
+        self.execute_block_with_ids(block, &ids)
+    }
+
+    /// Like [`Chain::execute_block`], for a caller that has computed `block_ids`, the ids of all of
+    /// the block's transactions, with [`compute_transaction_ids`].
+    pub fn execute_block_with_ids(
+        &mut self,
+        block: &Block,
+        block_ids: &[TransactionId],
+    ) -> ExecutedBlock {
         let (state, capacity) = (&mut self.0.state, block.payload.transactions.len());
+        assert_eq!(block_ids.len(), capacity, "block_ids needs one id for each transaction");
         let interval_ms = state.parameters.checkpoint_interval_ms;
         let previous_interval = state.machine.head.timestamp_ms / interval_ms;
         let mut executor = Executor {
@@ -73,6 +87,7 @@ impl Chain {
             replay_buckets: &mut state.replay_buckets,
             replay_index: &self.0.replay_index,
             application: state.application.as_mut(),
+            block_ids,
             entries: Vec::with_capacity(capacity),
             ids: Vec::with_capacity(capacity),
             leaf_hashes: Vec::with_capacity(capacity),
@@ -123,6 +138,7 @@ struct Executor<'a> {
     replay_buckets: &'a mut Buckets,
     replay_index: &'a RwLock<ReplayIndex>,
     application: &'a mut dyn Application,
+    block_ids: &'a [TransactionId],
     entries: Vec<LogEntry>,
     ids: Vec<TransactionId>,
     leaf_hashes: Vec<Hash>,
@@ -131,15 +147,21 @@ struct Executor<'a> {
 impl Executor<'_> {
     /// Skips the transactions that may not commit in this block. Their state is loaded first, so
     /// that the cache misses overlap.
-    fn execute_batch(&mut self, context: &ExecutionContext, transactions: &[Transaction]) {
+    fn execute_batch(
+        &mut self,
+        context: &ExecutionContext,
+        transactions: &[Transaction],
+        ids: &[TransactionId],
+    ) {
         let (timestamp_ms, epoch) = (context.timestamp_ms, context.epoch_state.get_epoch());
-        let valid = transactions.iter().filter(|Transaction { body, .. }| {
-            let lifetime_ms = body.expires_at_ms.saturating_sub(timestamp_ms);
-            (1..=self.parameters.max_expiry_ms).contains(&lifetime_ms) && body.check_form().is_ok()
-        });
-        let chain_id = &context.epoch_state.session.chain_id;
+        let valid =
+            ids.iter().copied().zip(transactions).filter(|(_, Transaction { body, .. })| {
+                let lifetime_ms = body.expires_at_ms.saturating_sub(timestamp_ms);
+                (1..=self.parameters.max_expiry_ms).contains(&lifetime_ms)
+                    && body.check_form().is_ok()
+            });
         let mut accepted = Vec::with_capacity(transactions.len());
-        accepted.extend(valid.map(|it| (it.body.compute_id(chain_id), it)));
+        accepted.extend(valid);
 
         self.application.prefetch_state(transactions);
         let mut buffer = Vec::with_capacity(256);
@@ -207,8 +229,9 @@ impl BlockExecutor for Executor<'_> {
         };
         self.application.begin_block(&context);
         self.replay_index.write().remove_expired(self.replay_buckets, timestamp_ms);
-        for batch in transactions.chunks(PREFETCH_BATCH_LENGTH) {
-            self.execute_batch(&context, batch);
+        let id_batches = self.block_ids.chunks(PREFETCH_BATCH_LENGTH);
+        for (batch, ids) in transactions.chunks(PREFETCH_BATCH_LENGTH).zip(id_batches) {
+            self.execute_batch(&context, batch, ids);
         }
         self.application.end_block();
     }

@@ -26,7 +26,7 @@ pub use ed25519::{PublicKey, Signature, SigningKey, verify_batch};
 pub use encryption::{DecryptionKey, EncryptionKey, EncryptionKeyProof};
 pub use error::CryptoError;
 pub use handoff_ed25519::SimdLimit;
-pub use hash::{Hash, Hasher, hash_parts};
+pub use hash::{Hash, Hasher, hash_messages, hash_parts};
 #[cfg(feature = "memoize")]
 pub use memo::enable_memoization;
 pub use multisig::{

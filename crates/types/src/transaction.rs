@@ -149,7 +149,8 @@ impl TransactionBody {
         self.build_id(&self.compute_digest(chain_id))
     }
 
-    fn build_id(&self, digest: &Hash) -> TransactionId {
+    /// `digest` is the result of [`Self::compute_digest`].
+    pub fn build_id(&self, digest: &Hash) -> TransactionId {
         let mut id = [0; 32];
         id[..6].copy_from_slice(&self.expires_at_ms.to_be_bytes()[2..]);
         id[6..].copy_from_slice(&digest.0[..26]);
