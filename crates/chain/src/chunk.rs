@@ -28,6 +28,19 @@ impl<T: Clone + BorshSerialize + BorshDeserialize + Send + Sync + 'static> Stora
 pub(crate) trait ChunkContent: Any + Send + Sync {
     fn compute_hash(&self, buffer: &mut Vec<u8>) -> Hash;
     fn encode_content(&self) -> Vec<u8>;
+
+    /// See [`Chunk::encode_difference`].
+    fn encode_difference(&self, _earlier: &dyn Any) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// See [`Chunk::apply_difference`].
+    fn apply_difference(&mut self, _bytes: &[u8]) -> std::io::Result<()> {
+        Err(std::io::Error::other("the chunk has no items, so it accepts no difference"))
+    }
+
+    /// See [`Chunk::share_data`].
+    fn share_data(&mut self, _earlier: &dyn Any) {}
 }
 
 impl<T: Storable> ChunkContent for Arc<Hashed<T>> {

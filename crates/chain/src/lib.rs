@@ -11,6 +11,7 @@ mod builder;
 mod chain;
 mod chunk;
 mod compact_index;
+mod difference;
 mod index;
 mod manifest;
 mod parallel;

@@ -6,13 +6,17 @@
 //! A chunk is a subtree of height [`CHUNK_HEIGHT`]: the unit of serialization and verification.
 //! Every page and every chunk but the last is full.
 
+use std::any::Any;
+use std::io;
 use std::sync::{Arc, OnceLock};
 
 use arrayvec::ArrayVec;
+use borsh::BorshDeserialize;
 use handoff_crypto::hash_parts;
-use handoff_types::{DecodeError, Hash, encode_into};
+use handoff_types::{DecodeError, Hash, encode, encode_into};
 
 use crate::chunk::{Chunk, ChunkContent, Storable};
+use crate::difference::check_offset;
 
 pub(crate) const FAN_OUT: usize = 8;
 pub(crate) const CHUNK_HEIGHT: u32 = 3;
@@ -91,6 +95,13 @@ impl<T: Storable, const N: usize> Node<T, N> {
         }
     }
 
+    fn get_items(&self) -> &[T] {
+        match self {
+            Self::Page(items) => items,
+            Self::Branch(_) => &[],
+        }
+    }
+
     /// Reads the reference count and the hash cache, only to load them into the CPU cache.
     fn read_header(&self) -> usize {
         match self {
@@ -115,6 +126,56 @@ impl<T: Storable, const N: usize> Node<T, N> {
         }
     }
 
+    /// Passes each item that `earlier` lacks or encodes differently to `visit`, with its index.
+    /// `start` is the index of this subtree's first item.
+    fn visit_changed_items(
+        &self,
+        earlier: Option<&Self>,
+        (start, height): (usize, u32),
+        visit: &mut impl FnMut(usize, &T),
+    ) {
+        match (self, earlier) {
+            (Self::Page(page), Some(Self::Page(other))) if Arc::ptr_eq(page, other) => {}
+            (Self::Branch(branch), Some(Self::Branch(other))) if Arc::ptr_eq(branch, other) => {}
+            (Self::Page(items), _) => {
+                for (offset, item) in items.iter().enumerate() {
+                    let earlier_item = earlier.and_then(|page| page.get_items().get(offset));
+                    if earlier_item.map(encode) != Some(encode(item)) {
+                        visit(start + offset, item);
+                    }
+                }
+            }
+            (Self::Branch(children), _) => {
+                for (child_index, child) in children.iter().enumerate() {
+                    let earlier = earlier.and_then(|branch| branch.get_children().get(child_index));
+                    let start = start + child_index * get_capacity::<N>(height - 1);
+                    child.visit_changed_items(earlier, (start, height - 1), visit);
+                }
+            }
+        }
+    }
+
+    /// Returns the subtree of `target_height` that holds item `index` of this subtree of `height`.
+    /// It unshares the path, and extends it if `index` is the item count.
+    fn make_descendant_mut(&mut self, height: u32, index: usize, target_height: u32) -> &mut Self {
+        (target_height + 1..height + 1).rev().fold(self, |node, height| {
+            let Node::Branch(branch) = node else { unreachable!("pages have height 0") };
+            let (children, child_index) =
+                (Hashed::make_mut(branch), get_child_index::<N>(index, height));
+            if child_index == children.len() {
+                children.push(Node::new(height - 1));
+            }
+            &mut children[child_index]
+        })
+    }
+
+    fn make_items_mut(&mut self) -> &mut ArrayVec<T, N> {
+        match self {
+            Self::Page(page) => Hashed::make_mut(page),
+            Self::Branch(_) => unreachable!("branches have a positive height"),
+        }
+    }
+
     fn decode_chunk(mut bytes: &[u8]) -> Result<Self, DecodeError> {
         let chunk = Self::decode_subtree(&mut bytes, CHUNK_HEIGHT);
         let chunk = chunk.map_err(|error| DecodeError(error.to_string()))?;
@@ -124,7 +185,7 @@ impl<T: Storable, const N: usize> Node<T, N> {
         }
     }
 
-    fn decode_subtree(bytes: &mut &[u8], height: u32) -> std::io::Result<Self> {
+    fn decode_subtree(bytes: &mut &[u8], height: u32) -> io::Result<Self> {
         let mut node = Self::new(height);
         match &mut node {
             Self::Page(page) => {
@@ -163,6 +224,41 @@ impl<T: Storable, const N: usize> ChunkContent for Node<T, N> {
         let mut bytes = Vec::with_capacity(self.count_items(CHUNK_HEIGHT) * size_of::<T>());
         self.visit_items(&mut |item| encode_into(item, &mut bytes));
         bytes
+    }
+
+    /// A record is an item's offset as a `u16`, and its encoding.
+    fn encode_difference(&self, earlier: &dyn Any) -> Option<Vec<u8>> {
+        const { assert!(get_capacity::<N>(CHUNK_HEIGHT) <= 1 << u16::BITS) };
+        let (earlier, mut bytes) = (earlier.downcast_ref::<Self>()?, Vec::new());
+        self.visit_changed_items(Some(earlier), (0, CHUNK_HEIGHT), &mut |offset, item| {
+            encode_into(&(offset as u16, item), &mut bytes)
+        });
+        (earlier.count_items(CHUNK_HEIGHT) <= self.count_items(CHUNK_HEIGHT)).then_some(bytes)
+    }
+
+    fn apply_difference(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let (offset, item) = <(u16, T)>::deserialize(&mut bytes)?;
+            let (offset, length) = (usize::from(offset), self.count_items(CHUNK_HEIGHT));
+            check_offset(offset, get_capacity::<N>(CHUNK_HEIGHT).min(length + 1))?;
+            let items = self.make_descendant_mut(CHUNK_HEIGHT, offset, 0).make_items_mut();
+            match items.get_mut(offset % N) {
+                Some(existing) => *existing = item,
+                None => items.push(item),
+            }
+        }
+        Ok(())
+    }
+
+    fn share_data(&mut self, earlier: &dyn Any) {
+        let Some(earlier) = earlier.downcast_ref::<Self>() else { return };
+        let buffer = &mut Vec::new();
+        if self.compute_hash(buffer) == earlier.compute_hash(buffer) {
+            *self = earlier.clone();
+        } else if let Self::Branch(branch) = self {
+            let children = Hashed::make_mut(branch).iter_mut().zip(earlier.get_children());
+            children.for_each(|(child, earlier)| child.share_data(earlier));
+        }
     }
 }
 
@@ -210,22 +306,11 @@ impl<T: Storable, const N: usize> MerkleVector<T, N> {
             self.root = Node::Branch(Hashed::new(ArrayVec::from_iter([self.root.clone()])));
             self.height += 1;
         }
-        (height + 1..self.height + 1).rev().fold(&mut self.root, |node, height| {
-            let Node::Branch(branch) = node else { unreachable!("pages have height 0") };
-            let (children, child_index) =
-                (Hashed::make_mut(branch), get_child_index::<N>(index, height));
-            if child_index == children.len() {
-                children.push(Node::new(height - 1));
-            }
-            &mut children[child_index]
-        })
+        self.root.make_descendant_mut(self.height, index, height)
     }
 
     fn make_page_mut(&mut self, index: usize) -> &mut ArrayVec<T, N> {
-        match self.make_node_mut(index, 0) {
-            Node::Page(page) => Hashed::make_mut(page),
-            Node::Branch(_) => unreachable!("branches have a positive height"),
-        }
+        self.make_node_mut(index, 0).make_items_mut()
     }
 
     /// The items from `index` to the end of its page.
