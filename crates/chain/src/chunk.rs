@@ -8,6 +8,7 @@ use handoff_crypto::hash_parts;
 use handoff_types::{DecodeError, Hash, decode, encode};
 
 use crate::Hashed;
+use crate::difference::ChunkItems;
 
 /// Names the same part of the state at every height.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -25,22 +26,28 @@ pub trait Storable: Clone + BorshSerialize + BorshDeserialize + Send + Sync + 's
 
 impl<T: Clone + BorshSerialize + BorshDeserialize + Send + Sync + 'static> Storable for T {}
 
-pub(crate) trait ChunkContent: Any + Send + Sync {
+pub(crate) trait ChunkContent: CloneContent + Any + Send + Sync {
     fn compute_hash(&self, buffer: &mut Vec<u8>) -> Hash;
     fn encode_content(&self) -> Vec<u8>;
 
-    /// See [`Chunk::encode_difference`].
-    fn encode_difference(&self, _earlier: &dyn Any) -> Option<Vec<u8>> {
+    /// Returns `None` unless the content consists of pages of items.
+    fn as_items(&self) -> Option<&dyn ChunkItems> {
         None
     }
 
-    /// See [`Chunk::apply_difference`].
-    fn apply_difference(&mut self, _bytes: &[u8]) -> std::io::Result<()> {
-        Err(std::io::Error::other("the chunk has no items, so it accepts no difference"))
+    fn as_items_mut(&mut self) -> Option<&mut dyn ChunkItems> {
+        None
     }
+}
 
-    /// See [`Chunk::share_data`].
-    fn share_data(&mut self, _earlier: &dyn Any) {}
+pub(crate) trait CloneContent {
+    fn clone_content(&self) -> Box<dyn ChunkContent>;
+}
+
+impl<T: ChunkContent + Clone> CloneContent for T {
+    fn clone_content(&self) -> Box<dyn ChunkContent> {
+        Box::new(self.clone())
+    }
 }
 
 impl<T: Storable> ChunkContent for Arc<Hashed<T>> {
@@ -55,6 +62,12 @@ impl<T: Storable> ChunkContent for Arc<Hashed<T>> {
 
 /// A value, or a part of a [`crate::MerkleVector`]. It shares its data with the states that contain it.
 pub struct Chunk(pub(crate) Box<dyn ChunkContent>);
+
+impl Clone for Chunk {
+    fn clone(&self) -> Self {
+        Self(self.0.clone_content())
+    }
+}
 
 impl Chunk {
     pub fn from_value<T: Storable>(value: &Arc<Hashed<T>>) -> Self {

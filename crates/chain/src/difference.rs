@@ -4,29 +4,66 @@
 //! content. A later record replaces an earlier one. So the concatenation of consecutive differences
 //! is a difference too, and it applies to any version from its first to its last.
 
+use std::any::Any;
 use std::io;
 
-use handoff_types::DecodeError;
+use handoff_types::{DecodeError, Hash};
 
 use crate::Chunk;
 
+/// The content of a chunk that has differences. [`Chunk`] documents each method.
+pub(crate) trait ChunkItems {
+    fn get_item_count(&self) -> usize;
+    fn list_page_hashes(&self) -> Vec<Hash>;
+    fn encode_difference(&self, earlier: &dyn Any) -> Option<Vec<u8>>;
+    fn encode_pages(&self, earlier_count: usize, is_changed: &dyn Fn(usize) -> bool) -> Vec<u8>;
+    fn apply_difference(&mut self, bytes: &[u8]) -> io::Result<()>;
+    fn share_data(&mut self, earlier: &dyn Any);
+}
+
 impl Chunk {
+    /// Returns 0 for a chunk that has no differences, such as a value.
+    pub fn get_item_count(&self) -> usize {
+        self.0.as_items().map_or(0, ChunkItems::get_item_count)
+    }
+
+    /// The result is empty for a chunk that has no differences.
+    pub fn list_page_hashes(&self) -> Vec<Hash> {
+        self.0.as_items().map(ChunkItems::list_page_hashes).unwrap_or_default()
+    }
+
     /// Encodes the items that `earlier` lacks or that have changed since. It skips the pages that
     /// both share. Returns `None` if no difference leads from `earlier` to this chunk.
     pub fn encode_difference(&self, earlier: &Self) -> Option<Vec<u8>> {
-        self.0.encode_difference(&*earlier.0)
+        self.0.as_items()?.encode_difference(&*earlier.0)
     }
 
-    /// Applies the untrusted result of [`Chunk::encode_difference`]. It copies only those changed
-    /// pages that another version shares. The caller verifies the hash of the result.
+    /// Like [`Chunk::encode_difference`] for an earlier version that only a peer has. It encodes the
+    /// items from `earlier_item_count` on, and all of each page whose index `is_page_changed` selects.
+    pub fn encode_page_difference(
+        &self,
+        earlier_item_count: usize,
+        is_page_changed: impl Fn(usize) -> bool,
+    ) -> Option<Vec<u8>> {
+        let items =
+            self.0.as_items().filter(|items| earlier_item_count <= items.get_item_count())?;
+        Some(items.encode_pages(earlier_item_count, &is_page_changed))
+    }
+
+    /// Applies an untrusted difference. It copies only those changed pages that another version
+    /// shares. The caller verifies the hash of the result.
     pub fn apply_difference(mut self, bytes: &[u8]) -> Result<Self, DecodeError> {
-        self.0.apply_difference(bytes).map_err(|error| DecodeError(error.to_string()))?;
+        let refuse = || DecodeError("the chunk has no items, so it accepts no difference".into());
+        let items = self.0.as_items_mut().ok_or_else(refuse)?;
+        items.apply_difference(bytes).map_err(|error| DecodeError(error.to_string()))?;
         Ok(self)
     }
 
     /// Returns an equal chunk that shares the memory of whatever is unchanged since `earlier`.
     pub fn share_data(mut self, earlier: &Self) -> Self {
-        self.0.share_data(&*earlier.0);
+        if let Some(items) = self.0.as_items_mut() {
+            items.share_data(&*earlier.0);
+        }
         self
     }
 }
@@ -74,6 +111,14 @@ mod tests {
             for earlier in versions {
                 let decoded = Vector::decode_chunk(&last.0.encode_content()).unwrap();
                 assert_equal(&decoded.share_data(&earlier), &last, seed);
+                let [old_hashes, new_hashes] = [&earlier, &last].map(Chunk::list_page_hashes);
+                let is_changed = |page| old_hashes.get(page) != new_hashes.get(page);
+                let pages = last.encode_page_difference(earlier.get_item_count(), is_changed);
+                assert_equal(
+                    &earlier.clone().apply_difference(&pages.unwrap()).unwrap(),
+                    &last,
+                    seed,
+                );
                 assert_equal(&earlier.apply_difference(&bytes).unwrap(), &last, seed);
             }
         }

@@ -31,7 +31,7 @@ pub use chain::{Chain, ExecutedBlock};
 pub use chunk::{Chunk, ChunkId, Storable};
 pub use index::HashIndex;
 pub use manifest::{Manifest, SNAPSHOT_FORMAT_VERSION};
-pub use parallel::process_in_parallel;
+pub use parallel::{map_in_parallel, process_in_parallel};
 pub use proof::compute_table_proof_root;
 pub use reader::ChainReader;
 pub use segment::SpillFile;

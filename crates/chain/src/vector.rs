@@ -16,7 +16,7 @@ use handoff_crypto::hash_parts;
 use handoff_types::{DecodeError, Hash, encode, encode_into};
 
 use crate::chunk::{Chunk, ChunkContent, Storable};
-use crate::difference::check_offset;
+use crate::difference::{ChunkItems, check_offset};
 
 pub(crate) const FAN_OUT: usize = 8;
 pub(crate) const CHUNK_HEIGHT: u32 = 3;
@@ -226,7 +226,39 @@ impl<T: Storable, const N: usize> ChunkContent for Node<T, N> {
         bytes
     }
 
-    /// A record is an item's offset as a `u16`, and its encoding.
+    fn as_items(&self) -> Option<&dyn ChunkItems> {
+        Some(self)
+    }
+
+    fn as_items_mut(&mut self) -> Option<&mut dyn ChunkItems> {
+        Some(self)
+    }
+}
+
+/// A record of a difference is an item's offset as a `u16`, and its encoding.
+impl<T: Storable, const N: usize> ChunkItems for Node<T, N> {
+    fn get_item_count(&self) -> usize {
+        self.count_items(CHUNK_HEIGHT)
+    }
+
+    fn list_page_hashes(&self) -> Vec<Hash> {
+        match self {
+            Self::Page(_) => vec![self.compute_hash(&mut Vec::new())],
+            Self::Branch(children) => children.iter().flat_map(Self::list_page_hashes).collect(),
+        }
+    }
+
+    fn encode_pages(&self, earlier_count: usize, is_changed: &dyn Fn(usize) -> bool) -> Vec<u8> {
+        let (mut bytes, mut offset) = (Vec::new(), 0);
+        self.visit_items(&mut |item| {
+            if offset >= earlier_count || is_changed(offset / N) {
+                encode_into(&(offset as u16, item), &mut bytes);
+            }
+            offset += 1;
+        });
+        bytes
+    }
+
     fn encode_difference(&self, earlier: &dyn Any) -> Option<Vec<u8>> {
         const { assert!(get_capacity::<N>(CHUNK_HEIGHT) <= 1 << u16::BITS) };
         let (earlier, mut bytes) = (earlier.downcast_ref::<Self>()?, Vec::new());
