@@ -1,13 +1,12 @@
 //! Snapshots and transactions into the ledger.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 
 use handoff_chain::{Chain, Manifest, SnapshotBuilder};
 use handoff_ledger::Ledger;
 use handoff_ledger::LedgerQueries;
 use handoff_ledger::testing::derive_account;
-use handoff_types::{Block, Nonce, Payload, Transaction, TransactionBody, decode, encode};
+use handoff_types::{SharedPayload, Block, Nonce, Payload, Transaction, TransactionBody, decode, encode};
 
 use crate::fixtures::{CHAIN, list_actions};
 use crate::limit_allocation;
@@ -52,7 +51,7 @@ pub fn check_transactions(input: &[u8]) {
     }
     let mut ledger = Chain::from_genesis::<Ledger>(&CHAIN.genesis, &CHAIN.balances).unwrap();
     let supply = ledger.compute_supply();
-    let payload = Arc::new(Payload { transactions, ..Payload::clone(&block.payload) });
+    let payload = SharedPayload::from(Payload { transactions, ..Payload::clone(&block.payload) });
     let edited = Block { header: block.header.clone(), payload };
     for (index, (block, _)) in CHAIN.history.iter().enumerate() {
         ledger.execute_block(if index == usize::from(block_index) { &edited } else { block });

@@ -1,7 +1,5 @@
 //! The messages between replicas, on [`Channel::Consensus`].
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::Chain;
 use handoff_consensus::{Certificates, ConsensusMessage, Proposal};
@@ -12,8 +10,8 @@ use handoff_resume::RecordState;
 use handoff_sync::ProgressEvidence;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
-    Barrier, Block, Certificate, Channel, CommittedBlocks, Domain, Epoch, Hash, Height, Payload,
-    PublicKey, ReconfigurationCommand, Round, RoundTripReport, VoteDomains, decode, encode,
+    Barrier, Block, Certificate, Channel, CommittedBlocks, Domain, Epoch, Hash, Height, PublicKey,
+    ReconfigurationCommand, Round, RoundTripReport, SharedPayload, VoteDomains, decode, encode,
 };
 
 use crate::{GenerationProof, Host, RelayPlan};
@@ -26,7 +24,7 @@ const MAX_PERIODIC_BYTES: usize = 4 << 10;
 /// How a proposal's payload travels.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Delivery {
-    Inline(Arc<Payload>),
+    Inline(SharedPayload),
     Shards {
         manifest: Manifest,
         plan: RelayPlan,

@@ -14,9 +14,9 @@ use handoff_types::limits::{
     MAX_STAKE_CHANGES_PER_BLOCK,
 };
 use handoff_types::{
-    Block, Epoch, EpochState, Hash, HashedTransaction, Payload, PublicKey, Randomness,
-    ReconfigurationCommand, SigningDomain, TransactionError, TransactionVerifier,
-    VerifiedTransaction, get_encoded_size, planted_bug,
+    Block, Epoch, EpochState, Hash, HashedTransaction, PublicKey, Randomness,
+    ReconfigurationCommand, SharedPayload, SigningDomain, TransactionError, TransactionVerifier,
+    VerifiedTransaction, planted_bug,
 };
 
 use crate::{Actor, EngineError, Host, PayloadInput, ReplicaInput, VerifierInput};
@@ -108,7 +108,7 @@ impl Verifier {
 
     fn verify_payload(
         &mut self,
-        payload: &Payload,
+        payload: &SharedPayload,
         state: Option<&EpochState>,
     ) -> Result<(), PayloadError> {
         if payload.is_legacy() {
@@ -118,7 +118,7 @@ impl Verifier {
         let key_proof_count = actions.clone().filter(|action| action.has_key_proof()).count();
         let stake_change_count = actions.filter(|action| action.is_stake_change()).count();
         for (name, actual, limit) in [
-            ("bytes", get_encoded_size(payload), MAX_PAYLOAD_BYTES),
+            ("bytes", payload.get_size(), MAX_PAYLOAD_BYTES),
             ("barriers", payload.barriers.len(), MAX_BARRIERS_PER_BLOCK),
             ("stake changes", stake_change_count, MAX_STAKE_CHANGES_PER_BLOCK),
             ("key proofs", key_proof_count, MAX_KEY_PROOFS_PER_BLOCK),
@@ -133,7 +133,7 @@ impl Verifier {
         if planted_bug!("no-signature-check") {
             return Ok(());
         }
-        Ok(self.transactions.verify_block(&payload.transactions)?)
+        Ok(self.transactions.verify_payload(payload)?)
     }
 }
 

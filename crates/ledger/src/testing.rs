@@ -7,6 +7,7 @@ use std::sync::Arc;
 use handoff_chain::{Chain, ExecutedBlock};
 use handoff_crypto::{Aggregator, ThresholdSignature, VerifiedTranscript, hash_parts};
 use handoff_signer::{Keyring, Membership, OnlineKeys, Signer};
+use handoff_types::SharedPayload;
 use handoff_types::*;
 
 use crate::Ledger;
@@ -175,7 +176,7 @@ impl TestChain {
             ..Header::default()
         };
         self.time_ms += 1;
-        Block { header, payload: Arc::new(payload) }
+        Block { header, payload: SharedPayload::from(payload) }
     }
 
     pub fn commit_block(

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use handoff_types::limits::{
     MAX_BARRIERS_PER_BLOCK, MAX_KEY_PROOFS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOCK,
 };
-use handoff_types::{Barrier, Payload, TransactionId, get_encoded_size};
+use handoff_types::{Barrier, Hash, Payload, get_encoded_size};
 
 use crate::fair_queue::{Capacity, FairQueue};
 use crate::item::ItemId;
@@ -98,7 +98,7 @@ impl ProposalQueue {
     /// Moves items to `payload`, as far as it stays within `max_bytes`. Each lane gets an equal
     /// share. Returns the ids of the transactions. Execution skips any that has become invalid since
     /// its verification.
-    pub fn fill_payload(&mut self, payload: &mut Payload, max_bytes: usize) -> Vec<TransactionId> {
+    pub fn fill_payload(&mut self, payload: &mut Payload, max_bytes: usize) -> Vec<Hash> {
         let mut free_bytes = max_bytes.saturating_sub(get_encoded_size(payload));
         let (mut ids, mut free_proof_count) = (Vec::new(), MAX_KEY_PROOFS_PER_BLOCK);
         for (queue, max_count) in
@@ -129,7 +129,7 @@ impl ProposalQueue {
                     match item {
                         Item::Barrier(barrier) => payload.barriers.push(barrier),
                         Item::Transaction(transaction) => {
-                            ids.push(transaction.get_id());
+                            ids.push(transaction.get_digest());
                             payload.transactions.push(transaction.into_transaction());
                         }
                     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use handoff_types::{HashedTransaction, Payload, TransactionId, VerifiedTransaction};
+use handoff_types::{Hash, HashedTransaction, Payload, VerifiedTransaction};
 
 use crate::fair_queue::Capacity;
 use crate::item::ItemId;
@@ -154,9 +154,9 @@ impl Mempool {
         !self.queue.is_empty()
     }
 
-    /// Moves queued items to `payload`, which stays within `max_bytes`. Returns the ids of the
+    /// Moves queued items to `payload`, which stays within `max_bytes`. Returns the digests of the
     /// transactions.
-    pub fn fill_payload(&mut self, payload: &mut Payload, max_bytes: usize) -> Vec<TransactionId> {
+    pub fn fill_payload(&mut self, payload: &mut Payload, max_bytes: usize) -> Vec<Hash> {
         self.queue.fill_payload(payload, max_bytes)
     }
 }

@@ -16,24 +16,15 @@ const ORPHAN_ROUTE: Route =
     Route { peer: PublicKey([0; 32]), is_staked: true, origin: None, purpose: Purpose::Propose };
 
 impl Mempool {
-    /// Records an uncommitted block on the chain that this node follows. `own_ids` are what
-    /// `fill_payload` returned, if this node proposed it.
-    pub fn record_proposal(
-        &mut self,
-        block: &Block,
-        own_ids: Option<Vec<TransactionId>>,
-        now: Duration,
-    ) {
+    /// Records an uncommitted block on the chain that this node follows.
+    pub fn record_proposal(&mut self, block: &Block, now: Duration) {
         let Block { header, payload } = block;
         if self.proposed.has_block(header) || !self.proposed.has_capacity() {
             return;
         }
         self.arrivals.record_arrival(payload.is_empty(), now);
-        let bodies = payload.transactions.iter().map(|transaction| &transaction.body);
-        let ids =
-            own_ids.unwrap_or_else(|| bodies.map(|body| body.compute_id(&self.chain_id)).collect());
         let barrier_ids = payload.barriers.iter().copied().map(ItemId::from);
-        let ids = barrier_ids.chain(ids.into_iter().map(ItemId::from));
+        let ids = barrier_ids.chain(payload.iter_ids(&self.chain_id).map(ItemId::from));
         let mut held_items = Vec::new();
         let ids = ids.inspect(|id| held_items.extend(self.queue.remove_item(id))).collect();
         let block = ProposedBlock {
@@ -56,7 +47,7 @@ impl Mempool {
         let orphans = self
             .proposed
             .remove_blocks(|other| blocks.iter().all(|block| block.header != other.header));
-        blocks.iter().for_each(|block| self.record_proposal(block, None, conditions.now));
+        blocks.iter().for_each(|block| self.record_proposal(block, conditions.now));
         self.return_items(orphans, conditions);
     }
 

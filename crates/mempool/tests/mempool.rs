@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_chain::{Refusal, Spending};
@@ -13,7 +12,8 @@ use handoff_mempool::{
 };
 use handoff_types::{
     Action, Amount, Barrier, Block, ChainId, HashedTransaction, Header, Nonce, Payload, Position,
-    PublicKey, Randomness, Round, Transaction, TransactionBody, TransactionId, VerifiedTransaction,
+    PublicKey, Randomness, Round, SharedPayload, Transaction, TransactionBody, TransactionId,
+    VerifiedTransaction,
 };
 
 const TUNING: FlowTuning = FlowTuning::DEFAULT;
@@ -89,7 +89,10 @@ fn enqueue_transfers(mempool: &mut Mempool, route: Route, transfers: Vec<Verifie
 
 fn build_block(round: u64, Segment { transactions, barriers, .. }: Segment) -> Block {
     let header = Header { round: Round(round), ..Header::default() };
-    Block { header, payload: Arc::new(Payload { transactions, barriers, ..Payload::default() }) }
+    Block {
+        header,
+        payload: SharedPayload::from(Payload { transactions, barriers, ..Payload::default() }),
+    }
 }
 
 fn commit_block(mempool: &mut Mempool, block: &Block, conditions: Conditions) {
@@ -149,7 +152,7 @@ fn a_node_refuses_transfers_while_its_oldest_unsent_one_has_waited_too_long() {
     let block = build_block(1, take_segment(&mut mempool, Duration::ZERO));
     assert_eq!(count_refusals(&mut mempool, sign_transfers(1, 9000..9001), now / 2), 0);
     assert_eq!(count_refusals(&mut mempool, sign_transfers(1, 9001..9002), now), 1);
-    mempool.record_proposal(&block, None, now);
+    mempool.record_proposal(&block, now);
     assert_eq!(take_segment(&mut mempool, now).count_items(), 2);
     assert_eq!(count_refusals(&mut mempool, sign_transfers(1, 9001..9002), now), 0);
 }
@@ -162,7 +165,7 @@ fn the_credit_grows_by_what_recent_blocks_have_acknowledged() {
         let now = Duration::from_millis(time_ms);
         let block = build_block(time_ms, take_segment(&mut mempool, now));
         assert_eq!(take_segment(&mut mempool, now + BOUND.block_interval).count_items(), 0);
-        mempool.record_proposal(&block, None, now + BOUND.block_interval);
+        mempool.record_proposal(&block, now + BOUND.block_interval);
         block.payload.transactions.len()
     });
     assert_eq!(counts, [1, 2, 4, 1].map(|factor| factor * BASE_CREDIT_COUNT));
@@ -184,7 +187,7 @@ fn find_complaint_time_under(
         let conditions = Conditions { now, ..FUNDED };
         received.extend(take_segment(&mut mempool, now).transactions);
         let block = build_block(round.into(), Vec::from_iter(received.drain(..count)).into());
-        mempool.record_proposal(&block, None, now);
+        mempool.record_proposal(&block, now);
         mempool.arrivals.committed_at = now;
         (mempool.check_inclusion(bound, conditions).lateness > Lateness::Timely).then_some(now)
     })
@@ -302,7 +305,7 @@ fn a_standby_proposes_each_transfer_once_unless_an_ancestor_has_it() {
     let blocks = [0, 1].map(|index| {
         build_block(index as u64, vec![transfers[index].get_transaction().clone()].into())
     });
-    blocks.iter().for_each(|block| mempool.record_proposal(block, None, Duration::ZERO));
+    blocks.iter().for_each(|block| mempool.record_proposal(block, Duration::ZERO));
     mempool.follow_branch(&blocks[..1], FUNDED);
     let mut nonces = propose_nonces(&mut mempool);
     nonces.sort_unstable();
@@ -387,10 +390,10 @@ fn items_are_resent_once_commits_pass_the_arrival_of_a_block_with_a_high_round()
     let mut mempool = create_mempool(2);
     mempool.submit_transactions(sign_transfers(1, 0..1), FUNDED);
     let segment = take_segment(&mut mempool, Duration::ZERO);
-    mempool.record_proposal(&build_block(1000, segment.clone()), None, Duration::ZERO);
+    mempool.record_proposal(&build_block(1000, segment.clone()), Duration::ZERO);
     for (round, expected) in [(1, Segment::default()), (2, segment)] {
         let (block, now) = (build_block(round, Segment::default()), Duration::from_secs(3 * round));
-        mempool.record_proposal(&block, None, now);
+        mempool.record_proposal(&block, now);
         commit_block(&mut mempool, &block, Conditions { now, ..FUNDED });
         assert_eq!(take_segment(&mut mempool, now + BOUND.timeout), expected);
     }
@@ -404,7 +407,7 @@ fn items_are_resent_once_a_commit_passes_their_orphaned_block() {
     mempool.sample_barrier(Duration::ZERO, &mut Randomness::from_seed(1));
     let segment = take_segment(&mut mempool, Duration::ZERO);
     assert_eq!(segment.count_items(), 2);
-    mempool.record_proposal(&build_block(2, segment.clone()), None, Duration::ZERO);
+    mempool.record_proposal(&build_block(2, segment.clone()), Duration::ZERO);
     for (round, expected) in [(1, Segment::default()), (3, segment)] {
         commit_block(&mut mempool, &build_block(round, Segment::default()), FUNDED);
         assert_eq!(take_segment(&mut mempool, BOUND.timeout), expected);
@@ -431,7 +434,7 @@ fn an_item_that_arrives_after_its_block_is_proposed_only_if_that_block_is_orphan
         let mut mempool = create_mempool(0);
         let segment = Segment::from(vec![sign_transfers(1, 0..1).remove(0).into_transaction()]);
         let block = build_block(1, segment.clone());
-        mempool.record_proposal(&block, None, Duration::ZERO);
+        mempool.record_proposal(&block, Duration::ZERO);
         let verified_counts = [1, 2].map(|peer| {
             mempool.receive_segment(build_route(peer, true), segment.clone(), FUNDED);
             verify_unverified_queue(&mut mempool)
@@ -538,7 +541,7 @@ fn a_large_window_is_resent_whole_only_once_a_block_shows_that_it_was_lost() {
         // The leader has either the copies, or the first originals from a slow link.
         let received = if is_lost { resent } else { sent.transactions[..count].to_vec() };
         let block = build_block(1000, received.into());
-        mempool.record_proposal(&block, None, round * BOUND.block_interval);
+        mempool.record_proposal(&block, round * BOUND.block_interval);
         let expected_count = if is_lost { 3000 - count } else { count };
         assert_eq!(wait_for_resend(&mut mempool, round + 1).1.len(), expected_count);
     }
@@ -550,7 +553,7 @@ fn a_congested_node_admits_only_a_short_queue_beyond_its_credit() {
     mempool.submit_transactions(sign_transfers(1, 0..3 * BASE_CREDIT_COUNT), FUNDED);
     let block = build_block(1, take_segment(&mut mempool, Duration::ZERO));
     assert_eq!(count_refusals(&mut mempool, sign_transfers(1, 9000..9001), now), 1);
-    mempool.record_proposal(&block, None, now);
+    mempool.record_proposal(&block, now);
     assert_eq!(take_segment(&mut mempool, now).count_items(), 2 * BASE_CREDIT_COUNT);
     let refusal_count = count_refusals(&mut mempool, sign_transfers(1, 10_000..13_000), now);
     assert_eq!(refusal_count, 3000 - TUNING.max_congested_queue_length);
@@ -570,7 +573,7 @@ fn bursts_that_commit_at_once_do_not_prolong_a_congestion() {
         let refusal_count =
             count_refusals(&mut mempool, sign_transfers(1, start + 4000..start + 4100), now);
         while segment.count_items() > 0 {
-            mempool.record_proposal(&build_block(rounds.next().unwrap(), segment), None, now);
+            mempool.record_proposal(&build_block(rounds.next().unwrap(), segment), now);
             now += TUNING.max_batch_delay;
             segment = take_segment(&mut mempool, now);
         }
@@ -695,7 +698,7 @@ fn key_proofs_in_two_lanes_of_every_node_make_no_stake_change_overdue() {
     let bound = InclusionBound { timeout: BOUND.block_interval, ..BOUND };
     for round in (1_u32..).take_while(|_| !propose_nonces(&mut leader).contains(&0)) {
         let now = round * bound.block_interval;
-        origin.record_proposal(&build_block(round.into(), Segment::default()), None, now);
+        origin.record_proposal(&build_block(round.into(), Segment::default()), now);
         origin.arrivals.committed_at = now;
         let report = origin.check_inclusion(bound, Conditions { now, ..FUNDED });
         assert_eq!(report.lateness, Lateness::Timely, "round {round}");
@@ -729,7 +732,7 @@ fn drain_stream(mempool: &mut Mempool, conditions: Conditions) -> Vec<Transactio
     let segments = (1_u32..).map_while(|round| {
         let (now, mut segment) = (round * BOUND.block_interval, Segment::default());
         segment.extend(mempool.take_sendable(Conditions { now, ..conditions }).0);
-        mempool.record_proposal(&build_block(round.into(), segment.clone()), None, now);
+        mempool.record_proposal(&build_block(round.into(), segment.clone()), now);
         (segment.count_items() > 0).then_some(segment.transactions)
     });
     segments.flatten().collect()
@@ -857,7 +860,7 @@ fn a_stake_change_leaves_the_backlog_once_its_rejection_is_no_longer_predicted()
     let conditions = Conditions { state: &RejectingState(Some(Nonce(2))), ..FUNDED };
     let mut in_flight = Segment::default();
     in_flight.extend(mempool.list_in_flight());
-    mempool.record_proposal(&build_block(0, in_flight), None, Duration::ZERO);
+    mempool.record_proposal(&build_block(0, in_flight), Duration::ZERO);
     let sent = drain_stream(&mut mempool, conditions);
     let index = sent.iter().position(|change| change.body.nonce == Nonce(2));
     assert!(index.is_some_and(|index| index <= 4), "index {index:?} of {}", sent.len());

@@ -17,6 +17,7 @@ use handoff_dkg::{Envelope, Message as KeyMessage};
 use handoff_engine::Message;
 use handoff_signer::Keyring;
 use handoff_sync::{Message as SyncMessage, Response};
+use handoff_types::SharedPayload;
 use handoff_types::*;
 
 use crate::checker::Checker;
@@ -317,7 +318,7 @@ impl Rewriter<'_> {
             (_, 0) => return earlier,
             (Response::Blocks(page), 1) => page.blocks.last_mut()?.header.timestamp_ms += 1,
             (Response::Blocks(page), _) => {
-                page.blocks.iter_mut().for_each(|block| block.payload = Arc::default());
+                page.blocks.iter_mut().for_each(|block| block.payload = SharedPayload::default());
             }
             (Response::Offer(offer), 1) => offer.checkpoint.checkpoint.height.0 += 1,
             (Response::Offer(offer), _) => offer.handoffs.last_mut()?.statement.timestamp_ms += 1,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use handoff_chain::{ExecutedBlock, Snapshot};
 use handoff_engine::{Message, Resolution};
 use handoff_ledger::LedgerQueries;
+use handoff_types::SharedPayload;
 use handoff_types::*;
 
 use crate::chain::Chain;
@@ -130,7 +131,7 @@ impl Checker {
             self.newest_header = Some(block.header.clone());
             Block {
                 header: block.header.clone(),
-                payload: Arc::new(Payload::clone(&block.payload)),
+                payload: SharedPayload::from(Payload::clone(&block.payload)),
             }
         });
     }

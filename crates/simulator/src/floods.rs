@@ -1,7 +1,6 @@
 //! Floods: streams of messages that each aim at one limit on a node's memory or verification work.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +11,7 @@ use handoff_engine::{Input, Message, Segment};
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
     Action, Amount, Barrier, Channel, Epoch, Hash, Header, Height, Nonce, Payload, Peer, PublicKey,
-    Round, Transaction, TransactionBody, VoteKind, encode, get_encoded_size,
+    Round, SharedPayload, Transaction, TransactionBody, VoteKind, encode, get_encoded_size,
 };
 
 use crate::forgery::create_proposal_message;
@@ -274,7 +273,7 @@ impl Simulation {
     fn forge_full_proposal(&mut self, source: FloodSource, mut header: Header) -> Message {
         // The whole message has 2 MiB, so that a few of them leave no room in a buffer.
         let envelope_bytes =
-            get_encoded_size(&create_proposal_message(header.clone(), Arc::default()));
+            get_encoded_size(&create_proposal_message(header.clone(), Default::default()));
         let free_bytes = MAX_PAYLOAD_BYTES - envelope_bytes;
         let transfer_bytes =
             get_encoded_size(&self.forge_transactions(self.create_transfer(), 1)[0]);
@@ -292,6 +291,6 @@ impl Simulation {
         }
         header.parent.target.epoch = header.epoch;
         header.payload_hash = payload.compute_hash();
-        create_proposal_message(header, Arc::new(payload))
+        create_proposal_message(header, SharedPayload::from(payload))
     }
 }

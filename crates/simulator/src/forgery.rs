@@ -3,7 +3,6 @@
 //! A leader proposes without waiting for votes. So once it has forged a block, it forges each later
 //! proposal of its engine onto that block, and the recipients of the forgery see a whole branch.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,8 +13,9 @@ use handoff_crypto::ConsensusSignature;
 use handoff_engine::{Delivery, Message, hash_proposal};
 use handoff_signer::Keyring;
 use handoff_types::{
-    Block, Certificate, Channel, Epoch, Header, Payload, QuorumCertificate, Round, ValidatorIndex,
-    VoteKind, VoteTarget, decode, encode, encode_complaint_message, encode_timeout_message,
+    Block, Certificate, Channel, Epoch, Header, Payload, QuorumCertificate, Round, SharedPayload,
+    ValidatorIndex, VoteKind, VoteTarget, decode, encode, encode_complaint_message,
+    encode_timeout_message,
 };
 
 use crate::byzantine::Rewriter;
@@ -23,7 +23,7 @@ use crate::sampler::Sampler;
 use crate::{Content, Misbehavior, Model, NodeIndex, Simulation};
 
 /// Returns a proposal without certificates, whether or not the header needs a justification.
-pub fn create_proposal_message(header: Header, payload: Arc<Payload>) -> Message {
+pub fn create_proposal_message(header: Header, payload: SharedPayload) -> Message {
     let (justification, certificates, routing) = (None, Vec::new(), Routing::default());
     let proposal = Box::new(Proposal {
         header,
@@ -220,15 +220,17 @@ impl Rewriter<'_> {
                 **certificates = self.create_start_certificates(certificates.get_epoch())?;
             }
             (Misbehavior::InvalidResponder, Message::Blocks(blocks)) => {
-                blocks.iter_mut().for_each(|block| block.payload = Arc::default());
+                blocks.iter_mut().for_each(|block| block.payload = SharedPayload::default());
             }
-            (Misbehavior::InvalidResponder, Message::Committed(page)) => match self
-                .randomness
-                .sample_chance(50)
-            {
-                true => page.blocks.last_mut()?.header.timestamp_ms += 1,
-                false => page.blocks.iter_mut().for_each(|block| block.payload = Arc::default()),
-            },
+            (Misbehavior::InvalidResponder, Message::Committed(page)) => {
+                match self.randomness.sample_chance(50) {
+                    true => page.blocks.last_mut()?.header.timestamp_ms += 1,
+                    false => page
+                        .blocks
+                        .iter_mut()
+                        .for_each(|block| block.payload = SharedPayload::default()),
+                }
+            }
             _ => return None,
         }
         Some(message)
@@ -309,9 +311,9 @@ impl Rewriter<'_> {
         let Message::Proposal { mut proposal, payload } = message.clone() else { return None };
         let mut payload = match payload {
             Delivery::Inline(payload) => payload,
-            Delivery::Shards { .. } | Delivery::Compressed(_) => Arc::default(),
+            Delivery::Shards { .. } | Delivery::Compressed(_) => SharedPayload::default(),
         };
-        edit(self, &mut proposal, Arc::make_mut(&mut payload))?;
+        payload.edit_payload(|payload| edit(self, &mut proposal, payload))?;
         proposal.header.payload_hash = payload.compute_hash();
         let block = Block { header: proposal.header.clone(), payload: payload.clone() };
         self.adversary.forged_blocks.insert(block.header.compute_hash(), block);

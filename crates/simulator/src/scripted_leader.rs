@@ -4,14 +4,13 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_consensus::{ConsensusMessage, Vote};
 use handoff_engine::Message;
 use handoff_types::{
-    Barrier, Certificate, Header, Payload, QuorumCertificate, Round, SignatureCollector, Threshold,
-    VoteKind, VoteTarget,
+    Barrier, Certificate, Header, Payload, QuorumCertificate, Round, SharedPayload,
+    SignatureCollector, Threshold, VoteKind, VoteTarget,
 };
 
 use crate::forgery::{set_parent, sign_in_epoch};
@@ -90,7 +89,7 @@ impl ScriptedLeader {
         };
         set_parent(&mut header, &self.tip);
         self.tip = header.clone();
-        let message = create_proposal_message(header, Arc::new(payload));
+        let message = create_proposal_message(header, SharedPayload::from(payload));
         simulation.broadcast_forgery(self.node, &message);
     }
 

@@ -10,7 +10,8 @@ use crate::limited::read_command;
 use crate::limits::{MAX_PAYLOAD_BYTES, MAX_PLACEMENT_BYTES, MAX_SWITCH_BYTES};
 use crate::{
     CertifiedTranscript, Domain, Epoch, Generation, Height, Placement, QuorumCertificate,
-    ReadyTranscript, Round, Switch, Transaction, ValidatorIndex, VoteTarget, planted_bug,
+    ReadyTranscript, Round, SharedPayload, Switch, Transaction, ValidatorIndex, VoteTarget,
+    planted_bug,
 };
 
 /// The number of blocks that the outgoing set executes after its switch block.
@@ -129,7 +130,14 @@ impl Payload {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Block {
     pub header: Header,
-    pub payload: Arc<Payload>,
+    pub payload: SharedPayload,
+}
+
+impl Block {
+    /// Returns the length of the encoding, without a pass over the payload's transactions.
+    pub fn count_bytes(&self) -> usize {
+        crate::get_encoded_size(&self.header) + self.payload.get_size()
+    }
 }
 
 /// The last executed block, or genesis.

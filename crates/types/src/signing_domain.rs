@@ -109,7 +109,11 @@ mod tests {
             let results = verifier.verify_groups(groups.into());
             assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), expected);
             assert_eq!(
-                transactions.clone().map(|raw| verifier.verify_block(&[raw]).is_ok()),
+                transactions.clone().map(|raw| verifier
+                    .verify_payload(
+                        &crate::Payload { transactions: vec![raw], ..Default::default() }.into()
+                    )
+                    .is_ok()),
                 expected
             );
         }

@@ -244,6 +244,15 @@ impl HashedTransaction {
         Self { digest: transaction.body.compute_digest(chain_id), transaction }
     }
 
+    /// Hashes all of `transactions` at once, which is faster than one at a time.
+    pub fn hash_all(
+        chain_id: &ChainId,
+        transactions: Vec<Transaction>,
+    ) -> impl ExactSizeIterator<Item = Self> + use<> {
+        let digests = crate::compute_transaction_digests(chain_id, &transactions).into_iter();
+        digests.zip(transactions).map(|(digest, transaction)| Self { digest, transaction })
+    }
+
     pub fn get_id(&self) -> TransactionId {
         self.transaction.body.build_id(&self.digest)
     }
@@ -261,7 +270,7 @@ impl HashedTransaction {
     }
 
     pub(crate) fn into_verified(self) -> VerifiedTransaction {
-        VerifiedTransaction { id: self.get_id(), transaction: self.transaction }
+        VerifiedTransaction { digest: self.digest, transaction: self.transaction }
     }
 }
 
@@ -311,13 +320,17 @@ pub fn verify_hashed_transactions(
 /// A transaction whose form and signature this process has checked.
 #[derive(Clone, Debug)]
 pub struct VerifiedTransaction {
-    id: TransactionId,
+    digest: Hash,
     transaction: Transaction,
 }
 
 impl VerifiedTransaction {
     pub fn get_id(&self) -> TransactionId {
-        self.id
+        self.transaction.body.build_id(&self.digest)
+    }
+
+    pub fn get_digest(&self) -> Hash {
+        self.digest
     }
 
     pub fn get_transaction(&self) -> &Transaction {

@@ -6,7 +6,7 @@ use handoff_crypto::{Hash, hash_parts};
 
 use crate::transaction::verify_with_digests;
 use crate::{
-    HashedTransaction, Randomness, SigningDomain, Transaction, TransactionError,
+    HashedTransaction, Randomness, SharedPayload, SigningDomain, Transaction, TransactionError,
     VerifiedTransaction,
 };
 
@@ -37,12 +37,11 @@ impl TransactionVerifier {
         self.generations.iter().any(|keys| keys.contains(key))
     }
 
-    /// Checks the form and the signature of all `transactions` of a block.
-    pub fn verify_block(&mut self, transactions: &[Transaction]) -> Result<(), TransactionError> {
-        let bodies = transactions.iter().map(|transaction| &transaction.body);
-        let digests: Vec<_> =
-            bodies.map(|body| body.compute_digest(&self.domain.chain_id)).collect();
-        let mut items: Vec<_> = transactions.iter().zip(&digests).collect();
+    /// Checks the form and the signature of each transaction of `payload`.
+    pub fn verify_payload(&mut self, payload: &SharedPayload) -> Result<(), TransactionError> {
+        let (transactions, digests) =
+            (&payload.transactions, payload.get_digests(&self.domain.chain_id));
+        let mut items: Vec<_> = transactions.iter().zip(digests).collect();
         if !items.is_empty() && self.generations.iter().any(|keys| !keys.is_empty()) {
             items.retain(|(transaction, digest)| {
                 !self.is_cached(&compute_cache_key(transaction, digest))
@@ -139,6 +138,10 @@ mod tests {
     use super::*;
     use crate::{Action, ChainId, Nonce, TransactionBody};
 
+    fn build_payload(transactions: Vec<Transaction>) -> SharedPayload {
+        crate::Payload { transactions, ..Default::default() }.into()
+    }
+
     fn sign_leave(key: &SigningKey, chain_id: &ChainId) -> Transaction {
         let (sender, action) = (key.get_public_key(), Action::Leave {});
         TransactionBody { sender, nonce: Nonce(0), expires_at_ms: 1, action }.sign(chain_id, key)
@@ -150,11 +153,14 @@ mod tests {
         let valid = vec![sign_leave(&key, &chain_id); 3 * MIN_ITEMS_PER_THREAD + 1];
         let mut verifier =
             TransactionVerifier::new((&chain_id).into(), 3, Randomness::from_seed(1));
-        assert_eq!(verifier.verify_block(&valid), Ok(()));
+        assert_eq!(verifier.verify_payload(&build_payload(valid.clone())), Ok(()));
         for index in [0, valid.len() / 2, valid.len() - 1] {
             let mut transactions = valid.clone();
             transactions[index].body.nonce = Nonce(1);
-            assert_eq!(verifier.verify_block(&transactions), Err(TransactionError::Signature));
+            assert_eq!(
+                verifier.verify_payload(&build_payload(transactions)),
+                Err(TransactionError::Signature)
+            );
         }
     }
 
@@ -173,7 +179,9 @@ mod tests {
                 transactions.clone().map(|raw| vec![HashedTransaction::new(&chain_id, raw)]);
             let results = verifier.verify_groups(groups.into());
             assert_eq!(results.iter().map(Result::is_ok).collect::<Vec<_>>(), [true, false, false]);
-            let results = transactions.clone().map(|raw| verifier.verify_block(&[raw]).is_ok());
+            let results = transactions
+                .clone()
+                .map(|raw| verifier.verify_payload(&build_payload(vec![raw])).is_ok());
             assert_eq!(results, [true, false, false]);
         }
     }

@@ -9,8 +9,8 @@ use handoff_dkg::{Envelope, Message as KeyMessage};
 use handoff_engine::{Delivery, Message};
 use handoff_signer::{Keyring, Membership};
 use handoff_types::{
-    Epoch, EpochState, Hash, MultiSignature, Payload, Peer, PublicKey, Randomness, VoteDomains,
-    VoteKind, VoteTarget, decode, encode, encode_timeout_message,
+    Epoch, EpochState, Hash, MultiSignature, Payload, Peer, PublicKey, Randomness, SharedPayload,
+    VoteDomains, VoteKind, VoteTarget, decode, encode, encode_timeout_message,
 };
 
 /// The recipients and the bytes of a message.
@@ -127,7 +127,10 @@ impl Adversary {
                 let payload = Payload::default();
                 proposal.header.timestamp_ms += 1;
                 proposal.header.payload_hash = payload.compute_hash();
-                Message::Proposal { proposal, payload: Delivery::Inline(Arc::new(payload)) }
+                Message::Proposal {
+                    proposal,
+                    payload: Delivery::Inline(SharedPayload::from(payload)),
+                }
             }
             Message::Consensus(message) => Message::Consensus(self.forge_conflict(message)?),
             _ => return None,

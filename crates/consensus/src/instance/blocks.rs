@@ -1,9 +1,8 @@
 //! The blocks that the caller adds to the [`OrderingCore`], and those that it takes to execute.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_types::{Block, ChainHead, CommittedBlocks, Hash, Height, Payload};
+use handoff_types::{Block, ChainHead, CommittedBlocks, Hash, Height, SharedPayload};
 
 use super::Consensus;
 use crate::leaders::Tip;
@@ -18,7 +17,7 @@ impl Consensus {
     pub fn add_payload(
         &mut self,
         block_hash: &Hash,
-        payload: &Arc<Payload>,
+        payload: &SharedPayload,
     ) -> Result<Option<Block>, ConsensusError> {
         self.core.add_payload(block_hash, payload)
     }

@@ -1,10 +1,9 @@
 //! Building this node's proposals.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_signer::SafetyRules;
-use handoff_types::{Block, Header, Payload, QuorumCertificate, Time, ValidatorIndex};
+use handoff_types::{Block, Header, QuorumCertificate, SharedPayload, Time, ValidatorIndex};
 
 use super::Consensus;
 use crate::leaders::{Leadership, Tip};
@@ -112,7 +111,7 @@ impl Consensus {
     /// The proposal is not made durable first, since a leader that restarts abandons its term.
     pub fn propose(
         &mut self,
-        payload: Arc<Payload>,
+        payload: SharedPayload,
         localities: &[Vec<ValidatorIndex>],
         get_round_trip: RoundTrips,
         Time { monotonic: now, wall_ms }: Time,
@@ -159,7 +158,7 @@ impl Consensus {
             proposer: leader,
             next_leader,
             parent: QuorumCertificate::from_block(epoch, parent.round, parent.hash),
-            payload_hash: payload.compute_hash(),
+            payload_hash: payload.get_hash(),
         };
         let (hash, known) = (header.compute_hash(), self.core.get_certificates().clone());
         let timeout = known.timeout.filter(|_| self.leadership.tip.is_none());

@@ -11,7 +11,7 @@ mod voting;
 use std::sync::Arc;
 
 use handoff_types::{
-    Block, ChainHead, Epoch, Hash, Header, Height, Payload, QuorumCertificate, Round, Term,
+    Block, ChainHead, Epoch, Hash, Header, Height, QuorumCertificate, Round, SharedPayload, Term,
     ValidatorIndex, VoteTarget, is_regular_link, planted_bug,
 };
 
@@ -165,7 +165,7 @@ impl OrderingCore {
     pub(crate) fn add_payload(
         &mut self,
         block_hash: &Hash,
-        payload: &Arc<Payload>,
+        payload: &SharedPayload,
     ) -> Result<Option<Block>, ConsensusError> {
         let Some(node) = self.tree.get_node(block_hash).filter(|node| node.payload.is_none())
         else {
@@ -265,6 +265,6 @@ impl OrderingCore {
 }
 
 fn check_payload_hash(block: &Block) -> Result<(), ConsensusError> {
-    let is_match = block.payload.compute_hash() == block.header.payload_hash;
+    let is_match = block.payload.get_hash() == block.header.payload_hash;
     is_match.then_some(()).ok_or(ConsensusError::PayloadHash)
 }

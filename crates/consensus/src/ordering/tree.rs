@@ -3,11 +3,8 @@
 //! Rounds fall along every path, so each block is removed once the head has passed its round.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use handoff_types::{
-    Block, ChainHead, Hash, Header, Payload, Round, get_encoded_size, planted_bug,
-};
+use handoff_types::{Block, ChainHead, Hash, Header, Round, SharedPayload, planted_bug};
 
 use crate::tuning::Window;
 
@@ -26,7 +23,7 @@ pub(crate) enum Verification {
 pub(crate) struct Node {
     pub hash: Hash,
     pub header: Header,
-    pub payload: Option<Arc<Payload>>,
+    pub payload: Option<SharedPayload>,
     pub payload_bytes: usize,
     pub is_journaled: bool,
     pub verification: Verification,
@@ -100,8 +97,13 @@ impl BlockTree {
 
     /// The caller has matched `payload` to the header. Returns whether the tree took it, which it
     /// does while all payloads together stay within `max_bytes`.
-    pub fn insert_payload(&mut self, hash: &Hash, payload: Arc<Payload>, max_bytes: usize) -> bool {
-        let size = if payload.is_empty() { 0 } else { get_encoded_size(&payload) };
+    pub fn insert_payload(
+        &mut self,
+        hash: &Hash,
+        payload: SharedPayload,
+        max_bytes: usize,
+    ) -> bool {
+        let size = if payload.is_empty() { 0 } else { payload.get_size() };
         let has_room = size == 0 || self.payload_bytes + size <= max_bytes;
         match self.nodes.get_mut(hash) {
             Some(node) if node.payload.is_none() && has_room => {

@@ -1,6 +1,5 @@
 //! What faulty voters and aggregators can cost those that sum the votes.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_consensus::{
@@ -100,7 +99,8 @@ fn invalid_votes_of_850_tiny_validators_cost_a_leader_at_most_one_search() {
     let (mut committee, invalid_signature) = start_with_tiny_validators(OWN_INDEX);
     committee.deliver_timeout_certificate(1, None);
     for index in 0..6 {
-        let proposal = committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now);
+        let proposal =
+            committee.node.propose(Default::default(), &[], &get_round_trip, committee.now);
         let target = proposal.header.compute_vote_target();
         deliver_signed_votes(
             &mut committee,
@@ -192,7 +192,7 @@ fn an_aggregator_that_sends_an_invalid_certificate_is_replaced_at_once() {
     committee.deliver_timeout_certificate(1, None);
     let list_aggregators = |it: &mut Committee| {
         let localities = [vec![0, 1, 2, 3], vec![4, OWN_INDEX]];
-        let proposal = it.node.propose(Arc::default(), &localities, &get_round_trip, it.now);
+        let proposal = it.node.propose(Default::default(), &localities, &get_round_trip, it.now);
         proposal.routing.find_group(0).unwrap().aggregators.clone()
     };
     let faulty_index = list_aggregators(&mut committee)[0];
@@ -234,7 +234,7 @@ fn a_slow_validator_is_an_aggregator_only_while_no_faster_one_is_free() {
         }
         let localities = [vec![0, 1, 2], vec![3, 4, OWN_INDEX, 6, 7]];
         let proposal =
-            committee.node.propose(Arc::default(), &localities, &get_round_trip, committee.now);
+            committee.node.propose(Default::default(), &localities, &get_round_trip, committee.now);
         let mut aggregators = proposal.routing.find_group(0).unwrap().aggregators.clone();
         aggregators.sort_unstable();
         aggregators

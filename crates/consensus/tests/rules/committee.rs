@@ -12,9 +12,9 @@ use handoff_crypto::aggregate_signatures;
 use handoff_signer::{Keyring, SafetyRules};
 use handoff_types::{
     Block, Certificate, ChainHead, ChainId, Epoch, Hash, Header, Height, Lineage, MultiSignature,
-    Parameters, Payload, ProtocolVersion, PublicKey, QuorumCertificate, Round, SafetyRecord, Stake,
-    Term, Time, TimeoutCertificate, Validator, ValidatorIndex, ValidatorSet, VoteDomains, VoteKind,
-    encode_complaint_message, encode_timeout_message,
+    Parameters, Payload, ProtocolVersion, PublicKey, QuorumCertificate, Round, SafetyRecord,
+    SharedPayload, Stake, Term, Time, TimeoutCertificate, Validator, ValidatorIndex, ValidatorSet,
+    VoteDomains, VoteKind, encode_complaint_message, encode_timeout_message,
 };
 
 pub const EPOCH: Epoch = Epoch(1);
@@ -69,7 +69,7 @@ pub fn build_block(parent: Option<&Block>, round: Round) -> Block {
         payload_hash: Payload::default().compute_hash(),
         ..Header::default()
     };
-    Block { header, payload: Arc::default() }
+    Block { header, payload: SharedPayload::default() }
 }
 
 pub struct Committee {

@@ -7,7 +7,8 @@ use handoff_consensus::{ConsensusError, ConsensusMessage, VoteGroup};
 use handoff_crypto::{GroupKey, ThresholdSignature};
 use handoff_types::{
     Barrier, Block, CommitProof, CommittedBlocks, HandoffStatement, Hash, MultiSignature, Payload,
-    ReconfigurationCommand, Round, SWITCH_TAIL_LENGTH, SignedHandoff, Switch, VoteKind,
+    ReconfigurationCommand, Round, SWITCH_TAIL_LENGTH, SharedPayload, SignedHandoff, Switch,
+    VoteKind,
 };
 
 use crate::committee::{Committee, EPOCH, OWN_INDEX, QUORUM, TWO_THIRDS, build_block, build_round};
@@ -57,7 +58,7 @@ fn a_page_is_accepted_only_if_its_proof_covers_it() {
     assert_eq!(apply_page(&chain[..1], &chain[1..], proof).unwrap(), 1);
     let mut altered = chain.clone();
     altered[1].payload =
-        Arc::new(Payload { barriers: vec![Barrier::default()], ..Payload::default() });
+        SharedPayload::from(Payload { barriers: vec![Barrier::default()], ..Payload::default() });
     assert!(matches!(apply_page(&altered, &[], proof), Err(ConsensusError::PayloadHash)));
     for (blocks, descendants) in
         [(&chain[..2], &[][..]), (&chain[1..], &[]), (&chain[..1], &chain[2..])]
@@ -96,7 +97,8 @@ fn a_timeout_keeps_the_ancestors_of_a_block_that_may_be_certified() {
 }
 
 fn replace_payload(mut block: Block, payload: Payload) -> Block {
-    (block.header.payload_hash, block.payload) = (payload.compute_hash(), Arc::new(payload));
+    (block.header.payload_hash, block.payload) =
+        (payload.compute_hash(), SharedPayload::from(payload));
     block
 }
 

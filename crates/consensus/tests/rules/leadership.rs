@@ -1,11 +1,11 @@
 //! Who leads, and what a faulty leader or voter can do to the others.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_consensus::{ConsensusMessage, Effect, Recipients, Vote};
 use handoff_types::{
-    Barrier, Block, Epoch, Hash, Payload, Round, SafetyRecord, Term, ValidatorIndex, VoteKind,
+    Barrier, Block, Epoch, Hash, Payload, Round, SafetyRecord, SharedPayload, Term, ValidatorIndex,
+    VoteKind,
 };
 
 use crate::committee::{
@@ -36,7 +36,8 @@ fn a_leader_advances_although_its_predecessor_filled_the_block_tree() {
     let mut committee = start_successor(382);
     for index in 0..3 {
         assert!(committee.node.get_proposal_slot(&committee.safety).is_some());
-        let proposal = committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now);
+        let proposal =
+            committee.node.propose(Default::default(), &[], &get_round_trip, committee.now);
         assert_eq!(proposal.header.round, build_round(2, index));
     }
 }
@@ -44,7 +45,7 @@ fn a_leader_advances_although_its_predecessor_filled_the_block_tree() {
 #[test]
 fn an_invalid_signer_neither_counts_nor_prevents_a_certificate() {
     let mut committee = start_successor(0);
-    let proposal = committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now);
+    let proposal = committee.node.propose(Default::default(), &[], &get_round_trip, committee.now);
     let (kind, target) = (VoteKind::Prepare, proposal.header.compute_vote_target());
     committee.run_node();
     for (sender, signer) in [(0, 1), (1, 1), (2, 2), (3, 3), (0, 0), (4, 4)] {
@@ -113,7 +114,7 @@ fn a_leader_that_must_wait_for_a_certificate_announces_no_gap() {
         committee.node.get_proposal_slot(&committee.safety).is_some()
     };
     (4..100).find(has_slot).expect("the node leads some term");
-    let proposal = committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now);
+    let proposal = committee.node.propose(Default::default(), &[], &get_round_trip, committee.now);
     assert!(committee.node.get_proposal_slot(&committee.safety).is_none());
     assert_eq!(proposal.max_gap_ms, u16::MAX);
 }
@@ -136,7 +137,7 @@ fn an_aggregator_that_delivers_nothing_is_replaced() {
     let [first, second, third] = [0, 1, 2000].map(|time_ms| {
         committee.now.monotonic = Duration::from_millis(time_ms);
         let proposal =
-            committee.node.propose(Arc::default(), &localities, &get_round_trip, committee.now);
+            committee.node.propose(Default::default(), &localities, &get_round_trip, committee.now);
         proposal.routing.find_group(0).unwrap().aggregators.clone()
     });
     assert_eq!((first.len(), third.len(), &first), (2, 2, &second));
@@ -184,9 +185,9 @@ fn a_leader_whose_handover_is_overruled_and_then_certified_continues_its_branch(
     let mut committee = start_successor(0);
     let propose_block = |it: &mut Committee| {
         assert!(it.node.get_proposal_slot(&it.safety).is_some());
-        let proposal = it.node.propose(Arc::default(), &[], &get_round_trip, it.now);
+        let proposal = it.node.propose(Default::default(), &[], &get_round_trip, it.now);
         it.run_node();
-        Block { header: proposal.header, payload: Arc::default() }
+        Block { header: proposal.header, payload: SharedPayload::default() }
     };
     let [first, second] = [(); 2].map(|()| propose_block(&mut committee));
     committee.deliver_timeout_certificate(1, None);
@@ -342,7 +343,7 @@ fn a_leader_gives_notice_before_it_hands_over_for_a_restarted_validator() {
         committee.now.monotonic += delay;
         let abstention = ConsensusMessage::Abstention { epoch: EPOCH, term: Term(2) };
         committee.deliver_message(0, abstention).unwrap();
-        committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now).header.round
+        committee.node.propose(Default::default(), &[], &get_round_trip, committee.now).header.round
     };
     let rounds = [0, 5000, 299, 1].map(|delay_ms| propose_after(Duration::from_millis(delay_ms)));
     let [first, second, third] = [0, 1, 2].map(|index| build_round(2, index));
@@ -365,7 +366,7 @@ fn a_successor_whose_disputed_handover_times_out_resigns_only_if_it_has_proposed
         assert!(!committee.request_vote(&handover, None));
         assert!(committee.node.get_proposal_slot(&committee.safety).is_some());
         if has_proposed {
-            committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now);
+            committee.node.propose(Default::default(), &[], &get_round_trip, committee.now);
             committee.run_node();
         }
         let record = committee.safety.get_record().get_voting_record(EPOCH).unwrap();
@@ -393,7 +394,7 @@ fn has_complaint_at_pace(gaps_ms: &[u64], commit_delay_ms: u64) -> bool {
     for (gap_ms, index) in gaps_ms.iter().cycle().zip(0..20) {
         let mut block = build_block(parent.as_ref(), build_round(1, index));
         let barriers = vec![Barrier([index as u8; 16])];
-        block.payload = Arc::new(Payload { barriers, ..Payload::default() });
+        block.payload = SharedPayload::from(Payload { barriers, ..Payload::default() });
         block.header.payload_hash = block.payload.compute_hash();
         committee.deliver_block(&block, None).expect("the proposal is well-formed");
         messages.extend(committee.run_for(Duration::from_millis(commit_delay_ms)));

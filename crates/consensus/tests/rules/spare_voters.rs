@@ -1,6 +1,5 @@
 //! Which direct voters a leader on shared cores asks for a commit vote, and when.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_consensus::{ConsensusMessage, Effect, Recipients, TuningProfile, Vote};
@@ -52,7 +51,7 @@ fn prepare_block() -> (Committee, VoteTarget, Duration) {
         Committee::start_with_tuning(&STAKES, SafetyRecord::default(), OWN_INDEX, tuning);
     committee.safety.recover_with_nonce(Epoch(0), false);
     committee.deliver_timeout_certificate(1, None);
-    let proposal = committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now);
+    let proposal = committee.node.propose(Default::default(), &[], &get_round_trip, committee.now);
     let target = proposal.header.compute_vote_target();
     committee.run_node();
     deliver_votes(&mut committee, (VoteKind::Prepare, target), &[0, 1, 2]);

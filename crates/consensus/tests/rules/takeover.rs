@@ -1,6 +1,5 @@
 //! When a voter follows a standby, and when a standby takes over.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_consensus::{Acceptance, Proposal, Routing};
@@ -95,7 +94,8 @@ fn standbys_continue_the_term_in_the_order_of_their_ranks() {
         let first = deliver_leader_block(&mut committee, None, &standbys);
         assert_eq!(advance_time(&mut committee, expected_ms - 1), Some(0));
         assert_eq!(advance_time(&mut committee, 1), Some(OWN_INDEX));
-        let proposal = committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now);
+        let proposal =
+            committee.node.propose(Default::default(), &[], &get_round_trip, committee.now);
         assert_eq!(proposal.header.round, build_round(1, 1));
         assert_eq!(proposal.header.get_parent_hash(), first.header.compute_hash());
     }
@@ -119,7 +119,7 @@ fn a_standby_of_an_expired_term_claims_it_before_it_hands_over() {
     deliver_leader_block(&mut committee, None, &[OWN_INDEX]);
     assert_eq!(advance_time(&mut committee, 25 + MARGIN_MS), Some(OWN_INDEX));
     let rounds = [(); 2].map(|()| {
-        committee.node.propose(Arc::default(), &[], &get_round_trip, committee.now).header.round
+        committee.node.propose(Default::default(), &[], &get_round_trip, committee.now).header.round
     });
     assert_eq!(rounds, [build_round(1, 1), Term(1).get_last_round()]);
 }

@@ -18,7 +18,7 @@ use handoff_consensus::MAX_CLOCK_DRIFT_MS;
 use handoff_dissemination::compress_payload;
 use handoff_mempool::{CommittedState, Conditions, FlowTuning, Mempool};
 use handoff_types::{
-    Payload, Position, Randomness, Time, Transaction, TransactionId, encode, get_encoded_size,
+    Payload, Position, Randomness, SharedPayload, Time, Transaction, TransactionId, encode,
     planted_bug,
 };
 
@@ -40,8 +40,6 @@ pub(crate) struct PayloadActor {
     randomness: Randomness,
     /// The replica reads this gauge for its status.
     pub pending_count: Arc<AtomicUsize>,
-    /// The last payload that this actor built, with the ids of its transactions.
-    own_payload: Option<(Arc<Payload>, Vec<TransactionId>)>,
     /// What the replica was last told by [`PayloadEvent::Available`] and [`PayloadEvent::Overdue`].
     is_reported_available: bool,
     reported_overdue_term: Option<Duration>,
@@ -92,7 +90,6 @@ impl PayloadActor {
             penalties: Penalties::default(),
             randomness,
             pending_count: Arc::default(),
-            own_payload: None,
             is_reported_available: false,
             reported_overdue_term: None,
             next_job_at: Duration::ZERO,
@@ -148,10 +145,7 @@ impl PayloadActor {
     fn apply_event(&mut self, event: ReplicaEvent, host: &mut dyn Host) {
         let now = self.get_time(host);
         match event {
-            ReplicaEvent::Proposed(block) => {
-                let own = self.own_payload.take_if(|(own, _)| Arc::ptr_eq(own, &block.payload));
-                self.mempool.record_proposal(&block, own.map(|(_, ids)| ids), now.monotonic);
-            }
+            ReplicaEvent::Proposed(block) => self.mempool.record_proposal(&block, now.monotonic),
             ReplicaEvent::BranchSelected(blocks) => self
                 .use_mempool(now, |mempool, conditions| mempool.follow_branch(&blocks, conditions)),
             ReplicaEvent::Executed { outcomes, chain } => {
@@ -195,9 +189,12 @@ impl PayloadActor {
 
     fn build_payload(&mut self, max_bytes: usize) -> BuiltPayload {
         let mut payload = Payload::default();
-        let ids = self.mempool.fill_payload(&mut payload, max_bytes);
-        let payload = self.own_payload.insert((Arc::new(payload), ids)).0.clone();
-        let is_large = get_encoded_size(&payload) > self.mempool.tuning.min_block_bytes;
+        let digests = self.mempool.fill_payload(&mut payload, max_bytes);
+        let payload =
+            SharedPayload::with_digests(payload, self.chain.get_view().session.chain_id, digests);
+        // The replica then finds the hash computed.
+        payload.get_hash();
+        let is_large = payload.get_size() > self.mempool.tuning.min_block_bytes;
         let compressed = is_large.then(|| compress_payload(&encode(&payload)));
         self.is_reported_available = self.mempool.has_payload();
         BuiltPayload { payload, compressed, has_more_items: self.is_reported_available }

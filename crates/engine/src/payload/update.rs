@@ -6,7 +6,9 @@ use std::time::Duration;
 use handoff_chain::ChainReader;
 use handoff_consensus::VoteGroup;
 use handoff_mempool::InclusionBound;
-use handoff_types::{Barrier, Block, Payload, PublicKey, ReconfigurationCommand, ValidatorSet};
+use handoff_types::{
+    Barrier, Block, PublicKey, ReconfigurationCommand, SharedPayload, ValidatorSet,
+};
 
 use crate::BlockOutcome;
 
@@ -106,7 +108,7 @@ pub enum PayloadEvent {
 
 #[derive(Default)]
 pub struct BuiltPayload {
-    pub payload: Arc<Payload>,
+    pub payload: SharedPayload,
     /// The compressed bytes are present if the payload will probably travel as shards.
     pub compressed: Option<Vec<u8>>,
     pub has_more_items: bool,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
-use handoff_types::{Block, Hash, Height, get_encoded_size};
+use handoff_types::{Block, Hash, Height};
 
 use super::epochs::LiveEpochs;
 
@@ -22,7 +22,7 @@ pub(super) struct BlockServer {
 
 impl BlockServer {
     pub fn add_block(&mut self, block: Block) {
-        let bytes = get_encoded_size(&block);
+        let bytes = block.count_bytes();
         self.blocks.push_back((block.header.compute_hash(), bytes, block));
         self.bytes += bytes;
         while self.blocks.len() > MAX_RECENT_BLOCKS || self.bytes > MAX_RECENT_BYTES {
@@ -59,7 +59,7 @@ impl BlockServer {
         let (mut blocks, mut bytes) = (Vec::new(), 0);
         for block in std::iter::successors(find_block(&hash), find_parent).take(MAX_FETCHED_BLOCKS)
         {
-            bytes += get_encoded_size(&block);
+            bytes += block.count_bytes();
             if bytes > MAX_PAYLOAD_BYTES && !blocks.is_empty() {
                 break;
             }

@@ -1,6 +1,5 @@
 //! Receiving proposals and their payloads, and blocks that this node has missed.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_consensus::{Acceptance, ConsensusError, Proposal};
@@ -8,7 +7,7 @@ use handoff_crypto::Signature;
 use handoff_dissemination::{Event, decompress_payload};
 use handoff_epoch::predict_first_leader;
 use handoff_types::{
-    Barrier, Block, Domain, Hash, Height, Payload, Peer, PublicKey, decode, get_encoded_size,
+    Barrier, Block, Domain, Hash, Height, Peer, PublicKey, SharedPayload, decode, get_encoded_size,
 };
 
 use super::Replica;
@@ -45,7 +44,7 @@ fn verify_relayed(
     if bytes > MAX_RELAYED_BYTES {
         return Err(RelayError::Size(bytes));
     }
-    if matches!(payload, Delivery::Inline(it) if it.compute_hash() != proposal.header.payload_hash)
+    if matches!(payload, Delivery::Inline(inline) if inline.get_hash() != proposal.header.payload_hash)
     {
         return Err(RelayError::PayloadHash);
     }
@@ -216,7 +215,7 @@ impl Replica {
     fn add_payload(
         &mut self,
         block_hash: &Hash,
-        payload: Arc<Payload>,
+        payload: SharedPayload,
         now: Duration,
     ) -> Result<(), ConsensusError> {
         let mut results =

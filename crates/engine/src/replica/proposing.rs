@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use handoff_consensus::{Proposal, ProposalSlot, VoteGroup};
@@ -10,7 +9,7 @@ use handoff_dissemination::{Broadcast, Localities, compress_payload, plan_broadc
 use handoff_mempool::FlowTuning;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
-    Block, Epoch, Payload, PublicKey, ReconfigurationCommand, Round, ValidatorIndex,
+    Block, Epoch, Payload, PublicKey, ReconfigurationCommand, Round, SharedPayload, ValidatorIndex,
     compute_transfer_time, encode, get_encoded_size,
 };
 
@@ -57,7 +56,8 @@ impl Replica {
             .then(|| self.commands.get_command(state, &self.generations.lineage, now))
             .flatten();
         if let Some(command) = command.take_if(|_| now >= slot.command_at) {
-            let payload = Arc::new(Payload { command: Some(command), ..Payload::default() });
+            let payload =
+                SharedPayload::from(Payload { command: Some(command), ..Payload::default() });
             self.propose_block(epoch, BuiltPayload { payload, ..Default::default() }, host);
             return Ok(());
         }
@@ -117,14 +117,15 @@ impl Replica {
         let mut taken = BuiltPayload::default();
         if let NextPayload::Built(built) = &mut self.payloads.next_payload
             && command.as_ref().is_none_or(|command| {
-                get_encoded_size(&built.payload) + get_encoded_size(command) <= MAX_BLOCK_BYTES
+                built.payload.get_size() + get_encoded_size(command) <= MAX_BLOCK_BYTES
             })
         {
             taken = std::mem::take(built);
             self.payloads.next_payload = NextPayload::Unrequested;
         }
         if command.is_some() {
-            (Arc::make_mut(&mut taken.payload).command, taken.compressed) = (command, None);
+            taken.payload.edit_payload(|payload| payload.command = command);
+            taken.compressed = None;
         }
         taken
     }
@@ -191,12 +192,12 @@ impl Replica {
 /// Returns the delivery of `payload` inside its proposal, or else its compressed bytes for the shards.
 /// The leader sends a copy to `aggregator_count` nodes that may pass it on, and to `voter_count` others.
 fn select_whole_delivery(
-    payload: &Arc<Payload>,
+    payload: &SharedPayload,
     compressed: Option<Vec<u8>>,
     (aggregator_count, voter_count): (usize, usize),
     tuning: &FlowTuning,
 ) -> Result<Delivery, Vec<u8>> {
-    let (payload_bytes, copy_count) = (get_encoded_size(payload), aggregator_count + voter_count);
+    let (payload_bytes, copy_count) = (payload.get_size(), aggregator_count + voter_count);
     let is_relayed = aggregator_count > 0;
     // A command does not shrink.
     let max_plain_bytes = match (is_relayed, &payload.command) {

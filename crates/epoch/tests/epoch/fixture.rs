@@ -11,8 +11,8 @@ use handoff_types::merkle::Frontier;
 use handoff_types::{
     Block, CertifiedTranscript, EpochState, Genesis, Header, Landmarks, LeaderPreference,
     MultiSignature, Payload, Phase, Placement, ReadyTranscript, ReconfigurationCommand,
-    RoundTripReport, SignedHandoff, Stake, Switch, Term, Transaction, Validator, ValidatorIndex,
-    ValidatorSet,
+    RoundTripReport, SharedPayload, SignedHandoff, Stake, Switch, Term, Transaction, Validator,
+    ValidatorIndex, ValidatorSet,
 };
 
 pub static GENESIS: LazyLock<Genesis> =
@@ -92,7 +92,7 @@ impl Fixture {
         };
         let block = Block {
             header,
-            payload: Arc::new(Payload {
+            payload: SharedPayload::from(Payload {
                 command,
                 protocol_version: if self.is_legacy {
                     handoff_types::ProtocolVersion::V2

@@ -2,15 +2,14 @@
 //! they get. Field mutation alone would not find blocks that name each other by hash.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use handoff_consensus::{ConsensusMessage, Proposal, Vote};
 use handoff_engine::{Delivery, Message};
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
     Block, Certificate, Channel, CommitProof, CommittedBlocks, Hash, Header, Height, Payload,
-    QuorumCertificate, Round, SignatureCollector, Threshold, ValidatorIndex, VoteKind, VoteTarget,
-    encode, get_encoded_size, is_regular_link,
+    QuorumCertificate, Round, SharedPayload, SignatureCollector, Threshold, ValidatorIndex,
+    VoteKind, VoteTarget, encode, get_encoded_size, is_regular_link,
 };
 
 use super::strategy::{Base, BlockRule, BranchRule, Carrier, PayloadRule, Role};
@@ -29,7 +28,7 @@ pub(super) struct Branches {
     previous_tip: Option<Header>,
     /// The blocks with which fetch requests are answered.
     blocks: BTreeMap<Hash, Block>,
-    maximal_payload: Option<(Arc<Payload>, Hash)>,
+    maximal_payload: Option<(SharedPayload, Hash)>,
     /// A collector is `None` once it has yielded its certificate.
     collectors: BTreeMap<(VoteKind, VoteTarget), Option<SignatureCollector>>,
 }
@@ -226,7 +225,7 @@ impl Generator {
         simulation: &Simulation,
         rule: &BlockRule,
         (parent, reference_round): (&Header, Round),
-        (payload, payload_hash): &(Arc<Payload>, Hash),
+        (payload, payload_hash): &(SharedPayload, Hash),
     ) -> Option<Block> {
         let (epoch, round) = (parent.epoch, rule.round.compute_round(reference_round));
         let is_repaired = rule.is_link_repaired && !is_regular_link(parent.round, round);
@@ -260,10 +259,10 @@ impl Generator {
         &mut self,
         simulation: &mut Simulation,
         rule: PayloadRule,
-    ) -> Option<(Arc<Payload>, Hash)> {
+    ) -> Option<(SharedPayload, Hash)> {
         let add_hash = |payload: Payload| {
             let hash = payload.compute_hash();
-            (Arc::new(payload), hash)
+            (SharedPayload::from(payload), hash)
         };
         let payload = match rule {
             PayloadRule::Empty => Payload::default(),

@@ -1,11 +1,11 @@
 //! A leader with 4% of stake forges ancestors and handovers, and cannot stop or keep the chain.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use handoff_consensus::{Certificates, Justification, Schedule, Vote};
 use handoff_crypto::SigningKey;
 use handoff_engine::Message;
+use handoff_types::SharedPayload;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::*;
 
@@ -114,7 +114,7 @@ impl ScriptedLeader {
     }
 
     /// The block names its own proposer as `next_leader`.
-    pub fn create_child(&self, parent: &Header, round: Round, payload: Arc<Payload>) -> Block {
+    pub fn create_child(&self, parent: &Header, round: Round, payload: SharedPayload) -> Block {
         let header = Header {
             round,
             height: parent.height.next(),
@@ -133,7 +133,7 @@ impl ScriptedLeader {
 
     /// Proposes the forwarded items in the next round, in a block that cannot get a vote.
     fn propose_unvotable_block(&mut self, parent_hash: Hash) {
-        let payload = Arc::new(std::mem::take(&mut self.inbox.borrow_mut().forwarded));
+        let payload = SharedPayload::from(std::mem::take(&mut self.inbox.borrow_mut().forwarded));
         let Block { mut header, payload } =
             self.create_child(&self.parent, self.round.next(), payload);
         header.parent = QuorumCertificate::from_block(header.epoch, self.round, parent_hash);
@@ -180,7 +180,7 @@ impl ScriptedLeader {
         for round in [term.get_first_round(), term.get_last_round()] {
             let parent = blocks.first().map_or(&self.parent, |it: &Block| &it.header);
             if round > parent.round {
-                blocks.insert(0, self.create_child(parent, round, Arc::default()));
+                blocks.insert(0, self.create_child(parent, round, Default::default()));
             }
         }
         let last_header = blocks[0].header.clone();
@@ -227,7 +227,7 @@ pub fn create_full_payload(simulation: &Simulation) -> Payload {
 /// The leader sends `block_count` ancestors of term 1,000,000 and is then killed.
 fn check_future_round_ancestors(block_count: u64) -> Outcome {
     let mut leader = ScriptedLeader::start_term()?;
-    let payload = Arc::new(create_full_payload(&leader.simulation));
+    let payload = SharedPayload::from(create_full_payload(&leader.simulation));
     let mut blocks: Vec<Block> = Vec::new();
     for index in 0..block_count {
         let round = Round(Term(1_000_000).get_first_round().0 + index);
@@ -334,7 +334,7 @@ fn fetched_handovers_get_no_vote_two_terms_ahead() -> Outcome {
     let mut blocks: Vec<Block> = Vec::new();
     for round in terms.flat_map(|it| [it.get_first_round(), it.get_last_round()]).skip(1) {
         let parent = blocks.first().map_or(&leader.parent, |it| &it.header);
-        blocks.insert(0, leader.create_child(parent, round, Arc::default()));
+        blocks.insert(0, leader.create_child(parent, round, Default::default()));
     }
     leader.propose_unvotable_block(blocks[0].header.compute_hash());
     leader.broadcast_message(&Message::Blocks(blocks));
@@ -357,7 +357,7 @@ fn a_second_handover_does_not_clear_the_complaint_about_the_first() -> Outcome {
         [term.get_last_round(), term.next().get_first_round(), term.next().get_last_round()]
     {
         let Block { mut header, payload } =
-            leader.create_child(&leader.parent, round, Arc::default());
+            leader.create_child(&leader.parent, round, Default::default());
         if round == term.next().get_last_round() {
             header.next_leader = schedule.list_candidates(term.next().next(), 0)[0];
         }
@@ -421,7 +421,7 @@ fn check_repeated_justification(is_regrouped: bool) -> Outcome {
         parent: QuorumCertificate::from_block(target.epoch, target.round, target.block_hash),
         ..Header::default()
     };
-    let mut message = create_proposal_message(header, Arc::default());
+    let mut message = create_proposal_message(header, Default::default());
     if let Message::Proposal { proposal, .. } = &mut message {
         proposal.justification = Some(Box::new(Justification { timeout, parent: highest }));
     }
@@ -453,7 +453,7 @@ fn propose_invalid_key_proofs(leader: &mut ScriptedLeader) -> (VoteTarget, Vec<T
     let rotations: Vec<_> = (0..16).map(sign_rotation).collect();
     let ids: Vec<_> = rotations.iter().map(VerifiedTransaction::get_id).collect();
     let transactions = rotations.into_iter().map(VerifiedTransaction::into_transaction).collect();
-    let payload = Arc::new(Payload { transactions, ..Payload::default() });
+    let payload = SharedPayload::from(Payload { transactions, ..Payload::default() });
     let block = leader.create_child(&leader.parent, leader.round.next(), payload);
     let target = block.header.compute_vote_target();
     leader.broadcast_message(&create_proposal_message(block.header, block.payload));

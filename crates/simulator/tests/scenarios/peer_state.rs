@@ -1,7 +1,5 @@
 //! A peer cannot take over the tables and buffers that a node keeps for its validators.
 
-use std::sync::Arc;
-
 use handoff_engine::{ActorId, Message};
 use handoff_simulator::{Flood, FloodSource, create_proposal_message};
 use handoff_types::{Channel, Header, PublicKey, Randomness, encode};
@@ -30,7 +28,7 @@ fn an_observer_cannot_make_itself_the_source_of_missing_blocks() -> Outcome {
         let is_proposal = matches!(message, Message::Proposal { .. });
         drop_if(packet.sender == observer || (is_proposal && packet.recipient == victim))
     });
-    let bytes = encode(&create_proposal_message(Header::default(), Arc::default()));
+    let bytes = encode(&create_proposal_message(Header::default(), Default::default()));
     simulation.start_probes(&[(victim + 1) % 4], SECOND / 2);
     for _ in 0..2000 {
         simulation.inject_message(observer, victim, Channel::Consensus, bytes.clone());
@@ -178,7 +176,7 @@ fn invalid_pages_of_an_upstream_cost_an_observer_bounded_work() -> Outcome {
     });
     simulation.run_until(TIMEOUT, |_| captured.borrow().is_some())?;
     let (upstream, mut page) = captured.take().unwrap();
-    Arc::make_mut(&mut page.blocks[0].payload).barriers.push(Default::default());
+    page.blocks[0].payload.edit_payload(|payload| payload.barriers.push(Default::default()));
     let bytes = encode(&Message::Committed(page));
     for _ in 0..2000 {
         simulation.inject_message(upstream, observer, Channel::Consensus, bytes.clone());

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use handoff_engine::{Message, RecoveryState};
 use handoff_types::{
-    Block, Certificate, Channel, Header, Payload, ReconfigurationCommand, Round, Switch,
-    ValidatorIndex, encode,
+    Block, Certificate, Channel, Header, Payload, ReconfigurationCommand, Round, SharedPayload,
+    Switch, ValidatorIndex, encode,
 };
 
 use crate::forged_ancestors::*;
@@ -19,7 +19,7 @@ const TOLERATED_DELAY: Duration = Duration::from_millis(240);
 const MAX_LATENCY: Duration = Duration::from_millis(1500);
 
 /// The proposal announces the longest gap, so its leader never counts as silent.
-fn create_message(header: Header, payload: Arc<Payload>) -> Message {
+fn create_message(header: Header, payload: SharedPayload) -> Message {
     let mut message = create_proposal_message(header, payload);
     if let Message::Proposal { proposal, .. } = &mut message {
         proposal.max_gap_ms = u16::MAX;
@@ -28,7 +28,7 @@ fn create_message(header: Header, payload: Arc<Payload>) -> Message {
 }
 
 impl ScriptedLeader {
-    fn propose_block(&mut self, payload: Arc<Payload>) {
+    fn propose_block(&mut self, payload: SharedPayload) {
         let Block { header, payload } =
             self.create_child(&self.parent, self.parent.round.next(), payload);
         self.parent = header.clone();
@@ -40,15 +40,15 @@ impl ScriptedLeader {
         let term = self.parent.round.get_term();
         let next_leader = build_schedule(&self.simulation).list_candidates(term.next(), 0)[0];
         assert_ne!(next_leader, self.parent.proposer);
-        let block = self.create_child(&self.parent, term.get_last_round(), Arc::default());
+        let block = self.create_child(&self.parent, term.get_last_round(), Default::default());
         Header { next_leader, ..block.header }
     }
 
     /// No node can extend this handover, since its payload does not exist.
     fn propose_unavailable_handover(&mut self) {
         self.parent =
-            self.create_child(&self.parent, self.parent.round.next(), Arc::default()).header;
-        self.broadcast_message(&create_message(self.create_handover(), Arc::default()));
+            self.create_child(&self.parent, self.parent.round.next(), Default::default()).header;
+        self.broadcast_message(&create_message(self.create_handover(), Default::default()));
     }
 
     /// Proposes `block_count` empty blocks, and returns their commit certificates unsent.
@@ -56,7 +56,7 @@ impl ScriptedLeader {
         let mut commits = BTreeMap::<Round, _>::new();
         for step in 0..block_count + 10 {
             if step < block_count {
-                self.propose_block(Arc::default());
+                self.propose_block(Default::default());
             }
             self.simulation.run_for(STEP)?;
             for certificate in self.collect_certificates() {
@@ -100,9 +100,9 @@ fn withheld_commits_do_not_postpone_the_timeout_after_a_handover() -> Outcome {
     let switch =
         Switch { handoff: view.summary.handoff.clone().unwrap(), readiness: Default::default() };
     let command = Some(ReconfigurationCommand::Switch(Arc::new(switch)));
-    leader.propose_block(Arc::new(Payload { command, ..Payload::default() }));
+    leader.propose_block(SharedPayload::from(Payload { command, ..Payload::default() }));
     let header = Header { height: leader.parent.get_switch_boundary(), ..leader.create_handover() };
-    leader.broadcast_message(&create_message(header, Arc::default()));
+    leader.broadcast_message(&create_message(header, Default::default()));
     for commit in &commits {
         leader.simulation.run_for(TOLERATED_DELAY)?;
         leader.broadcast_certificate(commit);
@@ -116,7 +116,7 @@ const ONE_TIMEOUT_LATENCY: Duration = Duration::from_millis(550);
 #[test]
 fn a_silent_leader_without_standbys_costs_one_timeout() -> Outcome {
     let mut leader = ScriptedLeader::start_term()?;
-    leader.propose_block(Arc::default());
+    leader.propose_block(Default::default());
     leader.commit_proposals()?;
     leader.start_probes();
     leader.finish_probes(ONE_TIMEOUT_LATENCY)
@@ -125,7 +125,7 @@ fn a_silent_leader_without_standbys_costs_one_timeout() -> Outcome {
 #[test]
 fn a_handover_without_a_certificate_does_not_postpone_the_timeout() -> Outcome {
     let mut leader = ScriptedLeader::start_term()?;
-    leader.propose_block(Arc::default());
+    leader.propose_block(Default::default());
     leader.commit_proposals()?;
     leader.start_probes();
     leader.simulation.run_for(Duration::from_millis(320))?;
@@ -136,12 +136,12 @@ fn a_handover_without_a_certificate_does_not_postpone_the_timeout() -> Outcome {
 #[test]
 fn a_handover_that_reaches_only_the_successor_costs_one_timeout() -> Outcome {
     let mut leader = ScriptedLeader::start_term()?;
-    leader.propose_block(Arc::default());
+    leader.propose_block(Default::default());
     leader.commit_proposals()?;
     leader.start_probes();
     let header = leader.create_handover();
     let successor = leader.simulation.find_node(header.next_leader).unwrap();
-    let bytes = encode(&create_message(header, Arc::default()));
+    let bytes = encode(&create_message(header, Default::default()));
     leader.simulation.inject_message(BYZANTINE_NODE, successor, Channel::Consensus, bytes);
     leader.finish_probes(ONE_TIMEOUT_LATENCY)
 }
@@ -149,7 +149,7 @@ fn a_handover_that_reaches_only_the_successor_costs_one_timeout() -> Outcome {
 #[test]
 fn full_blocks_without_a_certificate_do_not_postpone_the_timeout_by_seconds() -> Outcome {
     let mut leader = ScriptedLeader::start_term()?;
-    let payload = Arc::new(create_full_payload(&leader.simulation));
+    let payload = SharedPayload::from(create_full_payload(&leader.simulation));
     leader.start_probes();
     (0..10).for_each(|_| leader.propose_block(payload.clone()));
     leader.finish_probes(MAX_LATENCY)
@@ -165,9 +165,9 @@ fn items_that_are_only_in_orphaned_blocks_become_overdue() -> Outcome {
         && count_timeouts(&leader.simulation) == initial_timeout_count
     {
         // The sibling arrives below the tip, so it gets no vote.
-        let payload = Arc::new(std::mem::take(&mut leader.inbox.borrow_mut().forwarded));
+        let payload = SharedPayload::from(std::mem::take(&mut leader.inbox.borrow_mut().forwarded));
         let sibling = leader.create_child(&leader.parent, leader.parent.round.next(), payload);
-        (0..2).for_each(|_| leader.propose_block(Arc::default()));
+        (0..2).for_each(|_| leader.propose_block(Default::default()));
         leader.broadcast_message(&create_message(sibling.header, sibling.payload));
         leader.commit_proposals()?;
         leader.simulation.run_for(Duration::from_millis(60))?;
@@ -178,13 +178,13 @@ fn items_that_are_only_in_orphaned_blocks_become_overdue() -> Outcome {
 #[test]
 fn a_leader_cannot_take_the_next_term_as_the_standby_of_an_uninformed_successor() -> Outcome {
     let mut leader = ScriptedLeader::start_term()?;
-    leader.propose_block(Arc::default());
+    leader.propose_block(Default::default());
     leader.commit_proposals()?;
     let handover = leader.create_handover();
     let successor = leader.simulation.find_node(handover.next_leader).unwrap();
-    let claim = leader.create_child(&handover, handover.round.next(), Arc::default()).header;
+    let claim = leader.create_child(&handover, handover.round.next(), Default::default()).header;
     let mut messages =
-        [handover, claim.clone()].map(|it| create_message(it, Arc::default())).to_vec();
+        [handover, claim.clone()].map(|it| create_message(it, Default::default())).to_vec();
     if let Message::Proposal { proposal, .. } = &mut messages[0] {
         proposal.routing.standbys = vec![claim.proposer];
     }
@@ -212,7 +212,7 @@ fn check_conflicting_handovers(
     delay: Duration,
 ) -> Outcome {
     let mut leader = ScriptedLeader::start_term()?;
-    leader.propose_block(Arc::default());
+    leader.propose_block(Default::default());
     leader.commit_proposals()?;
     let mut handover = leader.create_handover();
     let next_term = handover.round.get_term().next();
@@ -221,14 +221,14 @@ fn check_conflicting_handovers(
         Vec::from_iter(candidates[..2].iter().map(|index| leader.simulation.find_node(*index)));
     let victim = HONEST_NODES.into_iter().find(|node| !proposers.contains(&Some(*node))).unwrap();
     handover.next_leader = select_successor(&handover);
-    let bytes = encode(&create_message(handover, Arc::default()));
+    let bytes = encode(&create_message(handover, Default::default()));
     leader.simulation.inject_message(BYZANTINE_NODE, victim, Channel::Consensus, bytes);
     let ends_at = leader.simulation.get_time() + delay;
     while leader.simulation.get_time() < ends_at {
-        leader.propose_block(Arc::default());
+        leader.propose_block(Default::default());
         leader.commit_proposals()?;
     }
-    leader.broadcast_message(&create_message(leader.create_handover(), Arc::default()));
+    leader.broadcast_message(&create_message(leader.create_handover(), Default::default()));
     let complainants =
         filter_with_state(&mut leader.simulation, move |nodes: &mut BTreeSet<_>, packet| {
             if let Some(ConsensusMessage::Complaint(complaint)) =
@@ -263,7 +263,7 @@ fn assert_p99_with_padding(block_interval: Duration) {
         (config.regions, config.chain.stakes) = (Some(Regions::load_benchmark()), vec![1; 5]);
     })
     .unwrap();
-    let padding = Arc::new(create_full_payload(&leader.simulation));
+    let padding = SharedPayload::from(create_full_payload(&leader.simulation));
     let started_at = leader.simulation.get_time();
     let initial_timeout_count = count_timeouts(&leader.simulation);
     let (mut commits, mut nonces) = (VecDeque::new(), BTreeSet::new());
@@ -274,7 +274,7 @@ fn assert_p99_with_padding(block_interval: Duration) {
             next_block_age += block_interval;
             let mut payload = std::mem::take(&mut leader.inbox.borrow_mut().forwarded);
             payload.transactions.retain(|transfer| nonces.insert(transfer.body.nonce));
-            leader.propose_block(Arc::new(payload));
+            leader.propose_block(SharedPayload::from(payload));
             leader.propose_block(padding.clone());
         }
         for certificate in leader.collect_certificates() {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use handoff_storage::{History, JournalRecord, MemoryDisk, Recovered, Storage, StorageError};
+use handoff_types::SharedPayload;
 use handoff_types::merkle::{Frontier, compute_proof_root};
 use handoff_types::*;
 
@@ -118,7 +119,10 @@ pub fn build_chain(count: u64, epoch_length: u64) -> Vec<Block> {
             ..Header::default()
         };
         parent.target = header.compute_vote_target();
-        Block { header, payload: Arc::new(Payload { transactions, ..Payload::default() }) }
+        Block {
+            header,
+            payload: SharedPayload::from(Payload { transactions, ..Payload::default() }),
+        }
     };
     (1..=count).map(build_block).collect()
 }

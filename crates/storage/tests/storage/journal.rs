@@ -3,6 +3,7 @@ use std::sync::Arc;
 use handoff_storage::{
     Journal, JournalRecord, MemoryDisk, Recovered, SPLIT_PAGE_BYTES, Storage, StorageError,
 };
+use handoff_types::SharedPayload;
 use handoff_types::*;
 
 use crate::fixtures::*;
@@ -270,8 +271,10 @@ fn a_commit_record_of_32_mib_is_split_into_pages_that_prove_themselves() {
     let body = TransactionBody { sender, nonce: Nonce(0), expires_at_ms: 0, action };
     let transaction = Transaction { body, signature: Default::default() };
     let count = (32usize << 20).div_ceil(100 * get_encoded_size(&transaction));
-    root.payload =
-        Arc::new(Payload { transactions: vec![transaction; count], ..Payload::default() });
+    root.payload = SharedPayload::from(Payload {
+        transactions: vec![transaction; count],
+        ..Payload::default()
+    });
     let chain = build_branch(&root, 0, 2, 102);
     let journal = open_storage(&MemoryDisk::with_segment_bytes(32 << 20)).journal;
     append_blocks(&journal, &chain[..100]);
@@ -312,7 +315,7 @@ fn stored_block_above_a_decoding_limit_is_dropped_without_the_later_records() {
     let (disk, chain) = (MemoryDisk::new(), build_chain(2, 100));
     let journal = open_storage(&disk).journal;
     let barriers = vec![Barrier::default(); limits::MAX_BARRIERS_PER_BLOCK + 1];
-    let payload = Arc::new(Payload { barriers, ..Payload::default() });
+    let payload = SharedPayload::from(Payload { barriers, ..Payload::default() });
     journal.append(&JournalRecord::Block(Block { payload, ..chain[1].clone() })).unwrap();
     record_vote(&journal, &chain, 0).unwrap();
     drop(journal);

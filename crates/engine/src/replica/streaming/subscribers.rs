@@ -176,7 +176,8 @@ mod tests {
     fn list_page_heights(payload_bytes: usize) -> Vec<(Vec<u64>, Vec<u64>)> {
         let build_header = |height| Header { height: Height(height), ..Header::default() };
         let barriers = vec![Barrier::default(); payload_bytes / size_of::<Barrier>()];
-        let payload = std::sync::Arc::new(Payload { barriers, ..Payload::default() });
+        let payload =
+            handoff_types::SharedPayload::from(Payload { barriers, ..Payload::default() });
         let build_block = |height| Block { header: build_header(height), payload: payload.clone() };
         let proof = CommitProof { descendants: vec![build_header(4)], ..CommitProof::default() };
         let committed = CommittedBlocks { blocks: (1..=3).map(build_block).collect(), proof };
