@@ -107,10 +107,13 @@ impl Chain {
             || (is_time_ahead && head.height.0.is_multiple_of(interval_blocks));
         match transition {
             EpochTransition::LeadersSelected => {
-                state.application.record_placement(&state.machine.state);
+                state.application.get_validator_policy_mut().record_placement(&state.machine.state);
             }
             EpochTransition::EpochEntered { ended } => {
-                let changed = state.application.get_changed_parameters(ended.epoch.next());
+                let changed = state
+                    .application
+                    .get_validator_policy()
+                    .get_changed_parameters(ended.epoch.next());
                 state.parameters = changed.unwrap_or(&state.parameters).clone();
                 state.ended_epochs.push_item(*ended);
                 has_checkpoint = true;
@@ -198,19 +201,24 @@ impl BlockExecutor for Executor<'_> {
     }
 
     fn select_next_validators(&self) -> ValidatorSet {
-        self.application.select_next_validators()
+        self.application.get_validator_policy().get_pending_set().build_validator_set()
     }
 
     fn is_freeze_requested(&self, epoch: Epoch) -> bool {
-        self.application.is_freeze_requested(epoch)
+        self.application.get_validator_policy().is_freeze_requested(epoch)
     }
 
     fn take_dropped_validators(&mut self) -> Vec<AccountId> {
-        self.application.take_dropped_validators()
+        self.application.get_validator_policy_mut().take_dropped_validators()
     }
 
     fn take_replacement_set(&mut self) -> Option<ValidatorSet> {
-        self.application.take_replacement_set()
+        Some(
+            self.application
+                .get_validator_policy_mut()
+                .take_replacement_set()?
+                .build_validator_set(),
+        )
     }
 
     fn execute_transactions(

@@ -23,7 +23,8 @@ mod snapshot;
 mod vector;
 
 pub use application::{
-    Application, ApplicationChunks, ApplicationLayout, ExecutionContext, Refusal, Spending,
+    Admission, Application, ApplicationChunks, ApplicationLayout, Execution, ExecutionContext,
+    Persistence, ProvenSet, ProvenValidator, Refusal, Spending, ValidatorPolicy, ValueCache,
 };
 pub use buffered_vector::BufferedVector;
 pub use builder::{SnapshotBuilder, SnapshotError};

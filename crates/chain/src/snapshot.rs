@@ -15,6 +15,7 @@ use crate::replay::Buckets;
 use crate::segment::ITEM_BYTES;
 use crate::{
     Application, ApplicationLayout, ExecutionContext, Hashed, MerkleVector, Refusal, Spending,
+    ValidatorPolicy,
 };
 
 const SUMMARIES_PER_PAGE: usize = 2;
@@ -48,7 +49,7 @@ impl Snapshot {
     /// Returns the parameters of the next epoch, which are final from the freeze on.
     pub fn get_next_parameters(&self) -> &Parameters {
         let epoch = self.get_view().get_epoch().next();
-        self.application.get_changed_parameters(epoch).unwrap_or(&self.parameters)
+        self.get_validator_policy().get_changed_parameters(epoch).unwrap_or(&self.parameters)
     }
 
     pub fn get_head(&self) -> ChainHead {
@@ -82,13 +83,17 @@ impl Snapshot {
         (self.application.as_ref() as &dyn Any).downcast_ref()
     }
 
+    pub fn get_validator_policy(&self) -> &dyn ValidatorPolicy {
+        self.application.get_validator_policy()
+    }
+
     pub fn get_application_layout(&self) -> ApplicationLayout {
         self.application.get_layout()
     }
 
     /// Returns the members of the set that the next freeze will copy.
     pub fn list_pending_validators(&self) -> Vec<&Validator> {
-        self.application.list_pending_validators()
+        self.get_validator_policy().get_pending_set().values().collect()
     }
 
     /// See [`Application::query_state`].
@@ -107,7 +112,7 @@ impl Snapshot {
         }
     }
 
-    /// See [`Application::get_paid_fee`].
+    /// See [`crate::Admission::get_paid_fee`].
     pub fn get_paid_fee(&self, entry: &LogEntry) -> Option<Amount> {
         self.application.get_paid_fee(&self.get_context(), entry)
     }
@@ -117,17 +122,17 @@ impl Snapshot {
         check_transaction(&*self.application, &self.get_context(), transaction)
     }
 
-    /// See [`Application::get_bound_signature_epoch`].
+    /// See [`ValidatorPolicy::get_bound_signature_epoch`].
     pub fn get_bound_signature_epoch(&self) -> Option<Epoch> {
-        self.application.get_bound_signature_epoch()
+        self.get_validator_policy().get_bound_signature_epoch()
     }
 
-    /// See [`Application::get_spending`].
+    /// See [`crate::Admission::get_spending`].
     pub fn get_spending(&self, transaction: &Transaction) -> Option<Spending> {
         self.application.get_spending(&self.get_context(), &transaction.body)
     }
 
-    /// See [`Application::predict_rejection`].
+    /// See [`crate::Admission::predict_rejection`].
     pub fn predict_rejection(&self, transaction: &Transaction) -> bool {
         self.application.predict_rejection(&self.get_context(), &transaction.body)
     }

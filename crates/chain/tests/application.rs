@@ -2,17 +2,16 @@
 #![allow(clippy::unwrap_used)]
 
 use std::convert::Infallible;
-use std::sync::Arc;
 
 use handoff_chain::{
-    Application, ApplicationChunks, ApplicationLayout, Chain, Chunk, ChunkId, ExecutionContext,
-    Hashed, MerkleVector, Refusal, SnapshotBuilder,
+    Admission, Application, ApplicationChunks, ApplicationLayout, Chain, Chunk, ChunkId, Execution,
+    ExecutionContext, Hashed, MerkleVector, Persistence, ProvenSet, Refusal, SnapshotBuilder,
+    ValidatorPolicy,
 };
 use handoff_ledger::Ledger;
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
 use handoff_types::{
     AccountId, Amount, DecodeError, Epoch, Genesis, GenesisError, Outcome, Term, TransactionBody,
-    Validator, ValidatorSet,
 };
 
 type Senders = MerkleVector<AccountId, 8>;
@@ -20,7 +19,7 @@ type Senders = MerkleVector<AccountId, 8>;
 /// Lists the sender of each transaction. The validators never change.
 #[derive(Clone)]
 struct SenderList {
-    validators: Arc<Hashed<ValidatorSet>>,
+    validators: ProvenSet,
     senders: Senders,
 }
 
@@ -32,10 +31,21 @@ impl Application for SenderList {
     }
 
     fn from_genesis(genesis: &Genesis, _: &[(AccountId, Amount)]) -> Result<Self, GenesisError> {
-        let validators = ValidatorSet::clone(&genesis.spec.build_session()?.recipients);
-        Ok(Self { validators: Hashed::new(validators), senders: Senders::default() })
+        Ok(Self { validators: ProvenSet::from_genesis(genesis)?, senders: Senders::default() })
     }
 
+    fn get_validator_policy(&self) -> &dyn ValidatorPolicy {
+        &self.validators
+    }
+
+    fn get_validator_policy_mut(&mut self) -> &mut dyn ValidatorPolicy {
+        &mut self.validators
+    }
+}
+
+impl Admission for SenderList {}
+
+impl Execution for SenderList {
     fn check_transaction(&self, _: &ExecutionContext, _: &TransactionBody) -> Result<(), Refusal> {
         Ok(())
     }
@@ -44,15 +54,9 @@ impl Application for SenderList {
         self.senders.push_item(body.sender);
         Outcome::Transferred
     }
+}
 
-    fn select_next_validators(&self) -> ValidatorSet {
-        ValidatorSet::clone(&self.validators)
-    }
-
-    fn list_pending_validators(&self) -> Vec<&Validator> {
-        self.validators.get_members().iter().collect()
-    }
-
+impl Persistence for SenderList {
     fn take_snapshot(&self) -> Box<dyn Application> {
         Box::new(self.clone())
     }
@@ -65,7 +69,9 @@ impl Application for SenderList {
 
     fn get_chunk(&self, id: ChunkId) -> Option<Chunk> {
         match id {
-            ChunkId::ApplicationValue => Some(Chunk::from_value(&self.validators)),
+            ChunkId::ApplicationValue => {
+                Some(Chunk::from_value(&Hashed::new(self.validators.clone())))
+            }
             ChunkId::ApplicationTable(index) => self.senders.get_chunk(index),
             _ => None,
         }
@@ -73,14 +79,14 @@ impl Application for SenderList {
 
     fn decode_chunk(id: ChunkId, bytes: &[u8]) -> Result<Chunk, DecodeError> {
         match id {
-            ChunkId::ApplicationValue => Chunk::decode_value::<ValidatorSet>(bytes),
+            ChunkId::ApplicationValue => Chunk::decode_value::<ProvenSet>(bytes),
             _ => Senders::decode_chunk(bytes),
         }
     }
 
     fn restore_snapshot(chunks: ApplicationChunks, _: Option<&Self>) -> Option<Self> {
         Some(Self {
-            validators: chunks.value.into_value()?,
+            validators: ProvenSet::clone(&*chunks.value.into_value::<ProvenSet>()?),
             senders: Senders::from_chunks(chunks.table)?,
         })
     }

@@ -4,16 +4,18 @@
 //! In a snapshot, the value is the [`Membership`], the table holds the rows and the queue is empty.
 
 use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{
-    Application, ApplicationChunks, ApplicationLayout, Chunk, ChunkId, ExecutionContext, HashIndex,
-    Hashed, MerkleVector, Refusal,
+    Admission, Application, ApplicationChunks, ApplicationLayout, Chunk, ChunkId, Execution,
+    ExecutionContext, HashIndex, Hashed, MerkleVector, Persistence, ProvenSet, Refusal,
+    ValidatorPolicy,
 };
 use handoff_types::{
     AccountId, Action, Amount, DecodeError, Feature, Genesis, GenesisError, Hash, Outcome,
-    Rejection, TransactionBody, Validator, ValidatorSet, hash_balances,
+    Rejection, TransactionBody, ValidatorSet, hash_balances,
 };
 use parking_lot::RwLock;
 
@@ -33,7 +35,25 @@ pub enum StoreError {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Membership {
     writers: BTreeSet<AccountId>,
-    pending_set: ValidatorSet,
+    #[borsh(serialize_with = "write_members", deserialize_with = "read_members")]
+    pending_set: ProvenSet,
+}
+
+/// The set is stored as a list, whereas a [`ProvenSet`] encodes as a map.
+fn write_members(set: &ProvenSet, writer: &mut impl Write) -> io::Result<()> {
+    Vec::from_iter(set.values()).serialize(writer)
+}
+
+fn read_members(reader: &mut impl Read) -> io::Result<ProvenSet> {
+    let set = ValidatorSet::deserialize_reader(reader)?;
+    let pairs = Vec::from_iter(set.get_members().iter().map(|member| (member.account, member)));
+    borsh::from_slice(&borsh::to_vec(&pairs)?)
+}
+
+impl ValidatorPolicy for KeyValueStore {
+    fn get_pending_set(&self) -> &ProvenSet {
+        &self.membership.pending_set
+    }
 }
 
 /// Clones share all data, so a snapshot takes constant time.
@@ -70,17 +90,15 @@ impl KeyValueStore {
     }
 
     fn remove_validator(&mut self, context: &ExecutionContext, account: &AccountId) -> Outcome {
-        let mut members = self.membership.pending_set.get_members().to_vec();
-        if members.extract_if(.., |member| member.account == *account).count() == 0 {
+        let pending_set = &self.membership.pending_set;
+        if !pending_set.contains_key(account) {
             return Outcome::Rejected(Rejection::NotValidator);
         }
-        match ValidatorSet::new(members) {
-            Ok(set) if set.get_members().len() >= context.parameters.min_validators as usize => {
-                Hashed::make_mut(&mut self.membership).pending_set = set;
-                Outcome::StakeChanged { effective_epoch: context.epoch_state.get_effective_epoch() }
-            }
-            _ => Outcome::Rejected(Rejection::TooFewValidators),
+        if pending_set.len() <= usize::from(context.parameters.min_validators).max(1) {
+            return Outcome::Rejected(Rejection::TooFewValidators);
         }
+        Hashed::make_mut(&mut self.membership).pending_set.remove_member(account);
+        Outcome::StakeChanged { effective_epoch: context.epoch_state.get_effective_epoch() }
     }
 }
 
@@ -101,19 +119,35 @@ impl Application for KeyValueStore {
         }
         let membership = Membership {
             writers: balances.iter().map(|(account, _)| *account).collect(),
-            pending_set: ValidatorSet::clone(&genesis.spec.build_session()?.recipients),
+            pending_set: ProvenSet::from_genesis(genesis)?,
         };
         Ok(Self::new(Hashed::new(membership), Rows::default()))
     }
 
+    fn get_validator_policy(&self) -> &dyn ValidatorPolicy {
+        self
+    }
+
+    fn get_validator_policy_mut(&mut self) -> &mut dyn ValidatorPolicy {
+        self
+    }
+
+    /// It also finds the invalid keys that blocks of earlier releases stored.
+    fn query_state(&self, key: &str) -> Option<String> {
+        self.find_row(&pad_key(key)?).map(|(_, value)| value.into())
+    }
+}
+
+impl Admission for KeyValueStore {}
+
+impl Execution for KeyValueStore {
     fn check_transaction(
         &self,
         _context: &ExecutionContext,
         body: &TransactionBody,
     ) -> Result<(), Refusal> {
         let Membership { writers, pending_set } = &**self.membership;
-        let is_known =
-            writers.contains(&body.sender) || pending_set.find_account(&body.sender).is_some();
+        let is_known = writers.contains(&body.sender) || pending_set.contains_key(&body.sender);
         if is_known { Ok(()) } else { Err(Refusal::UnknownSender(body.sender)) }
     }
 
@@ -137,20 +171,9 @@ impl Application for KeyValueStore {
             _ => Outcome::Rejected(Rejection::NoEffect),
         }
     }
+}
 
-    fn select_next_validators(&self) -> ValidatorSet {
-        self.membership.pending_set.clone()
-    }
-
-    fn list_pending_validators(&self) -> Vec<&Validator> {
-        self.membership.pending_set.get_members().iter().collect()
-    }
-
-    /// It also finds the invalid keys that blocks of earlier releases stored.
-    fn query_state(&self, key: &str) -> Option<String> {
-        self.find_row(&pad_key(key)?).map(|(_, value)| value.into())
-    }
-
+impl Persistence for KeyValueStore {
     fn take_snapshot(&self) -> Box<dyn Application> {
         Box::new(self.clone())
     }

@@ -6,16 +6,15 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_chain::{ExecutionContext, Hashed, Refusal};
+use handoff_chain::{ExecutionContext, Refusal};
 use handoff_types::{
     AccountId, Amount, Epoch, Feature, FreeAction, LogEntry, Outcome, Position, PublicKey,
     Rejection, TransactionBody,
 };
 
-use crate::owners::EpochSet;
-use crate::staking::require;
 use crate::{Ledger, legacy};
 
 /// Receives the fees. Its key has small order, so nobody can spend them.
@@ -69,14 +68,14 @@ impl Ledger {
         entry: &LogEntry,
     ) -> Option<Amount> {
         let fee = self.find_epoch_fee(context, entry.epoch)?;
-        match self.staking.value.extension.fees.first_position {
+        match self.records.fees.first_position {
             _ if fee.0 == 0 => Some(fee),
             Some(first_position) if entry.position >= first_position => {
                 if !is_allowance_eligible(entry) {
                     return Some(fee);
                 }
                 let id = entry.transaction.body.compute_id(&context.epoch_state.session.chain_id);
-                let is_paid = self.staking.value.paid_entries.is_paid(entry.timestamp_ms, id)?;
+                let is_paid = self.records.paid_entries.is_paid(entry.timestamp_ms, id)?;
                 (entry.position.0 < context.log_size).then_some(if is_paid {
                     fee
                 } else {
@@ -105,7 +104,7 @@ impl Ledger {
         context: &ExecutionContext,
         sender: &AccountId,
     ) -> Vec<FreeAction> {
-        let offers = self.staking.get_owners().offers.keys();
+        let offers = self.staking.get_ownership_offers().keys();
         let acceptances = offers.map(|account| FreeAction::AcceptOwnership { account: *account });
         let actions = [FreeAction::Vote, FreeAction::Withdraw, FreeAction::RotateKeys];
         let is_free = |action: &FreeAction| {
@@ -121,26 +120,20 @@ impl Ledger {
         sender: &AccountId,
         action: FreeAction,
     ) -> Result<AccountId, Rejection> {
-        let (state, owners) = (context.epoch_state, self.staking.get_owners());
-        let is_owner = match (action, EpochSet::get_frozen(state)) {
-            (FreeAction::AcceptOwnership { account }, _) => {
-                require(owners.offers.get(&account) == Some(sender), Rejection::NoOwnershipOffer)?;
-                let is_own_allowance = context.has_feature(Feature::NewOwnerAllowance);
-                return Ok(if is_own_allowance { *sender } else { account });
+        self.staking.authorize_action(context, sender, action)?;
+        Ok(match action {
+            FreeAction::AcceptOwnership { account }
+                if !context.has_feature(Feature::NewOwnerAllowance) =>
+            {
+                account
             }
-            (FreeAction::Vote, _) => {
-                owners.find_member(EpochSet::get_current(state), sender).is_some()
-            }
-            (FreeAction::Withdraw, Some(frozen_set)) => (owners.find_member(frozen_set, sender))
-                .is_some_and(|member| !self.dropped_accounts.contains(&member.account)),
-            _ => self.staking.value.pending_set.contains_key(sender),
-        };
-        require(is_owner, Rejection::NotValidator).map(|()| *sender)
+            _ => *sender,
+        })
     }
 
     /// Returns the chain time from which the allowance of `owner` has a free entry.
     fn get_free_entry_time_ms(&self, owner: &AccountId) -> u64 {
-        let refill_time_ms = self.staking.value.extension.fees.refill_times_ms.get(owner);
+        let refill_time_ms = self.records.fees.refill_times_ms.get(owner);
         let burst_ms = (MAX_FREE_ENTRY_COUNT - 1) * FREE_ENTRY_INTERVAL_MS;
         refill_time_ms.map_or(0, |time_ms| time_ms.saturating_sub(burst_ms))
     }
@@ -187,8 +180,8 @@ impl Ledger {
                 self.collect_fee(&body.sender, fee).expect("the payment was checked");
                 if matches!(authorization, Ok(Some(_))) {
                     let id = body.compute_id(&context.epoch_state.session.chain_id);
-                    let value = Hashed::make_mut(&mut self.staking.value);
-                    value.paid_entries.insert_entry(context.timestamp_ms, id);
+                    let records = Arc::make_mut(&mut self.records);
+                    records.paid_entries.insert_entry(context.timestamp_ms, id);
                 }
             }
         }
@@ -204,7 +197,7 @@ impl Ledger {
     }
 
     fn consume_allowance(&mut self, owner: AccountId, timestamp_ms: u64) {
-        let fees = &mut Hashed::make_mut(&mut self.staking.value).extension.fees;
+        let fees = &mut Arc::make_mut(&mut self.records).fees;
         fees.refill_times_ms.retain(|_, refill_time_ms| *refill_time_ms > timestamp_ms);
         let refill_time_ms = fees.refill_times_ms.entry(owner).or_insert(timestamp_ms);
         *refill_time_ms = refill_time_ms.saturating_add(FREE_ENTRY_INTERVAL_MS);
@@ -213,8 +206,8 @@ impl Ledger {
     /// Adds the current epoch's fee to the history if it has changed.
     pub(crate) fn record_fee(&mut self, context: &ExecutionContext) {
         let (epoch, fee) = (context.epoch_state.get_epoch(), context.parameters.transaction_fee);
-        if self.staking.value.extension.fees.find_recorded_fee(epoch) != Some(fee) {
-            Hashed::make_mut(&mut self.staking.value).extension.fees.history.insert(epoch, fee);
+        if self.records.fees.find_recorded_fee(epoch) != Some(fee) {
+            Arc::make_mut(&mut self.records).fees.history.insert(epoch, fee);
         }
     }
 }

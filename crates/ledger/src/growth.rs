@@ -4,7 +4,9 @@
 //! needs a first transfer whose minimum doubles with each further step. No amount exceeds 2^128, so
 //! the number of accounts is bounded, and a sender cannot raise the minimum above twice its own funds.
 
-use handoff_chain::{ExecutionContext, Hashed, Refusal};
+use std::sync::Arc;
+
+use handoff_chain::{ExecutionContext, Refusal};
 use handoff_types::{Action, Amount, Feature};
 
 use crate::Ledger;
@@ -21,11 +23,11 @@ impl Ledger {
 
     /// Starts the count of new accounts if the fee is 0, and ends it otherwise.
     pub(crate) fn update_initial_account_count(&mut self, context: &ExecutionContext) {
-        let old_count = self.staking.value.initial_account_count;
+        let old_count = self.records.initial_account_count;
         let is_free = context.parameters.transaction_fee.0 == 0;
         let count = is_free.then(|| old_count.unwrap_or(self.get_account_count()));
         if count != old_count {
-            Hashed::make_mut(&mut self.staking.value).initial_account_count = count;
+            Arc::make_mut(&mut self.records).initial_account_count = count;
         }
     }
 
@@ -35,7 +37,7 @@ impl Ledger {
         action: &Action,
     ) -> Result<(), Refusal> {
         let (Action::Transfer { recipient, amount, .. }, Some(initial_count)) =
-            (action, self.staking.value.initial_account_count)
+            (action, self.records.initial_account_count)
         else {
             return Ok(());
         };

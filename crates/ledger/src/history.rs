@@ -37,8 +37,7 @@ pub fn rewind_balance(
     entries: &[LogEntry],
 ) -> Result<Amount, RewindError> {
     let ledger = get_ledger(state);
-    let mut released = ledger.staking.releases.iter_from(0).take(ledger.staking.released_count);
-    if released.any(|release| release.account == *account) {
+    if ledger.staking.iter_released().any(|release| release.account == *account) {
         return Err(RewindError::ReleasedStake);
     }
     if *account == FEE_ACCOUNT && ledger.accounts.has_account(account) {

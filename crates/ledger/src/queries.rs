@@ -1,14 +1,10 @@
 //! Reading balances and stakes from a state.
 
-use std::collections::BTreeMap;
-
 use handoff_chain::Snapshot;
-use handoff_types::{
-    AccountId, Amount, Epoch, FreeAction, Parameters, Proposal, Stake, Validator, encode,
-};
+use handoff_staking::{GovernanceSummary, Unbonding};
+use handoff_types::{AccountId, Amount, FreeAction, Stake, Validator};
 
-use crate::drops::get_late_time_ms;
-use crate::{Ledger, Unbonding};
+use crate::Ledger;
 
 /// What one account owns. An account that never received anything has the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -18,37 +14,6 @@ pub struct Account {
     pub bonded_stake: Stake,
     /// Oldest first.
     pub unbondings: Vec<Unbonding>,
-}
-
-/// A proposal with the votes that count now.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct OpenProposal {
-    pub proposal: Proposal,
-    pub voters: Vec<AccountId>,
-    pub stake: Amount,
-    /// When its oldest vote expires.
-    pub expires_at_ms: u64,
-}
-
-/// What decides the outcome of the next vote or stake change.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct GovernanceSummary {
-    pub proposals: Vec<OpenProposal>,
-    pub admissions: Vec<(AccountId, Stake)>,
-    /// The parameters of each later epoch in which they change.
-    pub scheduled_parameters: Vec<(Epoch, Parameters)>,
-    pub min_stake: Stake,
-    /// The new and inactive stake of the pending set.
-    pub unproven_stake: Amount,
-    pub inactive_validators: Vec<AccountId>,
-    /// The displaced members that leave the pending set after the next freeze.
-    pub departing_validators: Vec<AccountId>,
-    /// The chain time from which members can be dropped, while the phase is `Frozen`.
-    pub late_at_ms: Option<u64>,
-    /// The chain time from which a member can withdraw, which each restart of the DKG postpones.
-    pub withdrawal_at_ms: Option<u64>,
-    /// Each owner that has offered its validator, with the account that may accept it.
-    pub ownership_offers: Vec<(AccountId, AccountId)>,
 }
 
 /// The getters of a state whose application is [`Ledger`]. They panic on any other state.
@@ -110,11 +75,11 @@ impl LedgerQueries for Snapshot {
     }
 
     fn iter_pending_set(&self) -> impl ExactSizeIterator<Item = &Validator> {
-        get_ledger(self).staking.value.pending_set.values()
+        get_ledger(self).staking.get_state().pending_set.values()
     }
 
     fn get_pending_validator(&self, account: &AccountId) -> Option<&Validator> {
-        get_ledger(self).staking.value.pending_set.get(account)
+        get_ledger(self).staking.get_state().pending_set.get(account)
     }
 
     fn list_free_actions(&self, account: &AccountId) -> Vec<FreeAction> {
@@ -122,39 +87,7 @@ impl LedgerQueries for Snapshot {
     }
 
     fn summarize_governance(&self) -> GovernanceSummary {
-        let (staking, state) = (&get_ledger(self).staking, self.get_view());
-        let (governance, context) = (&staking.value.governance, self.get_context());
-        let mut proposals = BTreeMap::new();
-        for (voter, stake, vote) in staking.value.iter_votes(context) {
-            let open = proposals.entry(encode(&vote.proposal)).or_insert_with(|| OpenProposal {
-                proposal: vote.proposal.clone(),
-                voters: Vec::new(),
-                stake: Amount(0),
-                expires_at_ms: u64::MAX,
-            });
-            open.voters.push(voter);
-            open.stake.0 += u128::from(stake.0);
-            open.expires_at_ms = open.expires_at_ms.min(vote.expires_at_ms);
-        }
-        let scheduled = governance.scheduled_parameters.range(state.get_epoch().next()..);
-        let unproven = (self.iter_pending_set())
-            .map(|member| staking.compute_unproven_stake(&context, (member.account, member)));
-        let members = state.get_validators().get_members().iter();
-        let inactive = members.filter(|member| staking.is_inactive(state, member));
-        GovernanceSummary {
-            proposals: proposals.into_values().collect(),
-            admissions: governance.admissions.clone().into_iter().collect(),
-            scheduled_parameters: scheduled.map(|(epoch, it)| (*epoch, it.clone())).collect(),
-            min_stake: staking.compute_min_stake(&context),
-            unproven_stake: Amount(unproven.sum()),
-            inactive_validators: inactive.map(|member| member.account).collect(),
-            departing_validators: (self.iter_pending_set().map(|member| member.account))
-                .filter(|account| staking.is_departing(account))
-                .collect(),
-            late_at_ms: get_late_time_ms(&context),
-            withdrawal_at_ms: get_ledger(self).get_withdrawal_time_ms(&context),
-            ownership_offers: staking.get_owners().offers.clone().into_iter().collect(),
-        }
+        get_ledger(self).staking.summarize_governance(self.get_context())
     }
 
     fn iter_balances(&self) -> impl Iterator<Item = (AccountId, Amount)> {

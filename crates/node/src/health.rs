@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use handoff_api::{AbsenceReason, DiskUsage};
 use handoff_engine::{Freshness, MemberIdentity, ReplicaInput, ReplicaStatus};
-use handoff_ledger::Ledger;
 use handoff_network::DuplicateProcess;
+use handoff_staking::Staking;
 use handoff_storage::{StorageError, ValidatorRecord};
 use handoff_types::{AccountId, ClockFault, PublicKey, Transport, Validator, ValidatorIndex};
 
@@ -80,11 +80,11 @@ fn is_recorded_validator(member: &MemberIdentity, record: &ValidatorRecord) -> b
 fn list_accounts_at_address(replica: &ReplicaStatus, record: &ValidatorRecord) -> Vec<AccountId> {
     let sets =
         [replica.view.get_validators()].into_iter().chain(replica.view.get_next_validators());
-    let ledger = replica.head_state.get_application::<Ledger>();
+    let staking = Staking::find_in_snapshot(&replica.head_state);
     (sets.flat_map(|set| set.get_members()).chain(replica.head_state.list_pending_validators()))
         .filter(|member| record.address.as_ref() == Some(&member.address))
         .map(|member| member.account)
-        .filter(|account| ledger.is_none_or(|ledger| ledger.has_changed_owner(account)))
+        .filter(|account| staking.is_none_or(|staking| staking.has_changed_owner(account)))
         .collect()
 }
 

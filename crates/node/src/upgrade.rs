@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 
 use handoff_chain::Chain;
 use handoff_engine::{EngineError, Options, read_chain};
-use handoff_ledger::{Ledger, list_pending_owners};
+use handoff_ledger::Ledger;
 use handoff_signer::Keyring;
+use handoff_staking::Staking;
 use handoff_storage::{
     FORMAT_VERSION, Storage, count_conversion_bytes, read_available_bytes, read_format_version,
 };
@@ -137,12 +138,12 @@ impl StoredState {
     }
 
     fn check_owners(&self) -> Result<(), UnmetPrecondition> {
-        let owners: Vec<_> =
-            list_pending_owners(&self.chain).iter().map(ToString::to_string).collect();
+        let (view, staking) = (self.chain.get_view(), Staking::find_in_snapshot(&self.chain));
+        let owners = staking.iter().flat_map(|staking| staking.list_pending_owners(view));
+        let owners: Vec<_> = owners.map(|owner| owner.to_string()).collect();
         if self.version != UNRECORDED_OWNERS_VERSION || owners.is_empty() {
             return Ok(());
         }
-        let view = self.chain.get_view();
         Err(UnmetPrecondition::new(
             "owner_change",
             format!(

@@ -4,7 +4,8 @@ use std::fmt::Debug;
 
 use handoff_chain::ChunkId;
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
-use handoff_ledger::{FEE_ACCOUNT, LedgerQueries, list_pending_owners};
+use handoff_ledger::{FEE_ACCOUNT, LedgerQueries};
+use handoff_staking::Staking;
 use handoff_types::Outcome::{Rejected, VoteRecorded};
 use handoff_types::{
     Action, Amount, Epoch, Outcome, ParameterChanges, Parameters, Proposal, ProtocolVersion,
@@ -351,9 +352,19 @@ fn can_vote_after_migration(actions: &[(u64, Action)], voter: u64) -> bool {
 /// Like [`can_vote_after_migration`], but upgrades only once no change of owner is listed as pending.
 fn can_vote_after_checked_upgrade(actions: &[(u64, Action)], voter: u64) -> bool {
     let mut chain = replace_owner_before_migration(actions);
-    assert!(list_pending_owners(&chain.ledger).contains(&derive_account(6)));
+    assert!(
+        Staking::find_in_snapshot(&chain.ledger)
+            .unwrap()
+            .list_pending_owners(chain.ledger.get_view())
+            .contains(&derive_account(6))
+    );
     chain.finish_epoch();
-    assert_eq!(list_pending_owners(&chain.ledger), [].into());
+    assert_eq!(
+        Staking::find_in_snapshot(&chain.ledger)
+            .unwrap()
+            .list_pending_owners(chain.ledger.get_view()),
+        [].into()
+    );
     can_vote_after_upgrade(chain, voter)
 }
 
@@ -412,7 +423,12 @@ fn joins_and_the_leaves_of_members_are_not_listed_as_changes_of_owner() {
     {
         assert_eq!(chain.commit_action(sender, action), expect_change(1));
     }
-    assert_eq!(list_pending_owners(&chain.ledger), [].into());
+    assert_eq!(
+        Staking::find_in_snapshot(&chain.ledger)
+            .unwrap()
+            .list_pending_owners(chain.ledger.get_view()),
+        [].into()
+    );
 }
 
 #[test]

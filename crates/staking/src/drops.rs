@@ -8,14 +8,13 @@
 //! current set. So no vote gives the next key to a minority or to unknown joiners by mistake.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_chain::{ExecutionContext, Hashed};
+use handoff_chain::{ExecutionContext, ProvenSet};
 use handoff_types::{
     AccountId, Epoch, Feature, Outcome, Phase, Proposal, Rejection, Threshold, Validator,
 };
 
-use crate::Ledger;
 use crate::owners::EpochSet;
-use crate::staking::require;
+use crate::{Staking, require};
 
 /// A handoff is late this long after its freeze, or after `epoch_duration_ms` if that is shorter.
 const LATE_HANDOFF_AGE_MS: u64 = 5000;
@@ -34,7 +33,7 @@ pub struct SessionRestart {
 #[derive(Clone)]
 pub struct Replacement {
     pub epoch: Epoch,
-    pub members: Vec<Validator>,
+    pub members: ProvenSet,
 }
 
 fn get_late_age_ms(context: &ExecutionContext) -> u64 {
@@ -70,10 +69,10 @@ pub fn expand_accounts(context: &ExecutionContext, accounts: &[AccountId]) -> Ve
     }
 }
 
-impl Ledger {
+impl Staking {
     fn get_restart(&self, context: &ExecutionContext) -> Option<SessionRestart> {
         let epoch = context.epoch_state.get_epoch().next();
-        self.staking.value.extension.session_restart.filter(|restart| restart.epoch == epoch)
+        self.state.session_restart.filter(|restart| restart.epoch == epoch)
     }
 
     /// Returns the chain time from which a member can withdraw. The withdrawals of one block share
@@ -94,29 +93,23 @@ impl Ledger {
         epoch: Epoch,
     ) -> Result<Outcome, Rejection> {
         let frozen_set = get_late_set(context, epoch, self.get_withdrawal_time_ms(context))?;
-        let (staking, owners) = (&self.staking, self.staking.get_owners());
+        let owners = self.get_owners();
         let member = owners.find_member(frozen_set, owner).ok_or(Rejection::NotValidator)?;
-        let parameters = staking.value.governance.get_set_parameters(context, epoch);
-        let pending_parameters = staking.value.governance.get_stake_parameters(context);
+        let parameters = self.state.governance.get_set_parameters(context, epoch);
+        let pending_parameters = self.state.governance.get_stake_parameters(context);
         let min_counts = [parameters.min_validators, pending_parameters.min_validators];
         let accounts = self.select_dropped(context, epoch, &[member.account], min_counts)?;
         require(!accounts.is_empty(), Rejection::NotValidator)?;
         if context.has_feature(Feature::WithdrawalLimits) {
-            match staking.value.pending_set.get(owner) {
+            match self.state.pending_set.get(owner) {
                 Some(pending) if context.has_feature(Feature::WithdrawalAsLeave) => {
-                    staking.check_leave(context, pending)?
+                    self.check_leave(context, pending)?
                 }
-                pending => staking.check_pending_change(context, pending, None)?,
+                pending => self.check_pending_change(context, pending, None)?,
             }
             let members = (owners.iter_members(frozen_set))
                 .filter(|(_, member)| !self.dropped_accounts.contains(&member.account));
-            staking.check_unproven_stake(
-                context,
-                parameters,
-                members,
-                Some((*owner, member)),
-                None,
-            )?;
+            self.check_unproven_stake(context, parameters, members, Some((*owner, member)), None)?;
         }
         self.drop_members(context, accounts);
         Ok(Outcome::StakeChanged { effective_epoch: epoch })
@@ -141,9 +134,9 @@ impl Ledger {
         let frozen_count = frozen_set.validators.get_members().len() - dropped_count;
         if !selected.is_empty() {
             require(frozen_count >= min_frozen_count.into(), Rejection::TooFewValidators)?;
-            let get_owner = |account: &_| self.staking.get_owners().get_owner(frozen_set, *account);
+            let get_owner = |account: &_| self.get_owners().get_owner(frozen_set, *account);
             let owners: Vec<_> = selected.iter().map(get_owner).collect();
-            self.staking.check_member_count(&owners, min_pending_count)?;
+            self.check_member_count(&owners, min_pending_count)?;
         }
         Ok(selected)
     }
@@ -167,19 +160,18 @@ impl Ledger {
         {
             return None;
         }
-        let (owners, current_set) =
-            (self.staking.get_owners(), EpochSet::get_current(context.epoch_state));
-        let (mut members, mut current_stake) = (Vec::new(), 0);
-        let joined_accounts = &self.staking.value.pending_changes.joined_accounts;
-        for member in self.staking.value.pending_set.values() {
+        let (owners, current_set) = (self.get_owners(), EpochSet::get_current(context.epoch_state));
+        let (mut members, mut current_stake) = (ProvenSet::default(), 0);
+        let joined_accounts = &self.state.pending_changes.joined_accounts;
+        for member in self.state.pending_set.iter_proven_members() {
             let is_unchanged = (owners.find_member(frozen_set, &member.account))
                 .filter(|old| is_remaining(old) && !joined_accounts.contains(&member.account))
                 .is_some_and(|old| old.keys == member.keys && old.address == member.address);
             if !is_unchanged && let Some(current) = owners.find_member(current_set, &member.account)
             {
-                members.push(member.clone());
+                members.insert_member(member.clone());
                 // Otherwise the next freeze could leave the pending set to a minority, or empty.
-                if !self.staking.is_departing(&member.account) {
+                if !self.is_departing(&member.account) {
                     current_stake += u128::from(current.stake.0);
                 }
             }
@@ -189,7 +181,7 @@ impl Ledger {
     }
 
     pub(crate) fn iter_replacement_members(&self) -> impl Iterator<Item = &Validator> {
-        self.replacement.iter().flat_map(|replacement| &replacement.members)
+        self.replacement.iter().flat_map(|replacement| replacement.members.values())
     }
 
     /// The epoch machine restarts the DKG after this block's transactions. A member of the
@@ -203,21 +195,21 @@ impl Ledger {
                 timestamp_ms: context.timestamp_ms,
                 backoff_ms: previous.unwrap_or(get_late_age_ms(context)).saturating_mul(2),
             };
-            Hashed::make_mut(&mut self.staking.value).extension.session_restart = Some(restart);
+            self.make_state_mut().session_restart = Some(restart);
         }
-        let get_owner = |account: &_| self.staking.get_owners().get_owner(frozen_set, *account);
+        let get_owner = |account: &_| self.get_owners().get_owner(frozen_set, *account);
         let mut owners: Vec<_> = accounts.iter().map(get_owner).collect();
         let kept_owners: Vec<_> =
             self.iter_replacement_members().map(|kept| kept.account).collect();
         if self.replacement.is_some() {
-            Hashed::make_mut(&mut self.staking.value).pending_changes.joined_accounts.clear();
+            self.make_state_mut().pending_changes.joined_accounts.clear();
         }
         owners.retain(|owner| !kept_owners.contains(owner));
         owners.iter().for_each(|owner| self.remove_member(context, *owner));
         if context.has_feature(Feature::ReleaseAtDrop) {
             // A release that precedes a change of owner belongs to the account in the frozen set.
             let accounts = accounts.iter().copied().chain(owners).chain(kept_owners).collect();
-            self.staking.advance_releases(&accounts, frozen_set.epoch);
+            self.advance_releases(&accounts, frozen_set.epoch);
         }
         self.dropped_accounts.extend(accounts);
     }

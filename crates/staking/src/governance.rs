@@ -6,16 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_chain::{ExecutionContext, Hashed};
+use handoff_chain::ExecutionContext;
 use handoff_types::{
     AccountId, Epoch, EpochState, Feature, Outcome, Parameters, Phase, Proposal, Rejection, Stake,
     Threshold,
 };
 
-use crate::Ledger;
 use crate::drops::{Replacement, expand_accounts};
 use crate::owners::EpochSet;
-use crate::staking::{StakingValue, require};
+use crate::{Staking, StakingState, require};
 
 /// A vote expires after this much chain time.
 pub(crate) const VOTE_LIFETIME_MS: u64 = 7 * 24 * 60 * 60 * 1000;
@@ -55,14 +54,14 @@ impl Vote {
     }
 }
 
-impl StakingValue {
+impl StakingState {
     /// Returns the votes that count now, with the owner and the stake of each.
-    pub fn iter_votes<'a>(
+    pub(crate) fn iter_votes<'a>(
         &'a self,
         context: ExecutionContext<'a>,
     ) -> impl Iterator<Item = (AccountId, Stake, &'a Vote)> {
         let current_set = EpochSet::get_current(context.epoch_state);
-        self.extension.owners.iter_members(current_set).flat_map(move |(owner, member)| {
+        self.owners.iter_members(current_set).flat_map(move |(owner, member)| {
             let votes = self.governance.votes.get(&owner).into_iter().flatten();
             let open_votes = votes.filter(move |vote| vote.is_open(&context));
             open_votes.map(move |vote| (owner, member.stake, vote))
@@ -84,7 +83,7 @@ impl Governance {
     }
 
     /// Returns the parameters that limit the validator set of `epoch`, which has not started.
-    pub fn get_set_parameters<'a>(
+    pub(crate) fn get_set_parameters<'a>(
         &'a self,
         context: &ExecutionContext<'a>,
         epoch: Epoch,
@@ -98,12 +97,15 @@ impl Governance {
     }
 
     /// Returns the parameters that limit a change of the pending set.
-    pub fn get_stake_parameters<'a>(&'a self, context: &ExecutionContext<'a>) -> &'a Parameters {
+    pub(crate) fn get_stake_parameters<'a>(
+        &'a self,
+        context: &ExecutionContext<'a>,
+    ) -> &'a Parameters {
         self.get_set_parameters(context, context.epoch_state.get_effective_epoch())
     }
 }
 
-impl Ledger {
+impl Staking {
     pub(crate) fn cast_vote(
         &mut self,
         context: &ExecutionContext,
@@ -111,29 +113,29 @@ impl Ledger {
         proposal: &Proposal,
     ) -> Result<Outcome, Rejection> {
         let current_set = EpochSet::get_current(context.epoch_state);
-        let voters = self.staking.get_owners().iter_members(current_set);
+        let voters = self.get_owners().iter_members(current_set);
         let voters: BTreeSet<_> = voters.map(|(owner, _)| owner).collect();
         require(voters.contains(&owner), Rejection::NotValidator)?;
         let effect = self.check_proposal(context, proposal)?;
 
-        let value = Hashed::make_mut(&mut self.staking.value);
-        value.governance.retain_votes(|voter, vote| {
+        let state = self.make_state_mut();
+        state.governance.retain_votes(|voter, vote| {
             let is_replaced = *voter == owner && vote.proposal == *proposal;
             vote.is_open(context) && voters.contains(voter) && !is_replaced
         });
-        let votes = value.governance.votes.entry(owner).or_default();
+        let votes = state.governance.votes.entry(owner).or_default();
         if votes.len() == MAX_VOTES_PER_OWNER {
             votes.remove(0);
         }
         let expires_at_ms = context.timestamp_ms.saturating_add(VOTE_LIFETIME_MS);
         votes.push(Vote { proposal: proposal.clone(), expires_at_ms });
 
-        let votes = value.iter_votes(*context).filter(|(.., vote)| vote.proposal == *proposal);
+        let votes = state.iter_votes(*context).filter(|(.., vote)| vote.proposal == *proposal);
         let stake: u128 = votes.map(|(_, stake, _)| u128::from(stake.0)).sum();
         if stake < current_set.validators.get_required_stake(Threshold::TwoThirds) {
             return Ok(Outcome::VoteRecorded);
         }
-        value.governance.retain_votes(|_, vote| vote.proposal != *proposal);
+        state.governance.retain_votes(|_, vote| vote.proposal != *proposal);
         Ok(Outcome::ProposalPassed { effective_epoch: self.execute_effect(context, effect) })
     }
 
@@ -145,10 +147,10 @@ impl Ledger {
     ) -> Result<Outcome, Rejection> {
         let is_match =
             |voter: &AccountId, vote: &Vote| *voter == owner && vote.proposal == *proposal;
-        let value = &self.staking.value;
-        let has_vote = value.iter_votes(*context).any(|(voter, _, vote)| is_match(&voter, vote));
+        let state = &self.state;
+        let has_vote = state.iter_votes(*context).any(|(voter, _, vote)| is_match(&voter, vote));
         require(has_vote, Rejection::NoEffect)?;
-        let governance = &mut Hashed::make_mut(&mut self.staking.value).governance;
+        let governance = &mut self.make_state_mut().governance;
         governance.retain_votes(|voter, vote| !is_match(voter, vote));
         Ok(Outcome::VoteRecorded)
     }
@@ -164,9 +166,9 @@ impl Ledger {
                 .filter(|set| {
                     !names_one_validator || set.validators.find_account(account).is_some()
                 })
-                .map(|set| self.staking.get_owners().get_owner(set, *account))
+                .map(|set| self.get_owners().get_owner(set, *account))
                 .chain([*account])
-                .filter(|owner| self.staking.value.pending_set.contains_key(owner))
+                .filter(|owner| self.state.pending_set.contains_key(owner))
                 .take(max_count)
         });
         BTreeSet::from_iter(selected).into_iter().collect()
@@ -178,7 +180,7 @@ impl Ledger {
         context: &ExecutionContext,
         proposal: &Proposal,
     ) -> Result<Effect, Rejection> {
-        let StakingValue { pending_set, governance, extension, .. } = &**self.staking.value;
+        let StakingState { pending_set, governance, requested_freeze_epoch, .. } = &*self.state;
         match proposal {
             // `min_validators` must not block this exit, since it changes only at a handoff.
             Proposal::Drop { epoch, accounts } => {
@@ -196,8 +198,8 @@ impl Ledger {
                 let owners = self.select_removed(context, accounts);
                 require(!owners.is_empty(), Rejection::NoEffect)?;
                 let min_count = governance.get_stake_parameters(context).min_validators;
-                self.staking.check_member_count(&owners, min_count)?;
-                self.staking.check_proven_member_remains(context, &owners)?;
+                self.check_member_count(&owners, min_count)?;
+                self.check_proven_member_remains(context, &owners)?;
                 Ok(Effect::Remove(owners))
             }
             Proposal::Admit { account, stake } => {
@@ -213,7 +215,7 @@ impl Ledger {
                 let pending = governance.get_pending_parameters(context);
                 let parameters = changes.apply_to(pending);
                 require(parameters != *pending, Rejection::NoEffect)?;
-                let member_count = self.staking.iter_remaining_members().count();
+                let member_count = self.iter_remaining_members().count();
                 let is_valid = match context.has_feature(Feature::CheckedValidatorLimits) {
                     true => changes.check_changes(pending, member_count).is_ok(),
                     false => parameters.validate().is_ok(),
@@ -223,11 +225,11 @@ impl Ledger {
             }
             Proposal::FreezeNow { epoch } => {
                 let is_active = is_active_epoch(context.epoch_state, *epoch);
-                let has_passed = extension.requested_freeze_epoch == Some(*epoch);
+                let has_passed = *requested_freeze_epoch == Some(*epoch);
                 require(is_active && !has_passed, Rejection::NoEffect).map(|()| Effect::FreezeNow)
             }
             Proposal::RequireBoundSignatures {} => {
-                let has_passed = self.staking.value.bound_signature_epoch.is_some();
+                let has_passed = self.state.bound_signature_epoch.is_some();
                 require(!has_passed, Rejection::NoEffect).map(|()| Effect::RequireBoundSignatures)
             }
         }
@@ -237,11 +239,11 @@ impl Ledger {
     fn execute_effect(&mut self, context: &ExecutionContext, effect: Effect) -> Epoch {
         let (epoch, effective_epoch) =
             (context.epoch_state.get_epoch(), context.epoch_state.get_effective_epoch());
-        let StakingValue { governance, extension, bound_signature_epoch, .. } =
-            Hashed::make_mut(&mut self.staking.value);
+        let StakingState { governance, requested_freeze_epoch, bound_signature_epoch, .. } =
+            self.make_state_mut();
         match effect {
             Effect::FreezeNow => {
-                extension.requested_freeze_epoch = Some(epoch);
+                *requested_freeze_epoch = Some(epoch);
                 epoch.next()
             }
             Effect::RequireBoundSignatures => *bound_signature_epoch.insert(effective_epoch),

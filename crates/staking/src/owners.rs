@@ -7,14 +7,13 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_chain::{ExecutionContext, Hashed};
+use handoff_chain::ExecutionContext;
 use handoff_types::{
     AccountId, Epoch, EpochState, Feature, Outcome, Rejection, Validator, ValidatorSet,
 };
 
-use crate::Ledger;
 use crate::governance::VOTE_LIFETIME_MS;
-use crate::staking::require;
+use crate::{Staking, require};
 
 /// The validator set of `epoch`.
 #[derive(Clone, Copy)]
@@ -25,25 +24,25 @@ pub struct EpochSet<'a> {
 
 impl<'a> EpochSet<'a> {
     /// Epoch 0 is its own predecessor.
-    pub fn get_previous(state: &'a EpochState) -> Self {
+    pub(crate) fn get_previous(state: &'a EpochState) -> Self {
         let epoch = Epoch(state.get_epoch().0.saturating_sub(1));
         Self { epoch, validators: &state.session.dealers }
     }
 
-    pub fn get_current(state: &'a EpochState) -> Self {
+    pub(crate) fn get_current(state: &'a EpochState) -> Self {
         Self { epoch: state.get_epoch(), validators: state.get_validators() }
     }
 
-    pub fn get_frozen(state: &'a EpochState) -> Option<Self> {
+    pub(crate) fn get_frozen(state: &'a EpochState) -> Option<Self> {
         Some(Self { epoch: state.get_epoch().next(), validators: state.get_next_validators()? })
     }
 
     /// Returns the set of the latest freeze.
-    pub fn get_latest(state: &'a EpochState) -> Self {
+    pub(crate) fn get_latest(state: &'a EpochState) -> Self {
         Self::get_frozen(state).unwrap_or(Self::get_current(state))
     }
 
-    pub fn iter_sets(state: &'a EpochState) -> impl Iterator<Item = Self> {
+    pub(crate) fn iter_sets(state: &'a EpochState) -> impl Iterator<Item = Self> {
         let sets = [Self::get_previous(state), Self::get_current(state)];
         sets.into_iter().chain(Self::get_frozen(state))
     }
@@ -60,12 +59,12 @@ pub struct Owners {
 
 impl Owners {
     /// Returns the present owner of the member that `set` names `account`.
-    pub fn get_owner(&self, set: EpochSet, account: AccountId) -> AccountId {
+    pub(crate) fn get_owner(&self, set: EpochSet, account: AccountId) -> AccountId {
         self.changed_owners.get(&(set.epoch, account)).copied().unwrap_or(account)
     }
 
     /// Returns the members of `set`, each after its present owner.
-    pub fn iter_members<'a>(
+    pub(crate) fn iter_members<'a>(
         &'a self,
         set: EpochSet<'a>,
     ) -> impl Iterator<Item = (AccountId, &'a Validator)> {
@@ -74,7 +73,11 @@ impl Owners {
     }
 
     /// Returns the member of `set` that belongs to `owner` now.
-    pub fn find_member<'a>(&self, set: EpochSet<'a>, owner: &AccountId) -> Option<&'a Validator> {
+    pub(crate) fn find_member<'a>(
+        &self,
+        set: EpochSet<'a>,
+        owner: &AccountId,
+    ) -> Option<&'a Validator> {
         let changes = self.changed_owners.iter().filter(|(_, new_owner)| *new_owner == owner);
         let mut accounts = changes.map(|((_, account), _)| account).chain([owner]);
         let account = accounts.find(|account| self.get_owner(set, **account) == *owner)?;
@@ -111,10 +114,10 @@ pub fn move_value<T>(
     }
 }
 
-impl Ledger {
+impl Staking {
     /// Whether the validator of `owner` has had another owner. Its lock stays after it has ended.
     pub fn has_changed_owner(&self, owner: &AccountId) -> bool {
-        self.staking.value.owner_lock_ends_ms.contains_key(owner)
+        self.state.owner_lock_ends_ms.contains_key(owner)
     }
 
     /// Nothing moves until `new_owner` accepts, so a mistyped account loses no stake.
@@ -124,16 +127,16 @@ impl Ledger {
         owner: AccountId,
         new_owner: AccountId,
     ) -> Result<Outcome, Rejection> {
-        let value = &self.staking.value;
-        if new_owner == owner && value.extension.owners.offers.contains_key(&owner) {
-            Hashed::make_mut(&mut self.staking.value).extension.owners.offers.remove(&owner);
+        let state = &self.state;
+        if new_owner == owner && state.owners.offers.contains_key(&owner) {
+            self.make_state_mut().owners.offers.remove(&owner);
             return Ok(Outcome::Transferred);
         }
         self.check_owner_change(context, &owner, &new_owner)?;
         if !context.has_feature(Feature::OwnershipOffers) {
             return Ok(self.move_pending_member(context, &owner, new_owner));
         }
-        Hashed::make_mut(&mut self.staking.value).extension.owners.offers.insert(owner, new_owner);
+        self.make_state_mut().owners.offers.insert(owner, new_owner);
         Ok(Outcome::Transferred)
     }
 
@@ -146,22 +149,21 @@ impl Ledger {
         new_owner: AccountId,
     ) -> Result<Outcome, Rejection> {
         self.check_owner_change(context, old_owner, &new_owner)?;
-        let value = Hashed::make_mut(&mut self.staking.value);
+        let state = self.make_state_mut();
         if context.has_feature(Feature::MembershipScopedRecords) {
-            value.extension.owners.prune_dropped_members(context.epoch_state);
+            state.owners.prune_dropped_members(context.epoch_state);
         }
-        value.extension.owners.record_change(context.epoch_state, old_owner, new_owner);
-        move_value(&mut value.extension.displacements, old_owner, new_owner);
-        move_value(&mut value.governance.unreachable_counts, old_owner, new_owner);
-        value.governance.votes.remove(old_owner);
-        value.pending_changes.copy_records(old_owner, new_owner);
-        value.pending_changes.record_change(context, new_owner);
-        if value.pending_changes.remove_account(old_owner) {
-            value.pending_changes.record_departure(context, new_owner);
+        state.owners.record_change(context.epoch_state, old_owner, new_owner);
+        move_value(&mut state.displacements, old_owner, new_owner);
+        move_value(&mut state.governance.unreachable_counts, old_owner, new_owner);
+        state.governance.votes.remove(old_owner);
+        state.pending_changes.copy_records(old_owner, new_owner);
+        state.pending_changes.record_change(context, new_owner);
+        if state.pending_changes.remove_account(old_owner) {
+            state.pending_changes.record_departure(context, new_owner);
         }
-        let mut members = self.replacement.iter_mut().flat_map(|set| &mut set.members);
-        if let Some(member) = members.find(|member| member.account == *old_owner) {
-            member.account = new_owner;
+        if let Some(replacement) = &mut self.replacement {
+            replacement.members.move_member(old_owner, new_owner);
         }
         Ok(self.move_pending_member(context, old_owner, new_owner))
     }
@@ -173,12 +175,12 @@ impl Ledger {
         old_owner: &AccountId,
         new_owner: &AccountId,
     ) -> Result<(), Rejection> {
-        let value = &self.staking.value;
-        require(value.pending_set.contains_key(old_owner), Rejection::NotValidator)?;
-        let is_in_use = value.pending_set.contains_key(new_owner)
-            || self.staking.is_in_epoch_set(context.epoch_state, new_owner);
+        let state = &self.state;
+        require(state.pending_set.contains_key(old_owner), Rejection::NotValidator)?;
+        let is_in_use = state.pending_set.contains_key(new_owner)
+            || self.is_in_epoch_set(context.epoch_state, new_owner);
         require(!is_in_use, Rejection::OwnerInUse)?;
-        let lock_end_ms = value.owner_lock_ends_ms.get(old_owner);
+        let lock_end_ms = state.owner_lock_ends_ms.get(old_owner);
         let is_unlocked = lock_end_ms.is_none_or(|end_ms| context.timestamp_ms >= *end_ms);
         require(is_unlocked, Rejection::OwnerChangedRecently)
     }
@@ -186,13 +188,13 @@ impl Ledger {
     /// A validator that has left keeps its lock while a set contains it, since a join by its owner
     /// then continues the same validator.
     pub(crate) fn prune_owner_locks(&mut self, context: &ExecutionContext) {
-        let mut lock_ends_ms = self.staking.value.owner_lock_ends_ms.clone();
+        let mut lock_ends_ms = self.state.owner_lock_ends_ms.clone();
         lock_ends_ms.retain(|owner, _| {
-            self.staking.value.pending_set.contains_key(owner)
+            self.state.pending_set.contains_key(owner)
                 || (context.has_feature(Feature::MembershipScopedRecords)
-                    && self.staking.is_in_epoch_set(context.epoch_state, owner))
+                    && self.is_in_epoch_set(context.epoch_state, owner))
         });
-        Hashed::make_mut(&mut self.staking.value).owner_lock_ends_ms = lock_ends_ms;
+        self.make_state_mut().owner_lock_ends_ms = lock_ends_ms;
     }
 
     fn move_pending_member(
@@ -201,12 +203,11 @@ impl Ledger {
         old_owner: &AccountId,
         new_owner: AccountId,
     ) -> Outcome {
-        let value = Hashed::make_mut(&mut self.staking.value);
-        let member = value.pending_set.remove(old_owner).expect("the owner change was checked");
-        value.pending_set.insert(new_owner, Validator { account: new_owner, ..member });
-        value.owner_lock_ends_ms.remove(old_owner);
+        let state = self.make_state_mut();
+        state.pending_set.move_member(old_owner, new_owner);
+        state.owner_lock_ends_ms.remove(old_owner);
         let lock_end_ms = context.timestamp_ms.saturating_add(VOTE_LIFETIME_MS);
-        value.owner_lock_ends_ms.insert(new_owner, lock_end_ms);
+        state.owner_lock_ends_ms.insert(new_owner, lock_end_ms);
         Outcome::StakeChanged { effective_epoch: context.epoch_state.get_effective_epoch() }
     }
 }

@@ -3,15 +3,14 @@
 //! A handoff needs more than 2/3 of the incoming stake to run. *Unproven* stake is the part of the
 //! pending set for which the log gives no reason to expect that.
 
-use handoff_chain::{ExecutionContext, Hashed};
+use handoff_chain::ExecutionContext;
 use handoff_types::limits::MAX_VALIDATORS;
 use handoff_types::{
     AccountId, EpochState, Feature, Parameters, Rejection, Stake, UNKNOWN_ROUND_TRIP_MS, Validator,
 };
 
-use crate::legacy;
 use crate::owners::EpochSet;
-use crate::staking::{Staking, require};
+use crate::{Staking, legacy, require};
 
 /// A member of the frozen or the pending set, after its present owner.
 type OwnedMember<'a> = (AccountId, &'a Validator);
@@ -27,8 +26,8 @@ fn has_stake_limits(context: &ExecutionContext, parameters: &Parameters) -> bool
 
 impl Staking {
     /// Returns the least stake that a join or a decrease may result in.
-    pub fn compute_min_stake(&self, context: &ExecutionContext) -> Stake {
-        let parameters = self.value.governance.get_stake_parameters(context);
+    pub(crate) fn compute_min_stake(&self, context: &ExecutionContext) -> Stake {
+        let parameters = self.state.governance.get_stake_parameters(context);
         let validators = context.epoch_state.get_validators();
         let mean = validators.get_total_stake() / validators.get_members().len() as u128;
         let has_limits = has_stake_limits(context, parameters);
@@ -38,24 +37,24 @@ impl Staking {
 
     /// Forgets the placements of validators outside the current set, so that one that returns is
     /// a joiner like any other.
-    pub fn clear_former_inactivity(&mut self, state: &EpochState) {
+    pub(crate) fn clear_former_inactivity(&mut self, state: &EpochState) {
         let current_set = EpochSet::get_current(state);
-        let former_owners: Vec<_> = (self.value.governance.unreachable_counts.keys().copied())
+        let former_owners: Vec<_> = (self.state.governance.unreachable_counts.keys().copied())
             .filter(|owner| self.get_owners().find_member(current_set, owner).is_none())
             .collect();
         for owner in former_owners {
-            Hashed::make_mut(&mut self.value).governance.unreachable_counts.remove(&owner);
+            self.make_state_mut().governance.unreachable_counts.remove(&owner);
         }
     }
 
     /// Counts the placement that `state` has just applied. A score is unknown only if more than
     /// 1/3 of stake could not reach the validator, so a faulty minority cannot cause it.
-    pub fn record_placement(&mut self, state: &EpochState) {
+    pub(crate) fn count_unreachable_members(&mut self, state: &EpochState) {
         let owners = self.get_owners();
         let unreachable = (owners.iter_members(EpochSet::get_current(state)))
             .zip(&state.leader_preference.scores_ms)
             .filter(|(_, score_ms)| **score_ms == UNKNOWN_ROUND_TRIP_MS);
-        let old_counts = &self.value.governance.unreachable_counts;
+        let old_counts = &self.state.governance.unreachable_counts;
         let count_placement = |((owner, _), _)| {
             let is_joiner = owners.find_member(EpochSet::get_previous(state), &owner).is_none();
             let is_unseen = is_joiner && state.get_placement_sequence() == 1;
@@ -65,19 +64,19 @@ impl Staking {
         };
         let counts = unreachable.map(count_placement).collect();
         if counts != *old_counts {
-            Hashed::make_mut(&mut self.value).governance.unreachable_counts = counts;
+            self.make_state_mut().governance.unreachable_counts = counts;
         }
     }
 
     /// `member` is in the current set.
-    pub fn is_inactive(&self, state: &EpochState, member: &Validator) -> bool {
+    pub(crate) fn is_inactive(&self, state: &EpochState, member: &Validator) -> bool {
         let owner = self.get_owners().get_owner(EpochSet::get_current(state), member.account);
-        self.value.governance.unreachable_counts.get(&owner) == Some(&INACTIVE_PLACEMENT_COUNT)
+        self.state.governance.unreachable_counts.get(&owner) == Some(&INACTIVE_PLACEMENT_COUNT)
     }
 
     /// Returns the part of the stake of `member` that is new or inactive. A joiner's stake is new
     /// until its first epoch has had a placement or has ended.
-    pub fn compute_unproven_stake<'a>(
+    pub(crate) fn compute_unproven_stake<'a>(
         &self,
         context: &ExecutionContext<'a>,
         (owner, member): OwnedMember,
@@ -100,7 +99,7 @@ impl Staking {
 
     /// Checks the set of `members` in which `added` replaces `removed`. A change that neither adds
     /// unproven stake nor removes proven stake always passes.
-    pub fn check_unproven_stake<'a>(
+    pub(crate) fn check_unproven_stake<'a>(
         &self,
         context: &ExecutionContext,
         parameters: &Parameters,
@@ -126,18 +125,18 @@ impl Staking {
 
     /// Checks the pending set in which `added` replaces `removed`, with and without its departing
     /// members.
-    pub fn check_pending_change<'a>(
+    pub(crate) fn check_pending_change<'a>(
         &'a self,
         context: &ExecutionContext,
         removed: Option<&'a Validator>,
         added: Option<&'a Validator>,
     ) -> Result<(), Rejection> {
         let add_owner = |member: &'a Validator| (member.account, member);
-        let parameters = self.value.governance.get_stake_parameters(context);
+        let parameters = self.state.governance.get_stake_parameters(context);
         [true, false].into_iter().try_for_each(|includes_departing| {
             let is_included =
                 |member: &&Validator| includes_departing || !self.is_departing(&member.account);
-            let members = self.value.pending_set.values().filter(is_included).map(add_owner);
+            let members = self.state.pending_set.values().filter(is_included).map(add_owner);
             let [removed, added] =
                 [removed, added].map(|member| member.filter(is_included).map(add_owner));
             self.check_unproven_stake(context, parameters, members, removed, added)
@@ -146,13 +145,13 @@ impl Staking {
 
     /// Checks that the pending set keeps `min_count` members without those of `removed_owners`.
     /// A repeated owner counts each time, which the replay of revision 3 requires.
-    pub fn check_member_count(
+    pub(crate) fn check_member_count(
         &self,
         removed_owners: &[AccountId],
         min_count: u16,
     ) -> Result<(), Rejection> {
         let is_remaining = |owner: &&AccountId| {
-            self.value.pending_set.contains_key(owner) && !self.is_departing(owner)
+            self.state.pending_set.contains_key(owner) && !self.is_departing(owner)
         };
         let required_count =
             usize::from(min_count) + removed_owners.iter().filter(is_remaining).count();
@@ -164,19 +163,19 @@ impl Staking {
 
     /// Checks that `removed_owners` do not have all proven stake of the pending set. Only the
     /// replacement of the whole frozen set ends a handoff to a set in which no member runs.
-    pub fn check_proven_member_remains(
+    pub(crate) fn check_proven_member_remains(
         &self,
         context: &ExecutionContext,
         removed_owners: &[AccountId],
     ) -> Result<(), Rejection> {
-        let parameters = self.value.governance.get_stake_parameters(context);
+        let parameters = self.state.governance.get_stake_parameters(context);
         if !context.has_feature(Feature::ProvenStakeAfterRemoval) || !parameters.has_stake_limits {
             return Ok(());
         }
         let has_proven_stake = |member: &&Validator| {
             self.compute_unproven_stake(context, (member.account, member)) < member.stake.0.into()
         };
-        let (removed, remaining): (Vec<_>, Vec<_>) = (self.value.pending_set.values())
+        let (removed, remaining): (Vec<_>, Vec<_>) = (self.state.pending_set.values())
             .filter(has_proven_stake)
             .partition(|member| removed_owners.contains(&member.account));
         require(removed.is_empty() || !remaining.is_empty(), Rejection::TooMuchUnprovenStake)?;
@@ -190,12 +189,12 @@ impl Staking {
     }
 
     /// Checks that its owner may take `member` out of the pending set, by a leave or a withdrawal.
-    pub fn check_leave(
+    pub(crate) fn check_leave(
         &self,
         context: &ExecutionContext,
         member: &Validator,
     ) -> Result<(), Rejection> {
-        let parameters = self.value.governance.get_stake_parameters(context);
+        let parameters = self.state.governance.get_stake_parameters(context);
         self.check_member_count(&[member.account], parameters.min_validators)?;
         self.check_displacement(context.epoch_state, &member.account, Stake(0))?;
         self.check_pending_change(context, Some(member), None)
@@ -205,13 +204,13 @@ impl Staking {
     /// the latest freeze included. It skips a member with a pending change only while the pending set
     /// has `MAX_VALIDATORS` members. The caller checks the limit on unproven stake, which the join
     /// can exceed if an inactive member with a pending change stays beside it.
-    pub fn select_displaced_member(
+    pub(crate) fn select_displaced_member(
         &self,
         context: &ExecutionContext,
         stake: Stake,
     ) -> Option<&Validator> {
         let smallest = if context.has_feature(Feature::RecordedDisplacements) {
-            let (state, pending_set) = (context.epoch_state, &self.value.pending_set);
+            let (state, pending_set) = (context.epoch_state, &self.state.pending_set);
             let has_capacity = pending_set.len() < MAX_VALIDATORS
                 || !context.has_feature(Feature::DeferredDisplacement);
             let members = (self.get_owners().iter_members(EpochSet::get_latest(state)))
@@ -226,13 +225,13 @@ impl Staking {
     }
 
     /// Checks that `owner`, if its join has displaced a member, enters with more `stake` than that.
-    pub fn check_displacement(
+    pub(crate) fn check_displacement(
         &self,
         state: &EpochState,
         owner: &AccountId,
         stake: Stake,
     ) -> Result<(), Rejection> {
-        let displacement = self.value.extension.displacements.get(owner);
+        let displacement = self.state.displacements.get(owner);
         let is_allowed = displacement.is_none_or(|(effective_epoch, displaced_stake)| {
             *effective_epoch < state.get_effective_epoch() || stake > *displaced_stake
         });

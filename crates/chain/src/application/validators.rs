@@ -1,0 +1,151 @@
+//! Who validates the next epoch, and under which parameters.
+//!
+//! One encryption key without a proof of possession can reveal the group secret. So the chain takes
+//! validators only as a [`ProvenSet`], whose members come from the genesis, from a certified snapshot
+//! or from [`ProvenValidator::verify`].
+
+use std::any::Any;
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_types::{
+    AccountId, Epoch, EpochState, Genesis, GenesisError, Parameters, ProvenKeys, Rejection, Stake,
+    Validator, ValidatorSet,
+};
+
+use crate::ExecutionContext;
+
+/// `handoff_staking::Staking` implements this. A [`ProvenSet`] alone is a policy too, without votes.
+pub trait ValidatorPolicy: Any {
+    /// Returns the set that the next freeze copies. [`ValidatorSet::new`] must accept its members.
+    fn get_pending_set(&self) -> &ProvenSet;
+
+    /// Returns whether `epoch` freezes in the next block, before its duration has passed.
+    fn is_freeze_requested(&self, _epoch: Epoch) -> bool {
+        false
+    }
+
+    /// Returns the members that this block's transactions dropped from the frozen set, whose DKG
+    /// then restarts. A member must remain, unless there is a replacement set. It is ignored in any
+    /// phase but `Frozen`.
+    fn take_dropped_validators(&mut self) -> Vec<AccountId> {
+        Vec::new()
+    }
+
+    /// Returns the new frozen set, if this block's transactions dropped all members of the old one.
+    fn take_replacement_set(&mut self) -> Option<ProvenSet> {
+        None
+    }
+
+    /// Returns the parameters of `epoch` if they differ from its predecessor's. They must be valid,
+    /// must keep `max_expiry_ms` and both periods, and must be fixed from the freeze on.
+    fn get_changed_parameters(&self, _epoch: Epoch) -> Option<&Parameters> {
+        None
+    }
+
+    /// Returns the first epoch that skips the transactions whose signature does not cover the genesis
+    /// hash. It must be fixed before that epoch begins.
+    fn get_bound_signature_epoch(&self) -> Option<Epoch> {
+        None
+    }
+
+    /// Runs after a block whose placement has updated the scores in `state`.
+    fn record_placement(&mut self, _state: &EpochState) {}
+}
+
+/// A validator whose keys have passed their proofs of possession. No method replaces the keys.
+///
+/// ```compile_fail
+/// fn admit_without_proof(set: &mut handoff_chain::ProvenSet, member: handoff_types::Validator) {
+///     set.insert_member(member.into());
+/// }
+/// ```
+#[derive(Clone, Debug)]
+pub struct ProvenValidator(Validator);
+
+impl ProvenValidator {
+    /// Verifies that the holder of `keys` registers them for `account` on this chain. It takes about 1 ms.
+    pub fn verify(
+        context: &ExecutionContext,
+        account: AccountId,
+        stake: Stake,
+        keys: &ProvenKeys,
+        address: String,
+    ) -> Result<Self, Rejection> {
+        let chain_id = &context.epoch_state.session.chain_id;
+        keys.verify(chain_id, &account).map_err(|_| Rejection::InvalidKeyProof)?;
+        Ok(Self(Validator { account, stake, keys: keys.keys.clone(), address }))
+    }
+
+    pub fn with_stake(self, stake: Stake) -> Self {
+        Self(Validator { stake, ..self.0 })
+    }
+
+    pub fn with_address(self, address: String) -> Self {
+        Self(Validator { address, ..self.0 })
+    }
+}
+
+impl std::ops::Deref for ProvenValidator {
+    type Target = Validator;
+    fn deref(&self) -> &Validator {
+        &self.0
+    }
+}
+
+/// Validators with proven keys. It dereferences to a map by account.
+///
+/// Decoding verifies no proof, so it belongs in an application's state and never in its transactions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProvenSet(BTreeMap<AccountId, Validator>);
+
+impl ProvenSet {
+    /// Returns the validators of epoch 0. A node runs [`Genesis::verify`] on its genesis.
+    pub fn from_genesis(genesis: &Genesis) -> Result<Self, GenesisError> {
+        let validators = genesis.spec.build_session()?.recipients;
+        let members = validators.get_members().iter();
+        Ok(Self(members.map(|member| (member.account, member.clone())).collect()))
+    }
+
+    pub fn get_proven_member(&self, account: &AccountId) -> Option<ProvenValidator> {
+        self.0.get(account).cloned().map(ProvenValidator)
+    }
+
+    pub fn iter_proven_members(&self) -> impl Iterator<Item = ProvenValidator> {
+        self.0.values().cloned().map(ProvenValidator)
+    }
+
+    /// Returns the member that had the same account.
+    pub fn insert_member(&mut self, member: ProvenValidator) -> Option<Validator> {
+        self.0.insert(member.account, member.0)
+    }
+
+    pub fn remove_member(&mut self, account: &AccountId) -> Option<Validator> {
+        self.0.remove(account)
+    }
+
+    /// Gives the member of `old_account`, if there is one, the account `new_account`.
+    pub fn move_member(&mut self, old_account: &AccountId, new_account: AccountId) {
+        if let Some(member) = self.0.remove(old_account) {
+            self.0.insert(new_account, Validator { account: new_account, ..member });
+        }
+    }
+
+    pub(crate) fn build_validator_set(&self) -> ValidatorSet {
+        ValidatorSet::new(self.0.values().cloned().collect())
+            .expect("the application keeps its sets valid")
+    }
+}
+
+impl std::ops::Deref for ProvenSet {
+    type Target = BTreeMap<AccountId, Validator>;
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl ValidatorPolicy for ProvenSet {
+    fn get_pending_set(&self) -> &ProvenSet {
+        self
+    }
+}

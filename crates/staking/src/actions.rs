@@ -1,0 +1,280 @@
+//! Stake changes, and the dispatch of all system actions.
+//!
+//! The pending set is the result of every accepted change, and is always a valid set. A freeze
+//! copies it, so an accepted change takes effect unless `drops` removes its validator. An
+//! increase leaves the balance at once. A decrease joins the queue of `releases`.
+
+use handoff_chain::{ExecutionContext, ProvenValidator};
+use handoff_types::{
+    AccountId, Action, Amount, Feature, FreeAction, Outcome, ProvenKeys, Rejection, Stake,
+    TransactionBody, Validator,
+};
+
+use crate::owners::EpochSet;
+use crate::{Release, StakeFunds, Staking, StakingState, require};
+
+impl Staking {
+    /// Executes a system action, and changes nothing if it returns an error. Any other action has
+    /// no effect.
+    pub fn execute_action(
+        &mut self,
+        context: &ExecutionContext,
+        funds: &mut dyn StakeFunds,
+        sender: &AccountId,
+        action: &Action,
+    ) -> Result<Outcome, Rejection> {
+        if context.has_feature(Feature::FeeAllowance)
+            && let Some(free_action) = action.get_free_action()
+        {
+            self.authorize_action(context, sender, free_action)?;
+        }
+        let get_member =
+            || self.state.pending_set.get_proven_member(sender).ok_or(Rejection::NotValidator);
+        let member = match action {
+            Action::Transfer { .. } => return Err(Rejection::NoEffect),
+            Action::Join { stake, keys, address } => {
+                let (account, address) = (*sender, address.clone());
+                let member = Validator { account, stake: *stake, keys: keys.keys.clone(), address };
+                return self.join_set(context, funds, member, keys);
+            }
+            Action::Leave {} => {
+                self.check_leave(context, &*get_member()?)?;
+                None
+            }
+            Action::SetStake { stake } => {
+                let old = get_member()?;
+                let parameters = self.state.governance.get_stake_parameters(context);
+                require(*stake >= parameters.min_stake, Rejection::StakeTooLow)?;
+                let is_meaningful = *stake >= self.compute_min_stake(context).min(old.stake);
+                require(is_meaningful, Rejection::StakeBelowMeanShare)?;
+                self.check_displacement(context.epoch_state, sender, *stake)?;
+                check_balance(funds, sender, stake.0.saturating_sub(old.stake.0))?;
+                let member = old.clone().with_stake(*stake);
+                self.check_pending_change(context, Some(&old), Some(&member))?;
+                Some(member)
+            }
+            Action::RotateKeys { keys } => {
+                let member = get_member()?;
+                Some(self.check_keys(context, &member, keys)?)
+            }
+            Action::SetAddress { address } => Some(get_member()?.with_address(address.clone())),
+            Action::SetOwner { owner } => return self.offer_ownership(context, *sender, *owner),
+            Action::AcceptOwnership { account } => {
+                return self.accept_ownership(context, account, *sender);
+            }
+            Action::Withdraw { epoch } => return self.withdraw_member(context, sender, *epoch),
+            Action::Vote { proposal } => return self.cast_vote(context, *sender, proposal),
+            Action::RetractVote { proposal } => {
+                return self.retract_vote(context, *sender, proposal);
+            }
+        };
+        let effective_epoch = context.epoch_state.get_effective_epoch();
+        match member {
+            Some(member) => {
+                self.check_repeated_change(context, &member)?;
+                self.insert_member(context, funds, member);
+            }
+            None => self.remove_member(context, *sender),
+        }
+        Ok(Outcome::StakeChanged { effective_epoch })
+    }
+
+    /// Returns whether a vote has approved the join, and the member that it displaces.
+    pub(crate) fn check_join_eligibility(
+        &self,
+        context: &ExecutionContext,
+        account: &AccountId,
+        stake: Stake,
+    ) -> Result<(bool, Option<&Validator>), Rejection> {
+        let StakingState { pending_set, governance, .. } = &*self.state;
+        let parameters = governance.get_stake_parameters(context);
+        require(!pending_set.contains_key(account), Rejection::AlreadyValidator)?;
+        require(stake >= parameters.min_stake, Rejection::StakeTooLow)?;
+        require(stake >= self.compute_min_stake(context), Rejection::StakeBelowMeanShare)?;
+        let is_approved = governance.admissions.get(account).is_some_and(|max| stake <= *max);
+        require(is_approved || !parameters.requires_join_approval, Rejection::JoinNotApproved)?;
+        let mut displaced = None;
+        if self.iter_remaining_members().count() >= parameters.max_validators.into() {
+            displaced = self.select_displaced_member(context, stake);
+            require(displaced.is_some(), Rejection::TooManyValidators)?;
+        }
+        Ok((is_approved, displaced))
+    }
+
+    /// An approved join is exempt from the limit on unproven stake, so that a small set can grow.
+    fn join_set(
+        &mut self,
+        context: &ExecutionContext,
+        funds: &mut dyn StakeFunds,
+        member: Validator,
+        keys: &ProvenKeys,
+    ) -> Result<Outcome, Rejection> {
+        let (account, stake, state) = (member.account, member.stake, context.epoch_state);
+        let (is_approved, displaced) = self.check_join_eligibility(context, &account, stake)?;
+        check_balance(funds, &account, stake.0)?;
+        let is_deferred = context.has_feature(Feature::DeferredDisplacement)
+            && displaced.is_some_and(|member| self.has_pending_change(state, member));
+        if !is_approved {
+            self.check_pending_change(context, displaced, Some(&member))?;
+            if is_deferred {
+                self.check_pending_change(context, None, Some(&member))?;
+            }
+            self.check_repeated_change(context, &member)?;
+        }
+        let member = self.check_keys(context, &member, keys)?;
+
+        let displaced = displaced.map(|member| (member.account, member.stake));
+        self.insert_member(context, funds, member);
+        let is_returning = self.is_in_epoch_set(state, &account);
+        let StakingState {
+            governance,
+            owners,
+            displacements,
+            owner_lock_ends_ms,
+            pending_changes,
+            ..
+        } = self.make_state_mut();
+        governance.admissions.remove(&account);
+        if context.has_feature(Feature::PendingChangeRecord) {
+            pending_changes.joined_accounts.insert(account);
+        }
+        if !is_returning {
+            owner_lock_ends_ms.remove(&account);
+        }
+        let current_set = EpochSet::get_current(state);
+        if owners.find_member(current_set, &account).is_none() {
+            governance.unreachable_counts.remove(&account);
+        }
+        let effective_epoch = context.epoch_state.get_effective_epoch();
+        let Some((displaced_account, displaced_stake)) = displaced else {
+            return Ok(Outcome::StakeChanged { effective_epoch });
+        };
+        if context.has_feature(Feature::RecordedDisplacements) {
+            displacements.insert(account, (effective_epoch, displaced_stake));
+        }
+        if is_deferred {
+            pending_changes.record_departure(context, displaced_account);
+        } else {
+            self.remove_member(context, displaced_account);
+        }
+        Ok(Outcome::Displaced { effective_epoch, account: displaced_account })
+    }
+
+    /// Peers are addressed by identity key across the previous, current and next sets, so one
+    /// key never names two validators in any of them. The pairing check comes last.
+    fn check_keys(
+        &self,
+        context: &ExecutionContext,
+        Validator { account, stake, address, .. }: &Validator,
+        proven: &ProvenKeys,
+    ) -> Result<ProvenValidator, Rejection> {
+        let (view, keys) = (context.epoch_state, &proven.keys);
+        let pending = self.state.pending_set.iter().map(|(owner, member)| (*owner, member));
+        let is_duplicate = EpochSet::iter_sets(view)
+            .flat_map(|set| self.get_owners().iter_members(set))
+            .chain(pending)
+            .chain(self.iter_replacement_members().map(|member| (member.account, member)))
+            .filter(|(owner, _)| owner != account)
+            .any(|(_, other)| {
+                other.keys.identity_key == keys.identity_key
+                    || other.keys.consensus_key == keys.consensus_key
+                    || other.keys.encryption_key == keys.encryption_key
+            });
+        require(!is_duplicate, Rejection::DuplicateKey)?;
+        ProvenValidator::verify(context, *account, *stake, proven, address.clone())
+    }
+
+    /// Bonds or unbonds the difference in stake. The caller has checked the balance.
+    fn insert_member(
+        &mut self,
+        context: &ExecutionContext,
+        funds: &mut dyn StakeFunds,
+        member: ProvenValidator,
+    ) {
+        let (account, new_stake) = (member.account, member.stake.0);
+        let state = self.make_state_mut();
+        state.pending_changes.record_change(context, account);
+        let old = state.pending_set.insert_member(member);
+        let old_stake = old.map_or(0, |old| old.stake.0);
+        if new_stake > old_stake {
+            let increase = Amount((new_stake - old_stake).into());
+            funds.debit_stake(&account, increase);
+        } else if new_stake < old_stake {
+            self.unbond_stake(context, account, Stake(old_stake - new_stake));
+        }
+    }
+
+    /// Does nothing if `account` is not in the pending set.
+    pub(crate) fn remove_member(&mut self, context: &ExecutionContext, account: AccountId) {
+        let state = self.make_state_mut();
+        state.owners.offers.remove(&account);
+        state.displacements.remove(&account);
+        state.pending_changes.remove_account(&account);
+        if let Some(old) = state.pending_set.remove_member(&account) {
+            self.unbond_stake(context, account, old.stake);
+        }
+        self.prune_owner_locks(context);
+    }
+
+    fn unbond_stake(&mut self, context: &ExecutionContext, account: AccountId, stake: Stake) {
+        let effective_epoch = context.epoch_state.get_effective_epoch();
+        self.add_release(context, Release { account, stake, effective_epoch });
+    }
+
+    /// Checks that `sender` owns the validator for which it sends `action`, or has an offer of it.
+    pub fn authorize_action(
+        &self,
+        context: &ExecutionContext,
+        sender: &AccountId,
+        action: FreeAction,
+    ) -> Result<(), Rejection> {
+        let (state, owners) = (context.epoch_state, self.get_owners());
+        let is_owner = match (action, EpochSet::get_frozen(state)) {
+            (FreeAction::AcceptOwnership { account }, _) => {
+                return require(
+                    owners.offers.get(&account) == Some(sender),
+                    Rejection::NoOwnershipOffer,
+                );
+            }
+            (FreeAction::Vote, _) => {
+                owners.find_member(EpochSet::get_current(state), sender).is_some()
+            }
+            (FreeAction::Withdraw, Some(frozen_set)) => (owners.find_member(frozen_set, sender))
+                .is_some_and(|member| !self.dropped_accounts.contains(&member.account)),
+            _ => self.state.pending_set.contains_key(sender),
+        };
+        require(is_owner, Rejection::NotValidator)
+    }
+
+    /// Implements [`handoff_chain::Admission::predict_rejection`]. The owners are few, so their
+    /// actions other than a join are not examined.
+    pub fn predict_rejection(
+        &self,
+        context: &ExecutionContext,
+        funds: &dyn StakeFunds,
+        TransactionBody { sender, action, .. }: &TransactionBody,
+    ) -> bool {
+        match action {
+            Action::Join { stake, .. } => {
+                // The balance comes first, since the other checks scan the pending set.
+                check_balance(funds, sender, stake.0).is_err()
+                    || self.check_join_eligibility(context, sender, *stake).is_err()
+            }
+            Action::AcceptOwnership { account } => {
+                self.get_owners().offers.get(account) != Some(sender)
+            }
+            _ => {
+                !self.state.pending_set.contains_key(sender)
+                    && !self.is_in_epoch_set(context.epoch_state, sender)
+            }
+        }
+    }
+}
+
+fn check_balance(
+    funds: &dyn StakeFunds,
+    account: &AccountId,
+    increase: u64,
+) -> Result<(), Rejection> {
+    require(funds.get_balance(account).0 >= increase.into(), Rejection::InsufficientBalance)
+}

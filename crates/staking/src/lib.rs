@@ -1,0 +1,32 @@
+//! Staking and governance, as a module that an application composes with its own state.
+//! `docs/ledger.md` describes its rules, and `docs/applications.md` the composition.
+//!
+//! An application holds a [`Staking`], returns it as its [`handoff_chain::ValidatorPolicy`], and
+//! calls [`Staking::begin_block`] and [`Staking::execute_action`]. In a snapshot, the module takes
+//! the queue and the end of the value.
+//!
+//! Invariant: the application's balances, the pending stakes and the unreleased queue keep their sum.
+
+mod actions;
+mod displacement;
+mod drops;
+mod funds;
+mod governance;
+mod legacy;
+mod limits;
+mod module;
+mod owners;
+mod queries;
+mod releases;
+mod state;
+
+pub use funds::StakeFunds;
+use handoff_types::Rejection;
+pub use module::Staking;
+pub use queries::{GovernanceSummary, OpenProposal};
+pub use releases::{Release, Releases, Unbonding};
+pub use state::StakingState;
+
+fn require(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
+    if condition { Ok(()) } else { Err(rejection) }
+}

@@ -1,0 +1,73 @@
+//! The state of the module besides its queue.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_chain::ProvenSet;
+use handoff_types::{AccountId, Epoch, Stake};
+
+use crate::displacement::PendingChanges;
+use crate::drops::SessionRestart;
+use crate::governance::Governance;
+use crate::owners::Owners;
+
+/// An application stores this as the last field of its value, because the decoder reads to the end
+/// of the input. The fields are public for the ledger, whose encoding is older than this crate.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct StakingState {
+    pub pending_set: ProvenSet,
+    pub governance: Governance,
+    /// The chain time before which a validator cannot change its owner again.
+    pub owner_lock_ends_ms: BTreeMap<AccountId, u64>,
+    pub owners: Owners,
+    /// For each pending validator whose join displaced a member: the effective epoch of that join,
+    /// and the stake of that member.
+    pub displacements: BTreeMap<AccountId, (Epoch, Stake)>,
+    pub session_restart: Option<SessionRestart>,
+    /// The latest epoch for which a `freeze_now` proposal has passed.
+    pub requested_freeze_epoch: Option<Epoch>,
+    pub pending_changes: PendingChanges,
+    /// The effective epoch of a passed `require_bound_signatures` proposal.
+    pub bound_signature_epoch: Option<Epoch>,
+}
+
+/// A later version appends its fields, and omits them while they have their defaults.
+impl BorshSerialize for StakingState {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            pending_set,
+            governance,
+            owner_lock_ends_ms,
+            owners,
+            displacements,
+            session_restart,
+            requested_freeze_epoch,
+            pending_changes,
+            bound_signature_epoch,
+        } = self;
+        (pending_set, governance, owner_lock_ends_ms, owners, displacements).serialize(writer)?;
+        (session_restart, requested_freeze_epoch, pending_changes, bound_signature_epoch)
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for StakingState {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (pending_set, governance, owner_lock_ends_ms, owners, displacements) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (session_restart, requested_freeze_epoch, pending_changes, bound_signature_epoch) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            pending_set,
+            governance,
+            owner_lock_ends_ms,
+            owners,
+            displacements,
+            session_restart,
+            requested_freeze_epoch,
+            pending_changes,
+            bound_signature_epoch,
+        })
+    }
+}
