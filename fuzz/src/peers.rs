@@ -5,9 +5,9 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
-use handoff_network::{Activity, Network, Settings};
+use handoff_network::{Activity, Network, Program, Settings};
 use handoff_signer::Keyring;
-use handoff_types::{ChainId, Hash, PublicKey, encode};
+use handoff_types::{ChainId, Hash, PublicKey, VersionRange, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::{TlsConnector, TlsStream};
@@ -29,15 +29,6 @@ static NETWORK: LazyLock<Network> = LazyLock::new(|| {
         Settings::new(CHAIN_ID, Keyring::from_seeds(&[[1; 32]]), ([127, 0, 0, 1], 0).into());
     Network::start(Settings { max_observers: 16, ..settings }, drop).unwrap()
 });
-/// The network states its version when it refuses another.
-static WIRE_VERSION: LazyLock<u16> = LazyLock::new(|| {
-    let request_version = async {
-        let mut stream = connect_stream().await?;
-        stream.write_u16_le(0).await?;
-        stream.read_u16_le().await
-    };
-    RUNTIME.block_on(request_version).unwrap()
-});
 
 async fn connect_stream() -> io::Result<TlsStream<TcpStream>> {
     let address = NETWORK.get_local_address();
@@ -56,20 +47,23 @@ fn encode_hello(stream: &TlsStream<TcpStream>) -> Vec<u8> {
     let secret = crate::tls::export_channel_binding(stream);
     let signature = STRANGER.0[0].sign_handshake(&encode(&(CHAIN_ID, secret.unwrap(), true)));
     let proofs: Vec<_> = STRANGER.iter_identities().zip([signature]).collect();
-    encode(&(CHAIN_ID, None::<Hash>, 0_u128, 0_u64, None::<PublicKey>, proofs))
+    let body =
+        encode(&(CHAIN_ID, None::<Hash>, 0_u128, 0_u64, None::<PublicKey>, proofs, 0_u64, false));
+    let header = Program::new(VersionRange::SUPPORTED).encode_header();
+    [header, encode(&(body.len() as u16)), body].concat()
 }
 
 /// The first byte is the length of the edits to the hello. The plaintext follows them.
 pub fn run_connection(input: &[u8]) {
     let Some((&length, input)) = input.split_first() else { return };
     let Some((edits, plaintext)) = input.split_at_checked(length.into()) else { return };
-    let version = *WIRE_VERSION;
     let exchange_messages = async {
         let mut stream = connect_stream().await?;
         let hello =
             parse_edits(edits).iter().fold(encode_hello(&stream), |it, edit| edit.apply_to(&it));
-        stream.write_all(&[encode(&(version, hello.len() as u16)), hello].concat()).await?;
-        let (_version, _length) = (stream.read_u16_le().await?, stream.read_u16_le().await?);
+        stream.write_all(&hello).await?;
+        let (_program, _length) =
+            (Program::read_header(&mut stream).await?, stream.read_u16_le().await?);
         let is_accepted = stream.read_u8().await? == 1;
         assert!(is_accepted || !edits.is_empty(), "the network refused a valid hello");
         stream.write_all(plaintext).await?;
@@ -85,7 +79,7 @@ pub fn list_connections() -> Vec<Vec<u8>> {
         encode(&0_u8),
         encode(&3_u8),
         encode(&(4_u8, Vec::from_iter(STRANGER.iter_identities()))),
-        encode(&(1_u8, proofs)),
+        encode(&(1_u8, proofs, 0_u64)),
         encode(&(2_u8, Activity::Waiting)),
     ];
     let mut seeds = vec![vec![6, 70, 0, 0, 0, 0, 0]];

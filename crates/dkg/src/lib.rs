@@ -26,7 +26,7 @@ mod summation;
 mod switch;
 mod tree;
 
-pub use message::{Envelope, MESSAGE_FORMAT_VERSION, Message, Progress};
+pub use message::{Envelope, Message, Progress};
 pub use participant::{Event, Participant};
 pub use profile::DkgProfile;
 pub use schedule::order_gate_collectors;

@@ -6,12 +6,9 @@ use handoff_types::{Checkpoint, Epoch, Hash, Height, SignedCheckpoint, Signers, 
 
 use crate::DkgPhase;
 
-pub const MESSAGE_FORMAT_VERSION: u8 = 3;
-
 /// What the wire carries.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Envelope {
-    pub version: u8,
     /// The sender's current epoch. It tells an early message from a stale one.
     pub epoch: Epoch,
     pub message: Message,
@@ -19,7 +16,7 @@ pub struct Envelope {
 
 impl Envelope {
     pub fn new(epoch: Epoch, message: Message) -> Self {
-        Self { version: MESSAGE_FORMAT_VERSION, epoch, message }
+        Self { epoch, message }
     }
 }
 

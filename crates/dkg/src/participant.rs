@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use handoff_signer::Keyring;
 use handoff_types::{
-    Checkpoint, Epoch, EpochState, Peer, Phase, Randomness, ReconfigurationCommand,
+    Channel, Checkpoint, Epoch, EpochState, Peer, Phase, Randomness, ReconfigurationCommand,
     SignedCheckpoint, Time, Transport, Validator, ValidatorSet, decode,
 };
 use tracing::debug;
@@ -22,7 +22,7 @@ use crate::handoff::Handoff;
 use crate::key::CommittedKey;
 use crate::lag::LagEstimator;
 use crate::schedule::{MIN_STEP_TIMEOUT, estimate_step_timeout, get_stagger_delay};
-use crate::{DkgPhase, DkgProfile, DkgStatus, Envelope, MESSAGE_FORMAT_VERSION, Message};
+use crate::{DkgPhase, DkgProfile, DkgStatus, Envelope, Message};
 
 /// During a handoff, how often timers and connections are examined.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -192,11 +192,16 @@ impl Participant {
         let Some(state) = &mut self.state else { return };
         if bytes.len() > state.get_max_message_bytes(peer)
             || peer.get_identities().iter().any(|it| self.local.excluded_identities.contains(it))
-            || bytes.first() != Some(&MESSAGE_FORMAT_VERSION)
         {
             return;
         }
-        let Ok(envelope) = decode(bytes) else { return };
+        let envelope = match decode(bytes) {
+            Ok(envelope) => envelope,
+            Err(error) if error.is_unknown_tag() => {
+                return transport.record_unknown_message(Channel::Keys);
+            }
+            Err(_) => return,
+        };
         let (now, epoch, local) = (now.monotonic, state.view.get_epoch(), &mut self.local);
         let context = &mut Context { now, epoch, local, transport };
         let message = ReceivedMessage { peer: peer.clone(), envelope, size_bytes: bytes.len() };

@@ -20,10 +20,11 @@ use tokio_rustls::TlsStream;
 use tokio_util::sync::CancellationToken;
 
 use crate::framing::{Outbox, STREAMS, Stream};
-use crate::handshake::{Binding, Proofs, Session, SoftwareVersion};
+use crate::handshake::{Binding, Proofs, Session};
 use crate::heartbeats::{Liveness, RoundTrips};
 use crate::inbound::Quota;
 use crate::presence::{Activity, Presence};
+use crate::program::Program;
 use crate::reachability::MissingReports;
 use crate::tcp::{BbrRestarter, PacketBoundary, SocketWriter, has_small_segments};
 
@@ -36,8 +37,11 @@ const MAX_BATCHES_PER_TURN: usize = 4;
 pub(crate) enum Control {
     /// It is answered by [`Control::Pong`].
     Ping,
-    /// Replaces the sender's identities.
-    Identities(Proofs),
+    /// Replaces the sender's identities and its [lease number](crate::Settings::lease_number).
+    Identities {
+        proofs: Proofs,
+        lease_number: u64,
+    },
     Activity(Activity),
     Pong,
     /// Has no effect beyond that of any received byte.
@@ -63,7 +67,8 @@ pub(crate) struct Connection {
     pub(crate) peer: ArcSwap<Peer>,
     pub(crate) binding: Binding,
     pub(crate) instance_id: u128,
-    pub(crate) software_version: SoftwareVersion,
+    pub(crate) program: Program,
+    pub(crate) lease_number: AtomicU64,
     pub(crate) rank: (u128, u64),
     pub(crate) closed: CancellationToken,
     pub(crate) quota: ArcSwap<Quota>,
@@ -117,7 +122,8 @@ impl Connection {
             peer: ArcSwap::from_pointee(peer),
             binding,
             instance_id,
-            software_version: session.software_version,
+            program: session.program,
+            lease_number: session.lease_number.into(),
             rank,
             closed: CancellationToken::new(),
             quota: ArcSwap::new(Quota::new(true)),
@@ -238,8 +244,9 @@ impl Connection {
         }
     }
 
-    pub(crate) fn send_identities(&self, keyring: &Keyring) {
-        let control = Control::Identities(self.binding.prove_identities(keyring));
+    pub(crate) fn send_identities(&self, keyring: &Keyring, lease_number: u64) {
+        let control =
+            Control::Identities { proofs: self.binding.prove_identities(keyring), lease_number };
         if !self.send(Stream::Control, &encode(&control).into()) {
             self.close("the control queue is full");
         }

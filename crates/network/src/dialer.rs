@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Session};
 use crate::mesh::Mesh;
+use crate::program::NegotiationError;
 use crate::tcp::connect_to_peer;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
@@ -21,6 +22,8 @@ const MIN_BACKOFF: Duration = Duration::from_millis(25);
 /// would only add load when leavers stop, just after a switch.
 const MIN_REFUSED_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// Follows a [`NegotiationError`]. A validator whose program is replaced dials this node when it starts.
+pub(crate) const VERSION_ERROR_BACKOFF: Duration = Duration::from_secs(30);
 /// Limits the wait for the probe of this node's own address, which a firewall may leave unanswered.
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// The dials in progress, so that a launch does not start a handshake between all pairs at once.
@@ -198,6 +201,9 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
                 }
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => {
                     refusal.set_cause(Some(&error.to_string()));
+                    if NegotiationError::is_cause_of(&error) {
+                        backoff = VERSION_ERROR_BACKOFF;
+                    }
                     if last_refusal != error.to_string() && !mesh.is_address_in_use(&address) {
                         tracing::warn!(address, %error, "cannot connect to a peer");
                         last_refusal = error.to_string();
@@ -224,7 +230,11 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
             }
         }
         let jitter_percent = 50 + Randomness::from_os().sample_index(100) as u32;
-        sleep(backoff * jitter_percent / 100).await;
+        // A connection that the peer dials meanwhile ends a long backoff, and its cause.
+        let retry_at = Instant::now() + backoff * jitter_percent / 100;
+        while Instant::now() < retry_at && find_connection(identity, seed).is_none() {
+            sleep(MAX_BACKOFF.min(retry_at - Instant::now())).await;
+        }
         backoff = MAX_BACKOFF.min(backoff * 2);
     }
 }

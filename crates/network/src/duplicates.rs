@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -31,6 +32,8 @@ const MAX_MISSED_PROBES: u32 = 3;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Priority {
     pub is_enabled: bool,
+    /// See [`crate::Settings::lease_number`].
+    lease_number: u64,
     /// Whether the process has finished a recovery, and so may have signed.
     pub has_recovered: bool,
     is_at_listed_address: bool,
@@ -56,6 +59,7 @@ impl DuplicateState {
     pub(crate) fn new(instance_id: u128) -> Self {
         let priority = Priority {
             is_enabled: true,
+            lease_number: 0,
             has_recovered: false,
             is_at_listed_address: false,
             instance_id,
@@ -118,9 +122,10 @@ impl Mesh {
     ) -> io::Result<()> {
         let ip_address = stream.get_ref().0.peer_addr()?.ip();
         let is_enabled = self.is_enabled();
-        let own_priority = Priority { is_enabled, ..self.duplicates.lock().priority };
-        write_message(stream, encode(&own_priority)).await?;
-        let other_priority: Priority = read_message(stream).await?;
+        let lease_number = self.lease_number.load(Ordering::Acquire);
+        let own_priority = Priority { is_enabled, lease_number, ..self.duplicates.lock().priority };
+        write_message(self, stream, encode(&own_priority)).await?;
+        let (_, other_priority) = read_message::<Priority>(self, stream).await?;
         if own_priority <= other_priority {
             self.duplicates.lock().lost_identities.extend(identity_keys);
             self.key_loss.notify_one();

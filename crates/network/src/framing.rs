@@ -2,6 +2,7 @@
 //!
 //! A fragment is `stream | LAST_FLAG`, a little-endian `u16` length and that many bytes. It fits
 //! one TLS record, so a message of a higher priority never waits for all of a larger one.
+//! A later protocol version may add streams, so the fragments of an unknown one are discarded.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
@@ -132,9 +133,15 @@ pub(crate) struct Assembler {
     header: Vec<u8>,
     remaining_bytes: usize,
     partial_messages: [Vec<u8>; STREAM_COUNT],
+    unknown_message_count: usize,
 }
 
 impl Assembler {
+    /// Returns the number of messages of unknown streams since the last call.
+    pub(crate) fn take_unknown_message_count(&mut self) -> usize {
+        std::mem::take(&mut self.unknown_message_count)
+    }
+
     pub(crate) fn get_buffered_bytes(&self) -> usize {
         self.partial_messages.iter().map(Vec::len).sum()
     }
@@ -154,22 +161,23 @@ impl Assembler {
                 self.remaining_bytes = u16::from_le_bytes([low, high]).into();
             }
             let index = usize::from(tag & !LAST_FLAG);
-            let stream = STREAMS.get(index);
-            let stream =
-                *stream.ok_or_else(|| io::Error::other("a fragment has no such stream"))?;
-            let message = &mut self.partial_messages[index];
-            let max_bytes = stream.get_max_message_bytes();
-            if message.len() + self.remaining_bytes > max_bytes {
-                return Err(io::Error::other(format!("a message exceeds {max_bytes} bytes")));
-            }
+            let mut target = STREAMS.get(index).zip(self.partial_messages.get_mut(index));
             let body_part = input.len().min(self.remaining_bytes);
-            message.extend_from_slice(&input[..body_part]);
+            if let Some((stream, message)) = &mut target {
+                let max_bytes = stream.get_max_message_bytes();
+                if message.len() + self.remaining_bytes > max_bytes {
+                    return Err(io::Error::other(format!("a message exceeds {max_bytes} bytes")));
+                }
+                message.extend_from_slice(&input[..body_part]);
+            }
             input.advance(body_part);
             self.remaining_bytes -= body_part;
             if self.remaining_bytes == 0 {
                 self.header.clear();
-                if tag & LAST_FLAG != 0 {
-                    messages.push((stream, std::mem::take(message)));
+                match target {
+                    _ if tag & LAST_FLAG == 0 => {}
+                    Some((stream, message)) => messages.push((*stream, std::mem::take(message))),
+                    None => self.unknown_message_count += 1,
                 }
             }
         }
@@ -213,10 +221,19 @@ mod tests {
     }
 
     #[test]
-    fn unknown_stream_and_oversized_message_are_errors() {
-        assert!(
-            Assembler::default().consume(&[STREAM_COUNT as u8, 0, 0], &mut Vec::new()).is_err()
-        );
+    fn unknown_stream_is_counted_and_not_buffered() {
+        let (mut assembler, mut messages) = (Assembler::default(), Vec::new());
+        let unknown_tag = STREAM_COUNT as u8;
+        assembler.consume(&[unknown_tag, 2, 0, 7, 7], &mut messages).unwrap();
+        assert_eq!(assembler.get_buffered_bytes(), 0);
+        let input = [unknown_tag | LAST_FLAG, 1, 0, 7, LAST_FLAG, 1, 0, 9];
+        assembler.consume(&input, &mut messages).unwrap();
+        assert_eq!(messages, [(Stream::Control, vec![9])]);
+        assert_eq!(assembler.take_unknown_message_count(), 1);
+    }
+
+    #[test]
+    fn oversized_message_is_an_error() {
         let fragment = [&[1, 0xff, 0xff][..], &[0; 0xffff]].concat();
         let mut assembler = Assembler::default();
         assert!((0..400).any(|_| assembler.consume(&fragment, &mut Vec::new()).is_err()));

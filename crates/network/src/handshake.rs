@@ -1,7 +1,8 @@
 //! Mutual authentication after the TLS handshake.
 //!
 //! The dialer sends a [`Hello`]. The acceptor answers with its own, or with the reason for a
-//! refusal. Each of the two messages is a `u16` wire version, a `u16` length and a Borsh body.
+//! refusal. Each of the two messages is the sender's [`Program`], a `u16` length and a Borsh body.
+//! The dialer writes before it knows the acceptor's versions, so no version may change the hello.
 //! If either asks for it, the ends then [exchange padding](exchange_padding).
 
 use std::io;
@@ -20,18 +21,15 @@ use tokio_rustls::TlsStream;
 
 use crate::framing::MAX_CONTROL_BYTES;
 use crate::mesh::Mesh;
+use crate::program::Program;
 use crate::tcp::configure_stream;
 use crate::tls::export_channel_binding;
 
-/// Covers the framing and every message of every channel.
-const WIRE_VERSION: u16 = 7;
 /// One full TLS record, which is larger than a jumbo frame.
 const PADDING_BYTES: usize = 16 << 10;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) type Proofs = Vec<(PublicKey, Signature)>;
-/// The major, minor and patch numbers. Only diagnostics may use a peer's.
-pub(crate) type SoftwareVersion = [u16; 3];
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello {
@@ -45,7 +43,8 @@ struct Hello {
     /// The identity that the dialer is looking for, unless it dials a seed.
     expected_identity: Option<PublicKey>,
     proofs: Proofs,
-    software_version: SoftwareVersion,
+    /// See [`crate::Settings::lease_number`].
+    lease_number: u64,
     /// The sender's last connection to this peer may have timed out.
     is_padding_requested: bool,
 }
@@ -92,7 +91,8 @@ pub(crate) struct Session {
     pub(crate) binding: Binding,
     pub(crate) peer: Peer,
     pub(crate) instance_id: u128,
-    pub(crate) software_version: SoftwareVersion,
+    pub(crate) program: Program,
+    pub(crate) lease_number: u64,
     /// Of two connections between the same processes, both ends keep the one of higher rank.
     pub(crate) rank: (u128, u64),
     pub(crate) round_trip: Duration,
@@ -126,27 +126,29 @@ fn export_binding(mesh: &Mesh, stream: &TlsStream<TcpStream>) -> io::Result<Bind
 }
 
 pub(crate) async fn write_message(
+    mesh: &Mesh,
     stream: &mut TlsStream<TcpStream>,
     body: Vec<u8>,
 ) -> io::Result<()> {
-    stream.write_all(&[encode(&(WIRE_VERSION, body.len() as u16)), body].concat()).await?;
+    let header = mesh.program.encode_header();
+    stream.write_all(&[header, encode(&(body.len() as u16)), body].concat()).await?;
     stream.flush().await
 }
 
+/// Fails with a [`crate::NegotiationError`] unless the sender and this node have a version in common.
 pub(crate) async fn read_message<T: BorshDeserialize>(
+    mesh: &Mesh,
     stream: &mut TlsStream<TcpStream>,
-) -> io::Result<T> {
-    let version = stream.read_u16_le().await?;
-    if version != WIRE_VERSION {
-        return Err(refuse(format!("expected wire version {WIRE_VERSION}, got {version}")));
-    }
+) -> io::Result<(Program, T)> {
+    let program = Program::read_header(stream).await?;
+    mesh.program.negotiate_version(program)?;
     let length = stream.read_u16_le().await?.into();
     if length > MAX_CONTROL_BYTES {
         return Err(refuse(format!("the hello has {length} bytes, above {MAX_CONTROL_BYTES}")));
     }
     let mut body = vec![0; length];
     stream.read_exact(&mut body).await?;
-    decode(&body).map_err(io::Error::other)
+    Ok((program, decode(&body).map_err(io::Error::other)?))
 }
 
 /// Completes only on a path that carries large packets in both directions. A hello fits a small one.
@@ -174,12 +176,6 @@ impl Hello {
         let (chain_id, instance_id) = (mesh.settings.chain_id, mesh.instance_id);
         let dial_number = mesh.dial_count.fetch_add(1, Ordering::Relaxed);
         let genesis_hash = mesh.settings.genesis_hash;
-        let software_version = [
-            env!("CARGO_PKG_VERSION_MAJOR"),
-            env!("CARGO_PKG_VERSION_MINOR"),
-            env!("CARGO_PKG_VERSION_PATCH"),
-        ]
-        .map(|number| number.parse().expect("a version number fits 16 bits"));
         Self {
             chain_id,
             genesis_hash,
@@ -187,7 +183,7 @@ impl Hello {
             dial_number,
             expected_identity,
             proofs,
-            software_version,
+            lease_number: mesh.lease_number.load(Ordering::Acquire),
             is_padding_requested: mesh.has_timed_out(peer_identities),
         }
     }
@@ -227,8 +223,8 @@ pub(crate) async fn dial(
         expected_identity.as_slice(),
     );
     let sent_at = Instant::now();
-    write_message(&mut stream, encode(&hello)).await?;
-    let reply: Result<Hello, String> = read_message(&mut stream).await?;
+    write_message(mesh, &mut stream, encode(&hello)).await?;
+    let (program, reply) = read_message::<Result<Hello, String>>(mesh, &mut stream).await?;
     let round_trip = sent_at.elapsed();
     let reply = reply.map_err(|cause| refuse(format!("the peer refused: {cause:?}")))?;
     let (peer, instance_id) = (reply.verify(mesh, &binding)?, reply.instance_id);
@@ -238,9 +234,18 @@ pub(crate) async fn dial(
     if hello.is_padding_requested || reply.is_padding_requested {
         exchange_padding(&mut stream).await?;
     }
-    let (rank, software_version) = ((hello.instance_id, hello.dial_number), reply.software_version);
-    let session =
-        Session { stream, binding, peer, instance_id, software_version, rank, round_trip, keyring };
+    let (rank, lease_number) = ((hello.instance_id, hello.dial_number), reply.lease_number);
+    let session = Session {
+        stream,
+        binding,
+        peer,
+        instance_id,
+        program,
+        lease_number,
+        rank,
+        round_trip,
+        keyring,
+    };
     session.exclude_own_keys(mesh).await
 }
 
@@ -252,7 +257,7 @@ pub(crate) async fn accept(mesh: &Mesh, socket: TcpStream) -> io::Result<Option<
     let mut stream = mesh.acceptor.accept(socket).await?.into();
     let round_trip = accepted_at.elapsed();
     let (binding, keyring) = (export_binding(mesh, &stream)?, mesh.keyring.load_full());
-    let admission = read_message(&mut stream).await.and_then(|hello: Hello| {
+    let admission = read_message::<Hello>(mesh, &mut stream).await.and_then(|(program, hello)| {
         let peer = hello.verify(mesh, &binding)?;
         if let Some(identity) = hello.expected_identity.filter(|key| !keyring.has_identity(key)) {
             return Err(refuse(format!("the key file lacks identity {identity}")));
@@ -270,23 +275,32 @@ pub(crate) async fn accept(mesh: &Mesh, socket: TcpStream) -> io::Result<Option<
         if !is_own && hello.expected_identity.is_some() && mesh.is_listed(&peer) {
             mesh.reachability.lock().dialed_at = Some(Instant::now());
         }
-        Ok((peer, hello))
+        Ok((peer, program, hello))
     });
     let reply = match &admission {
-        Ok((peer, _)) => {
+        Ok((peer, ..)) => {
             Ok(Hello::new(mesh, binding.prove_identities(&keyring), None, peer.get_identities()))
         }
         Err(error) => Err(error.to_string()),
     };
-    write_message(&mut stream, encode(&reply)).await?;
-    let (peer, Hello { instance_id, dial_number, software_version, is_padding_requested, .. }) =
+    write_message(mesh, &mut stream, encode(&reply)).await?;
+    let (peer, program, Hello { instance_id, dial_number, lease_number, is_padding_requested, .. }) =
         admission?;
     if is_padding_requested || reply.is_ok_and(|reply| reply.is_padding_requested) {
         exchange_padding(&mut stream).await?;
     }
     let rank = (instance_id, dial_number);
-    let session =
-        Session { stream, binding, peer, instance_id, software_version, rank, round_trip, keyring };
+    let session = Session {
+        stream,
+        binding,
+        peer,
+        instance_id,
+        program,
+        lease_number,
+        rank,
+        round_trip,
+        keyring,
+    };
     session.exclude_own_keys(mesh).await
 }
 

@@ -23,6 +23,7 @@ mod inbound;
 mod listener;
 mod mesh;
 mod presence;
+mod program;
 mod reachability;
 mod read_turns;
 mod reader;
@@ -42,7 +43,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use handoff_signer::Keyring;
 use handoff_types::limits::MAX_VALIDATORS;
-use handoff_types::{ChainId, Channel, Hash, Peer, PeerSource, PublicKey, Transport, ValidatorSet};
+use handoff_types::{
+    ChainId, Channel, Hash, Peer, PeerSource, PublicKey, Transport, ValidatorSet, VersionRange,
+};
 use tokio::sync::{mpsc, watch};
 
 use crate::budget::Budget;
@@ -52,6 +55,7 @@ use crate::framing::Stream;
 use crate::handshake_thread::HandshakeThread;
 use crate::mesh::{Command, Mesh};
 pub use crate::presence::{Activity, Presence};
+pub use crate::program::{NegotiationError, Program, Release};
 use crate::relay::RelayHandle;
 pub use crate::tcp::bind_listener;
 
@@ -69,6 +73,11 @@ pub struct Settings {
     /// A peer with another hash is refused. A tool that has no genesis file passes `None`.
     pub genesis_hash: Option<Hash>,
     pub keyring: Keyring,
+    /// The number of the remote signer's lease under which this process holds `keyring`, or 0. Peers
+    /// route an identity to the process with the highest number, so a replaced one cannot take it back.
+    pub lease_number: u64,
+    /// A peer is refused unless it speaks one of these protocol versions.
+    pub versions: VersionRange,
     pub listen_address: SocketAddr,
     /// `host:port` of nodes to stay connected to, whatever their identity.
     pub seeds: Vec<String>,
@@ -96,6 +105,8 @@ impl Settings {
             chain_id,
             genesis_hash: None,
             keyring,
+            lease_number: 0,
+            versions: VersionRange::SUPPORTED,
             listen_address,
             seeds: Vec::new(),
             max_observers: 0,
@@ -123,6 +134,8 @@ pub struct Traffic {
     pub received_bytes: AtomicU64,
     /// Messages that exceeded a send or receive limit.
     pub dropped_messages: AtomicU64,
+    /// See [`Transport::record_unknown_message`].
+    pub unknown_messages: AtomicU64,
 }
 
 /// A handle to the network thread. Dropping the last one closes every connection.
@@ -189,7 +202,12 @@ impl Network {
 
     /// Proves the identities of `keyring` on every connection, in place of the previous ones.
     pub fn set_keyring(&self, keyring: Keyring) {
-        self.commands.send(Command::SetKeyring(keyring)).ok();
+        self.set_leased_keyring(keyring, 0);
+    }
+
+    /// Like [`Self::set_keyring`], and replaces [`Settings::lease_number`].
+    pub fn set_leased_keyring(&self, keyring: Keyring, lease_number: u64) {
+        self.commands.send(Command::SetKeyring { keyring, lease_number }).ok();
     }
 
     /// The direct peers learn `activity` in turn, 32 in each tenth of a heartbeat interval.
@@ -231,10 +249,9 @@ impl Network {
         Some(self.mesh.find_connection(identity)?.get_peer())
     }
 
-    /// Returns the version that a direct peer has stated in its handshake.
+    /// Returns the release that a direct peer has stated in its handshake.
     pub fn find_software_version(&self, identity: &PublicKey) -> Option<String> {
-        let [major, minor, patch] = self.mesh.find_connection(identity)?.software_version;
-        Some(format!("{major}.{minor}.{patch}"))
+        Some(self.mesh.find_connection(identity)?.program.release.to_string())
     }
 
     /// Returns why the last handshake with a listed peer failed, if its address answered.
@@ -259,6 +276,12 @@ impl Network {
     /// Counts the direct connections.
     pub fn get_peer_count(&self) -> usize {
         self.mesh.routes.load().peers.len()
+    }
+
+    /// Counts the control messages, the relay packets and the streams' messages that only a later
+    /// protocol version defines. [`Traffic::unknown_messages`] counts those inside a channel.
+    pub fn get_unknown_frame_count(&self) -> u64 {
+        self.mesh.unknown_frame_count.load(Ordering::Relaxed)
     }
 
     pub fn get_traffic(&self, channel: Channel) -> &Traffic {
@@ -297,6 +320,15 @@ impl Transport for Network {
 
     fn get_source(&self, peer: &PublicKey) -> Option<PeerSource> {
         self.mesh.find_connection(peer)?.source
+    }
+
+    fn find_versions(&self, peer: &PublicKey) -> Option<VersionRange> {
+        let direct = self.mesh.find_connection(peer).map(|connection| connection.program.versions);
+        direct.or_else(|| self.mesh.relay.versions.load().get(peer).copied())
+    }
+
+    fn record_unknown_message(&self, channel: Channel) {
+        self.get_traffic(channel).unknown_messages.fetch_add(1, Ordering::Relaxed);
     }
 
     fn find_seed(&self, address: &str) -> Option<PublicKey> {

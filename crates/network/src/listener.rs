@@ -9,13 +9,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use handoff_types::{PeerSource, select_evicted_index};
+use handoff_types::{PeerSource, TokenBucket, select_evicted_index};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+use crate::dialer::VERSION_ERROR_BACKOFF;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT};
 use crate::mesh::Mesh;
+use crate::program::NegotiationError;
 use crate::throttle::Throttle;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -48,6 +51,7 @@ pub(crate) async fn accept_connections(mesh: Arc<Mesh>, listener: TcpListener) {
     // Newest first.
     let mut handshakes = VecDeque::<(PeerSource, JoinHandle<()>)>::new();
     let throttle = Arc::new(Throttle::new());
+    let (started_at, log_budget) = (Instant::now(), Arc::new(Mutex::new(TokenBucket::default())));
     loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -67,10 +71,18 @@ pub(crate) async fn accept_connections(mesh: Arc<Mesh>, listener: TcpListener) {
             handshake.abort();
         }
         let (mesh, throttle, source) = (mesh.clone(), throttle.clone(), address.ip().into());
+        let log_budget = log_budget.clone();
         let handshake = tokio::spawn(async move {
             let accept = accept_session(&mesh, &throttle, socket, source);
             let result = timeout(HANDSHAKE_TIMEOUT, accept).await;
-            if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) else { return };
+            // Anyone can cause this line, so it is written once in each backoff of a dialer.
+            let (cost, now) = (VERSION_ERROR_BACKOFF, started_at.elapsed());
+            if NegotiationError::is_cause_of(&error)
+                && log_budget.lock().try_charge_cost(cost, Duration::from_nanos(1), now)
+            {
+                tracing::warn!(%address, %error, "refused a peer");
+            } else {
                 tracing::debug!(%address, %error, "an inbound handshake failed");
             }
         });

@@ -2,11 +2,13 @@
 //!
 //! Only the network thread changes the table. It publishes immutable [`Routes`], so senders take
 //! no shared lock. An identity is routed to the newest connection that proved it, so a restarted
-//! peer replaces its dead connection at once.
+//! peer replaces its dead connection at once. A higher [lease number](Settings::lease_number) takes
+//! precedence over that.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
@@ -31,6 +33,7 @@ use crate::handshake::Session;
 use crate::handshake_thread::HandshakeThread;
 use crate::heartbeats::{FailureDetector, TICKS_PER_INTERVAL, sample_items};
 use crate::inbound::{Quota, SharedBudgets};
+use crate::program::Program;
 use crate::reachability::ReachabilityState;
 use crate::read_turns::ReadTurns;
 use crate::reader::Reader;
@@ -45,7 +48,7 @@ const ACTIVITY_REPORTS_PER_TICK: usize = 32;
 pub(crate) enum Command {
     Send { recipients: Vec<PublicKey>, channel: Channel, message: Bytes, _permit: Permit },
     SetPeers(Vec<(PublicKey, String)>),
-    SetKeyring(Keyring),
+    SetKeyring { keyring: Keyring, lease_number: u64 },
 }
 
 #[derive(Default)]
@@ -100,6 +103,9 @@ impl Table {
 pub(crate) struct Mesh {
     pub(crate) settings: Settings,
     pub(crate) keyring: ArcSwap<Keyring>,
+    /// It is stored before `keyring`, and loaded after it.
+    pub(crate) lease_number: AtomicU64,
+    pub(crate) program: Program,
     pub(crate) instance_id: u128,
     pub(crate) dial_count: AtomicU64,
     pub(crate) dial_slots: Semaphore,
@@ -109,6 +115,8 @@ pub(crate) struct Mesh {
     /// A copy of the table's, for threads of low priority, which must not take its lock.
     pub(crate) seed_identities: ArcSwap<HashMap<String, SeedIdentity>>,
     pub(crate) traffic: [Traffic; 3],
+    /// See [`crate::Network::get_unknown_frame_count`].
+    pub(crate) unknown_frame_count: AtomicU64,
     pub(crate) budgets: SharedBudgets,
     pub(crate) read_turns: ReadTurns,
     /// Counts each message in the send queues once, however many of them share it.
@@ -145,6 +153,8 @@ impl Mesh {
         Ok(Self {
             // Moved out, so that keys are erased once they leave the keyring.
             keyring: ArcSwap::from_pointee(Keyring(std::mem::take(&mut settings.keyring.0))),
+            lease_number: settings.lease_number.into(),
+            program: Program::new(settings.versions),
             settings,
             instance_id,
             dial_count: AtomicU64::new(0),
@@ -154,6 +164,7 @@ impl Mesh {
             routes: ArcSwap::default(),
             seed_identities: ArcSwap::default(),
             traffic: Default::default(),
+            unknown_frame_count: AtomicU64::new(0),
             budgets: SharedBudgets::new(),
             read_turns: ReadTurns::new(),
             unsent_budget: Budget::new(usize::MAX),
@@ -224,7 +235,9 @@ impl Mesh {
         let mut routes = Routes { by_identity, peers: Vec::new() };
         let mut quotas = std::mem::take(&mut table.quotas);
         quotas.retain(|identity, _| table.is_listed(identity));
-        for Slot { connection, .. } in table.slots.iter().rev() {
+        let mut connections: Vec<_> = table.slots.iter().map(|slot| &slot.connection).collect();
+        connections.sort_by_key(|connection| connection.lease_number.load(Relaxed));
+        for connection in connections.into_iter().rev() {
             let mut identities = connection.get_peer().get_identities().to_vec();
             identities.retain(|identity| !routes.by_identity.contains_key(identity));
             routes
@@ -326,7 +339,7 @@ impl Mesh {
         let (keyring, proven_keyring) = (self.keyring.load_full(), session.keyring.clone());
         let connection = Connection::new(session);
         if !Arc::ptr_eq(&keyring, &proven_keyring) {
-            connection.send_identities(&keyring);
+            connection.send_identities(&keyring, self.lease_number.load(Acquire));
         }
         connection.send_ping();
         let activity = *self.activity.lock();
@@ -451,9 +464,11 @@ impl Mesh {
                     }
                 }
                 Command::SetPeers(peers) => self.set_peers(peers, &mut dialers),
-                Command::SetKeyring(keyring) => {
-                    let table = self.table.lock();
-                    table.slots.iter().for_each(|slot| slot.connection.send_identities(&keyring));
+                Command::SetKeyring { keyring, lease_number } => {
+                    for Slot { connection, .. } in &self.table.lock().slots {
+                        connection.send_identities(&keyring, lease_number);
+                    }
+                    self.lease_number.store(lease_number, Release);
                     self.relay.post_input(RelayInput::Keyring(keyring.clone()));
                     self.keyring.store(Arc::new(keyring));
                 }

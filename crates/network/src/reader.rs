@@ -116,7 +116,11 @@ impl<'a> Reader<'a> {
         }
         drop(wire);
         self.connection.partial_message_bytes.store(self.assembler.get_buffered_bytes(), Relaxed);
-        (self.message_count, self.has_answered_ping) = (messages.len(), false);
+        let unknown_count = self.assembler.take_unknown_message_count();
+        if unknown_count > 0 {
+            self.mesh.unknown_frame_count.fetch_add(unknown_count as u64, Relaxed);
+        }
+        (self.message_count, self.has_answered_ping) = (messages.len() + unknown_count, false);
         let result = messages
             .drain(..)
             .try_for_each(|(stream, message)| self.handle_message(stream, message));
@@ -126,7 +130,14 @@ impl<'a> Reader<'a> {
 
     fn handle_message(&mut self, stream: Stream, message: Vec<u8>) -> io::Result<()> {
         let Some(channel) = stream.get_channel() else {
-            return self.handle_control(decode(&message).map_err(io::Error::other)?);
+            return match decode(&message) {
+                Ok(control) => self.handle_control(control),
+                Err(error) if error.is_unknown_tag() => {
+                    self.mesh.unknown_frame_count.fetch_add(1, Relaxed);
+                    Ok(())
+                }
+                Err(error) => Err(io::Error::other(error)),
+            };
         };
         let traffic = &self.mesh.traffic[channel as usize];
         traffic.received_bytes.fetch_add(message.len() as u64, Relaxed);
@@ -164,7 +175,7 @@ impl<'a> Reader<'a> {
                 self.connection.missing_reports.lock().received = identities.map(Into::into)
             }
             Control::Activity(activity) => *self.connection.peer_activity.lock() = Some(activity),
-            Control::Identities(proofs) => {
+            Control::Identities { proofs, lease_number } => {
                 self.identity_update_count += 1;
                 if self.identity_update_count > MAX_IDENTITY_UPDATES {
                     return Err(io::Error::other("too many identity updates"));
@@ -172,6 +183,7 @@ impl<'a> Reader<'a> {
                 self.connection
                     .peer
                     .store(self.connection.binding.verify_identities(&proofs)?.into());
+                self.connection.lease_number.store(lease_number, Relaxed);
                 self.mesh.update_table(|_| {});
             }
         }

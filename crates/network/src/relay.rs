@@ -12,7 +12,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use handoff_relay::{Class, FairQueue, Flow, IsPeriodic, Output, Router};
 use handoff_signer::Keyring;
-use handoff_types::{Channel, Peer, PublicKey, Randomness};
+use handoff_types::{Channel, Peer, PublicKey, Randomness, VersionRange};
 
 use crate::Event;
 use crate::budget::{Budget, Permit};
@@ -50,6 +50,8 @@ pub(crate) struct RelayHandle {
     inputs: Sender<RelayInput>,
     /// The round trip to each member that a route reaches.
     pub(crate) round_trips: ArcSwap<BTreeMap<PublicKey, Duration>>,
+    /// The protocol versions of those members.
+    pub(crate) versions: ArcSwap<BTreeMap<PublicKey, VersionRange>>,
     /// See [`Router::list_needed_relays`].
     pub(crate) needed_relays: ArcSwap<BTreeSet<PublicKey>>,
     /// See [`Router::iter_forwarded_routes`].
@@ -66,6 +68,7 @@ impl RelayHandle {
         let handle = Self {
             inputs,
             round_trips: ArcSwap::default(),
+            versions: ArcSwap::default(),
             needed_relays: ArcSwap::default(),
             forwarded_routes: ArcSwap::default(),
             send_budgets: [MAX_QUEUED_BYTES; 3].map(Budget::new),
@@ -118,6 +121,7 @@ impl Mesh {
         let genesis_hash = self.settings.genesis_hash.unwrap_or_default();
         let keyring = Keyring::clone(&self.keyring.load());
         let mut router = Router::new(genesis_hash, keyring, Randomness::from_os());
+        router.set_versions(self.settings.versions);
         router.set_start_time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         let (started_at, mut poll_at) = (Instant::now(), None::<Duration>);
         let mut queue = FairQueue::default();
@@ -167,12 +171,15 @@ impl Mesh {
                 };
                 poll_at = router.poll(is_linked, now);
                 publish_change(&self.relay.needed_relays, router.list_needed_relays());
+                publish_change(&self.relay.versions, router.iter_versions().collect());
                 publish_change(&self.relay.round_trips, router.iter_routes().collect());
                 publish_change(
                     &self.relay.forwarded_routes,
                     router.iter_forwarded_routes().collect(),
                 );
             }
+            self.unknown_frame_count
+                .fetch_add(router.take_unknown_packet_count(), Ordering::Relaxed);
             for output in router.take_outputs() {
                 self.handle_router_output(output, &mut packet_permit);
             }

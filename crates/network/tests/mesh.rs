@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use handoff_network::{Activity, Event, Network, Settings};
 use handoff_signer::{Keyring, OnlineKeys};
-use handoff_types::{ChainId, Channel, Hash, Peer, PublicKey, Transport};
+use handoff_types::{
+    ChainId, Channel, Hash, Peer, ProtocolVersion, PublicKey, Transport, VersionRange,
+};
 use socket2::{Domain, Socket, Type};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -619,4 +621,72 @@ fn a_search_reaches_every_address_of_a_seed_a_rotated_key_and_an_extra_address()
     assert_eq!(node.network.get_peer_count(), hosts.len());
     assert!(node.events.try_recv().is_err(), "a repeated search has disconnected a peer");
     assert_eq!(node.network.find_seed("seeds.invalid:1"), Some(first.identity));
+}
+
+fn build_range(newest: u8) -> VersionRange {
+    VersionRange::ending_at(ProtocolVersion(newest))
+}
+
+fn start_versioned_node(seed: u8, newest: u8) -> TestNode {
+    start_node(seed, |settings| settings.versions = build_range(newest))
+}
+
+#[test]
+fn peers_with_a_common_version_connect_and_know_each_others_range() {
+    let (mut old, mut new) = (start_versioned_node(1, 5), start_versioned_node(2, 6));
+    assert_eq!(old.network.find_versions(&new.identity), None);
+    old.network.set_peers(vec![new.get_entry()]);
+    old.wait_for_peer(&new);
+    assert_eq!(old.network.find_versions(&new.identity), Some(build_range(6)));
+    assert_eq!(new.network.find_versions(&old.identity), Some(build_range(5)));
+    old.assert_delivery(&new);
+    new.assert_delivery(&old);
+}
+
+#[test]
+fn disjoint_ranges_are_refused_without_a_prompt_retry_until_the_peer_is_upgraded() {
+    let dial_count = Arc::new(AtomicUsize::new(0));
+    let old = start_versioned_node(1, 5);
+    let (old_address, counter) = (old.network.get_local_address(), dial_count.clone());
+    let new = start_node(2, |settings| {
+        settings.versions = build_range(7);
+        settings.resolve_name = Arc::new(move |_| {
+            counter.fetch_add(1, Relaxed);
+            Ok(vec![old_address])
+        });
+    });
+    old.network.set_peers(vec![new.get_entry()]);
+    new.network.set_peers(vec![(old.identity, "old.test:1".into())]);
+    let has_refusal = |node: &TestNode, peer: &TestNode, text| {
+        node.network.get_refusal(&peer.identity).is_some_and(|cause| cause.starts_with(text))
+    };
+    wait_until(|| has_refusal(&old, &new, "this program is too old"));
+    wait_until(|| has_refusal(&new, &old, "the other end is too old"));
+    let refused_dial_count = dial_count.load(Relaxed);
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(dial_count.load(Relaxed), refused_dial_count);
+    assert_eq!(new.network.get_peer_count(), 0);
+
+    let mut upgraded = start_versioned_node(1, 6);
+    upgraded.network.set_peers(vec![new.get_entry()]);
+    upgraded.wait_for_peer(&new);
+    upgraded.assert_delivery(&new);
+    wait_until(|| new.network.get_refusal(&old.identity).is_none());
+}
+
+#[test]
+fn an_identity_stays_with_the_higher_lease_number_although_the_other_process_dials_later() {
+    let (mut peer, standby) = (start_node(1, |_| {}), start_node(3, |_| {}));
+    standby.network.set_peers(vec![peer.get_entry()]);
+    standby.wait_for_peer(&peer);
+    let replaced = start_node(2, |settings| settings.lease_number = 1);
+    replaced.network.set_peers(vec![peer.get_entry()]);
+    replaced.wait_for_peer(&peer);
+
+    standby.network.set_leased_keyring(Keyring::from_seeds(&[[2; 32]]), 2);
+    // The first is the connection that the lease has superseded, and the second is a later one.
+    replaced.assert_disconnection(peer.identity);
+    replaced.assert_disconnection(peer.identity);
+    assert!(standby.events.try_recv().is_err());
+    peer.assert_delivery(&TestNode { identity: replaced.identity, ..standby });
 }

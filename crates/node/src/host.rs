@@ -11,7 +11,9 @@ use handoff_engine::{
 };
 use handoff_network::{Event, Network, Permit};
 use handoff_sync::SyncStage;
-use handoff_types::{Channel, ClockReading, PeerSource, PublicKey, Time, TransactionId, Transport};
+use handoff_types::{
+    Channel, ClockReading, PeerSource, PublicKey, Time, TransactionId, Transport, VersionRange,
+};
 use parking_lot::Mutex;
 
 use crate::NodeHandle;
@@ -165,6 +167,14 @@ impl Transport for NodeHost {
 
     fn get_source(&self, peer: &PublicKey) -> Option<PeerSource> {
         self.network.get_source(peer)
+    }
+
+    fn find_versions(&self, peer: &PublicKey) -> Option<VersionRange> {
+        self.network.find_versions(peer)
+    }
+
+    fn record_unknown_message(&self, channel: Channel) {
+        self.network.record_unknown_message(channel);
     }
 
     fn find_seed(&self, address: &str) -> Option<PublicKey> {

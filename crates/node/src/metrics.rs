@@ -303,6 +303,11 @@ fn register_traffic(registry: &mut Registry, node: &Node) {
     register("peer_sent_bytes", "Message bytes sent to peers", |t| &t.sent_bytes);
     register("peer_received_bytes", "Message bytes received from peers", |t| &t.received_bytes);
     register("peer_dropped_messages", "Messages past a queue limit", |t| &t.dropped_messages);
+    let help = "Messages that only a later protocol version defines";
+    register("peer_unknown_messages", help, |traffic| &traffic.unknown_messages);
+    let help = "Control messages, streams and relay packets of a later protocol version";
+    let count = ConstCounter::new(node.network.get_unknown_frame_count());
+    registry.register("peer_unknown_frames", help, count);
 }
 
 fn register_process(registry: &mut Registry) {

@@ -1,4 +1,4 @@
-//! The wire format, which the version of the peer protocol covers.
+//! The wire format. A later protocol version may add a [`Body`] or a [`Channel`].
 //!
 //! A packet is the Borsh encoding of its signatures, followed by that of its [`Packet`].
 
@@ -9,7 +9,8 @@ use handoff_crypto::{Signature, hash_parts, verify_batch};
 use handoff_signer::Keyring;
 use handoff_types::limits::{MAX_KEYRING_KEYS, MAX_MESSAGE_BYTES};
 use handoff_types::{
-    Channel, DecodeError, Domain, Hash, PublicKey, Randomness, decode, encode, encode_into,
+    Channel, DecodeError, Domain, Hash, PublicKey, Randomness, VersionRange, decode, encode,
+    encode_into,
 };
 
 /// The most members between an origin and a destination.
@@ -36,6 +37,8 @@ pub(crate) enum PacketError {
 pub(crate) struct Packet {
     /// Every identity of the origin, oldest first. Each one signs.
     pub origin: Vec<PublicKey>,
+    /// The protocol versions that the origin speaks.
+    pub versions: VersionRange,
     pub relays: Vec<PublicKey>,
     pub destination: PublicKey,
     pub body: Body,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use handoff_types::{PublicKey, Randomness};
+use handoff_types::{PublicKey, Randomness, VersionRange};
 
 use crate::packet::{Acknowledgement, Probe, create_nonce};
 
@@ -84,6 +84,8 @@ pub(crate) struct Destination {
     pub next_targets: Vec<PublicKey>,
     /// The relays of the route that was verified last, even if it has failed since.
     pub last_relays: Vec<PublicKey>,
+    /// The protocol versions in the last acknowledgement.
+    pub versions: Option<VersionRange>,
     search_until: Duration,
     active: Option<ActiveRoute>,
     candidate: Option<Route>,

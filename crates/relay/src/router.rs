@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use handoff_signer::Keyring;
-use handoff_types::{Channel, Hash, Peer, PublicKey, Randomness};
+use handoff_types::{Channel, Hash, Peer, PublicKey, Randomness, VersionRange};
 
 use crate::budget::{BudgetOwner, Budgets, compute_probe_interval};
 use crate::discovery::{Discovery, sample_members, select_path};
@@ -39,6 +39,7 @@ pub enum Output {
 pub struct Router {
     genesis_hash: Hash,
     keyring: Keyring,
+    versions: VersionRange,
     randomness: Randomness,
     /// The identities of [`Router::set_members`], and `former_members`.
     members: BTreeSet<PublicKey>,
@@ -59,6 +60,7 @@ pub struct Router {
     forwarded_routes: BTreeMap<(PublicKey, PublicKey), Duration>,
     budgets: Budgets,
     penalized_until: BTreeMap<PublicKey, Duration>,
+    unknown_packet_count: u64,
     outputs: Vec<Output>,
 }
 
@@ -67,6 +69,7 @@ impl Router {
         Self {
             genesis_hash,
             keyring,
+            versions: VersionRange::SUPPORTED,
             randomness,
             members: BTreeSet::new(),
             former_members: BTreeSet::new(),
@@ -79,6 +82,7 @@ impl Router {
             forwarded_routes: BTreeMap::new(),
             budgets: Budgets::default(),
             penalized_until: BTreeMap::new(),
+            unknown_packet_count: 0,
             outputs: Vec::new(),
         }
     }
@@ -87,6 +91,11 @@ impl Router {
     /// The host calls this before the first poll.
     pub fn set_start_time(&mut self, unix_time: Duration) {
         self.packet_counter = unix_time.as_micros() as u64;
+    }
+
+    /// A member that speaks none of `versions` gets no route. Its packets are still forwarded.
+    pub fn set_versions(&mut self, versions: VersionRange) {
+        self.versions = versions;
     }
 
     pub fn set_keyring(&mut self, keyring: Keyring) {
@@ -141,6 +150,16 @@ impl Router {
         destinations.filter_map(|(peer, destination)| Some((*peer, destination.get_round_trip()?)))
     }
 
+    /// Returns the members that a route reaches, with the protocol versions that they speak.
+    pub fn iter_versions(&self) -> impl Iterator<Item = (PublicKey, VersionRange)> {
+        self.iter_routes().filter_map(|(peer, _)| Some((peer, self.destinations[&peer].versions?)))
+    }
+
+    /// Returns the number of packets since the last call that only a later protocol version defines.
+    pub fn take_unknown_packet_count(&mut self) -> u64 {
+        std::mem::take(&mut self.unknown_packet_count)
+    }
+
     pub fn take_outputs(&mut self) -> Vec<Output> {
         std::mem::take(&mut self.outputs)
     }
@@ -159,7 +178,7 @@ impl Router {
         self.packet_counter += 1;
         let origin = self.keyring.iter_identities().collect();
         let next_hop = relays.first().copied().unwrap_or(destination);
-        let packet = Packet { origin, relays, destination, body };
+        let packet = Packet { origin, relays, destination, versions: self.versions, body };
         let bytes = packet.encode_signed(&self.genesis_hash, &self.keyring).into();
         self.outputs.push(Output::Packet { next_hop, channel: packet.get_channel(), bytes });
     }
@@ -288,9 +307,15 @@ impl Router {
             return;
         }
         // An honest relay verifies what it forwards, so an invalid packet is the sender's fault.
-        if let Err(cause) = self.route_packet(sender, link, bytes, now) {
-            tracing::warn!(peer = %link, %cause, "ignoring relayed packets for {PENALTY_DURATION:?}");
-            self.penalized_until.insert(link, now + PENALTY_DURATION);
+        match self.route_packet(sender, link, bytes, now) {
+            Ok(()) => {}
+            Err(PacketError::Malformed(error)) if error.is_unknown_tag() => {
+                self.unknown_packet_count += 1
+            }
+            Err(cause) => {
+                tracing::warn!(peer = %link, %cause, "ignoring relayed packets for {PENALTY_DURATION:?}");
+                self.penalized_until.insert(link, now + PENALTY_DURATION);
+            }
         }
     }
 
@@ -357,7 +382,10 @@ impl Router {
     }
 
     fn consume_packet(&mut self, origin: PublicKey, packet: Packet, now: Duration) {
-        let Packet { origin: identities, mut relays, destination, body } = packet;
+        let Packet { origin: identities, mut relays, destination, versions, body } = packet;
+        if self.versions.find_common_version(versions).is_none() {
+            return;
+        }
         match body {
             Body::Message { session, sequence, channel, bytes } => {
                 if let Some(window) = self.windows.get_mut(&(origin, destination))
@@ -387,14 +415,19 @@ impl Router {
                 self.send_packet(relays, origin, Body::Acknowledgement(reply));
             }
             Body::Acknowledgement(reply) => {
-                identities
-                    .iter()
-                    .for_each(|identity| self.handle_acknowledgement(identity, &reply, now));
+                for identity in &identities {
+                    self.handle_acknowledgement(identity, (&reply, versions), now);
+                }
             }
         }
     }
 
-    fn handle_acknowledgement(&mut self, peer: &PublicKey, reply: &Acknowledgement, now: Duration) {
+    fn handle_acknowledgement(
+        &mut self,
+        peer: &PublicKey,
+        (reply, versions): (&Acknowledgement, VersionRange),
+        now: Duration,
+    ) {
         let was_reachable = self.get_round_trip(peer).is_some();
         let route_count: usize =
             self.destinations.values().map(Destination::count_shared_routes).sum();
@@ -403,7 +436,10 @@ impl Router {
         let near_count = reachable_count.saturating_sub(route_count).max(1 + self.linked.len());
         let interval = compute_probe_interval(near_count, route_count * self.keyring.0.len());
         let probe = (self.discovery.take_query(peer, reply.nonce)).or_else(|| {
-            self.destinations.get_mut(peer)?.handle_acknowledgement(reply, interval, now)
+            let destination = self.destinations.get_mut(peer)?;
+            let probe = destination.handle_acknowledgement(reply, interval, now)?;
+            destination.versions = Some(versions);
+            Some(probe)
         });
         for target in probe.iter().flat_map(|probe| &probe.targets) {
             self.set_claim(peer, target, reply.linked_targets.contains(target));

@@ -7,7 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use handoff_relay::{FairQueue, MAX_RELAYS, Output, Router, does_quorum_depend_on};
 use handoff_signer::{Keyring, OnlineKeys};
-use handoff_types::{Channel, Hash, Peer, PublicKey, Randomness, Stake, Validator, ValidatorSet};
+use handoff_types::{
+    Channel, Hash, Peer, ProtocolVersion, PublicKey, Randomness, Stake, Validator, ValidatorSet,
+    VersionRange,
+};
 
 const GENESIS_HASH: Hash = Hash([1; 32]);
 /// The time step, and the delay of each link.
@@ -633,4 +636,38 @@ fn a_quorum_depends_on_a_relay_only_if_neither_side_has_one() {
         let routes: Vec<_> = pairs.flat_map(|(one, other)| [(one, other), (other, one)]).collect();
         assert_eq!(does_quorum_depend_on(&routes, &validators), expected, "{group_size}");
     }
+}
+
+#[test]
+fn a_route_reports_the_versions_of_its_destination_and_needs_a_common_one() {
+    let build_range = |newest| VersionRange::ending_at(ProtocolVersion(newest));
+    for (newest, has_route) in [(6, true), (7, false)] {
+        let mut graph = Graph::new(0, 3, |low, high| high == low + 1);
+        for (router, newest) in graph.routers.iter_mut().zip([5, 6, newest]) {
+            router.set_versions(build_range(newest));
+        }
+        graph.run_for(Duration::from_secs(2));
+        let expected = has_route.then_some((graph.identities[2], build_range(newest)));
+        assert_eq!(Vec::from_iter(graph.routers[0].iter_versions()), Vec::from_iter(expected));
+        assert_eq!(graph.send_messages(2, 0, 3), if has_route { 3 } else { 0 });
+    }
+}
+
+#[test]
+fn an_unknown_body_or_channel_earns_no_penalty_and_a_truncated_packet_does() {
+    let mut graph = Graph::start_triple();
+    graph.send_messages(0, 2, 1);
+    let packet = graph.sent_packets.iter().find(|packet| has_message(packet)).unwrap().2.clone();
+    // A message's body is its tag, a session, a sequence number, a channel and a list of bytes.
+    let channel_offset = packet.len() - MESSAGE.len() - 4 - 1;
+    let sender = Peer::new([graph.identities[0]]);
+    for offset in [channel_offset - 8 - 16 - 1, channel_offset] {
+        let mut unknown = packet.to_vec();
+        unknown[offset] = 200;
+        graph.routers[1].handle_packet(&sender, &unknown.into(), graph.now);
+        assert_eq!(graph.routers[1].take_unknown_packet_count(), 1);
+    }
+    assert_eq!(graph.send_messages(0, 2, 3), 3);
+    graph.routers[1].handle_packet(&sender, &packet.slice(..packet.len() - 1), graph.now);
+    assert_eq!(graph.send_messages(0, 2, 3), 0);
 }

@@ -1,4 +1,4 @@
-//! The messages on [`Channel::Sync`]: one version byte, then the canonical encoding.
+//! The messages on [`Channel::Sync`].
 
 use std::ops::Range;
 
@@ -8,7 +8,6 @@ use handoff_storage::{LogPage, SPLIT_PAGE_BYTES, SUBTREE_PAGE_LENGTH, SubtreePag
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::*;
 
-const PROTOCOL_VERSION: u8 = 3;
 /// The first byte of an encoded [`Message::Response`].
 const RESPONSE_TAG: u8 = 1;
 pub(crate) const LOG_PAGE_BYTES: usize = 512 << 10;
@@ -196,18 +195,15 @@ impl Request {
 impl Message {
     /// Returns the id if `bytes` begin like a response, without decoding the rest.
     pub(crate) fn find_response_id(bytes: &[u8]) -> Option<u64> {
-        let id = bytes.strip_prefix(&[PROTOCOL_VERSION, RESPONSE_TAG])?.first_chunk()?;
+        let id = bytes.strip_prefix(&[RESPONSE_TAG])?.first_chunk()?;
         Some(u64::from_le_bytes(*id))
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(&(PROTOCOL_VERSION, self))
+        encode(self)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        match bytes.split_first() {
-            Some((&PROTOCOL_VERSION, body)) => decode(body),
-            _ => Err(DecodeError(format!("expected protocol version {PROTOCOL_VERSION}"))),
-        }
+        decode(bytes)
     }
 }

@@ -122,12 +122,13 @@ impl Requests {
     /// Returns the response in `bytes` and removes the request that it answers.
     ///
     /// A response that this node did not request from `peer`, or that exceeds the size limit of its
-    /// request, is discarded before it is decoded. Its request then times out.
+    /// request, is discarded before it is decoded. Its request then times out, as it does after a
+    /// response of a later protocol version.
     pub fn take_response(
         &mut self,
         (id, bytes): (u64, &[u8]),
         peer: &Peer,
-        now: Duration,
+        context: &Context,
     ) -> Option<(SentRequest, Response)> {
         let sent = self.sent.get_mut(&id).filter(|it| peer.get_identities().contains(&it.peer))?;
         let is_repeated = std::mem::replace(&mut sent.response_bytes, bytes.len()) > 0;
@@ -135,9 +136,16 @@ impl Requests {
             return None;
         }
         let sent = *sent;
-        let Ok(Message::Response { response, .. }) = Message::from_bytes(bytes) else {
-            self.record_invalid_response(&sent, now);
-            return None;
+        let response = match Message::from_bytes(bytes) {
+            Ok(Message::Response { response, .. }) => response,
+            Err(error) if error.is_unknown_tag() => {
+                context.transport.record_unknown_message(Channel::Sync);
+                return None;
+            }
+            _ => {
+                self.record_invalid_response(&sent, context.now.monotonic);
+                return None;
+            }
         };
         self.sent.remove(&id);
         for other in self.sent.values_mut().filter(|other| other.peer == sent.peer) {

@@ -265,8 +265,7 @@ impl Synchronizer {
         let validators = local.view.get_validators();
         let context = &mut Context { now, transport, validators };
         if let Some(id) = Message::find_response_id(bytes) {
-            let Some((sent, response)) = requests.take_response((id, bytes), peer, now.monotonic)
-            else {
+            let Some((sent, response)) = requests.take_response((id, bytes), peer, context) else {
                 return Ok(());
             };
             let check = &mut self.catch_up.fork_check;
@@ -334,6 +333,7 @@ impl Synchronizer {
                 }
             }
             Ok(Message::Response { .. }) => {}
+            Err(error) if error.is_unknown_tag() => transport.record_unknown_message(Channel::Sync),
             Err(error) => {
                 tracing::debug!(peer = %peer.get_identity(), %error, "discarding a message")
             }

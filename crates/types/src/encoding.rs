@@ -111,6 +111,23 @@ impl Domain {
 #[error("malformed encoding: {0}")]
 pub struct DecodeError(pub String);
 
+/// Borsh has no typed error for an unknown variant, and begins its message with this text.
+const UNKNOWN_TAG_MESSAGE: &str = "Unexpected variant tag: ";
+
+impl DecodeError {
+    /// Whether decoding stopped at a tag, at any depth, that this program does not know. A later
+    /// protocol version may have added it, so such a message is not its sender's fault.
+    pub fn is_unknown_tag(&self) -> bool {
+        self.0.starts_with(UNKNOWN_TAG_MESSAGE)
+    }
+}
+
+/// Returns the error of a handwritten decoder for a `tag` that a later protocol version may define.
+pub fn create_unknown_tag_error(type_name: &str, tag: u8) -> std::io::Error {
+    let message = format!("{UNKNOWN_TAG_MESSAGE}{tag} of {type_name}");
+    std::io::Error::new(std::io::ErrorKind::InvalidData, message)
+}
+
 pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
     encode_into(value, &mut bytes);
@@ -147,5 +164,27 @@ pub mod hex_encoded {
     ) -> Result<T, D::Error> {
         let text: String = serde::Deserialize::deserialize(deserializer)?;
         super::decode(&hex::decode(text).map_err(D::Error::custom)?).map_err(D::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::decode;
+    use crate::Channel;
+
+    #[test]
+    fn only_an_undefined_variant_is_an_unknown_tag_at_any_depth() {
+        let is_unknown = |bytes: &[u8]| {
+            decode::<(bool, Vec<Option<Channel>>)>(bytes).unwrap_err().is_unknown_tag()
+        };
+        assert!(is_unknown(&[0, 1, 0, 0, 0, 1, 200]));
+        assert!(is_unknown(&[0, 1, 0, 0, 0, 1, 200, 7, 7]));
+        let invalid_bool = [2, 0, 0, 0, 0];
+        let invalid_option = [0, 1, 0, 0, 0, 2, 0];
+        let truncated = [0, 1, 0, 0, 0, 1];
+        let extended = [0, 1, 0, 0, 0, 1, 0, 7];
+        for malformed in [&invalid_bool[..], &invalid_option, &truncated, &extended] {
+            assert!(!is_unknown(malformed), "{malformed:?}");
+        }
     }
 }

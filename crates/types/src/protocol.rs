@@ -158,6 +158,9 @@ impl BorshDeserialize for Payload {
         transactions.shrink_to_fit();
         let barriers = read_list::<_, MAX_BARRIERS_PER_BLOCK>(reader)?;
         let flags = u8::deserialize_reader(reader)?;
+        if flags & !COMMAND_FLAG > ProtocolVersion::NEWEST.encode_flags() {
+            return Err(crate::create_unknown_tag_error("a payload's flags", flags));
+        }
         let command = (flags & COMMAND_FLAG != 0)
             .then(|| ReconfigurationCommand::deserialize_reader(reader))
             .transpose()?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::PublicKey;
 
-use crate::PeerSource;
+use crate::{PeerSource, VersionRange};
 
 /// The identity keys that the other end of a connection has proved, oldest first.
 ///
@@ -62,6 +62,14 @@ pub trait Transport {
     fn find_seed(&self, _address: &str) -> Option<PublicKey> {
         None
     }
+
+    /// The protocol versions that `peer` speaks, if it is connected, directly or through relays.
+    fn find_versions(&self, _peer: &PublicKey) -> Option<VersionRange> {
+        None
+    }
+
+    /// Counts a received message with an [unknown tag](crate::DecodeError::is_unknown_tag).
+    fn record_unknown_message(&self, _channel: Channel) {}
 
     fn is_connected(&self, peer: &PublicKey) -> bool {
         self.get_round_trip(peer).is_some()

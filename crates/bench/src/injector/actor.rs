@@ -242,6 +242,14 @@ impl Transport for FaultyHost<'_> {
         messages.into_iter().for_each(|outgoing| self.send_delayed(channel, outgoing, delay));
     }
 
+    fn find_versions(&self, peer: &PublicKey) -> Option<handoff_types::VersionRange> {
+        self.inner.find_versions(peer)
+    }
+
+    fn record_unknown_message(&self, channel: Channel) {
+        self.inner.record_unknown_message(channel);
+    }
+
     fn get_round_trip(&self, peer: &PublicKey) -> Option<Duration> {
         let state = &*self.state;
         let round_trip =

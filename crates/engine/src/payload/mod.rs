@@ -222,9 +222,7 @@ impl Actor for PayloadActor {
         host: &mut dyn Host,
     ) -> Result<(), EngineError> {
         match input {
-            PayloadInput::Message { peer, bytes } => {
-                self.receive_message(peer, &bytes, self.get_time(host))
-            }
+            PayloadInput::Message { peer, bytes } => self.receive_message(peer, &bytes, host),
             PayloadInput::Submit(transactions) => self
                 .use_mempool(self.get_time(host), |mempool, conditions| {
                     mempool.submit_transactions(transactions, conditions)

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use handoff_mempool::{Purpose, Route, Segment};
-use handoff_types::{Peer, PublicKey, Time, decode};
+use handoff_types::{Channel, Peer, PublicKey, Time, decode};
 
 use super::PayloadActor;
 use super::update::GatewayTurn;
@@ -16,8 +16,8 @@ use crate::penalties::Sender;
 use crate::{Host, MAX_REPLICA_MESSAGE_BYTES, Message, VerifiedBatches, VerifierInput};
 
 impl PayloadActor {
-    pub(super) fn receive_message(&mut self, peer: Peer, bytes: &[u8], now: Time) {
-        let sender = Sender::new(peer, self.chain.get_view());
+    pub(super) fn receive_message(&mut self, peer: Peer, bytes: &[u8], host: &mut dyn Host) {
+        let (sender, now) = (Sender::new(peer, self.chain.get_view()), self.get_time(host));
         if bytes.len() > MAX_REPLICA_MESSAGE_BYTES
             || self.penalties.is_penalized(&sender, now.monotonic)
         {
@@ -39,6 +39,9 @@ impl PayloadActor {
                 streams.into_iter().map(add_route).collect()
             }
             Ok(_) => return,
+            Err(error) if error.is_unknown_tag() => {
+                return host.record_unknown_message(Channel::Consensus);
+            }
             Err(error) => return self.penalties.penalize_peer(&sender, &error, now.monotonic),
         };
         self.use_mempool(now, |mempool, conditions| {

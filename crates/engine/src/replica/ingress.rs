@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use handoff_consensus::{ConsensusError, ConsensusMessage};
-use handoff_types::{Block, Epoch, Peer, Term, ValidatorIndex, decode};
+use handoff_types::{Block, Channel, Epoch, Peer, Term, ValidatorIndex, decode};
 
 use super::Replica;
 use super::epochs::LiveEpoch;
@@ -30,6 +30,7 @@ impl Replica {
         }
         match decode(bytes) {
             Ok(message) => self.handle_message(sender, message, host),
+            Err(error) if error.is_unknown_tag() => host.record_unknown_message(Channel::Consensus),
             Err(error) => self.penalties.penalize_peer(&sender, &error, now),
         }
         self.retry_early_messages(host);

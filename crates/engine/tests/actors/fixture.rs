@@ -1,5 +1,6 @@
 //! An engine on a memory disk, whose actors the test calls directly.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ pub struct RecordingHost {
     pub peers: Vec<PublicKey>,
     pub status: Option<ReplicaStatus>,
     pub elapsed: Duration,
+    pub unknown_channels: RefCell<Vec<Channel>>,
 }
 
 impl Transport for RecordingHost {
@@ -33,6 +35,10 @@ impl Transport for RecordingHost {
 
     fn list_peers(&self) -> Vec<PublicKey> {
         self.peers.clone()
+    }
+
+    fn record_unknown_message(&self, channel: Channel) {
+        self.unknown_channels.borrow_mut().push(channel);
     }
 }
 

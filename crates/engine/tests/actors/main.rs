@@ -4,3 +4,4 @@
 mod fixture;
 mod generations;
 mod stored_log;
+mod unknown_messages;

@@ -116,7 +116,7 @@ fn server_answers_exactly_the_mutated_requests_that_decode() {
 #[test]
 fn wire_format_is_unchanged() {
     let request = Request::Chunk { height: Height(3), id: ChunkId::ApplicationTable(5) };
-    let expected = [3, 0, 2, 0, 0, 0, 0, 0, 0, 0, 1, 3, 0, 0, 0, 0, 0, 0, 0, 4, 5, 0, 0, 0];
+    let expected = [0, 2, 0, 0, 0, 0, 0, 0, 0, 1, 3, 0, 0, 0, 0, 0, 0, 0, 4, 5, 0, 0, 0];
     assert_eq!(Message::Request { id: 2, request }.to_bytes(), expected);
 }
 
