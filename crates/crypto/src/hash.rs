@@ -43,17 +43,3 @@ pub fn hash_parts(parts: &[&[u8]]) -> Hash {
     parts.iter().for_each(|part| hasher.update(part));
     hasher.finish()
 }
-
-/// Returns one hash for each of `items`: that of the bytes which `write_message` appends to its buffer.
-pub fn hash_messages<T>(
-    items: impl IntoIterator<Item = T>,
-    mut write_message: impl FnMut(T, &mut Vec<u8>),
-) -> Vec<Hash> {
-    let mut buffer = Vec::with_capacity(256);
-    let hash_item = |item| {
-        buffer.clear();
-        write_message(item, &mut buffer);
-        hash_parts(&[&buffer])
-    };
-    items.into_iter().map(hash_item).collect()
-}

@@ -10,6 +10,7 @@ mod encryption;
 mod error;
 mod hash;
 mod memo;
+mod multi_buffer;
 mod multisig;
 mod partial;
 mod polynomial;
@@ -26,9 +27,10 @@ pub use ed25519::{PublicKey, Signature, SigningKey, verify_batch};
 pub use encryption::{DecryptionKey, EncryptionKey, EncryptionKeyProof};
 pub use error::CryptoError;
 pub use handoff_ed25519::SimdLimit;
-pub use hash::{Hash, Hasher, hash_messages, hash_parts};
+pub use hash::{Hash, Hasher, hash_parts};
 #[cfg(feature = "memoize")]
 pub use memo::enable_memoization;
+pub use multi_buffer::hash_messages;
 pub use multisig::{
     ConsensusKey, ConsensusKeyProof, ConsensusKeyTable, ConsensusSecretKey, ConsensusSignature,
     aggregate_signatures,

@@ -1,9 +1,10 @@
 //! The log's Merkle tree: the tree of RFC 6962, maintained as a Merkle mountain range.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_crypto::{Hash, hash_parts};
+use handoff_crypto::{Hash, hash_messages, hash_parts};
 
 pub const SUBTREE_LEVEL: u32 = 16;
 /// The number of log entries in a *subtree*, whose root every node keeps. Subtree `index` begins at
@@ -12,6 +13,17 @@ pub const SUBTREE_LENGTH: u64 = 1 << SUBTREE_LEVEL;
 
 pub fn hash_leaf(encoded_entry: &[u8]) -> Hash {
     hash_parts(&[&[0], encoded_entry])
+}
+
+/// Returns [`hash_leaf`] of the bytes that `write_leaf` appends for each of `items`.
+pub fn hash_leaves<T>(
+    items: impl IntoIterator<Item = T>,
+    mut write_leaf: impl FnMut(T, &mut Vec<u8>),
+) -> Vec<Hash> {
+    hash_messages(items, |item, message| {
+        message.push(0);
+        write_leaf(item, message);
+    })
 }
 
 pub fn hash_node(left: &Hash, right: &Hash) -> Hash {
@@ -40,19 +52,49 @@ impl Frontier {
     }
 
     pub fn append_leaf(&mut self, leaf_hash: Hash) {
-        self.append_leaf_with(leaf_hash, |_, _| {});
-    }
-
-    /// Also passes each completed inner node to `visit_node`, with its level (leaves are level 0).
-    pub fn append_leaf_with(&mut self, leaf_hash: Hash, mut visit_node: impl FnMut(u32, &Hash)) {
         let mut node = leaf_hash;
-        for level in 1..=self.size.trailing_ones() {
-            let left = self.peaks.pop().expect("each set bit of size has a peak");
-            node = hash_node(&left, &node);
-            visit_node(level, &node);
+        for _ in 0..self.size.trailing_ones() {
+            node = hash_node(&self.pop_peak(), &node);
         }
         self.peaks.push(node);
         self.size += 1;
+    }
+
+    /// Has the effect of [`Frontier::append_leaf`] for each of `leaf_hashes`, in half of the time.
+    pub fn append_leaves(&mut self, leaf_hashes: &[Hash]) {
+        self.append_and_list_nodes(leaf_hashes, u64::BITS);
+    }
+
+    /// Appends `leaf_hashes`, and returns the inner nodes of at least `min_level` that they complete,
+    /// in the order of their completion. Leaves have level 0.
+    pub fn append_and_list_nodes(&mut self, leaf_hashes: &[Hash], min_level: u32) -> Vec<Hash> {
+        let (mut nodes, mut level) = (Cow::Borrowed(leaf_hashes), 0);
+        let (mut new_peaks, mut listed_nodes) = (Vec::new(), Vec::new());
+        while let Some((first, others)) = nodes.split_first() {
+            let has_peak = self.size >> level & 1 == 1;
+            let first_pair = has_peak.then(|| [self.pop_peak(), *first]);
+            let (pairs, unpaired) = if has_peak { others } else { &nodes[..] }.as_chunks();
+            new_peaks.extend_from_slice(unpaired);
+            let parents = hash_messages(first_pair.iter().chain(pairs), |[left, right], message| {
+                message.push(1);
+                message.extend_from_slice([left.0, right.0].as_flattened());
+            });
+            level += 1;
+            if level >= min_level {
+                let indices = (0..parents.len() as u64).map(|index| (self.size >> level) + index);
+                let orders = indices.map(|index| ((index + 1) << level, level));
+                listed_nodes.extend(orders.zip(parents.iter().copied()));
+            }
+            nodes = Cow::Owned(parents);
+        }
+        self.peaks.extend(new_peaks.into_iter().rev());
+        self.size += leaf_hashes.len() as u64;
+        listed_nodes.sort_unstable_by_key(|(order, _)| *order);
+        listed_nodes.into_iter().map(|(_, node)| node).collect()
+    }
+
+    fn pop_peak(&mut self) -> Hash {
+        self.peaks.pop().expect("each set bit of size has a peak")
     }
 
     pub fn compute_root(&self) -> Hash {
@@ -188,6 +230,27 @@ mod tests {
             if let Some((_, shorter_proof)) = proof.split_last() {
                 assert_eq!(compute_multiproof_root(&leaves, size, shorter_proof), None);
             }
+        }
+    }
+
+    #[test]
+    fn a_batch_of_leaves_completes_the_nodes_of_its_single_leaves() {
+        let leaves = hash_leaves(0..80_u8, |index, bytes| bytes.push(index));
+        assert_eq!(leaves[7], hash_leaf(&[7]));
+        let build_frontier = |leaves: &[Hash]| {
+            let mut frontier = Frontier::default();
+            leaves.iter().for_each(|leaf| frontier.append_leaf(*leaf));
+            frontier
+        };
+        for (start, end) in (0..=80).flat_map(|end| (0..=end).map(move |start| (start, end))) {
+            let completed = (start + 1..=end).flat_map(|size: usize| {
+                (2..=size.trailing_zeros()).map(move |level| size - (1 << level)..size)
+            });
+            let expected = completed.map(|range| build_frontier(&leaves[range]).compute_root());
+            let mut frontier = build_frontier(&leaves[..start]);
+            let nodes = frontier.append_and_list_nodes(&leaves[start..end], 2);
+            assert_eq!(nodes, Vec::from_iter(expected), "leaves {start} to {end}");
+            assert_eq!(frontier, build_frontier(&leaves[..end]), "leaves {start} to {end}");
         }
     }
 

@@ -6,12 +6,13 @@
 
 use std::ops::Range;
 
-use handoff_types::merkle::{Frontier, hash_leaf};
-use handoff_types::{ChainId, Hash};
+use handoff_types::merkle::Frontier;
+use handoff_types::{ChainId, Hash, LogEntry};
 
 use super::index::{IndexContent, encode_index};
+use super::index_batch::IndexBatch;
 use super::page::verify_leaves;
-use super::segment::{GROUP_LEVEL, Summary, append_entry, get_id_key};
+use super::segment::{Summary, append_entry, get_id_key};
 use super::{History, LogPage, PageError};
 use crate::StorageError;
 use crate::frame::Format;
@@ -23,16 +24,10 @@ const TYPICAL_FRAME_BYTES: usize = 210;
 
 /// The entries of a [`LogPage`] that belongs to a trusted log, in the form of a segment's files.
 pub struct VerifiedPage {
-    /// The log before the first entry, and after the last.
+    /// The log before the first entry.
     first_frontier: Frontier,
-    last_frontier: Frontier,
     frames: Vec<u8>,
-    /// The id key and the frame's length of each entry.
-    entries: Vec<(u32, u32)>,
-    /// The completed nodes of at least [`GROUP_LEVEL`].
-    nodes: Vec<Hash>,
-    min_expiry_ms: u64,
-    max_expiry_ms: u64,
+    batch: IndexBatch,
 }
 
 /// The files of a sealed segment, under temporary names.
@@ -52,41 +47,28 @@ impl VerifiedPage {
         root: Hash,
     ) -> Result<Self, PageError> {
         let count = page.entries.len();
-        let mut verified = Self {
-            first_frontier: page.frontier.clone(),
-            last_frontier: page.frontier.clone(),
-            frames: Vec::with_capacity(count * TYPICAL_FRAME_BYTES),
-            entries: Vec::with_capacity(count),
-            nodes: Vec::new(),
-            min_expiry_ms: u64::MAX,
-            max_expiry_ms: 0,
-        };
         if count == 0 || size.saturating_sub(page.frontier.get_size()) < count as u64 {
             return Err(PageError::Invalid { size, root });
         }
-        for entry in &page.entries {
-            let (body, offset) = (&entry.transaction.body, verified.frames.len());
-            let id_key = get_id_key(&body.compute_id(chain_id));
-            let leaf_hash = hash_leaf(append_entry(&mut verified.frames, id_key, entry));
-            verified.entries.push((id_key, (verified.frames.len() - offset) as u32));
-            verified.min_expiry_ms = verified.min_expiry_ms.min(body.expires_at_ms);
-            verified.max_expiry_ms = verified.max_expiry_ms.max(body.expires_at_ms);
-            // The frontier before the last entry binds all earlier ones.
-            let frontier = &mut verified.last_frontier;
-            if verified.entries.len() == count
-                && !verify_leaves(frontier, &[leaf_hash], &page.right_siblings, (size, root))
-            {
-                return Err(PageError::Invalid { size, root });
-            }
-            frontier.append_leaf_with(leaf_hash, |level, node| {
-                verified.nodes.extend((level >= GROUP_LEVEL).then_some(*node));
-            });
+        let leaf_hashes = LogEntry::compute_leaf_hashes(&page.entries);
+        let (earlier_leaves, last_leaf) = leaf_hashes.split_at(count - 1);
+        let mut batch = IndexBatch::new(page.frontier.clone());
+        batch.add_leaves(earlier_leaves);
+        // The frontier before the last entry binds all earlier ones.
+        if !verify_leaves(&batch.frontier, last_leaf, &page.right_siblings, (size, root)) {
+            return Err(PageError::Invalid { size, root });
         }
-        Ok(verified)
+        batch.add_leaves(last_leaf);
+        let mut frames = Vec::with_capacity(count * TYPICAL_FRAME_BYTES);
+        for (entry, id) in page.entries.iter().zip(LogEntry::compute_ids(chain_id, &page.entries)) {
+            let id_key = get_id_key(&id);
+            batch.add_entry(entry, id_key, append_entry(&mut frames, id_key, entry));
+        }
+        Ok(Self { first_frontier: page.frontier.clone(), frames, batch })
     }
 
     pub fn get_positions(&self) -> Range<u64> {
-        self.first_frontier.get_size()..self.last_frontier.get_size()
+        self.first_frontier.get_size()..self.batch.frontier.get_size()
     }
 }
 
@@ -94,23 +76,15 @@ impl VerifiedPage {
 /// file would exceed 4 GiB.
 fn build_index(pages: &[VerifiedPage], header_length: usize) -> Option<IndexContent> {
     let start = pages.first()?.first_frontier.get_size();
-    let mut summary = Summary {
-        positions: start..start,
-        file_length: header_length as u32,
-        min_expiry_ms: pages.iter().map(|page| page.min_expiry_ms).min()?,
-        max_expiry_ms: pages.iter().map(|page| page.max_expiry_ms).max()?,
-    };
+    let frame_bytes: usize = pages.iter().map(|page| page.frames.len()).sum();
+    u32::try_from(header_length + frame_bytes).ok()?;
+    let mut summary = Summary::new(start, header_length as u32);
     let (mut group_offsets, mut id_keys) = (Vec::new(), Vec::new());
-    for (id_key, length) in pages.iter().flat_map(|page| &page.entries) {
-        if summary.get_group_index(summary.positions.end) == group_offsets.len() {
-            group_offsets.push(summary.file_length);
-        }
-        id_keys.push(*id_key);
-        summary.positions.end += 1;
-        summary.file_length = summary.file_length.checked_add(*length)?;
-    }
     let mut nodes = pages[0].first_frontier.get_peaks().to_vec();
-    nodes.extend(pages.iter().flat_map(|page| &page.nodes));
+    for VerifiedPage { batch, .. } in pages {
+        batch.extend_index(&mut summary, &mut group_offsets, &mut id_keys);
+        nodes.extend_from_slice(&batch.nodes);
+    }
     Some(IndexContent { summary, nodes, group_offsets, id_keys })
 }
 
@@ -122,7 +96,7 @@ impl History {
     pub fn import_pages(&self, pages: &[VerifiedPage]) -> Result<bool, StorageError> {
         let Some((first, last)) = pages.first().zip(pages.last()) else { return Ok(false) };
         let positions = first.get_positions().start..last.get_positions().end;
-        if pages.windows(2).any(|pair| pair[0].last_frontier != pair[1].first_frontier)
+        if pages.windows(2).any(|pair| pair[0].batch.frontier != pair[1].first_frontier)
             || !self.0.state.read().is_vacant(&positions)
         {
             return Ok(false);

@@ -13,6 +13,7 @@
 mod comparison;
 mod import;
 mod index;
+mod index_batch;
 mod multiproof;
 mod nodes;
 mod page;
@@ -429,8 +430,7 @@ impl History {
             return Ok(());
         }
         let leaf_hashes = self.compare_page(page, size, root)?;
-        let ids: Vec<_> =
-            page.entries.iter().map(|entry| entry.transaction.body.compute_id(chain_id)).collect();
+        let ids = LogEntry::compute_ids(chain_id, &page.entries);
         let records = zip_records(&page.entries, &ids, &leaf_hashes);
         let mut writer = self.lock_writer()?;
         writer.restore_groups(&records)?;

@@ -27,7 +27,7 @@ pub enum PageError {
 impl LogPage {
     /// Returns the leaf hashes if the frontier and all entries belong to the log `(size, root)`.
     pub(super) fn verify(&self, size: u64, root: Hash) -> Option<Vec<Hash>> {
-        let leaf_hashes: Vec<_> = self.entries.iter().map(LogEntry::compute_leaf_hash).collect();
+        let leaf_hashes = LogEntry::compute_leaf_hashes(&self.entries);
         verify_leaves(&self.frontier, &leaf_hashes, &self.right_siblings, (size, root))
             .then_some(leaf_hashes)
     }
@@ -45,7 +45,7 @@ pub(super) fn verify_leaves(
         return false;
     };
     let mut frontier = frontier.clone();
-    earlier_leaves.iter().for_each(|leaf| frontier.append_leaf(*leaf));
+    frontier.append_leaves(earlier_leaves);
 
     // The left-hand siblings are the peaks, so the root binds every leaf and every peak.
     let mut left_siblings = frontier.get_peaks().iter().rev();

@@ -8,10 +8,11 @@
 use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_types::merkle::{Frontier, hash_leaf};
+use handoff_types::merkle::{Frontier, hash_leaves};
 use handoff_types::{Hash, LogEntry, TransactionId, decode, encode_into};
 
 use super::index::{IndexContent, IndexFile};
+use super::index_batch::IndexBatch;
 use super::prefix::PrefixIndex;
 use super::shards::get_segment_path;
 use crate::StorageError;
@@ -53,11 +54,11 @@ impl Record<'_> {
     }
 }
 
-/// Appends the frame of `entry`, and returns the encoding of the entry within it.
-pub fn append_entry<'a>(bytes: &'a mut Vec<u8>, id_key: u32, entry: &LogEntry) -> &'a [u8] {
-    let offset = bytes.len() + FRAME_OVERHEAD + KEY_BYTES;
+/// Appends the frame of `entry`, and returns its length.
+pub fn append_entry(bytes: &mut Vec<u8>, id_key: u32, entry: &LogEntry) -> usize {
+    let offset = bytes.len();
     append_frame(bytes, entry.position.0 as u32, |body| encode_into(&(id_key, entry), body));
-    &bytes[offset..]
+    bytes.len() - offset
 }
 
 /// What memory holds of every segment.
@@ -70,6 +71,11 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// Describes a segment without entries, whose header has `file_length` bytes.
+    pub fn new(start: u64, file_length: u32) -> Self {
+        Self { positions: start..start, file_length, min_expiry_ms: u64::MAX, max_expiry_ms: 0 }
+    }
+
     pub fn get_expiries_ms(&self) -> RangeInclusive<u64> {
         self.min_expiry_ms..=self.max_expiry_ms
     }
@@ -157,8 +163,7 @@ impl Segment {
     }
 
     fn new(volume: &Volume, file: File, file_length: u32, frontier: Frontier) -> Self {
-        let positions = frontier.get_size()..frontier.get_size();
-        let summary = Summary { positions, file_length, min_expiry_ms: u64::MAX, max_expiry_ms: 0 };
+        let summary = Summary::new(frontier.get_size(), file_length);
         let open = OpenIndex {
             file,
             full_length: volume.sample_segment_bytes(),
@@ -207,12 +212,16 @@ impl Segment {
             let offset = u64::from(segment.summary.file_length);
             let length = (file_length - offset).min(READ_BYTES) as usize;
             let bytes = file.read_readable_bytes(offset, length)?;
-            for body in parse_entries(&bytes, segment.summary.positions.end..end) {
+            let frontier = &segment.open.as_ref().expect("the segment is open").frontier;
+            let mut batch = IndexBatch::new(frontier.clone());
+            let bodies = Vec::from_iter(parse_entries(&bytes, segment.summary.positions.end..end));
+            for body in &bodies {
                 let (id_key, entry): (u32, LogEntry) =
                     decode(body).map_err(|_| file.report_corruption(offset))?;
-                let leaf_hash = hash_leaf(&body[KEY_BYTES..]);
-                segment.index_entry(&entry, id_key, leaf_hash, FRAME_OVERHEAD + body.len());
+                batch.add_entry(&entry, id_key, FRAME_OVERHEAD + body.len());
             }
+            batch.add_leaves(&hash_leaves(bodies, |body, leaf| leaf.extend(&body[KEY_BYTES..])));
+            segment.index_entries(&batch);
             let valid_length = (u64::from(segment.summary.file_length) - offset) as usize;
             if valid_length > 0 {
                 file.write_paced(offset, &bytes[..valid_length])?;
@@ -231,23 +240,12 @@ impl Segment {
         }
     }
 
-    /// Adds the entry that was written at the end of the file. The segment must be open.
-    pub fn index_entry(&mut self, entry: &LogEntry, id_key: u32, leaf_hash: Hash, length: usize) {
+    /// Adds the entries that were written at the end of the file. The segment must be open.
+    pub fn index_entries(&mut self, batch: &IndexBatch) {
         let (summary, open) = (&mut self.summary, self.open.as_mut().expect("the segment is open"));
-        if summary.get_group_index(summary.positions.end) == open.group_offsets.len() {
-            open.group_offsets.push(summary.file_length);
-        }
-        open.id_keys.push(id_key);
-        open.frontier.append_leaf_with(leaf_hash, |level, node| {
-            if level >= GROUP_LEVEL {
-                open.nodes.push(*node);
-            }
-        });
-        let expiry_ms = entry.transaction.body.expires_at_ms;
-        summary.min_expiry_ms = summary.min_expiry_ms.min(expiry_ms);
-        summary.max_expiry_ms = summary.max_expiry_ms.max(expiry_ms);
-        summary.positions.end += 1;
-        summary.file_length += length as u32;
+        batch.extend_index(summary, &mut open.group_offsets, &mut open.id_keys);
+        open.nodes.extend_from_slice(&batch.nodes);
+        open.frontier.clone_from(&batch.frontier);
     }
 
     pub fn open_index(&self, volume: &Volume) -> Result<IndexFile, StorageError> {

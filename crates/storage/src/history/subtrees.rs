@@ -54,9 +54,8 @@ impl SubtreePage {
         for root in &self.roots {
             let end = (frontier.get_size() + 1) * SUBTREE_LENGTH;
             nodes.insert(NodeId { end, level: SUBTREE_LEVEL }, *root);
-            frontier.append_leaf_with(*root, |level, node| {
-                nodes.insert(NodeId { end, level: SUBTREE_LEVEL + level }, *node);
-            });
+            let ids = (SUBTREE_LEVEL + 1..).map(|level| NodeId { end, level });
+            nodes.extend(ids.zip(frontier.append_and_list_nodes(&[*root], 1)));
         }
         nodes
     }

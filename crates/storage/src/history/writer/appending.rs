@@ -7,8 +7,9 @@ use handoff_types::merkle::Frontier;
 use super::{Writer, ignore_damage};
 use crate::history::import::StagedSegment;
 use crate::history::index::{get_backup_path, get_index_path};
+use crate::history::index_batch::IndexBatch;
 use crate::history::reader::Reader;
-use crate::history::segment::{Record, Segment, get_entries_path, get_id_key};
+use crate::history::segment::{Record, Segment, append_entry, get_entries_path, get_id_key};
 use crate::history::shards::Shard;
 use crate::{ReadError, StorageError};
 
@@ -132,31 +133,23 @@ impl Writer<'_> {
         let (file, offset) = (open.file.clone(), u64::from(summary.file_length));
         let free_bytes = open.full_length.saturating_sub(offset) as usize;
         let next_start = state.find_next_start(start);
+        let mut batch = IndexBatch::new(open.frontier.clone());
         drop(state);
 
         self.buffer.clear();
-        let mut lengths = Vec::with_capacity(records.len());
-        for record in records {
-            let previous_length = self.buffer.len();
-            record.append_to(&mut self.buffer);
-            lengths.push(self.buffer.len() - previous_length);
+        for Record { entry, id, .. } in records {
+            let id_key = get_id_key(id);
+            batch.add_entry(entry, id_key, append_entry(&mut self.buffer, id_key, entry));
             if self.buffer.len() >= free_bytes {
                 break;
             }
         }
+        let count = batch.get_entry_count();
+        batch.add_leaves(&Vec::from_iter(records[..count].iter().map(|record| *record.leaf_hash)));
         file.write_paced(offset, &self.buffer)?;
 
-        let frontier = self.state.write().segments.update(start, |segment| {
-            for (record, length) in records.iter().zip(&lengths) {
-                segment.index_entry(
-                    record.entry,
-                    get_id_key(record.id),
-                    *record.leaf_hash,
-                    *length,
-                );
-            }
-            segment.open.as_ref().expect("the segment is open").frontier.clone()
-        });
+        self.state.write().segments.update(start, |segment| segment.index_entries(&batch));
+        let frontier = batch.frontier;
         let end = frontier.get_size();
         if end == next_start {
             self.seal_segment(start)?;
@@ -164,6 +157,6 @@ impl Writer<'_> {
             self.seal_segment(start)?;
             self.create_segment(frontier)?;
         }
-        Ok(lengths.len())
+        Ok(count)
     }
 }
