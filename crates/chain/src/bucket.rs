@@ -52,22 +52,31 @@ impl Bucket {
         (*get_item_id(&item) == id.0).then_some(position)
     }
 
-    pub fn push_id(&mut self, id: &TransactionId, position: Position) {
-        let mut item = [0; ITEM_BYTES];
-        item[..32].copy_from_slice(&id.0);
-        item[32..].copy_from_slice(&position.0.to_le_bytes());
-        self.push_item(item);
+    /// Appends `ids`, with consecutive positions from `first_position`.
+    pub fn push_ids(&mut self, ids: &[TransactionId], first_position: Position) {
+        self.push_items(ids.iter().zip(first_position.0..).map(|(id, position)| {
+            let mut item = [0; ITEM_BYTES];
+            item[..32].copy_from_slice(&id.0);
+            item[32..].copy_from_slice(&position.to_le_bytes());
+            item
+        }));
     }
 
-    fn push_item(&mut self, item: Item) {
-        match self.pages.last_mut().filter(|page| !page.is_full()) {
-            Some(page) => Hashed::make_mut(page).push(item),
-            None => self.pages.push(Hashed::new(ArrayVec::from_iter([item]))),
-        }
-        if self.get_length().is_multiple_of(SEGMENT_LENGTH) {
-            let mut items = Vec::with_capacity(SEGMENT_LENGTH);
-            self.pages.drain(..).for_each(|page| items.extend_from_slice(&page));
-            self.segments.push(Segment::new(items));
+    fn push_items(&mut self, items: impl Iterator<Item = Item>) {
+        let mut items = items.peekable();
+        while items.peek().is_some() {
+            match self.pages.last_mut().filter(|page| !page.is_full()) {
+                Some(page) => {
+                    let page = Hashed::make_mut(page);
+                    page.extend(items.by_ref().take(page.remaining_capacity()));
+                }
+                None => self.pages.push(Hashed::new(items.by_ref().take(IDS_PER_PAGE).collect())),
+            }
+            if self.get_length().is_multiple_of(SEGMENT_LENGTH) {
+                let mut items = Vec::with_capacity(SEGMENT_LENGTH);
+                self.pages.drain(..).for_each(|page| items.extend_from_slice(&page));
+                self.segments.push(Segment::new(items));
+            }
         }
     }
 
@@ -100,7 +109,7 @@ impl Bucket {
         let (full, rest) = items.as_chunks::<SEGMENT_LENGTH>();
         let segments = full.iter().map(|items| Segment::new(items.to_vec())).collect();
         let mut chunk = Self { segments, pages: Vec::new() };
-        rest.iter().for_each(|item| chunk.push_item(*item));
+        chunk.push_items(rest.iter().copied());
         Ok(Chunk(Box::new(chunk)))
     }
 
@@ -155,7 +164,7 @@ mod tests {
         for length in boundaries.into_iter().flat_map(|it| it - 1..=it + 1) {
             for index in vector.get_length()..length {
                 let item = (TransactionId(randomness.sample_bytes()), Position(index as u64 * 3));
-                bucket.push_id(&item.0, item.1);
+                bucket.push_ids(&[item.0], item.1);
                 vector.push_item(item);
             }
             if length > CHUNK_LENGTH {

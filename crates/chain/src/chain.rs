@@ -5,11 +5,10 @@
 use std::sync::Arc;
 
 use handoff_epoch::{BlockExecutor, EpochMachine, EpochTransition};
-use handoff_types::merkle::{Frontier, hash_leaf};
+use handoff_types::merkle::Frontier;
 use handoff_types::{
     AccountId, Amount, Block, ChainHead, Epoch, EpochState, Feature, Genesis, Hash, LogEntry,
     Parameters, Position, ProtocolVersion, Transaction, TransactionId, ValidatorSet,
-    compute_transaction_ids, encode_into,
 };
 use parking_lot::RwLock;
 
@@ -63,20 +62,8 @@ impl Chain {
 
     /// `block` must be committed, and the next after the head. Its signatures are not verified here.
     pub fn execute_block(&mut self, block: &Block) -> ExecutedBlock {
-        let chain_id = &self.get_view().session.chain_id;
-        let ids = compute_transaction_ids(chain_id, &block.payload.transactions);
-        self.execute_block_with_ids(block, &ids)
-    }
-
-    /// Like [`Chain::execute_block`], for a caller that has computed `block_ids`, the ids of all of
-    /// the block's transactions, with [`compute_transaction_ids`].
-    pub fn execute_block_with_ids(
-        &mut self,
-        block: &Block,
-        block_ids: &[TransactionId],
-    ) -> ExecutedBlock {
+        let chain_id = self.get_view().session.chain_id;
         let (state, capacity) = (&mut self.0.state, block.payload.transactions.len());
-        assert_eq!(block_ids.len(), capacity, "block_ids needs one id for each transaction");
         let interval_ms = state.parameters.checkpoint_interval_ms;
         let previous_interval = state.machine.head.timestamp_ms / interval_ms;
         let mut executor = Executor {
@@ -87,7 +74,7 @@ impl Chain {
             replay_buckets: &mut state.replay_buckets,
             replay_index: &self.0.replay_index,
             application: state.application.as_mut(),
-            block_ids,
+            digests: block.payload.get_digests(&chain_id),
             entries: Vec::with_capacity(capacity),
             ids: Vec::with_capacity(capacity),
             leaf_hashes: Vec::with_capacity(capacity),
@@ -132,6 +119,23 @@ impl std::ops::Deref for Chain {
     }
 }
 
+/// One bit for each value of 13 bits of an id's digest, which spares most searches of a batch's ids.
+struct IdFilter([u32; 256]);
+
+impl Default for IdFilter {
+    fn default() -> Self {
+        Self([0; _])
+    }
+}
+
+impl IdFilter {
+    /// Returns whether `id` may have been inserted before.
+    fn insert_id(&mut self, TransactionId([.., first, second]): &TransactionId) -> bool {
+        let (word, bit) = (&mut self.0[usize::from(*first)], 1 << (second % 32));
+        std::mem::replace(word, *word | bit) & bit != 0
+    }
+}
+
 /// Everything but the epoch machine, and the entries of the block that it is applying.
 struct Executor<'a> {
     parameters: &'a Parameters,
@@ -141,7 +145,8 @@ struct Executor<'a> {
     replay_buckets: &'a mut Buckets,
     replay_index: &'a RwLock<ReplayIndex>,
     application: &'a mut dyn Application,
-    block_ids: &'a [TransactionId],
+    /// One for each transaction of the block.
+    digests: &'a [Hash],
     entries: Vec<LogEntry>,
     ids: Vec<TransactionId>,
     leaf_hashes: Vec<Hash>,
@@ -154,42 +159,37 @@ impl Executor<'_> {
         &mut self,
         context: &ExecutionContext,
         transactions: &[Transaction],
-        ids: &[TransactionId],
+        digests: &[Hash],
     ) {
         let (timestamp_ms, epoch) = (context.timestamp_ms, context.epoch_state.get_epoch());
-        let valid =
-            ids.iter().copied().zip(transactions).filter(|(_, Transaction { body, .. })| {
-                let lifetime_ms = body.expires_at_ms.saturating_sub(timestamp_ms);
-                (1..=self.parameters.max_expiry_ms).contains(&lifetime_ms)
-                    && body.check_form().is_ok()
-            });
+        let valid = transactions.iter().zip(digests).filter(|(Transaction { body, .. }, _)| {
+            let lifetime_ms = body.expires_at_ms.saturating_sub(timestamp_ms);
+            (1..=self.parameters.max_expiry_ms).contains(&lifetime_ms) && body.check_form().is_ok()
+        });
         let mut accepted = Vec::with_capacity(transactions.len());
-        accepted.extend(valid);
+        accepted.extend(
+            valid.map(|(transaction, digest)| (transaction.body.build_id(digest), transaction)),
+        );
 
         self.application.prefetch_state(transactions);
-        let mut buffer = Vec::with_capacity(256);
         // Other threads read the index, so it is locked for writing only while it changes.
         self.replay_index.read().retain_new_items(self.replay_buckets, &mut accepted);
-        let (first_index, first_position) = (self.ids.len(), Position(self.frontier.get_size()));
+        let (first_index, mut filter) = (self.ids.len(), IdFilter::default());
         for (id, transaction) in accepted {
-            if self.ids[first_index..].contains(&id)
+            if (filter.insert_id(&id) && self.ids[first_index..].contains(&id))
                 || (context.has_feature(Feature::SkippedRefusals)
                     && check_transaction(self.application, context, transaction).is_err())
             {
                 continue;
             }
-            let position = Position(self.frontier.get_size());
+            let position = Position(context.log_size + self.entries.len() as u64);
             let outcome = self.application.execute_transaction(context, &transaction.body);
             let transaction = transaction.clone();
-            let entry = LogEntry { position, epoch, timestamp_ms, transaction, outcome };
-            buffer.clear();
-            encode_into(&entry, &mut buffer);
-            let leaf_hash = hash_leaf(&buffer);
-            self.frontier.append_leaf(leaf_hash);
-            self.entries.push(entry);
+            self.entries.push(LogEntry { position, epoch, timestamp_ms, transaction, outcome });
             self.ids.push(id);
-            self.leaf_hashes.push(leaf_hash);
         }
+        self.leaf_hashes.extend(LogEntry::compute_leaf_hashes(&self.entries[first_index..]));
+        let first_position = Position(context.log_size + first_index as u64);
         let new_ids = &self.ids[first_index..];
         self.replay_index.write().insert_ids(self.replay_buckets, new_ids, first_position);
     }
@@ -237,10 +237,11 @@ impl BlockExecutor for Executor<'_> {
         };
         self.application.begin_block(&context);
         self.replay_index.write().remove_expired(self.replay_buckets, timestamp_ms);
-        let id_batches = self.block_ids.chunks(PREFETCH_BATCH_LENGTH);
-        for (batch, ids) in transactions.chunks(PREFETCH_BATCH_LENGTH).zip(id_batches) {
-            self.execute_batch(&context, batch, ids);
+        let digest_batches = self.digests.chunks(PREFETCH_BATCH_LENGTH);
+        for (batch, digests) in transactions.chunks(PREFETCH_BATCH_LENGTH).zip(digest_batches) {
+            self.execute_batch(&context, batch, digests);
         }
+        self.frontier.append_leaves(&self.leaf_hashes);
         self.application.end_block();
     }
 }

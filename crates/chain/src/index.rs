@@ -93,16 +93,6 @@ impl HashIndex {
         fingerprints.into_iter().filter_map(|it| self.iter_candidates(it).next()).collect()
     }
 
-    /// Removes all entries, whose items must be those from `first_item_index` on, and returns their
-    /// fingerprints in the order of the items.
-    pub(crate) fn take_fingerprints(&mut self, first_item_index: usize) -> Vec<u32> {
-        let mut fingerprints = vec![0; std::mem::take(&mut self.insertion_count)];
-        for entry in std::mem::replace(&mut self.shards, vec![HashTable::new()]).iter().flatten() {
-            fingerprints[entry.item_index as usize - first_item_index] = entry.fingerprint;
-        }
-        fingerprints
-    }
-
     /// Inserts the items in `indices`. `iter_keys` yields the keys from an item index on.
     pub fn insert_items<'a, I: Iterator<Item = &'a [u8; 32]>>(
         &mut self,

@@ -6,6 +6,7 @@
 
 mod application;
 mod bucket;
+mod bucket_index;
 mod buffered_vector;
 mod builder;
 mod chain;

@@ -11,69 +11,19 @@ use std::sync::Arc;
 use handoff_types::{Parameters, Position, TransactionId};
 
 use crate::Snapshot;
-use crate::bucket::{Bucket, get_item_id};
-use crate::compact_index::CompactIndex;
-use crate::index::HashIndex;
+use crate::bucket::Bucket;
+use crate::bucket_index::BucketIndex;
 use crate::parallel::process_in_parallel;
 use crate::segment::SpillFile;
 
 const MIN_BUCKET_WIDTH_MS: u64 = 1000;
 /// Bounds the manifest on chains with a long `max_expiry_ms`.
 const MAX_BUCKET_COUNT: u64 = 300;
-/// Clients choose similar lifetimes, so a bucket gets nearly all of its ids within about a second.
-/// Its index is compacted after this much chain time, and again whenever its length has doubled.
-const COMPACTION_DELAY_MS: u64 = 2000;
-const MIN_COMPACTED_ID_COUNT: usize = 1024;
 /// 16 MiB. A smaller window never leaves the memory, and a larger one needs few files.
 const MIN_SPILLED_SEGMENT_COUNT: usize = 200;
 
 /// Keyed by expiry time divided by the bucket width.
 pub type Buckets = Arc<BTreeMap<u64, Arc<Bucket>>>;
-
-#[derive(Default)]
-struct BucketIndex {
-    /// Of consecutive runs of items from the first on. They use the fingerprints of `newest`.
-    compacted: Vec<CompactIndex>,
-    newest: HashIndex,
-    /// The chain time at which `newest` had enough items to be compacted.
-    filled_at_ms: Option<u64>,
-}
-
-impl BucketIndex {
-    fn new(bucket: &Bucket) -> Self {
-        let (mut index, mut fingerprints) = (Self::default(), Vec::new());
-        bucket.visit_items(|items| {
-            let ids = items.iter().map(get_item_id);
-            fingerprints.extend(ids.map(|id| index.newest.compute_fingerprint(id)));
-        });
-        index.compacted.push(CompactIndex::new(0, &fingerprints));
-        index
-    }
-
-    fn find_position(
-        &self,
-        bucket: &Bucket,
-        id: &TransactionId,
-        fingerprint: u32,
-    ) -> Option<Position> {
-        let compacted = self.compacted.iter().flat_map(|it| it.iter_candidates(fingerprint));
-        let mut candidates = self.newest.iter_candidates(fingerprint).chain(compacted);
-        candidates.find_map(|item_index| bucket.match_item(item_index, id))
-    }
-
-    /// Returns whether it compacted.
-    fn compact_if_due(&mut self, bucket: &Bucket, timestamp_ms: u64) -> bool {
-        let compacted_count = self.compacted.last().map_or(0, CompactIndex::get_end);
-        let is_due = bucket.get_length() >= MIN_COMPACTED_ID_COUNT.max(2 * compacted_count)
-            && timestamp_ms - *self.filled_at_ms.get_or_insert(timestamp_ms) >= COMPACTION_DELAY_MS;
-        if is_due {
-            let fingerprints = self.newest.take_fingerprints(compacted_count);
-            self.compacted.push(CompactIndex::new(compacted_count, &fingerprints));
-            self.filled_at_ms = None;
-        }
-        is_due
-    }
-}
 
 /// The indexes of one [`Buckets`], which every method takes as an argument.
 pub struct ReplayIndex {
@@ -99,28 +49,18 @@ impl ReplayIndex {
 
     pub fn find_position(&self, buckets: &Buckets, id: &TransactionId) -> Option<Position> {
         let key = id.get_expiry_ms() / self.bucket_width_ms;
-        let index = self.indexes.get(&key)?;
-        index.find_position(buckets.get(&key)?, id, index.newest.compute_fingerprint(&id.0))
+        self.indexes.get(&key)?.find_position(buckets.get(&key)?, id)
     }
 
     /// Removes those of `items` whose id is in the window.
     pub fn retain_new_items<T>(&self, buckets: &Buckets, items: &mut Vec<(TransactionId, T)>) {
-        let prepare_probe = |(id, _): &(TransactionId, T)| {
-            let key = id.get_expiry_ms() / self.bucket_width_ms;
-            let index = self.indexes.get(&key)?;
-            Some((index, buckets.get(&key)?, index.newest.compute_fingerprint(&id.0)))
-        };
-        let probes: Vec<_> = items.iter().map(prepare_probe).collect();
-        // These probes are independent, so their cache misses overlap.
-        let candidates = probes.iter().flatten().filter_map(|(index, _, fingerprint)| {
-            index.newest.iter_candidates(*fingerprint).next()
-        });
-        std::hint::black_box(candidates.count());
-        let mut probes = probes.into_iter();
+        let mut cached = None;
         items.retain(|(id, _)| {
-            probes.next().flatten().is_none_or(|(index, bucket, fingerprint)| {
-                index.find_position(bucket, id, fingerprint).is_none()
-            })
+            let key = id.get_expiry_ms() / self.bucket_width_ms;
+            cached.take_if(|(cached_key, _)| *cached_key != key);
+            let (_, found) =
+                cached.get_or_insert_with(|| (key, self.indexes.get(&key).zip(buckets.get(&key))));
+            found.is_none_or(|(index, bucket)| index.find_position(bucket, id).is_none())
         });
     }
 
@@ -135,12 +75,9 @@ impl ReplayIndex {
         for run in ids.chunk_by(|first, second| get_key(first) == get_key(second)) {
             let key = get_key(&run[0]);
             let bucket = Arc::make_mut(Arc::make_mut(buckets).entry(key).or_default());
-            let index = &mut self.indexes.entry(key).or_default().newest;
-            for id in run {
-                index.insert_fingerprint(index.compute_fingerprint(&id.0), bucket.get_length());
-                bucket.push_id(id, position);
-                position = position.next();
-            }
+            self.indexes.entry(key).or_default().insert_ids(run, bucket.get_length());
+            bucket.push_ids(run, position);
+            position.0 += run.len() as u64;
         }
     }
 

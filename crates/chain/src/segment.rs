@@ -11,9 +11,10 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
+use handoff_crypto::hash_messages;
 use handoff_types::Hash;
 
-use crate::vector::{FAN_OUT, hash_branch, hash_page};
+use crate::vector::{FAN_OUT, PAGE_TAG, hash_branch};
 
 pub const IDS_PER_PAGE: usize = 32;
 pub const SEGMENT_LENGTH: usize = FAN_OUT * FAN_OUT * IDS_PER_PAGE;
@@ -112,7 +113,10 @@ impl Segment {
         self.hash.get().copied().unwrap_or_else(|| {
             let items = self.read_items();
             let pages = items.as_flattened().chunks(PAGE_BYTES);
-            let hash = hash_pages(&pages.map(hash_page).collect::<Vec<_>>());
+            let hash = hash_pages(&hash_messages(pages, |page, message| {
+                message.push(PAGE_TAG);
+                message.extend_from_slice(page);
+            }));
             *self.hash.get_or_init(|| hash)
         })
     }

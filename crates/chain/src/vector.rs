@@ -20,7 +20,7 @@ use crate::difference::{ChunkItems, check_offset};
 
 pub(crate) const FAN_OUT: usize = 8;
 pub(crate) const CHUNK_HEIGHT: u32 = 3;
-const PAGE_TAG: u8 = 2;
+pub(crate) const PAGE_TAG: u8 = 2;
 const BRANCH_TAG: u8 = 3;
 
 /// `items` are the concatenated encodings of the page's items.

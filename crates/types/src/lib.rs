@@ -73,7 +73,7 @@ pub use source::{PeerSource, select_evicted_index};
 pub use statement::*;
 pub use token_bucket::TokenBucket;
 pub use transaction::*;
-pub use transaction_ids::{compute_transaction_digests, compute_transaction_ids};
+pub use transaction_ids::compute_transaction_digests;
 pub use transaction_verifier::TransactionVerifier;
 pub use transport::*;
 pub use trusted_hash::{TrustedHash, TrustedHashError};

@@ -75,10 +75,11 @@ impl Frontier {
             let first_pair = has_peak.then(|| [self.pop_peak(), *first]);
             let (pairs, unpaired) = if has_peak { others } else { &nodes[..] }.as_chunks();
             new_peaks.extend_from_slice(unpaired);
-            let parents = hash_messages(first_pair.iter().chain(pairs), |[left, right], message| {
-                message.push(1);
-                message.extend_from_slice([left.0, right.0].as_flattened());
-            });
+            let parents =
+                hash_messages(first_pair.iter().chain(pairs), |[left, right], message| {
+                    message.push(1);
+                    message.extend_from_slice([left.0, right.0].as_flattened());
+                });
             level += 1;
             if level >= min_level {
                 let indices = (0..parents.len() as u64).map(|index| (self.size >> level) + index);
