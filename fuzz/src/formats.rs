@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_api::{ApiError, BatchItem, Commit, ErrorCode, binary};
 use handoff_types::{Block, Channel, Epoch, EpochState, ValidatorSet, decode, encode};
 
-use crate::fixtures::CHAIN;
+use crate::fixtures::{CHAIN, list_entries};
 use crate::framing::{Assembler, Outbox, Stream};
 use crate::limit_allocation;
 use crate::messages::{encode_content, run_scenario};
@@ -26,8 +27,42 @@ pub fn check_encoding(input: &[u8]) {
         [3, bytes @ ..] => check_round_trip::<ValidatorSet>(bytes),
         [4, bytes @ ..] => check_round_trip::<EpochState>(bytes),
         [5, bytes @ ..] => check_round_trip::<Block>(bytes),
+        [6, bytes @ ..] => check_round_trip::<binary::BinaryLogPage>(bytes),
+        [7, bytes @ ..] => check_batch(bytes),
+        [8, bytes @ ..] => check_batch_results(bytes),
         _ => {}
     }
+}
+
+fn check_batch(bytes: &[u8]) {
+    let decode_batch = || -> Result<Vec<_>, _> {
+        binary::split_batch(bytes)?.into_iter().map(binary::decode_transaction).collect()
+    };
+    if let Ok(transactions) = limit_allocation(bytes, decode_batch) {
+        assert!(binary::encode_batch(transactions.iter()) == bytes, "a batch has two encodings");
+    }
+}
+
+fn check_batch_results(bytes: &[u8]) {
+    if let Ok(items) = limit_allocation(bytes, || binary::decode_results(bytes)) {
+        let actual = binary::decode_results(&binary::encode_results(&items)).unwrap();
+        assert_eq!(actual.len(), items.len());
+    }
+}
+
+fn list_api_bodies() -> [Vec<u8>; 3] {
+    let (entries, chain_id) = (list_entries(), CHAIN.genesis.spec.get_chain_id());
+    let batch = binary::encode_batch(entries.iter().take(8).map(|entry| &entry.transaction));
+    let items = [
+        BatchItem::Status(Commit::from_entry(&chain_id, &entries[0]).into()),
+        BatchItem::Error { error: ApiError::new(ErrorCode::Overloaded, "full") },
+    ];
+    let (entries, next_position) = (entries[..2].to_vec(), entries[2].position);
+    [
+        encode(&(6_u8, binary::BinaryLogPage { entries, next_position, generation: 0 })),
+        [vec![7], batch].concat(),
+        [vec![8], binary::encode_results(&items)].concat(),
+    ]
 }
 
 pub fn list_encodings() -> Vec<Vec<u8>> {
@@ -42,6 +77,7 @@ pub fn list_encodings() -> Vec<Vec<u8>> {
     let view = CHAIN.ledger.get_view();
     let mut seeds = vec![encode(&(3_u8, view.get_validators())), encode(&(4_u8, view))];
     seeds.extend(CHAIN.history.iter().map(|(block, _)| encode(&(5_u8, block))));
+    seeds.extend(list_api_bodies());
     seeds.extend(messages_by_shape.into_values());
     seeds
 }

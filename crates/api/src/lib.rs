@@ -5,6 +5,7 @@
 
 mod account;
 mod balance;
+pub mod binary;
 mod cursor;
 mod diagnosis;
 mod epoch;

@@ -21,8 +21,8 @@ use crate::history::{EpochRecord, History};
 use crate::probes::Probes;
 
 const CONCURRENT_REQUESTS: usize = 16;
-/// A page has about 500 KB, so this many fill 1 Gbit/s at a round trip of 250 ms.
-const CONCURRENT_PAGES: usize = 64;
+/// A page has about 190 KB, so this many fill 1 Gbit/s at a round trip of 200 ms.
+const CONCURRENT_PAGES: usize = 128;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// Each node is asked for this many receipts, and for at most this many past epochs.
@@ -159,14 +159,14 @@ impl ChainReader {
             && from < end
         {
             let request = |client: NodeClient| async move {
-                client.get_log(Position(from), (end - from) as usize, Duration::ZERO).await
+                client.get_binary_log(Position(from), (end - from) as usize, Duration::ZERO).await
             };
             let page = self.call_any_node(start / MAX_PAGE_SIZE as u64, request).await;
             let page = page.with_context(|| format!("cannot read the log at position {from}"))?;
             if page.entries.is_empty() {
                 break;
             }
-            entries.extend(page.entries.into_iter().map(LogEntry::from));
+            entries.extend(page.entries);
         }
         Ok(entries)
     }

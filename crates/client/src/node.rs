@@ -6,16 +6,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{FutureExt, OptionFuture};
+use handoff_api::binary::{BINARY_CONTENT_TYPE, BinaryLogPage, decode_results, encode_batch};
 use handoff_api::{
-    AccountEntries, AccountInfo, ApiError, BalanceInfo, BalanceProofInfo, Batch, BatchItem,
-    BatchResults, COMMIT_TIMEOUT_MS, CheckpointInfo, Commit, Cursor, Entry, EpochInfo,
-    EpochTranscript, EpochWeights, ErrorCode, HandoffPage, Health, LatencySamples, LogPage,
-    NextValidators, Participation, ReceiptInfo, ReceiptPage, Status, TransactionStatus, headers,
+    AccountEntries, AccountInfo, ApiError, BalanceInfo, BalanceProofInfo, BatchItem,
+    COMMIT_TIMEOUT_MS, CheckpointInfo, Commit, Cursor, Entry, EpochInfo, EpochTranscript,
+    EpochWeights, ErrorCode, HandoffPage, Health, LatencySamples, LogPage, NextValidators,
+    Participation, ReceiptInfo, ReceiptPage, Status, TransactionStatus, headers,
 };
-use handoff_types::{AccountId, Epoch, Genesis, Hash, Position, Transaction, TransactionId};
+use handoff_types::{
+    AccountId, Epoch, Genesis, Hash, Position, Transaction, TransactionId, decode,
+};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Response};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
@@ -67,6 +70,8 @@ pub struct NodeClient {
     pub(crate) chain_check: Option<ChainCheck>,
     /// The `handoff-generation` header of each request. Without the header it is 0.
     generation: u64,
+    /// Whether the bodies of requests and of successful responses are binary instead of JSON.
+    is_binary: bool,
 }
 
 pub(crate) fn encode_json(value: &impl Serialize) -> Bytes {
@@ -112,6 +117,7 @@ impl NodeClient {
             alternatives: Arc::default(),
             chain_check: None,
             generation: 0,
+            is_binary: false,
         })
     }
 
@@ -144,10 +150,14 @@ impl NodeClient {
         body: Option<Bytes>,
     ) -> std::result::Result<Response<Incoming>, TransportError> {
         let method = if body.is_some() { Method::POST } else { Method::GET };
-        let mut request = Request::builder()
-            .method(method)
-            .uri(url)
-            .header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        let mut request = Request::builder().method(method).uri(url);
+        request = match (self.is_binary, &body) {
+            (true, None) => request.header(ACCEPT, BINARY_CONTENT_TYPE),
+            (true, Some(_)) => request.header(CONTENT_TYPE, BINARY_CONTENT_TYPE),
+            (false, _) => {
+                request.header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
+            }
+        };
         if let Some(authorization) = &self.endpoint.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
@@ -209,21 +219,20 @@ impl NodeClient {
         }
     }
 
-    fn parse_json<T: DeserializeOwned>(&self, status: u16, body: &[u8]) -> Result<T> {
-        serde_json::from_slice(body).map_err(|error| ClientError::InvalidResponse {
+    fn describe_invalid_response(&self, status: u16, cause: impl ToString) -> ClientError {
+        ClientError::InvalidResponse {
             url: self.get_url().into(),
             status,
-            cause: error.to_string(),
-        })
+            cause: cause.to_string(),
+        }
     }
 
-    async fn post_transactions<T: DeserializeOwned>(
-        &self,
-        path: &str,
-        body: Bytes,
-        transaction_count: usize,
-    ) -> Result<T> {
-        self.submission_count.fetch_add(transaction_count as u64, Ordering::Relaxed);
+    fn parse_json<T: DeserializeOwned>(&self, status: u16, body: &[u8]) -> Result<T> {
+        serde_json::from_slice(body).map_err(|error| self.describe_invalid_response(status, error))
+    }
+
+    async fn post_transaction<T: DeserializeOwned>(&self, path: &str, body: Bytes) -> Result<T> {
+        self.submission_count.fetch_add(1, Ordering::Relaxed);
         let (status, body) = self.send_request(path, Some(body)).await?;
         self.parse_json(status, &body)
     }
@@ -261,7 +270,7 @@ impl NodeClient {
     }
 
     pub(crate) async fn submit_json(&self, transaction: Bytes) -> Result<Commit> {
-        self.post_transactions("/v1/transactions", transaction, 1).await
+        self.post_transaction("/v1/transactions", transaction).await
     }
 
     /// Returns once the node has queued the transaction in memory, which promises nothing.
@@ -269,14 +278,24 @@ impl NodeClient {
         &self,
         transaction: &Transaction,
     ) -> Result<TransactionStatus> {
-        self.post_transactions("/v1/transactions?wait=false", encode_json(transaction), 1).await
+        self.post_transaction("/v1/transactions?wait=false", encode_json(transaction)).await
     }
 
     /// Waits for each commit, and returns one item for each transaction.
     pub async fn submit_batch(&self, transactions: Vec<Transaction>) -> Result<Vec<BatchItem>> {
-        let (count, body) = (transactions.len(), encode_json(&Batch { transactions }));
-        let request = self.post_transactions::<BatchResults>("/v1/transactions/batch", body, count);
-        Ok(request.await?.results)
+        self.submit_encoded_batch(encode_batch(transactions.iter()), transactions.len()).await
+    }
+
+    pub(crate) async fn submit_encoded_batch(
+        &self,
+        body: Vec<u8>,
+        transaction_count: usize,
+    ) -> Result<Vec<BatchItem>> {
+        self.submission_count.fetch_add(transaction_count as u64, Ordering::Relaxed);
+        let client = Self { is_binary: true, ..self.clone() };
+        let (status, body) =
+            client.send_request("/v1/transactions/batch", Some(body.into())).await?;
+        decode_results(&body).map_err(|error| self.describe_invalid_response(status, error))
     }
 
     pub async fn get_transaction(&self, id: &TransactionId) -> Result<TransactionStatus> {
@@ -301,6 +320,21 @@ impl NodeClient {
         wait: Duration,
     ) -> Result<LogPage> {
         self.poll_page("/v1/log", from.into(), limit, wait).await
+    }
+
+    /// Like [`NodeClient::get_log`], with a third of the bytes and without the ids and the fees.
+    pub async fn get_binary_log(
+        &self,
+        from: impl Into<Cursor>,
+        limit: usize,
+        wait: Duration,
+    ) -> Result<BinaryLogPage> {
+        let Cursor { position, generation } = from.into();
+        let timeout = self.timeout.saturating_add(wait);
+        let client = Self { generation, timeout, is_binary: true, ..self.clone() };
+        let path = format!("/v1/log?from={position}&limit={limit}&wait_ms={}", wait.as_millis());
+        let (status, body) = client.send_request(&path, None).await?;
+        decode(&body).map_err(|error| self.describe_invalid_response(status, error))
     }
 
     pub async fn get_receipt(&self, position: Position) -> Result<ReceiptInfo> {

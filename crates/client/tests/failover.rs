@@ -4,17 +4,19 @@ mod support;
 
 use std::time::{Duration, Instant};
 
+use axum::Router;
+use axum::body::Bytes;
 use axum::routing::post;
-use axum::{Json, Router};
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
-use handoff_api::{ApiError, Batch, BatchItem, BatchResults, Commit, ErrorCode, MAX_BATCH_SIZE};
+use handoff_api::binary::encode_results;
+use handoff_api::{ApiError, BatchItem, Commit, ErrorCode, MAX_BATCH_SIZE};
 use handoff_client::{
     AttemptResult, Client, ClientError, ClientOptions, NodeClient, Protocol, SubmitError,
 };
 use handoff_types::{AccountId, Action, Position, Proposal, Transaction};
 use support::limited_node::start_limited_node;
-use support::{Behavior, GENESIS_HASH, MockNode, build_status, build_transaction};
+use support::{Behavior, GENESIS_HASH, MockNode, build_status, build_transaction, decode_batch};
 
 const COMMIT: Behavior = Behavior::Commit { latency: Duration::ZERO };
 
@@ -422,19 +424,19 @@ async fn a_batch_above_the_body_limit_is_split() {
     let mut transaction = build_transaction(0);
     let proposal = Proposal::Remove { accounts: vec![AccountId::default(); 32] };
     transaction.body.action = Action::Vote { proposal: proposal.into() };
-    let results = client.submit_batch(&vec![transaction; 600]).await;
-    assert!(results.len() == 600 && results.iter().all(Result::is_ok));
+    let results = client.submit_batch(&vec![transaction; 1000]).await;
+    assert!(results.len() == 1000 && results.iter().all(Result::is_ok));
     assert_eq!(nodes[0].get_submission_count(), 2);
 }
 
 #[tokio::test]
 async fn a_transaction_that_is_retried_until_the_timeout_does_not_block_later_batches() {
-    let submit_batch = async |Json(batch): Json<Batch>| {
+    let submit_batch = async |body: Bytes| {
         let build_item = |transaction: &Transaction| match transaction.body.nonce.0 {
             0 => BatchItem::Error { error: ApiError::new(ErrorCode::Overloaded, "refused") },
             _ => BatchItem::Status(build_status(transaction)),
         };
-        Json(BatchResults { results: batch.transactions.iter().map(build_item).collect() })
+        encode_results(&Vec::from_iter(decode_batch(&body).iter().map(build_item)))
     };
     let router = Router::new().route("/v1/transactions/batch", post(submit_batch));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
@@ -442,7 +444,11 @@ async fn a_transaction_that_is_retried_until_the_timeout_does_not_block_later_ba
     tokio::spawn(axum::serve(listener, router).into_future());
     let client = Client::new([url]).expect("the URL is valid");
     let transactions: Vec<_> = (0..=MAX_BATCH_SIZE as u64).map(build_transaction).collect();
-    let results = client.with_timeout(Duration::from_secs(10)).submit_batch(&transactions).await;
+    let observed_indices = parking_lot::Mutex::new(Vec::new());
+    let observer = |indices: &[usize]| observed_indices.lock().extend_from_slice(indices);
+    let client = client.with_timeout(Duration::from_secs(10));
+    let results = client.submit_batch_with_observer(&transactions, observer).await;
+    assert!(observed_indices.into_inner().into_iter().eq(1..=MAX_BATCH_SIZE));
     assert!(matches!(results[0], Err(SubmitError::Timeout { .. })));
     for (index, result) in results.into_iter().enumerate().skip(1) {
         assert_eq!(result.map(|commit| commit.position), Ok(Position(index as u64)));

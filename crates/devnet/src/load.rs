@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use handoff_api::{ErrorCode, MAX_BATCH_SIZE};
-use handoff_client::{Client, ClientError};
+use handoff_api::{BatchItem, ErrorCode, MAX_BATCH_SIZE};
+use handoff_client::Client;
 use handoff_types::{
     AccountId, Action, Amount, Epoch, Nonce, Transaction, TransactionBody, TransactionId,
 };
@@ -23,7 +23,9 @@ use tokio::task::JoinSet;
 use crate::distribution::check_exponent;
 use crate::load_key::LoadKey;
 use crate::workers::{Worker, start_workers};
-use crate::{Event, EventKind, Generator, Network, Percentiles, SubmissionKind, derive_generator};
+use crate::{
+    Event, EventKind, Generator, Network, Percentiles, Submission, SubmissionKind, derive_generator,
+};
 
 const MAX_RATE: f64 = 1e7;
 const MAX_ACCOUNTS: u64 = 100_000_000;
@@ -254,11 +256,23 @@ impl Load {
         transfers: &[Transaction],
     ) {
         let network = &self.network;
-        let results = client.submit_batch(transfers).await;
-        let records = arrivals.zip(transfers).zip(results).map(|((arrival, transfer), result)| {
-            let id = transfer.body.compute_id(&network.chain_id);
-            network.build_record(id, arrival.kind, arrival.scheduled_us, result.ok())
-        });
+        // An invalid transfer delays the call's return, but not the other transfers' acknowledgements.
+        let acknowledgement_times_us = Mutex::new(vec![None; transfers.len()]);
+        let record_times = |indices: &[usize]| {
+            let (now_us, mut times_us) =
+                (network.clock.get_time_us(), acknowledgement_times_us.lock());
+            indices.iter().for_each(|index| times_us[*index] = Some(now_us));
+        };
+        let results = client.submit_batch_with_observer(transfers, record_times).await;
+        let (now_us, times_us) =
+            (network.clock.get_time_us(), acknowledgement_times_us.into_inner());
+        let records = arrivals.zip(transfers).zip(results).zip(times_us).map(
+            |(((arrival, transfer), result), time_us)| {
+                let id = transfer.body.compute_id(&network.chain_id);
+                let times_us = arrival.scheduled_us..time_us.unwrap_or(now_us);
+                Submission::new(id, arrival.kind, times_us, result.ok())
+            },
+        );
         let records = Vec::from_iter(records);
         network.submissions.lock().extend(records);
     }
@@ -266,23 +280,33 @@ impl Load {
     /// Sends one request, and takes `overloaded` as final. Only other failures are retried.
     async fn submit_once(&self, client: &Client, arrivals: &[Arrival], transfers: &[Transaction]) {
         let network = &self.network;
-        let mut results: Vec<Result<_, ClientError>> = match (client.select_node(), transfers) {
+        let mut results: Vec<Result<_, Option<ErrorCode>>> = match (client.select_node(), transfers)
+        {
             (None, _) => Vec::new(),
             (Some(node), [transfer]) => {
-                vec![node.submit_transaction(transfer).await.map(Some)]
+                vec![
+                    node.submit_transaction(transfer)
+                        .await
+                        .map(Some)
+                        .map_err(|error| error.get_code()),
+                ]
             }
             (Some(node), _) => match node.submit_batch(transfers.to_vec()).await {
                 Ok(items) => {
-                    items.into_iter().map(|it| Ok(it.into_result()?.get_commit())).collect()
+                    let results = items.into_iter().map(BatchItem::into_result);
+                    results
+                        .map(|result| Ok(result.map_err(|error| error.code)?.get_commit()))
+                        .collect()
                 }
-                Err(error) => vec![Err(error); transfers.len()],
+                Err(error) => vec![Err(error.get_code()); transfers.len()],
             },
         };
         results.resize(transfers.len(), Ok(None));
         let (mut open_arrivals, mut open_transfers) = (Vec::new(), Vec::new());
+        let (now_us, mut records) =
+            (network.clock.get_time_us(), Vec::with_capacity(results.len()));
         for ((arrival, transfer), result) in arrivals.iter().zip(transfers).zip(results) {
-            let is_refused =
-                result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::Overloaded));
+            let is_refused = result == Err(Some(ErrorCode::Overloaded));
             let commit = result.ok().flatten();
             if commit.is_none() && !is_refused {
                 open_arrivals.push(arrival);
@@ -294,8 +318,9 @@ impl Load {
                 kind => kind,
             };
             let id = transfer.body.compute_id(&network.chain_id);
-            network.record_submission(id, kind, arrival.scheduled_us, commit);
+            records.push(Submission::new(id, kind, arrival.scheduled_us..now_us, commit));
         }
+        network.submissions.lock().extend(records);
         self.submit_with_failover(client, open_arrivals.into_iter(), &open_transfers).await;
     }
 

@@ -247,22 +247,6 @@ impl Network {
         *self.failed_attempts.lock().entry(name).or_default() += 1;
     }
 
-    pub(crate) fn build_record(
-        &self,
-        id: TransactionId,
-        kind: SubmissionKind,
-        scheduled_us: u64,
-        commit: Option<Commit>,
-    ) -> Submission {
-        let acknowledgement = commit.map(|commit| Acknowledgement {
-            position: commit.position,
-            epoch: commit.epoch,
-            outcome: commit.get_outcome(),
-        });
-        let finished_us = self.clock.get_time_us();
-        Submission { id, kind, scheduled_us, finished_us, acknowledgement, clock_error_ms: 0 }
-    }
-
     pub(crate) fn record_submission(
         &self,
         id: TransactionId,
@@ -270,7 +254,7 @@ impl Network {
         scheduled_us: u64,
         commit: Option<Commit>,
     ) -> Option<Acknowledgement> {
-        let record = self.build_record(id, kind, scheduled_us, commit);
+        let record = Submission::new(id, kind, scheduled_us..self.clock.get_time_us(), commit);
         self.submissions.lock().push(record);
         record.acknowledgement
     }

@@ -1,8 +1,10 @@
 //! What a client sent and got back, with times on one monotonic clock.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use handoff_api::Commit;
 use handoff_types::{Epoch, LogEntry, Outcome, Position, Rejection, TransactionId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -97,6 +99,20 @@ pub struct Submission {
 }
 
 impl Submission {
+    pub(crate) fn new(
+        id: TransactionId,
+        kind: SubmissionKind,
+        Range { start: scheduled_us, end: finished_us }: Range<u64>,
+        commit: Option<Commit>,
+    ) -> Self {
+        let acknowledgement = commit.map(|commit| Acknowledgement {
+            position: commit.position,
+            epoch: commit.epoch,
+            outcome: commit.get_outcome(),
+        });
+        Self { id, kind, scheduled_us, finished_us, acknowledgement, clock_error_ms: 0 }
+    }
+
     /// Returns times that are surely not after the creation and not before the answer.
     pub fn get_time_bounds_us(&self) -> (u64, u64) {
         let error_us = u64::from(self.clock_error_ms) * 1000;

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesOrdered, StreamExt};
-use handoff_api::{Batch, BatchItem, Commit, MAX_BATCH_SIZE, MAX_BODY_BYTES};
-use handoff_types::limits::MAX_REFERENCE_BYTES;
-use handoff_types::{Action, Transaction};
+use handoff_api::binary::{LENGTH_BYTES, encode_batch};
+use handoff_api::{BatchItem, Commit, MAX_BATCH_SIZE, MAX_BODY_BYTES};
+use handoff_types::{Transaction, get_encoded_size};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -19,7 +19,7 @@ use super::health::Node;
 use super::pool::contains_node;
 use super::refusals::Refusals;
 use super::{Backoff, Client, State, SubmitError, wait_for_replacement};
-use crate::node::{DEFAULT_TIMEOUT, encode_json};
+use crate::node::DEFAULT_TIMEOUT;
 use crate::{ClientError, get_unix_time_ms};
 
 /// The first attempt at a node ends after this long without any acknowledgement from it. That
@@ -28,12 +28,12 @@ const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// This many transactions of a batch count as one active submission, so that the active ones fit the
 /// nodes' default queues. The retries of an unlimited backlog would take the nodes' CPU time.
 const TRANSACTIONS_PER_PERMIT: usize = 8;
-/// This bounds the JSON of a valid transfer, even with a fully escaped reference, and saves encoding it twice.
-const MAX_TRANSFER_BYTES: usize = 1000;
 
 /// The progress of one transaction of a batch.
 struct Slot<'a> {
     transaction: &'a Transaction,
+    /// Its index among all transactions of the call.
+    index: usize,
     refusals: Refusals,
     result: Option<Result<Commit, SubmitError>>,
 }
@@ -59,16 +59,9 @@ enum NextAttempt {
 /// Splits `transactions` into batches within `MAX_BATCH_SIZE` and `MAX_BODY_BYTES`.
 fn split_batches(mut transactions: &[Transaction]) -> impl Iterator<Item = &[Transaction]> {
     std::iter::from_fn(move || {
-        let mut byte_count = encode_json(&Batch { transactions: Vec::new() }).len();
+        let mut byte_count = LENGTH_BYTES;
         let fitting = transactions.iter().take(MAX_BATCH_SIZE).take_while(|transaction| {
-            byte_count += match transaction.body.action {
-                Action::Transfer { ref reference, .. }
-                    if reference.len() <= MAX_REFERENCE_BYTES =>
-                {
-                    MAX_TRANSFER_BYTES
-                }
-                _ => encode_json(transaction).len() + ",".len(),
-            };
+            byte_count += LENGTH_BYTES + get_encoded_size(transaction);
             byte_count <= MAX_BODY_BYTES
         });
         // An oversized transaction is sent alone, so that only it is refused.
@@ -79,7 +72,8 @@ fn split_batches(mut transactions: &[Transaction]) -> impl Iterator<Item = &[Tra
 
 async fn send_attempt(
     node: &Node,
-    transactions: Vec<Transaction>,
+    body: Vec<u8>,
+    transaction_count: usize,
     timeout: Duration,
 ) -> Result<Vec<BatchItem>, ClientError> {
     let wait_for_timeout = async {
@@ -95,7 +89,7 @@ async fn send_attempt(
     // The request's own timeout still bounds the wait at a node that answers only other requests.
     let client = node.client.with_timeout(timeout.max(DEFAULT_TIMEOUT));
     tokio::select! {
-        result = client.submit_batch(transactions) => result,
+        result = client.submit_encoded_batch(body, transaction_count) => result,
         () = wait_for_timeout => Err(ClientError::Timeout { url: client.get_url().into(), timeout }),
     }
 }
@@ -110,6 +104,17 @@ impl Client {
         &self,
         transactions: &[Transaction],
     ) -> Vec<Result<Commit, SubmitError>> {
+        self.submit_batch_with_observer(transactions, |_| {}).await
+    }
+
+    /// Like [`Client::submit_batch`], and reports the indices of the transactions that each response
+    /// commits. Those need not wait for the others, such as an invalid one, which every node is sent.
+    pub async fn submit_batch_with_observer(
+        &self,
+        transactions: &[Transaction],
+        observer: impl Fn(&[usize]),
+    ) -> Vec<Result<Commit, SubmitError>> {
+        let (observer, mut next_index) = (&observer, 0);
         let mut all_results = Vec::with_capacity(transactions.len());
         let (started_at, started_at_ms) = (Instant::now(), get_unix_time_ms());
         // The number of batches that have at least one result.
@@ -125,10 +130,15 @@ impl Client {
                 let _ = resolved_count.subscribe().wait_for(|count| *count >= index).await;
             };
             all_results.extend(open_batches.by_ref().take_until(wait_until_due).concat().await);
-            let report_result =
-                move || resolved_count.send_modify(|count| *count = (index + 1).max(*count));
+            let report_results = move |committed_indices: &[usize]| {
+                observer(committed_indices);
+                resolved_count.send_modify(|count| *count = (index + 1).max(*count));
+            };
             let deadline = started_at + self.timeout;
-            open_batches.push_back(self.run_batch(batch, expires_at_ms, deadline, report_result));
+            let results =
+                self.run_batch(batch, next_index, expires_at_ms, deadline, report_results);
+            open_batches.push_back(results);
+            next_index += batch.len();
         }
         all_results.extend(open_batches.concat().await);
         all_results
@@ -137,20 +147,25 @@ impl Client {
     async fn run_batch(
         &self,
         batch: &[Transaction],
+        first_index: usize,
         expires_at_ms: u64,
         deadline: Instant,
-        report_result: impl Fn(),
+        report_results: impl Fn(&[usize]),
     ) -> Vec<Result<Commit, SubmitError>> {
         let permit_count = batch.len().div_ceil(TRANSACTIONS_PER_PERMIT) as u32;
         let _permit = match self.acquire_permits(permit_count, expires_at_ms, deadline).await {
             Ok(permit) => permit,
             Err(error) => return vec![Err(error); batch.len()],
         };
-        let create_slot =
-            |transaction| Slot { transaction, refusals: Refusals::default(), result: None };
-        let mut slots: Vec<_> = batch.iter().map(create_slot).collect();
+        let create_slot = |(transaction, index)| Slot {
+            transaction,
+            index,
+            refusals: Refusals::default(),
+            result: None,
+        };
+        let mut slots: Vec<_> = batch.iter().zip(first_index..).map(create_slot).collect();
         if Instant::now() < deadline {
-            let _ = tokio::time::timeout_at(deadline, self.retry_batch(&mut slots, report_result))
+            let _ = tokio::time::timeout_at(deadline, self.retry_batch(&mut slots, report_results))
                 .await;
         }
         let take_result = |Slot { refusals, result, .. }| {
@@ -161,7 +176,7 @@ impl Client {
     }
 
     /// Resends the transactions that have no result until all have one.
-    async fn retry_batch(&self, slots: &mut [Slot<'_>], report_result: impl Fn()) {
+    async fn retry_batch(&self, slots: &mut [Slot<'_>], report_results: impl Fn(&[usize])) {
         let (mut backoff, mut timeouts) = (Backoff::default(), HashMap::new());
         let mut next_attempt = NextAttempt::Immediate;
         while let Some(first_open) = slots.iter().find(|slot| slot.result.is_none()) {
@@ -181,18 +196,18 @@ impl Client {
                     self.state.lock().pool.select_untried(excluded, failed_nodes)
                 }
             };
-            let open_count = count_open_slots(slots);
+            let (open_count, mut committed_indices) = (count_open_slots(slots), Vec::new());
             next_attempt = match node {
                 Some(node) => {
                     let entry = timeouts.entry(node.client.get_url().to_owned());
                     let timeout = entry.or_insert(INITIAL_ATTEMPT_TIMEOUT);
-                    self.send_open_slots(&node, slots, timeout).await
+                    self.send_open_slots(&node, slots, timeout, &mut committed_indices).await
                 }
                 None => NextAttempt::AfterBackoff(Duration::ZERO),
             };
             if count_open_slots(slots) < open_count {
                 backoff = Backoff::default();
-                report_result();
+                report_results(&committed_indices);
             }
         }
     }
@@ -203,18 +218,19 @@ impl Client {
         node: &Arc<Node>,
         slots: &mut [Slot<'_>],
         timeout: &mut Duration,
+        committed_indices: &mut Vec<usize>,
     ) -> NextAttempt {
         let open_slots = slots.iter_mut().filter(|slot| slot.should_send_to(node));
         let slots: Vec<_> =
             open_slots.take(node.update_window(|window| window.get_size())).collect();
-        let transactions = slots.iter().map(|slot| slot.transaction.clone()).collect();
+        let body = encode_batch(slots.iter().map(|slot| slot.transaction));
         let started_at = Instant::now();
         let _guard = self.state.lock().pool.start_request(node, slots.len());
         let excluded = slots[0].refusals.get_refusing_nodes().iter().chain([node]).collect();
         let failed_nodes = slots[0].refusals.get_failed_nodes();
         let result = tokio::select! {
             biased;
-            result = send_attempt(node, transactions, *timeout) => result,
+            result = send_attempt(node, body, slots.len(), *timeout) => result,
             other = wait_for_replacement(&self.state, node, excluded, failed_nodes, slots.len()) => {
                 return NextAttempt::Replacement(other);
             }
@@ -252,6 +268,7 @@ impl Client {
             match response {
                 Ok(status) => {
                     slot.result = status.get_commit().map(Ok);
+                    committed_indices.extend(slot.result.is_some().then_some(slot.index));
                     min_backoff = min_backoff.max(slot.result.is_none().then_some(Duration::ZERO));
                 }
                 Err(error) => {

@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::post;
 use axum::{Json, Router};
-use handoff_api::{ApiError, Batch, BatchItem, BatchResults, ErrorCode};
+use handoff_api::binary::encode_results;
+use handoff_api::{ApiError, BatchItem, ErrorCode};
 use handoff_types::Transaction;
 use tokio::sync::Semaphore;
 
-use super::{build_status, serve_router};
+use super::{build_status, decode_batch, serve_router};
 
 /// Returns the URL of a node that holds up to `queue_length` transactions for `latency` each. Its
 /// retry time is a quarter of `latency`.
@@ -42,9 +44,8 @@ pub async fn start_limited_node(queue_length: usize, latency: Duration) -> Strin
             Ok(status) => Json(status).into_response(),
             Err(error) => (StatusCode::TOO_MANY_REQUESTS, Json(error)).into_response(),
         };
-    let submit_batch = async move |State(queue): State<Arc<Semaphore>>,
-                                   Json(batch): Json<Batch>| {
-        Json(BatchResults { results: submit_all(&queue, &batch.transactions).await })
+    let submit_batch = async move |State(queue): State<Arc<Semaphore>>, body: Bytes| {
+        encode_results(&submit_all(&queue, &decode_batch(&body)).await)
     };
     let router = Router::new()
         .route("/v1/transactions", post(submit))

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::middleware::map_response;
@@ -16,9 +16,10 @@ use axum::routing::{get, post};
 use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
+use handoff_api::binary::{decode_transaction, encode_results, split_batch};
 use handoff_api::{
-    ApiError, Batch, BatchItem, BatchResults, Commit, ErrorCode, HEARTBEAT_INTERVAL_MS, Health,
-    Heartbeat, TransactionStatus, headers,
+    ApiError, BatchItem, Commit, ErrorCode, HEARTBEAT_INTERVAL_MS, Health, Heartbeat,
+    TransactionStatus, headers,
 };
 use handoff_types::{
     AccountId, Action, Epoch, Hash, Nonce, Outcome, Position, Transaction, TransactionBody,
@@ -64,6 +65,13 @@ pub fn build_transaction(nonce: u64) -> Transaction {
     let (sender, action) = (AccountId::default(), Action::Leave {});
     let body = TransactionBody { sender, nonce: Nonce(nonce), expires_at_ms: u64::MAX, action };
     Transaction { body, signature: Default::default() }
+}
+
+pub fn decode_batch(body: &[u8]) -> Vec<Transaction> {
+    assert!(body.len() <= handoff_api::MAX_BODY_BYTES, "the body has {} bytes", body.len());
+    let transactions = split_batch(body)
+        .and_then(|encodings| encodings.into_iter().map(decode_transaction).collect());
+    transactions.expect("the client sends a valid batch")
 }
 
 /// The position is the nonce.
@@ -122,10 +130,11 @@ impl MockNode {
             node.submission_count.fetch_add(1, Ordering::Relaxed);
             node.send_response(Json(build_status(&transaction)), Some(transaction.body.nonce)).await
         };
-        let submit_batch = async |State(node): State<Self>, Json(batch): Json<Batch>| {
+        let submit_batch = async |State(node): State<Self>, body: Bytes| {
             node.submission_count.fetch_add(1, Ordering::Relaxed);
-            let results = batch.transactions.iter().map(build_status).map(BatchItem::Status);
-            node.send_response(Json(BatchResults { results: results.collect() }), None).await
+            let transactions = decode_batch(&body);
+            let results = transactions.iter().map(build_status).map(BatchItem::Status);
+            node.send_response(encode_results(&Vec::from_iter(results)), None).await
         };
         let check_readiness = async |State(node): State<Self>| {
             node.send_response(Json(Health { status: "ready".into() }), None).await

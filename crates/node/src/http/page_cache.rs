@@ -10,7 +10,7 @@ use handoff_types::{AccountId, Height, Position};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::response::build_json_response;
+use super::response::{build_binary_response, build_json_response};
 use super::shares::RequestClass;
 use super::{Api, Result};
 
@@ -21,6 +21,7 @@ const MAX_PAGE_COUNT: usize = 8;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum PageKey {
     Log { from: Position, limit: usize },
+    BinaryLog { from: Position, limit: usize },
     Receipts { account: Option<AccountId>, first: Position, limit: usize, height: Height },
 }
 
@@ -69,7 +70,10 @@ impl Api {
             };
             if self.check_cursor(cursor)? == generation {
                 self.memory.check_capacity(body.len())?;
-                return Ok(build_json_response(body));
+                return Ok(match key {
+                    PageKey::BinaryLog { .. } => build_binary_response(body),
+                    _ => build_json_response(body),
+                });
             }
         }
     }

@@ -12,6 +12,7 @@ use axum::extract::{FromRequestParts, RawPathParams, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
 use axum::response::{IntoResponse, Response};
+use handoff_api::binary::BINARY_CONTENT_TYPE;
 use handoff_api::{
     DEFAULT_PAGE_SIZE, ErrorCode, MAX_PAGE_SIZE, MAX_WAIT_MS, ParseAccountError, headers,
     parse_account,
@@ -179,6 +180,12 @@ pub(super) async fn handle_request(
         Box::pin(api.wait_for_min_position(position)).await?;
     }
     Ok(REQUEST_CLASS.scope(class, route_request(api, router, request)).await)
+}
+
+/// Whether the header `name` selects the binary format. Every other value selects JSON.
+pub(super) fn is_binary(map: &HeaderMap, name: HeaderName) -> bool {
+    let expected = BINARY_CONTENT_TYPE.as_bytes();
+    map.get(name).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(expected))
 }
 
 pub(super) fn parse_header<T: FromStr<Err: Display>>(

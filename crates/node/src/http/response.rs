@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::body::Bytes;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use handoff_api::binary::BINARY_CONTENT_TYPE;
 use handoff_api::{ApiError, ErrorCode};
 use handoff_storage::{ReadError, StorageError};
 use handoff_sync::SyncStatus;
@@ -55,6 +56,12 @@ impl Error {
     }
 }
 
+impl From<ApiError> for Error {
+    fn from(error: ApiError) -> Self {
+        Self(error, None)
+    }
+}
+
 impl From<StorageError> for Error {
     fn from(error: StorageError) -> Self {
         Self::report_internal(error)
@@ -93,6 +100,10 @@ impl IntoResponse for Error {
 
 pub(super) fn build_json_response(body: Bytes) -> Response {
     ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response()
+}
+
+pub(super) fn build_binary_response(body: Bytes) -> Response {
+    ([(header::CONTENT_TYPE, HeaderValue::from_static(BINARY_CONTENT_TYPE))], body).into_response()
 }
 
 pub(super) fn encode_json(value: &impl Serialize) -> Result<Bytes> {

@@ -6,21 +6,24 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
+use axum::http::{HeaderMap, header};
 use axum::response::Response;
 use futures_util::FutureExt;
+use handoff_api::binary::BinaryLogPage;
 use handoff_api::{
     AccountInfo, CheckpointInfo, ConsistencyProof, Entry, ErrorCode, LogPage, PrefixProof,
     ReceiptInfo, Unbonding,
 };
 use handoff_chain::Snapshot;
 use handoff_ledger::LedgerQueries;
-use handoff_types::{AccountId, LogEntry, Position, Receipt, SignedCheckpoint};
+use handoff_types::{AccountId, LogEntry, Position, Receipt, SignedCheckpoint, encode};
 
 use crate::http::cursors::RequestCursor;
 use crate::http::page_cache::PageKey;
 use crate::http::reads::wait_until;
-use crate::http::request::{PathAccount, PathParameter, Query, describe_invalid_input};
-use crate::http::response::encode_json;
+use crate::http::request::{PathAccount, PathParameter, Query, describe_invalid_input, is_binary};
+use crate::http::response::{build_binary_response, encode_json};
+use crate::http::stored::LogReader;
 use crate::http::{Api, ApiState, Error, Result, ThreadPermit};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -83,6 +86,23 @@ impl Api {
         .await
     }
 
+    /// The history has reached `from`.
+    async fn encode_binary_log_page(
+        self: &Arc<Self>,
+        from: Position,
+        limit: usize,
+        generation: u64,
+        permit: Option<ThreadPermit>,
+    ) -> Result<Bytes> {
+        let encode_page = move |log: &LogReader| {
+            let entries = log.read_entries(from, limit)?;
+            let last = entries.last().ok_or(handoff_storage::ReadError::Gap { position: from })?;
+            let next_position = last.position.next();
+            Ok(encode(&BinaryLogPage { entries, next_position, generation }).into_boxed_slice())
+        };
+        Ok(self.read_log(permit, encode_page).await?.into())
+    }
+
     pub(super) fn describe_entry(&self, state: &Snapshot, entry: LogEntry) -> Entry {
         Entry { fee: state.get_paid_fee(&entry), ..Entry::new(&self.node.chain_id, entry) }
     }
@@ -91,7 +111,8 @@ impl Api {
 /// Returns consecutive log entries.
 ///
 /// Repeat it with `next_position` and `generation` for a stream without gaps. Only an empty page
-/// means that the log ended when the request arrived.
+/// means that the log ended when the request arrived. With `accept: application/vnd.handoff.binary`,
+/// the page is in the binary format of the API manual.
 #[utoipa::path(
     get,
     path = "/v1/log",
@@ -107,16 +128,27 @@ pub async fn get_log(
     State(api): ApiState,
     RequestCursor(cursor): RequestCursor,
     query: Query,
+    headers: HeaderMap,
 ) -> Result<Response> {
     api.check_cursor(cursor)?;
-    let from = cursor.position;
+    let (from, is_binary) = (cursor.position, is_binary(&headers, header::ACCEPT));
     let (has_entries, permit) = api.wait_for_entry(from, &query).await?;
     if !has_entries {
-        let (entries, generation) = (Vec::new(), api.check_cursor(cursor)?);
+        let generation = api.check_cursor(cursor)?;
+        if is_binary {
+            let page = BinaryLogPage { entries: Vec::new(), next_position: from, generation };
+            return Ok(build_binary_response(encode(&page).into()));
+        }
+        let entries = Vec::new();
         return api.encode_large_response(&LogPage { entries, next_position: from, generation });
     }
     let entry_count = api.node.latest.archived_log_size.borrow().saturating_sub(from.0);
     let limit = query.get_page_size().min(entry_count as usize);
+    if is_binary {
+        let encode_page =
+            |generation| api.encode_binary_log_page(from, limit, generation, permit.clone());
+        return api.send_page(PageKey::BinaryLog { from, limit }, cursor, encode_page).await;
+    }
     let encode_page = |generation| api.encode_log_page(from, limit, generation, permit.clone());
     api.send_page(PageKey::Log { from, limit }, cursor, encode_page).await
 }

@@ -6,7 +6,11 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use handoff_api::binary::{
+    BINARY_TRANSFER_BYTES, check_batch_size, decode_transaction, encode_results, split_batch,
+};
 use handoff_api::{
     Batch, BatchItem, BatchResults, COMMIT_TIMEOUT_MS, Commit, ErrorCode, MAX_BATCH_SIZE,
     MAX_BODY_BYTES, TransactionStatus,
@@ -14,13 +18,13 @@ use handoff_api::{
 use handoff_chain::Refusal;
 use handoff_engine::Resolution;
 use handoff_types::{
-    HashedTransaction, Randomness, Transaction, TransactionError, TransactionId,
-    verify_hashed_transactions,
+    HashedTransaction, Randomness, Transaction, TransactionId, verify_hashed_transactions,
 };
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::http::reads::{BARRIER_TIMEOUT, SharedBarrier};
-use crate::http::request::{PathParameter, Query, parse_json, read_body};
+use crate::http::request::{PathParameter, Query, is_binary, parse_json, read_body};
+use crate::http::response::build_binary_response;
 use crate::http::shares::RequestClass;
 use crate::http::{Api, ApiState, Error, Result};
 use crate::submissions::{Stage, Submission, SubmissionState};
@@ -214,10 +218,12 @@ impl Api {
     }
 
     /// Refuses a batch of `body_bytes` unparsed, if it has no room or would get its refusal late.
-    fn check_batch_capacity(&self, body_bytes: usize) -> Result<()> {
+    fn check_batch_capacity(&self, body_bytes: usize, is_binary: bool) -> Result<()> {
         let share = self.shares.get_share(RequestClass::Submission);
         if !self.is_batch_intake_paused() {
-            share.requests.check_capacity((body_bytes / TRANSFER_JSON_BYTES).min(MAX_BATCH_SIZE))
+            let transfer_bytes =
+                if is_binary { BINARY_TRANSFER_BYTES } else { TRANSFER_JSON_BYTES };
+            share.requests.check_capacity((body_bytes / transfer_bytes).min(MAX_BATCH_SIZE))
         } else if body_bytes > MAX_TRANSACTION_BYTES {
             share.jobs.check_delay(MAX_PAUSED_QUEUE_DELAY)
         } else {
@@ -297,6 +303,9 @@ pub(super) async fn run_submission(
 }
 
 /// Submits up to 1,000 independent transactions and waits for their commits.
+///
+/// With `content-type: application/vnd.handoff.binary`, both bodies are in the binary format of the
+/// API manual.
 #[utoipa::path(
     post,
     path = "/v1/transactions/batch",
@@ -307,19 +316,31 @@ pub(super) async fn run_submission(
 pub async fn submit_batch(
     State(api): ApiState,
     query: Query,
+    headers: HeaderMap,
     body: Body,
-) -> Result<Json<BatchResults>> {
-    let results = run_batch(&api, body, query.wait != Some(false)).await;
-    results.map(Json).map_err(|error| api.delay_submission(error))
+) -> Result<Response> {
+    let is_binary = is_binary(&headers, header::CONTENT_TYPE);
+    let results = run_batch(&api, body, is_binary, query.wait != Some(false)).await;
+    let results = results.map_err(|error| api.delay_submission(error))?;
+    Ok(match is_binary {
+        true => build_binary_response(encode_results(&results.results).into()),
+        false => Json(results).into_response(),
+    })
 }
 
-async fn run_batch(api: &Arc<Api>, body: Body, should_wait: bool) -> Result<BatchResults> {
-    api.check_batch_capacity(body.size_hint().lower() as usize)?;
+async fn run_batch(
+    api: &Arc<Api>,
+    body: Body,
+    is_binary: bool,
+    should_wait: bool,
+) -> Result<BatchResults> {
+    api.check_batch_capacity(body.size_hint().lower() as usize, is_binary)?;
     // The server enforces a declared length. Any other body may be of the largest size.
     let declared_bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES as u64);
     let permit = api.incoming_batch_bytes.acquire_permits(declared_bytes as usize)?;
     let bytes = read_body(body, MAX_BODY_BYTES).await?;
-    let (first_part, remainder) = api.run_blocking(move |api| start_batch(api, &bytes)).await?;
+    let (first_part, remainder) =
+        api.run_blocking(move |api| start_batch(api, &bytes, is_binary)).await?;
     let count = first_part.errors.len() + remainder.len();
     let mut parts = vec![first_part];
     let refusal = api.submit_remainder(&mut parts, remainder).await.err();
@@ -339,7 +360,7 @@ async fn run_batch(api: &Arc<Api>, body: Body, should_wait: bool) -> Result<Batc
     let mut statuses = api.finish_submission(&submissions, should_wait).await.into_iter();
     let mut results = vec![None; count];
     for (index, error) in parts.iter().flat_map(|part| &part.errors) {
-        results[*index] = error.clone().map(|error| Err(error.into())).or_else(|| statuses.next());
+        results[*index] = error.clone().map(Err).or_else(|| statuses.next());
     }
     let results = results.into_iter().map(|result| {
         let result = result.or_else(|| refusal.clone().map(Err));
@@ -353,23 +374,28 @@ struct BatchPart {
     /// The valid transactions.
     submission: Arc<Submission>,
     /// One for each transaction of the part, with its index in the request.
-    errors: Vec<(usize, Option<TransactionError>)>,
+    errors: Vec<(usize, Option<Error>)>,
     /// Each transaction counts as a request in progress.
     _permit: OwnedSemaphorePermit,
 }
 
 /// Submits the first part of a batch, and returns the remainder with it. That part is the whole
 /// batch, except during a pause. It is then the committed or expired transactions and one other.
-fn start_batch(api: &Api, body: &[u8]) -> Result<(BatchPart, IndexedTransactions)> {
-    let Batch { transactions } = parse_json(body)?;
-    let count = transactions.len();
-    if count > MAX_BATCH_SIZE {
-        let message =
-            format!("the batch has {count} transactions, above the limit of {MAX_BATCH_SIZE}");
-        return Err(Error::new(ErrorCode::TooLarge, message));
-    }
-    let hash_transaction = |transaction| HashedTransaction::new(&api.node.chain_id, transaction);
-    let transactions = transactions.into_iter().map(hash_transaction).enumerate();
+fn start_batch(
+    api: &Api,
+    body: &[u8],
+    is_binary: bool,
+) -> Result<(BatchPart, IndexedTransactions)> {
+    let items: Vec<_> = match is_binary {
+        true => split_batch(body)?.into_iter().map(decode_transaction).collect(),
+        false => parse_json::<Batch>(body)?.transactions.into_iter().map(Ok).collect(),
+    };
+    check_batch_size(items.len())?;
+    let mut errors = Vec::new();
+    let transactions = items.into_iter().enumerate().filter_map(|(index, item)| {
+        let transaction = item.map_err(|error| errors.push((index, Some(error.into())))).ok()?;
+        Some((index, HashedTransaction::new(&api.node.chain_id, transaction)))
+    });
     let is_paused = api.is_batch_intake_paused();
     // The replay window is in memory. A look-up in the history would cost more than a verification.
     let state = api.node.get_replica_status().head_state;
@@ -379,7 +405,9 @@ fn start_batch(api: &Api, body: &[u8]) -> Result<(BatchPart, IndexedTransactions
     let (mut first_part, mut remainder): (Vec<_>, Vec<_>) =
         transactions.partition(|(_, transaction)| !is_paused || is_settled(transaction.get_id()));
     first_part.extend(remainder.drain(..remainder.len().min(1)));
-    Ok((submit_part(api, first_part)?, remainder))
+    let mut first_part = submit_part(api, first_part)?;
+    first_part.errors.extend(errors);
+    Ok((first_part, remainder))
 }
 
 fn submit_part(api: &Api, transactions: IndexedTransactions) -> Result<BatchPart> {
@@ -391,7 +419,7 @@ fn submit_part(api: &Api, transactions: IndexedTransactions) -> Result<BatchPart
     let (indices, transactions): (Vec<_>, Vec<_>) = transactions.into_iter().unzip();
     let domain = api.signing_domain;
     let verdicts = verify_hashed_transactions(domain, transactions, &mut Randomness::from_os());
-    let errors = verdicts.iter().map(|verdict| verdict.as_ref().err().cloned());
+    let errors = verdicts.iter().map(|verdict| verdict.as_ref().err().cloned().map(Error::from));
     let errors = indices.into_iter().zip(errors).collect();
     let submission = api.node.submit_transactions(verdicts.into_iter().flatten().collect());
     Ok(BatchPart { submission, errors, _permit: permit })
