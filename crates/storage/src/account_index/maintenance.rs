@@ -5,43 +5,17 @@
 //! five levels, and one more for every 2.1 billion entries.
 
 use std::cell::RefCell;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
 use std::ops::Range;
 
-use handoff_types::LogEntry;
-
-use super::run::{Header, Record, Run, get_run_path, write_run};
-use super::{AccountIndex, Tail, compute_key};
+use super::run::{Header, Record, Run, get_run_path, publish_run, stage_run};
+use super::sorting::{merge_records, sort_records};
+use super::{AccountIndex, Tail, list_records};
 use crate::{ReadError, StorageError};
 
 const MERGE_FACTOR: u64 = 8;
-/// The offsets of the longest run fit 32 bits.
 const MAX_MERGE_LEVEL: u32 = 5;
 /// A merge extends the tail after this many records, so that queries never face a long scan.
 const RECORDS_PER_TAIL_UPDATE: usize = 1 << 20;
-
-fn iter_records(entries: &[LogEntry]) -> impl Iterator<Item = Record> {
-    entries.iter().flat_map(|entry| {
-        entry.iter_accounts().map(|account| (compute_key(account), entry.position.0))
-    })
-}
-
-fn merge_sorted(mut inputs: Vec<impl Iterator<Item = Record>>) -> impl Iterator<Item = Record> {
-    let heads = inputs.iter_mut().enumerate();
-    let mut heap: BinaryHeap<_> =
-        heads.filter_map(|(index, input)| Some(Reverse((input.next()?, index)))).collect();
-    std::iter::from_fn(move || {
-        let mut head = heap.peek_mut()?;
-        let Reverse((record, index)) = *head;
-        match inputs[index].next() {
-            Some(next) => *head = Reverse((next, index)),
-            None => _ = PeekMut::pop(head),
-        }
-        Some(record)
-    })
-}
 
 impl AccountIndex {
     /// Indexes the newest entries, and writes or merges at most one older run. Returns whether more
@@ -80,25 +54,47 @@ impl AccountIndex {
             next = start;
         }
         while next < end.min(size) {
-            let entries = self.read_batch(next..end.min(size))?;
-            let records: Vec<_> = iter_records(&entries).collect();
-            next += entries.len() as u64;
+            let mut records = Vec::new();
+            next = self.read_records(next..end.min(size), &mut records)?;
             let mut tail = self.tail.write();
             tail.records.extend(records);
             tail.positions.end = next;
         }
         if next == end {
-            let records = self.tail.read().records.clone();
+            let records = sort_records(&self.tail.read().records);
             self.add_run(start..end, records)?;
         }
         Ok(next == end)
     }
 
-    fn add_run(&self, positions: Range<u64>, mut records: Vec<Record>) -> Result<(), StorageError> {
-        records.sort_unstable();
+    /// Appends the records of at least the first of `positions`, and returns the position after them.
+    fn read_records(
+        &self,
+        positions: Range<u64>,
+        records: &mut Vec<Record>,
+    ) -> Result<u64, ReadError> {
+        if let Some(end) =
+            self.history.get_recent_records().copy_records(positions.clone(), records)
+        {
+            return Ok(end);
+        }
+        let entries = self.read_batch(positions.clone())?;
+        records.extend(list_records(&entries));
+        Ok(positions.start + entries.len() as u64)
+    }
+
+    /// `records` are sorted.
+    fn add_run(&self, positions: Range<u64>, records: Vec<Record>) -> Result<(), StorageError> {
+        let Range { start, end } = positions;
         let header = Header { positions, record_count: records.len() as u64 };
-        write_run(&self.volume, &header, records.into_iter())?;
-        self.runs.write().insert(header.positions.start, header.positions.end);
+        publish_run(&self.volume, stage_run(&self.volume, &header, records.into_iter())?, start)?;
+        let mut runs = self.runs.write();
+        runs.insert(start, end);
+        let is_indexed =
+            |position| runs.range(..=position).next_back().is_some_and(|(_, end)| position < *end);
+        (self.history.get_recent_records()).remove_batches(|positions| {
+            is_indexed(positions.start) && is_indexed(positions.end - 1)
+        });
         Ok(())
     }
 
@@ -132,11 +128,9 @@ impl AccountIndex {
         let Some(positions) = self.find_missing_run() else { return Ok(false) };
         let (mut records, mut next) = (Vec::new(), positions.start);
         while next < positions.end {
-            let entries = self.read_batch(next..positions.end)?;
-            records.extend(iter_records(&entries));
-            next += entries.len() as u64;
+            next = self.read_records(next..positions.end, &mut records)?;
         }
-        self.add_run(positions, records)?;
+        self.add_run(positions, sort_records(&records))?;
         Ok(true)
     }
 
@@ -178,20 +172,21 @@ impl AccountIndex {
         }
         let failure = &RefCell::new(None);
         let streams = inputs.iter().zip(&starts).map(|(run, &start)| {
-            run.iter_records(move |error| *failure.borrow_mut() = Some((start, error)))
+            let report_error = move |error| *failure.borrow_mut() = Some((start, error));
+            run.iter_parts().map_while(move |part| part.map_err(report_error).ok())
         });
-        let records = merge_sorted(streams.collect()).zip(1_usize..).map(|(record, count)| {
+        let records = merge_records(streams.collect()).zip(1_usize..).map(|(record, count)| {
             if count.is_multiple_of(RECORDS_PER_TAIL_UPDATE) {
                 // The next update meets the same error and reports it.
                 self.extend_tail().ok();
             }
             record
         });
-        write_run(&self.volume, &header, records)?;
+        let staged = stage_run(&self.volume, &header, records)?;
         if let Some((start, error)) = failure.take() {
-            self.remove_run(starts[0])?;
             return self.discard_corrupt_run(start, error).map(|()| true);
         }
+        publish_run(&self.volume, staged, starts[0])?;
         let mut runs = self.runs.write();
         runs.retain(|start, _| !header.positions.contains(start));
         runs.insert(starts[0], end);

@@ -5,17 +5,21 @@
 //! scans the history wherever neither covers a position, so a missing, corrupt or lagging index
 //! costs time and never an entry. Committed entries never change, so no write order matters.
 
+mod block;
 mod maintenance;
+mod recent;
 pub(crate) mod run;
+mod sorting;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use handoff_types::merkle::hash_leaf;
-use handoff_types::{AccountId, LogEntry, Position};
+use handoff_types::merkle::{hash_leaf, hash_leaves};
+use handoff_types::{AccountId, Hash, LogEntry, Position};
 use parking_lot::RwLock;
 
+pub(crate) use self::recent::RecentRecords;
 use self::run::{Record, Run, get_run_path};
 use crate::volume::Volume;
 use crate::{History, ReadError, Storage, StorageError};
@@ -29,7 +33,25 @@ const READ_BATCH_LENGTH: u64 = 1024;
 
 /// A hash, because a sender could choose recipients with any given prefix.
 fn compute_key(account: &AccountId) -> u64 {
-    u64::from_le_bytes(*hash_leaf(&account.0).0.first_chunk().expect("a hash has 32 bytes"))
+    truncate_hash(&hash_leaf(&account.0))
+}
+
+fn truncate_hash(hash: &Hash) -> u64 {
+    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// Lists the key of each account of `entries` with its position, in the order of the log.
+fn list_records(entries: &[LogEntry]) -> Vec<Record> {
+    let mut accounts = Vec::with_capacity(2 * entries.len());
+    for entry in entries {
+        entry.iter_accounts().for_each(|account| accounts.push((account, entry.position.0)));
+    }
+    let hashes = hash_leaves(&accounts, |(account, _), leaf| leaf.extend_from_slice(&account.0));
+    hashes
+        .iter()
+        .zip(accounts)
+        .map(|(hash, (_, position))| (truncate_hash(hash), position))
+        .collect()
 }
 
 /// Removes the newest run while no [`AccountIndex`] is open. Returns whether there was one.

@@ -1,24 +1,30 @@
 //! One immutable file of the account index: the sorted records of a range of positions.
 //!
-//! The file has a header, then frames of [`BLOCK_LENGTH`] records. Only the last frame is shorter,
-//! so a look-up searches the frames and needs nothing in memory. Keys are hashes, so interpolation
-//! finds a frame in about four reads, whatever the length of the run.
+//! The file has a header, then one frame for each [block](super::block) of records. Only the last
+//! frame is shorter, so a look-up searches the frames and needs nothing in memory. Keys are hashes, so
+//! interpolation finds a frame in about four reads, whatever the length of the run.
+//!
+//! The last frame's checksum has a seed of its own. A truncated file therefore fails at the first
+//! read that depends on its end.
 
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_types::{decode, encode_into};
 
+use super::block::{
+    BLOCK_BYTES, FIXED_RECORD_BYTES, decode_block, decode_fixed_block, encode_block,
+};
 use crate::StorageError;
 use crate::frame::{FRAME_OVERHEAD, Format, append_frame, parse_frame};
-use crate::volume::{File, Volume, format_path};
+use crate::volume::{File, StagedFile, Volume, format_path};
 
 pub const DIRECTORY: &str = "history";
 pub const EXTENSION: &str = "accounts";
-const BLOCK_LENGTH: u64 = 128;
-/// A key, and a position as a 32-bit offset from the start of the run.
-const RECORD_BYTES: usize = 12;
-const FRAME_BYTES: u64 = (FRAME_OVERHEAD + BLOCK_LENGTH as usize * RECORD_BYTES) as u64;
+/// Files of earlier format versions have records of a fixed size, and no special last seed.
+const FIRST_PACKED_VERSION: u32 = 6;
+const FRAME_BYTES: u64 = (FRAME_OVERHEAD + BLOCK_BYTES) as u64;
+/// A merge reads and writes this many blocks with one system call.
+const BLOCKS_PER_TRANSFER: u64 = 64;
 /// A search alternates with bisection after this many reads, since one key may fill many frames.
 const INTERPOLATED_READ_COUNT: u32 = 6;
 
@@ -36,76 +42,104 @@ pub struct Header {
 }
 
 impl Header {
-    fn get_seed(&self, block_index: u64) -> u32 {
-        (self.positions.end ^ block_index) as u32
+    fn get_seed(&self, block_index: u64, is_last: bool) -> u32 {
+        (self.positions.end ^ block_index) as u32 ^ u32::from(is_last) << 31
     }
 
+    /// Returns an upper bound. Accounts that recur reduce the size to a quarter.
     pub fn estimate_file_bytes(&self) -> u64 {
-        self.get_block_count() * FRAME_BYTES
-    }
-
-    fn get_block_count(&self) -> u64 {
-        self.record_count.div_ceil(BLOCK_LENGTH)
+        self.record_count.div_ceil((BLOCK_BYTES / FIXED_RECORD_BYTES) as u64) * FRAME_BYTES
     }
 }
 
-/// Creates or replaces a run atomically. If `records` end early, [`Run::open`] refuses the file.
-pub fn write_run(
+/// Writes a run of the sorted `records` under a temporary name.
+pub fn stage_run(
     volume: &Volume,
     header: &Header,
-    mut records: impl Iterator<Item = Record>,
-) -> Result<(), StorageError> {
-    let blocks = (0..header.get_block_count()).map_while(|block_index| {
-        let mut bytes = Vec::with_capacity(FRAME_BYTES as usize);
-        append_frame(&mut bytes, header.get_seed(block_index), |body| {
-            for (key, position) in records.by_ref().take(BLOCK_LENGTH as usize) {
-                encode_into(&(key, (position - header.positions.start) as u32), body);
+    records: impl Iterator<Item = Record>,
+) -> Result<StagedFile, StorageError> {
+    let (mut records, mut block_indices, mut block) = (records.peekable(), 0.., Vec::new());
+    let transfers = std::iter::from_fn(|| {
+        records.peek()?;
+        let mut bytes = Vec::with_capacity((BLOCKS_PER_TRANSFER * FRAME_BYTES) as usize);
+        for block_index in block_indices.by_ref().take(BLOCKS_PER_TRANSFER as usize) {
+            block.clear();
+            encode_block(&mut block, header.positions.start, &mut records);
+            let is_last = records.peek().is_none();
+            block.resize(if is_last { block.len() } else { BLOCK_BYTES }, 0);
+            append_frame(&mut bytes, header.get_seed(block_index, is_last), |body| {
+                body.extend(&block)
+            });
+            if is_last {
+                break;
             }
-        });
-        (bytes.len() > FRAME_OVERHEAD).then_some(bytes)
+        }
+        Some(bytes)
     });
-    let parts = std::iter::once(Format::Accounts.encode_header(header)).chain(blocks);
-    volume.create_file(&get_run_path(header.positions.start), parts).map(drop)
+    let parts = std::iter::once(Format::Accounts.encode_header(header)).chain(transfers);
+    volume.stage_file(&get_run_path(header.positions.start), parts)
+}
+
+/// Atomically and durably makes `staged` the run at `start`.
+pub fn publish_run(volume: &Volume, staged: StagedFile, start: u64) -> Result<(), StorageError> {
+    staged.rename_to(volume, &get_run_path(start))?;
+    volume.sync_directory(DIRECTORY)
 }
 
 pub struct Run {
     pub header: Header,
     file: File,
-    header_length: u64,
+    /// The offsets of all frames after the header.
+    frames: Range<u64>,
+    is_packed: bool,
 }
 
 impl Run {
     pub fn open(volume: &Volume, start: u64) -> Result<Self, StorageError> {
         let file = volume.open_file(&get_run_path(start))?;
-        let (header, header_length): (Header, _) = file.read_header(Format::Accounts)?;
-        let expected_length = u128::from(header_length)
-            + u128::from(header.get_block_count()) * FRAME_OVERHEAD as u128
-            + u128::from(header.record_count) * RECORD_BYTES as u128;
-        if header.positions.start != start
-            || header.positions.is_empty()
-            || u128::from(file.get_length()?) != expected_length
+        let (header, version, header_length): (Header, _, _) =
+            file.read_versioned_header(Format::Accounts)?;
+        let frames = header_length..file.get_length()?;
+        let run = Self { header, file, frames, is_packed: version >= FIRST_PACKED_VERSION };
+        let fixed_length = u128::from(run.get_block_count()) * FRAME_OVERHEAD as u128
+            + u128::from(run.header.record_count) * FIXED_RECORD_BYTES as u128;
+        if run.header.positions.start != start
+            || run.header.positions.is_empty()
+            || run.frames.is_empty()
+            || !(run.is_packed || u128::from(run.frames.end - run.frames.start) == fixed_length)
         {
-            return Err(file.report_corruption(0));
+            return Err(run.file.report_corruption(0));
         }
-        Ok(Self { header, file, header_length })
+        Ok(run)
     }
 
-    fn read_block(&self, block_index: u64) -> Result<Vec<Record>, StorageError> {
-        let offset = self.header_length + block_index * FRAME_BYTES;
-        let count = (self.header.record_count - block_index * BLOCK_LENGTH).min(BLOCK_LENGTH);
-        let bytes = self.file.read_bytes(offset, FRAME_OVERHEAD + count as usize * RECORD_BYTES)?;
-        let body = parse_frame(&bytes, self.header.get_seed(block_index));
-        let body = body.ok_or_else(|| self.file.report_corruption(offset))?;
-        let decode_record = |bytes| {
-            let (key, position_offset): (u64, u32) = decode(bytes).expect("a record has 12 bytes");
-            (key, self.header.positions.start + u64::from(position_offset))
-        };
-        Ok(body.chunks_exact(RECORD_BYTES).map(decode_record).collect())
+    fn get_block_count(&self) -> u64 {
+        self.frames.end.saturating_sub(self.frames.start).div_ceil(FRAME_BYTES)
+    }
+
+    /// Returns the records of up to `count` blocks from `first_index`. Each block has at least one.
+    fn read_blocks(&self, first_index: u64, count: u64) -> Result<Vec<Record>, StorageError> {
+        let offset = self.frames.start + first_index * FRAME_BYTES;
+        let length = (count * FRAME_BYTES).min(self.frames.end - offset) as usize;
+        let bytes = self.file.read_bytes(offset, length)?;
+        let decode = if self.is_packed { decode_block } else { decode_fixed_block };
+        let mut records = Vec::with_capacity(length / 2);
+        for (frame, index) in bytes.chunks(FRAME_BYTES as usize).zip(first_index..) {
+            let is_last = self.is_packed && index + 1 == self.get_block_count();
+            let previous_count = records.len();
+            parse_frame(frame, self.header.get_seed(index, is_last))
+                .and_then(|body| decode(body, self.header.positions.start, &mut records))
+                .filter(|()| records.len() > previous_count)
+                .ok_or_else(|| {
+                    self.file.report_corruption(self.frames.start + index * FRAME_BYTES)
+                })?;
+        }
+        Ok(records)
     }
 
     /// Returns the index of the first block that has a record from `target` on, or the block count.
     fn find_block(&self, target: Record) -> Result<u64, StorageError> {
-        let (mut low, mut high) = (0, self.header.get_block_count());
+        let (mut low, mut high) = (0, self.get_block_count());
         let (mut low_key, mut high_key, mut read_count) = (0, u64::MAX, 0);
         while low < high {
             let offset = (u128::from(target.0 - low_key) * u128::from(high - low))
@@ -113,7 +147,7 @@ impl Run {
                 .filter(|_| read_count < INTERPOLATED_READ_COUNT || read_count % 2 == 1);
             let index = offset.map_or(low.midpoint(high), |offset| low + offset as u64);
             let index = index.min(high - 1);
-            let records = self.read_block(index)?;
+            let records = self.read_blocks(index, 1)?;
             match (records[0], records[records.len() - 1]) {
                 (_, last) if last < target => (low, low_key) = (index + 1, last.0),
                 (first, _) if first < target => return Ok(index),
@@ -132,9 +166,11 @@ impl Run {
         limit: usize,
     ) -> Result<Vec<u64>, StorageError> {
         let mut positions = Vec::new();
-        for block_index in self.find_block((key, from))?..self.header.get_block_count() {
-            for record in
-                self.read_block(block_index)?.into_iter().filter(|record| *record >= (key, from))
+        for block_index in self.find_block((key, from))?..self.get_block_count() {
+            for record in self
+                .read_blocks(block_index, 1)?
+                .into_iter()
+                .filter(|record| *record >= (key, from))
             {
                 if record.0 != key || positions.len() == limit {
                     return Ok(positions);
@@ -145,13 +181,9 @@ impl Run {
         Ok(positions)
     }
 
-    /// Yields the records in order. It passes the first error to `report_error` and ends.
-    pub fn iter_records(
-        &self,
-        report_error: impl Fn(StorageError),
-    ) -> impl Iterator<Item = Record> {
-        (0..self.header.get_block_count())
-            .map_while(move |index| self.read_block(index).map_err(&report_error).ok())
-            .flatten()
+    /// Yields consecutive nonempty parts of all records.
+    pub fn iter_parts(&self) -> impl Iterator<Item = Result<Vec<Record>, StorageError>> {
+        let first_indices = (0..self.get_block_count()).step_by(BLOCKS_PER_TRANSFER as usize);
+        first_indices.map(|index| self.read_blocks(index, BLOCKS_PER_TRANSFER))
     }
 }

@@ -44,6 +44,7 @@ pub use shards::SHARD_EXTENSION;
 pub(crate) use shards::ShardTable;
 pub use subtrees::{SUBTREE_PAGE_LENGTH, SubtreeGap, SubtreePage};
 
+use crate::account_index::RecentRecords;
 use crate::volume::{File, Volume};
 use crate::{ReadError, StorageError};
 use import::MIN_IMPORTED_PAGE_LENGTH;
@@ -70,6 +71,7 @@ struct Shared {
     volume: Volume,
     state: RwLock<State>,
     write_buffer: Mutex<Vec<u8>>,
+    recent_records: RecentRecords,
 }
 
 fn zip_records<'a>(
@@ -87,15 +89,15 @@ fn zip_records<'a>(
 
 impl History {
     pub(crate) fn open(volume: Volume) -> Result<Self, StorageError> {
-        let (state, write_buffer) = Default::default();
-        let history = Self(Arc::new(Shared { volume, state, write_buffer }));
+        let (state, write_buffer, recent_records) = Default::default();
+        let history = Self(Arc::new(Shared { volume, state, write_buffer, recent_records }));
         history.lock_writer()?.load_segments()?;
         history.load_unproven_positions()?;
         Ok(history)
     }
 
     fn lock_writer(&self) -> Result<Writer<'_>, StorageError> {
-        let Shared { volume, state, write_buffer } = &*self.0;
+        let Shared { volume, state, write_buffer, .. } = &*self.0;
         let buffer = write_buffer.lock();
         volume.check_failure().map(|()| Writer { volume, state, buffer })
     }
@@ -220,6 +222,7 @@ impl History {
         leaf_hashes: &[Hash],
     ) -> Result<(), StorageError> {
         self.compare_entries(entries, leaf_hashes)?;
+        self.0.recent_records.add_entries(entries);
         self.lock_writer()?.write_records(&zip_records(entries, ids, leaf_hashes), None)?;
         entries.last().map_or(Ok(()), |last| self.record_verified_size(last.position.next().0))
     }
@@ -234,7 +237,12 @@ impl History {
         self.record_verified_size(frontier.get_size())
     }
 
+    pub(crate) fn get_recent_records(&self) -> &RecentRecords {
+        &self.0.recent_records
+    }
+
     pub(crate) fn truncate_log(&self, size: u64) -> Result<(), StorageError> {
+        self.0.recent_records.remove_batches(|positions| positions.end > size);
         self.lock_writer()?.truncate_log(size)
     }
 

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use handoff_storage::{AccountIndex, MemoryDisk, ReadError, Storage};
-use handoff_types::{AccountId, Action, LogEntry, Position, PublicKey, Randomness};
+use handoff_storage::{AccountIndex, Disk, MemoryDisk, ReadError, Storage};
+use handoff_types::merkle::hash_leaf;
+use handoff_types::{AccountId, Action, LogEntry, Position, PublicKey, Randomness, encode};
 
 use crate::fixtures::{Log, build_entry, list_paths, open_storage};
 use crate::history::fill_gaps;
@@ -250,4 +251,76 @@ fn a_merge_waits_until_the_disk_has_space_for_it() {
         assert_complete(&index, &log, 0..130);
         assert_eq!(list_paths(&disk, ".accounts").len(), expected_run_count);
     }
+}
+
+/// Encodes a run as format versions up to 5 did: frames of 128 records of 12 bytes.
+fn encode_fixed_run(log: &Log, positions: Range<u64>) -> Vec<u8> {
+    let entries = log.entries[positions.start as usize..positions.end as usize].iter();
+    let mut records = Vec::from_iter(entries.flat_map(|entry| {
+        entry.iter_accounts().map(|account| {
+            let key = u64::from_le_bytes(*hash_leaf(&account.0).0.first_chunk().unwrap());
+            (key, (entry.position.0 - positions.start) as u32)
+        })
+    }));
+    records.sort_unstable();
+    let header = encode(&(*b"HOFFacct", 5_u32, &positions, records.len() as u64));
+    let blocks = records.chunks(128).zip(0..).map(|(records, index)| {
+        ((positions.end ^ index) as u32, records.iter().flat_map(encode).collect())
+    });
+    let encode_frame = |(seed, body): (u32, Vec<u8>)| {
+        let mut hasher = crc32fast::Hasher::new_with_initial(seed);
+        hasher.update(&body);
+        [encode(&(body.len() as u32, hasher.finalize())), body].concat()
+    };
+    std::iter::once((0, header)).chain(blocks).flat_map(encode_frame).collect()
+}
+
+#[test]
+fn a_run_of_version_5_is_searched_and_merged() {
+    let (log, disk) = (build_log(1024), MemoryDisk::new());
+    log.build_history(&disk);
+    let (path, run) = (format!("history/{:020}.accounts", 0), encode_fixed_run(&log, 0..896));
+    disk.create_file(&path).unwrap().write_all_at(0, &run).unwrap();
+    let (_, index) = open_index(&disk);
+    assert_complete(&index, &log, 0..1024);
+    disk.edit_file(&path, |bytes| assert!(*bytes == run));
+    let update_count = std::iter::repeat_with(|| index.update_index().unwrap())
+        .take_while(|has_more| *has_more)
+        .count();
+    assert!(update_count < 12, "{update_count} updates, which suffice to rebuild that run");
+    assert_eq!(list_paths(&disk, ".accounts"), [path]);
+    assert_complete(&index, &log, 0..1024);
+}
+
+#[test]
+fn a_run_that_is_truncated_after_a_whole_frame_omits_no_entry() {
+    const FRAME_BYTES: usize = 1544;
+    let (log, original) = (build_log(4096), MemoryDisk::new());
+    log.build_history(&original);
+    finish_updates(&AccountIndex::open(&open_storage(&original), 4096).unwrap());
+    let (path, mut length) = (list_paths(&original, ".accounts").remove(0), 0);
+    original.edit_file(&path, |bytes| length = bytes.len());
+    let header_length = encode_fixed_run(&log, 0..0).len();
+    assert!(length > 5 * FRAME_BYTES, "the run has {length} bytes");
+    for truncated_length in (header_length..length).step_by(FRAME_BYTES) {
+        let disk = original.deep_copy();
+        disk.edit_file(&path, |bytes| bytes.truncate(truncated_length));
+        assert_complete(&AccountIndex::open(&open_storage(&disk), 4096).unwrap(), &log, 0..4096);
+    }
+}
+
+#[test]
+fn appended_entries_are_indexed_without_being_read() {
+    let (log, disk) = (build_log(128), MemoryDisk::new());
+    let (storage, index) = open_index(&disk);
+    finish_updates(&index);
+    (0..128)
+        .step_by(32)
+        .for_each(|start| log.append_to(&storage.history, start..start + 32).unwrap());
+    let (path, mut intact) = (list_paths(&disk, ".entries").remove(0), Vec::new());
+    disk.edit_file(&path, |bytes| intact = std::mem::replace(bytes, vec![0; bytes.len()]));
+    finish_updates(&index);
+    assert_eq!(list_paths(&disk, ".accounts").len(), 1);
+    disk.edit_file(&path, |bytes| *bytes = intact);
+    assert_complete(&index, &log, 0..128);
 }
