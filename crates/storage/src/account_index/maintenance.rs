@@ -21,6 +21,7 @@ impl AccountIndex {
     /// Indexes the newest entries, and writes or merges at most one older run. Returns whether more
     /// work may be due at once.
     pub fn update_index(&self) -> Result<bool, StorageError> {
+        self.history.get_recent_records().enable_collection();
         let first_retained = self.history.get_first_retained().0;
         let pruned_starts: Vec<_> = (self.runs.read().iter())
             .map_while(|(start, end)| (*end <= first_retained).then_some(*start))

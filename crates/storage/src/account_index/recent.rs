@@ -25,11 +25,15 @@ struct Queue {
     record_count: usize,
 }
 
-/// It collects nothing until the first call of [`RecentRecords::copy_records`].
+/// It collects nothing until [`RecentRecords::enable_collection`].
 #[derive(Default)]
 pub(crate) struct RecentRecords(Mutex<Option<Queue>>);
 
 impl RecentRecords {
+    pub fn enable_collection(&self) {
+        self.0.lock().get_or_insert_default();
+    }
+
     /// `entries` are consecutive and committed.
     pub fn add_entries(&self, entries: &[LogEntry]) {
         let Some(first) = entries.first().filter(|_| self.0.lock().is_some()) else { return };
@@ -49,8 +53,8 @@ impl RecentRecords {
     /// Appends the records of the first of `positions` and of any number of the next, and returns the
     /// position after those. Returns `None` if it lacks the first.
     pub fn copy_records(&self, positions: Range<u64>, output: &mut Vec<Record>) -> Option<u64> {
-        let mut queue = self.0.lock();
-        let batches = &queue.get_or_insert_default().batches;
+        let queue = self.0.lock();
+        let batches = &queue.as_ref()?.batches;
         let index = batches.partition_point(|batch| batch.positions.end <= positions.start);
         let batch = batches.get(index).filter(|batch| batch.positions.start <= positions.start)?;
         let [start, end] = [positions.start, positions.end]
