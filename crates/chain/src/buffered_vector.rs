@@ -1,4 +1,4 @@
-//! A [`MerkleVector`] whose writer copies no page.
+//! A [`MerkleVector`] or a [`BalanceTable`] whose writer copies no page.
 //!
 //! The executor publishes a clone of the state after each block, so a write to a Merkle vector
 //! copies its whole path in each block. Here a block's writes are one batch in a log that all clones
@@ -10,12 +10,29 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashMap;
 use parking_lot::RwLock;
 
-use crate::{MerkleVector, Storable};
+use crate::{BalanceTable, MerkleVector};
 
 /// If no other thread has applied this many changes, the writer does. It bounds the log's memory.
 const MAX_CHANGE_COUNT: usize = 1 << 19;
-/// The paths to this many items fit the L2 cache.
-const PREFETCH_LENGTH: usize = 256;
+
+pub type BufferedVector<T, const N: usize> = Buffered<MerkleVector<T, N>>;
+pub type BufferedTable = Buffered<BalanceTable>;
+
+/// What [`Buffered`] applies its batches to. Cloning must take constant time.
+pub trait PersistentVector: Clone {
+    type Item: Clone;
+
+    fn get_length(&self) -> usize;
+
+    fn read_item(&self, index: usize) -> Option<Self::Item>;
+
+    /// All of `indices` are below the length.
+    fn visit_items(&self, indices: &[usize], visit: impl FnMut(usize, &Self::Item));
+
+    /// Replaces or appends items. The indices of `changes` increase, and leave no gap. `is_hashed`
+    /// says that the caller hashes the result next.
+    fn write_items(&mut self, changes: &[&(usize, Self::Item)], is_hashed: bool);
+}
 
 /// Item indices, each with its new item.
 type Batch<T> = Arc<[(usize, T)]>;
@@ -29,16 +46,16 @@ struct Version {
     previous_index: Option<u32>,
 }
 
-struct Changes<T, const N: usize> {
-    batches: Vec<Batch<T>>,
+struct Changes<V: PersistentVector> {
+    batches: Vec<Batch<V::Item>>,
     newest: HashMap<usize, Version>,
     replaced: Vec<Version>,
     /// The longest prefix of `batches` that any clone has applied, with the result.
-    applied: Option<(usize, MerkleVector<T, N>)>,
+    applied: Option<(usize, V)>,
 }
 
-impl<T, const N: usize> Changes<T, N> {
-    fn append_batch(&mut self, batch: Batch<T>) {
+impl<V: PersistentVector> Changes<V> {
+    fn append_batch(&mut self, batch: Batch<V::Item>) {
         let batch_index = self.batches.len() as u32;
         for ((item_index, _), offset) in batch.iter().zip(0..) {
             let version = Version { batch_index, offset, previous_index: None };
@@ -52,7 +69,7 @@ impl<T, const N: usize> Changes<T, N> {
     }
 
     /// Returns the last change of item `item_index` in the first `batch_count` batches.
-    fn find_item(&self, item_index: usize, batch_count: usize) -> Option<&T> {
+    fn find_item(&self, item_index: usize, batch_count: usize) -> Option<&V::Item> {
         let mut version = self.newest.get(&item_index)?;
         while version.batch_index as usize >= batch_count {
             version = &self.replaced[version.previous_index? as usize];
@@ -61,24 +78,24 @@ impl<T, const N: usize> Changes<T, N> {
     }
 }
 
-struct ChangeLog<T, const N: usize> {
-    base: MerkleVector<T, N>,
+struct ChangeLog<V: PersistentVector> {
+    base: V,
     /// No thread holds this lock while it applies or hashes changes.
-    changes: RwLock<Changes<T, N>>,
+    changes: RwLock<Changes<V>>,
 }
 
 /// Cloning is O(1), and a write to one clone changes no other.
 #[derive(Clone)]
-pub struct BufferedVector<T, const N: usize> {
-    log: Arc<ChangeLog<T, N>>,
+pub struct Buffered<V: PersistentVector> {
+    log: Arc<ChangeLog<V>>,
     batch_count: usize,
     length: usize,
     /// The result of this clone's batches. Equal clones share it, and so the hashes of its pages.
-    applied: Arc<OnceLock<MerkleVector<T, N>>>,
+    applied: Arc<OnceLock<V>>,
 }
 
-impl<T: Storable, const N: usize> From<MerkleVector<T, N>> for BufferedVector<T, N> {
-    fn from(base: MerkleVector<T, N>) -> Self {
+impl<V: PersistentVector> From<V> for Buffered<V> {
+    fn from(base: V) -> Self {
         let (length, applied) = (base.get_length(), Arc::new(OnceLock::from(base.clone())));
         let (batches, newest, replaced) = Default::default();
         let changes = RwLock::new(Changes { batches, newest, replaced, applied: None });
@@ -86,21 +103,21 @@ impl<T: Storable, const N: usize> From<MerkleVector<T, N>> for BufferedVector<T,
     }
 }
 
-impl<T: Storable, const N: usize> BufferedVector<T, N> {
+impl<V: PersistentVector> Buffered<V> {
     pub fn get_length(&self) -> usize {
         self.length
     }
 
-    pub fn get_item(&self, index: usize) -> Option<T> {
+    pub fn get_item(&self, index: usize) -> Option<V::Item> {
         if let Some(vector) = self.applied.get() {
-            return vector.get_item(index).cloned();
+            return vector.read_item(index);
         }
         let changed = self.log.changes.read().find_item(index, self.batch_count).cloned();
-        changed.or_else(|| self.log.base.get_item(index).cloned())
+        changed.or_else(|| self.log.base.read_item(index))
     }
 
     /// Passes each existing item of `indices` to `visit`, in any order, with overlapping cache misses.
-    pub fn visit_items(&self, mut indices: Vec<usize>, mut visit: impl FnMut(usize, &T)) {
+    pub fn visit_items(&self, mut indices: Vec<usize>, mut visit: impl FnMut(usize, &V::Item)) {
         let changes = self.log.changes.read();
         indices.retain(|index| {
             let item = changes.find_item(*index, self.batch_count);
@@ -108,12 +125,11 @@ impl<T: Storable, const N: usize> BufferedVector<T, N> {
         });
         drop(changes);
         indices.retain(|index| *index < self.log.base.get_length());
-        let items = self.log.base.list_items(&indices);
-        indices.into_iter().zip(items).for_each(|(index, item)| visit(index, item));
+        self.log.base.visit_items(&indices, visit);
     }
 
     /// Replaces or appends the items of `batch`. Its indices are distinct, and leave no gap.
-    pub fn write_batch(&mut self, batch: Batch<T>) {
+    pub fn write_batch(&mut self, batch: Batch<V::Item>) {
         if batch.is_empty() && self.batch_count == 0 {
             return;
         }
@@ -127,7 +143,7 @@ impl<T: Storable, const N: usize> BufferedVector<T, N> {
             || changes.newest.len() + changes.replaced.len() >= MAX_CHANGE_COUNT
         {
             drop(changes);
-            *self = self.apply_changes().clone().into();
+            *self = self.build_vector(false).clone().into();
             changes = self.log.changes.write();
         }
         self.length += batch.iter().filter(|(index, _)| *index >= self.length).count();
@@ -136,7 +152,7 @@ impl<T: Storable, const N: usize> BufferedVector<T, N> {
     }
 
     /// Returns the newest result that a prefix of this clone's batches has, and the batches after it.
-    fn find_applied_prefix(&self) -> Option<(MerkleVector<T, N>, Vec<Batch<T>>)> {
+    fn find_applied_prefix(&self) -> Option<(V, Vec<Batch<V::Item>>)> {
         let changes = self.log.changes.read();
         let (applied_count, vector) = changes.applied.as_ref()?;
         Some((vector.clone(), changes.batches.get(*applied_count..self.batch_count)?.to_vec()))
@@ -149,9 +165,13 @@ impl<T: Storable, const N: usize> BufferedVector<T, N> {
         batches.into_iter().for_each(|batch| changes.append_batch(batch));
     }
 
-    /// Returns the items as a Merkle vector. The first call for a state copies each path that has
+    /// Returns the vector with all items. The first call for a state copies each path that has
     /// changed since an earlier state's call, so keep it off the commit path.
-    pub fn apply_changes(&self) -> &MerkleVector<T, N> {
+    pub fn apply_changes(&self) -> &V {
+        self.build_vector(true)
+    }
+
+    fn build_vector(&self, is_hashed: bool) -> &V {
         if let Some(vector) = self.applied.get() {
             return vector;
         }
@@ -161,15 +181,7 @@ impl<T: Storable, const N: usize> BufferedVector<T, N> {
         let mut changes: Vec<_> = batches.iter().rev().flat_map(|batch| batch.iter()).collect();
         changes.sort_by_cached_key(|(index, _)| *index);
         changes.dedup_by_key(|(index, _)| *index);
-        for part in changes.chunks(PREFETCH_LENGTH) {
-            vector.prefetch_paths(&part.iter().map(|(index, _)| *index).collect::<Vec<_>>());
-            for (index, item) in part {
-                match *index < vector.get_length() {
-                    true => vector.get_item_mut(*index).clone_from(item),
-                    false => vector.push_item(item.clone()),
-                }
-            }
-        }
+        vector.write_items(&changes, is_hashed);
         // As with a hash, no thread waits for the work of one that may have a lower priority.
         let vector = self.applied.get_or_init(|| vector);
         let mut changes = self.log.changes.write();

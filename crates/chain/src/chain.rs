@@ -7,15 +7,15 @@ use std::sync::Arc;
 use handoff_epoch::{BlockExecutor, EpochMachine, EpochTransition};
 use handoff_types::merkle::Frontier;
 use handoff_types::{
-    AccountId, Amount, Block, ChainHead, Epoch, EpochState, Feature, Genesis, Hash, LogEntry,
-    Parameters, Position, ProtocolVersion, Transaction, TransactionId, ValidatorSet,
+    AccountId, Block, ChainHead, Epoch, EpochState, Feature, Genesis, Hash, LogEntry, Parameters,
+    Position, ProtocolVersion, Transaction, TransactionId, ValidatorSet,
 };
 use parking_lot::RwLock;
 
 use crate::application::{Restorer, check_transaction};
 use crate::replay::{Buckets, ReplayIndex};
 use crate::snapshot::EndedEpochs;
-use crate::{Application, ChainReader, ExecutionContext, Hashed, Snapshot};
+use crate::{Application, BalanceTable, ChainReader, ExecutionContext, Hashed, Snapshot};
 
 /// The pages and paths of this many transfers fit the L2 cache.
 const PREFETCH_BATCH_LENGTH: usize = 128;
@@ -38,7 +38,7 @@ impl Chain {
     /// Does not verify the key proofs and the transcript: [`Genesis::verify`] does.
     pub fn from_genesis<A: Application>(
         genesis: &Genesis,
-        balances: &[(AccountId, Amount)],
+        balances: impl Into<BalanceTable>,
     ) -> Result<Self, A::GenesisError> {
         let machine = EpochMachine::from_genesis(genesis)?;
         Ok(Self::from_snapshot(Snapshot {
@@ -49,7 +49,7 @@ impl Chain {
             ended_epochs: EndedEpochs::default(),
             frontier: Frontier::default(),
             replay_buckets: Buckets::default(),
-            application: Box::new(A::from_genesis(genesis, balances)?),
+            application: Box::new(A::from_genesis(genesis, &balances.into())?),
             restorer: Restorer::new::<A>(),
         }))
     }

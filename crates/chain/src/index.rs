@@ -117,6 +117,25 @@ impl HashIndex {
         });
     }
 
+    /// Returns the lowest index of an item whose key an earlier item has too.
+    pub fn find_duplicate<'a>(
+        &self,
+        get_key: impl Fn(usize) -> &'a [u8; 32] + Sync,
+    ) -> Option<usize> {
+        let mut duplicates = vec![None; self.shards.len()];
+        process_in_parallel(&mut duplicates, self.insertion_count, |start, part| {
+            for (duplicate, shard) in part.iter_mut().zip(&self.shards[start..]) {
+                let find_later_index = |entry: &Entry| {
+                    let index = entry.item_index as usize;
+                    let is_earlier = |other| other < index && get_key(other) == get_key(index);
+                    self.iter_candidates(entry.fingerprint).any(is_earlier).then_some(index)
+                };
+                *duplicate = shard.iter().filter_map(find_later_index).min();
+            }
+        });
+        duplicates.into_iter().flatten().min()
+    }
+
     pub fn insert_item(&mut self, key: &[u8; 32], item_index: usize) {
         self.insert_fingerprint(self.compute_fingerprint(key), item_index);
     }

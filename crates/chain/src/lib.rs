@@ -21,13 +21,14 @@ mod reader;
 mod replay;
 mod segment;
 mod snapshot;
+mod table;
 mod vector;
 
 pub use application::{
     Admission, Application, ApplicationChunks, ApplicationLayout, Execution, ExecutionContext,
     Persistence, ProvenSet, ProvenValidator, Refusal, Spending, ValidatorPolicy, ValueCache,
 };
-pub use buffered_vector::BufferedVector;
+pub use buffered_vector::{Buffered, BufferedTable, BufferedVector, PersistentVector};
 pub use builder::{SnapshotBuilder, SnapshotError};
 pub use chain::{Chain, ExecutedBlock};
 pub use chunk::{Chunk, ChunkId, Storable};
@@ -38,4 +39,5 @@ pub use proof::compute_table_proof_root;
 pub use reader::ChainReader;
 pub use segment::SpillFile;
 pub use snapshot::Snapshot;
+pub use table::{BalanceRow, BalanceTable};
 pub use vector::{Hashed, MerkleVector};

@@ -15,13 +15,16 @@ use borsh::BorshDeserialize;
 use handoff_crypto::hash_parts;
 use handoff_types::{DecodeError, Hash, encode, encode_into};
 
+use crate::buffered_vector::PersistentVector;
 use crate::chunk::{Chunk, ChunkContent, Storable};
 use crate::difference::{ChunkItems, check_offset};
 
 pub(crate) const FAN_OUT: usize = 8;
 pub(crate) const CHUNK_HEIGHT: u32 = 3;
 pub(crate) const PAGE_TAG: u8 = 2;
-const BRANCH_TAG: u8 = 3;
+pub(crate) const BRANCH_TAG: u8 = 3;
+/// The paths to this many items fit the L2 cache.
+const PREFETCH_LENGTH: usize = 256;
 
 /// `items` are the concatenated encodings of the page's items.
 pub(crate) fn hash_page(items: &[u8]) -> Hash {
@@ -46,7 +49,11 @@ impl<T: Clone> Hashed<T> {
         Arc::new(Self { value, hash: OnceLock::new() })
     }
 
-    fn read_header(this: &Arc<Self>) -> usize {
+    pub(crate) fn get_hash_cache(&self) -> &OnceLock<Hash> {
+        &self.hash
+    }
+
+    pub(crate) fn read_header(this: &Arc<Self>) -> usize {
         Arc::strong_count(this) + usize::from(this.hash.get().is_some())
     }
 
@@ -372,21 +379,10 @@ impl<T: Storable, const N: usize> MerkleVector<T, N> {
     }
 
     /// Loads what a write to each of `indices` will copy into the CPU cache.
-    pub(crate) fn prefetch_paths(&self, indices: &[usize]) {
+    fn prefetch_paths(&self, indices: &[usize]) {
         let mut checksum = 0;
         let pages = self.list_pages(indices, |branch| checksum ^= branch.read_header());
         std::hint::black_box(pages.iter().fold(checksum, |sum, page| sum ^ page.read_header()));
-    }
-
-    /// All of `indices` must be below the length.
-    pub(crate) fn list_items(&self, indices: &[usize]) -> Vec<&T> {
-        let pages = self.list_pages(indices, |_| {}).into_iter().zip(indices);
-        pages
-            .map(|(node, index)| match node {
-                Node::Page(items) => &items[index % N],
-                Node::Branch(_) => unreachable!("index {index} is below the length"),
-            })
-            .collect()
     }
 
     pub fn get_item(&self, index: usize) -> Option<&T> {
@@ -460,5 +456,34 @@ impl<T: Storable, const N: usize> MerkleVector<T, N> {
             vector.length += item_count;
         }
         Some(vector)
+    }
+}
+
+impl<T: Storable, const N: usize> PersistentVector for MerkleVector<T, N> {
+    type Item = T;
+
+    fn get_length(&self) -> usize {
+        self.length
+    }
+
+    fn read_item(&self, index: usize) -> Option<T> {
+        self.get_item(index).cloned()
+    }
+
+    fn visit_items(&self, indices: &[usize], mut visit: impl FnMut(usize, &T)) {
+        let pages = self.list_pages(indices, |_| {}).into_iter().zip(indices);
+        pages.for_each(|(page, index)| visit(*index, &page.get_items()[index % N]));
+    }
+
+    fn write_items(&mut self, changes: &[&(usize, T)], _is_hashed: bool) {
+        for part in changes.chunks(PREFETCH_LENGTH) {
+            self.prefetch_paths(&part.iter().map(|(index, _)| *index).collect::<Vec<_>>());
+            for (index, item) in part {
+                match *index < self.length {
+                    true => self.get_item_mut(*index).clone_from(item),
+                    false => self.push_item(item.clone()),
+                }
+            }
+        }
     }
 }

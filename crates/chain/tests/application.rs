@@ -4,14 +4,14 @@
 use std::convert::Infallible;
 
 use handoff_chain::{
-    Admission, Application, ApplicationChunks, ApplicationLayout, Chain, Chunk, ChunkId, Execution,
-    ExecutionContext, Hashed, MerkleVector, Persistence, ProvenSet, Refusal, SnapshotBuilder,
-    ValidatorPolicy,
+    Admission, Application, ApplicationChunks, ApplicationLayout, BalanceTable, Chain, Chunk,
+    ChunkId, Execution, ExecutionContext, Hashed, MerkleVector, Persistence, ProvenSet, Refusal,
+    SnapshotBuilder, ValidatorPolicy,
 };
 use handoff_ledger::Ledger;
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
 use handoff_types::{
-    AccountId, Amount, DecodeError, Epoch, Genesis, GenesisError, Outcome, Term, TransactionBody,
+    AccountId, DecodeError, Epoch, Genesis, GenesisError, Outcome, Term, TransactionBody,
 };
 
 type Senders = MerkleVector<AccountId, 8>;
@@ -30,7 +30,7 @@ impl Application for SenderList {
         Some("sender-list")
     }
 
-    fn from_genesis(genesis: &Genesis, _: &[(AccountId, Amount)]) -> Result<Self, GenesisError> {
+    fn from_genesis(genesis: &Genesis, _: &BalanceTable) -> Result<Self, GenesisError> {
         Ok(Self { validators: ProvenSet::from_genesis(genesis)?, senders: Senders::default() })
     }
 

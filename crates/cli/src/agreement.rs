@@ -3,6 +3,8 @@
 //! The coordinator is not trusted. A key proof binds an account and a chain name, but no stake,
 //! address, balance or parameter, so each operator compares those with its own files.
 
+use std::collections::HashSet;
+use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -10,8 +12,8 @@ use handoff_client::get_unix_time_ms;
 use handoff_client::verifier::MAX_CLOCK_DRIFT_MS;
 use handoff_node::files::{self, FileError};
 use handoff_types::{
-    AccountId, Amount, GenesisSpec, Hash, Parameters, Registration, check_dialable_address,
-    hash_balances,
+    AccountId, Amount, BalancesHasher, GenesisSpec, Hash, Parameters, Registration,
+    check_dialable_address,
 };
 use serde_json::{Value, json};
 
@@ -34,18 +36,39 @@ impl Balances {
     /// Refuses now what the ledger would refuse only after the whole ceremony.
     pub fn read_proposal(path: &Path, validators: &[Registration]) -> Result<Self, FileError> {
         print_progress(format_args!("reading {}", path.display()));
-        let mut rows: Vec<(AccountId, Amount)> = files::read_proposed_balances(path)?;
-        let hash = hash_balances(&rows);
-        let total = rows.iter().try_fold(0, |sum: u128, row| sum.checked_add(row.1.0));
+        // It keeps 8 bytes of each row, and compares accounts only if those are equal.
+        let (seed, mut fingerprints) = (RandomState::new(), Vec::new());
+        let (mut hasher, mut total) = (BalancesHasher::default(), Some(0u128));
+        files::visit_proposed_balances(path, |row @ (account, balance)| {
+            hasher.add_row(row);
+            total = total.and_then(|total| total.checked_add(balance.0));
+            fingerprints.push(seed.hash_one(account));
+        })?;
         let total = total.filter(|total| total.checked_add(sum_stake(validators)).is_some());
         let cause = "the balances and stakes must sum to less than 2^128";
         let total = Amount(total.ok_or_else(|| FileError::new(path, cause))?);
-        rows.sort_unstable_by_key(|row| row.0);
-        match rows.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            Some(pair) => Err(FileError::new(path, format!("account {} has two rows", pair[0].0))),
-            None => Ok(Self { hash, account_count: rows.len(), total }),
+        fingerprints.sort_unstable();
+        for run in fingerprints.chunk_by(u64::eq).filter(|run| run.len() > 1) {
+            refuse_duplicate(path, |account| seed.hash_one(account) == run[0])?;
         }
+        Ok(Self { hash: hasher.finish(), account_count: fingerprints.len(), total })
     }
+}
+
+/// Fails if the file at `path` has two rows of an account that `is_candidate` selects.
+fn refuse_duplicate(
+    path: &Path,
+    is_candidate: impl Fn(&AccountId) -> bool,
+) -> Result<(), FileError> {
+    let (mut candidates, mut duplicate) = (HashSet::new(), None);
+    files::visit_proposed_balances(path, |(account, _)| {
+        if is_candidate(account) && !candidates.insert(*account) {
+            duplicate = Some(*account);
+        }
+    })?;
+    duplicate.map_or(Ok(()), |account| {
+        Err(FileError::new(path, format!("account {account} has two rows")))
+    })
 }
 
 /// The operator's own copies of the ceremony's inputs.

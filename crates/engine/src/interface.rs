@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use handoff_chain::{ChainReader, ExecutedBlock, Snapshot};
+use handoff_chain::{BalanceTable, ChainReader, ExecutedBlock, Snapshot};
 use handoff_dkg::{DkgProfile, DkgStatus};
 use handoff_mempool::{Admission, Resolution};
 use handoff_resume::Freshness;
@@ -16,9 +16,9 @@ use handoff_signer::Keyring;
 use handoff_storage::StorageError;
 use handoff_sync::{Archives, SyncStatus};
 use handoff_types::{
-    AccountId, Amount, ChainHead, ClockReading, ClockStatus, ConflictingVotes, Epoch, EpochState,
-    Genesis, Header, Height, PublicKey, Randomness, Round, SignedCheckpoint, Signers, Time,
-    TransactionId, Transport, TrustedHash, ValidatorIndex, ValidatorSet,
+    AccountId, ChainHead, ClockReading, ClockStatus, ConflictingVotes, Epoch, EpochState, Genesis,
+    Header, Height, PublicKey, Randomness, Round, SignedCheckpoint, Signers, Time, TransactionId,
+    Transport, TrustedHash, ValidatorIndex, ValidatorSet,
 };
 
 use crate::{
@@ -314,7 +314,7 @@ pub struct Setup<'a> {
     pub disk: Arc<dyn handoff_storage::Disk>,
     pub genesis: &'a Genesis,
     /// Called only if the disk has no snapshot.
-    pub load_balances: &'a dyn Fn() -> Result<Vec<(AccountId, Amount)>, String>,
+    pub load_balances: &'a dyn Fn() -> Result<BalanceTable, String>,
     pub keyring: Keyring,
     pub options: Options,
     pub randomness: Randomness,

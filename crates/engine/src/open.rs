@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use handoff_chain::{Application, Chain, ExecutedBlock, Snapshot, SnapshotError};
+use handoff_chain::{Application, BalanceTable, Chain, ExecutedBlock, Snapshot, SnapshotError};
 use handoff_dkg::Participant;
 use handoff_resume::WitnessVerdict;
 use handoff_storage::{JournalRecord, Storage, StorageError};
 use handoff_sync::Archives;
 use handoff_types::{
-    AccountId, Amount, Genesis, Hash, Height, Lineage, Position, Randomness, SafetyRecord,
-    SignedCheckpoint, decode, planted_bug,
+    Genesis, Hash, Height, Lineage, Position, Randomness, SafetyRecord, SignedCheckpoint, decode,
+    planted_bug,
 };
 
 use crate::archive::Archive;
@@ -27,7 +27,7 @@ use crate::{Actors, Engine, EngineError, Options, Setup};
 
 const REPLAY_PAGE_BYTES: usize = 1 << 20;
 
-type LoadBalances<'a> = &'a dyn Fn() -> Result<Vec<(AccountId, Amount)>, String>;
+type LoadBalances<'a> = &'a dyn Fn() -> Result<BalanceTable, String>;
 
 /// Loads the newest snapshot, or genesis, and replays the journal after it. This blocks.
 pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineError> {
@@ -268,7 +268,7 @@ fn load_genesis<A: Application>(
     let describe = |error: &dyn std::fmt::Display| EngineError::State(format!("genesis: {error}"));
     genesis.verify(randomness).map_err(|error| describe(&error))?;
     let balances = load_balances().map_err(EngineError::State)?;
-    Chain::from_genesis::<A>(genesis, &balances).map_err(|error| describe(&error))
+    Chain::from_genesis::<A>(genesis, balances).map_err(|error| describe(&error))
 }
 
 /// Stops at the first block that the journal lacks.

@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{
-    Admission, Application, ApplicationChunks, ApplicationLayout, Chunk, ChunkId, Execution,
-    ExecutionContext, HashIndex, Hashed, MerkleVector, Persistence, ProvenSet, Refusal,
+    Admission, Application, ApplicationChunks, ApplicationLayout, BalanceTable, Chunk, ChunkId,
+    Execution, ExecutionContext, HashIndex, Hashed, MerkleVector, Persistence, ProvenSet, Refusal,
     ValidatorPolicy,
 };
 use handoff_types::{
-    AccountId, Action, Amount, DecodeError, Feature, Genesis, GenesisError, Hash, Outcome,
-    Rejection, TransactionBody, ValidatorSet, hash_balances,
+    AccountId, Action, DecodeError, Feature, Genesis, GenesisError, Hash, Outcome, Rejection,
+    TransactionBody, ValidatorSet,
 };
 use parking_lot::RwLock;
 
@@ -109,16 +109,13 @@ impl Application for KeyValueStore {
         Some("key-value/1")
     }
 
-    fn from_genesis(
-        genesis: &Genesis,
-        balances: &[(AccountId, Amount)],
-    ) -> Result<Self, StoreError> {
-        let (expected, actual) = (genesis.spec.balances_hash, hash_balances(balances));
+    fn from_genesis(genesis: &Genesis, balances: &BalanceTable) -> Result<Self, StoreError> {
+        let (expected, actual) = (genesis.spec.balances_hash, balances.hash_rows());
         if actual != expected {
             return Err(StoreError::BalancesHash { expected, actual });
         }
         let membership = Membership {
-            writers: balances.iter().map(|(account, _)| *account).collect(),
+            writers: balances.iter_accounts_from(0).copied().collect(),
             pending_set: ProvenSet::from_genesis(genesis)?,
         };
         Ok(Self::new(Hashed::new(membership), Rows::default()))

@@ -4,7 +4,8 @@
 //!
 //! Accounts are drawn with a Zipf exponent of 1, and blocks are 40 ms apart. With `cold`, each
 //! block starts with evicted caches, as when many processes share a core. With `reads`, a snapshot
-//! is held during every block, as under constant balance queries.
+//! is held during every block, as under constant balance queries. With `uniform`, all accounts are
+//! equally likely.
 
 use std::time::{Duration, Instant};
 
@@ -12,9 +13,6 @@ use handoff_chain::Chain;
 use handoff_ledger::Ledger;
 use handoff_ledger::testing::*;
 use handoff_types::Randomness;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BLOCKS_PER_SECOND: u64 = 25;
 const EVICTION_BYTES: usize = 64 << 20;
@@ -24,13 +22,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let parse = |index: usize, default| arguments.get(index).map_or(Ok(default), |it| it.parse());
     let (account_count, rate, seconds): (u64, u64, u64) =
         (parse(1, 100_000)?, parse(2, 4000)?, parse(3, 40)?);
-    let [is_cold, has_reads] = ["cold", "reads"].map(|flag| arguments.iter().any(|it| it == flag));
+    let [is_cold, has_reads, is_uniform] =
+        ["cold", "reads", "uniform"].map(|flag| arguments.iter().any(|it| it == flag));
     let mut eviction_buffer = vec![0u8; if is_cold { EVICTION_BYTES } else { 0 }];
 
     let mut chain = TestChain::with_current_rules(account_count, build_parameters());
+    chain.balances = Vec::new();
     chain.ledger.compute_checkpoint();
     let mut randomness = Randomness::from_seed(1);
     let mut sample_account = || {
+        if is_uniform {
+            return randomness.sample_u64() % account_count;
+        }
         let rank = (account_count as f64).powf(randomness.sample_u64() as f64 / u64::MAX as f64);
         (rank as u64).wrapping_mul(2_654_435_761) % account_count
     };
@@ -51,9 +54,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         if let Some(snapshot) = executed.checkpoint {
             let start = Instant::now();
             snapshot.compute_checkpoint();
-            root_times.push(start.elapsed());
             retained.push_front(snapshot);
             retained.truncate(4);
+            root_times.push(start.elapsed());
         }
     }
     std::hint::black_box(eviction_buffer);
@@ -67,6 +70,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             times[times.len() - 1]
         );
     }
+
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    status.lines().filter(|line| line.starts_with("VmRSS")).for_each(|line| println!("{line}"));
 
     let start = Instant::now();
     let chunks: Vec<_> = chain.ledger.encode_chunks().collect();

@@ -1,23 +1,20 @@
 //! Balances, in the order in which their accounts were created. Accounts are never removed.
 //!
 //! All clones share one index. It only grows, and each clone checks the candidates against its
-//! own vector, so a snapshot does not see later accounts. Only account creation takes the write lock.
+//! own table, so a snapshot does not see later accounts. Only account creation takes the write lock.
 //!
 //! Within a block, balances change in a cache. So a hot account costs one read and one write.
 
 use std::sync::Arc;
 
-use handoff_chain::{BufferedVector, HashIndex, MerkleVector, process_in_parallel};
+use handoff_chain::{BalanceTable, BufferedTable, HashIndex};
 use handoff_types::{AccountId, Amount, Rejection};
 use hashbrown::HashMap;
 use parking_lot::RwLock;
 
-pub const BALANCES_PER_PAGE: usize = 8;
-pub type Balances = MerkleVector<(AccountId, Amount), BALANCES_PER_PAGE>;
-
 #[derive(Clone)]
 pub struct Accounts {
-    balances: BufferedVector<(AccountId, Amount), BALANCES_PER_PAGE>,
+    balances: BufferedTable,
     index: Arc<RwLock<HashIndex>>,
     /// The item index and the current balance of existing accounts. It is empty between blocks, and
     /// each block has a new hash seed.
@@ -27,56 +24,33 @@ pub struct Accounts {
 }
 
 impl Accounts {
-    fn with_capacity(capacity: usize) -> Self {
-        let index = Arc::new(RwLock::new(HashIndex::with_capacity(capacity)));
-        Self {
-            balances: Balances::default().into(),
-            index,
-            cache: HashMap::new(),
-            account_count: 0,
-        }
-    }
-
     /// Takes over the index of an earlier state of the same chain, whose accounts are a prefix.
-    pub fn from_balances(balances: Balances, earlier: Option<Self>) -> Self {
-        let earlier = earlier.unwrap_or_else(|| Self::with_capacity(balances.get_length()));
+    pub fn from_balances(balances: BalanceTable, earlier: Option<Self>) -> Self {
         let account_count = balances.get_length();
-        let iter_keys = |start| balances.iter_from(start).map(|(account, _)| &account.0);
-        earlier.index.write().insert_items(earlier.account_count..account_count, iter_keys);
-        Self {
-            balances: balances.into(),
-            index: earlier.index,
-            cache: HashMap::new(),
-            account_count,
-        }
+        let (index, indexed_count) = match earlier {
+            Some(earlier) => (earlier.index, earlier.account_count),
+            None => (Arc::new(RwLock::new(HashIndex::with_capacity(account_count))), 0),
+        };
+        let iter_keys = |start| balances.iter_accounts_from(start).map(|account| &account.0);
+        index.write().insert_items(indexed_count..account_count, iter_keys);
+        Self { balances: balances.into(), index, cache: HashMap::new(), account_count }
     }
 
-    /// Fails with the first account that `rows` list twice.
-    pub fn from_rows(rows: &[(AccountId, Amount)]) -> Result<Self, AccountId> {
-        let mut balances = Balances::default();
-        balances.extend_items(rows);
-        let accounts = Self::from_balances(balances, None);
-        let index = accounts.index.read();
-        let mut are_duplicates = vec![false; rows.len()];
-        process_in_parallel(&mut are_duplicates, rows.len(), |start, part| {
-            for (is_duplicate, row_index) in part.iter_mut().zip(start..) {
-                let account = &rows[row_index].0;
-                let match_earlier =
-                    |other: usize| (other < row_index && rows[other].0 == *account).then_some(());
-                *is_duplicate = index.find_item(&account.0, match_earlier).is_some();
-            }
-        });
-        drop(index);
-        let duplicate = rows.iter().zip(are_duplicates).find(|(_, is_duplicate)| *is_duplicate);
-        duplicate.map_or(Ok(accounts), |((account, _), _)| Err(*account))
+    /// Fails with the first account that `balances` list twice.
+    pub fn from_opening_balances(balances: &BalanceTable) -> Result<Self, AccountId> {
+        let accounts = Self::from_balances(balances.clone(), None);
+        let duplicate =
+            accounts.index.read().find_duplicate(|index| &balances.get_account(index).0);
+        balances.hash_chunks();
+        duplicate.map_or(Ok(accounts), |index| Err(*balances.get_account(index)))
     }
 
     pub fn get_account_count(&self) -> usize {
         self.account_count
     }
 
-    /// See [`BufferedVector::apply_changes`] for its cost. The cache must be empty.
-    pub fn build_balances(&self) -> &Balances {
+    /// See [`handoff_chain::Buffered::apply_changes`] for its cost. The cache must be empty.
+    pub fn build_balances(&self) -> &BalanceTable {
         self.balances.apply_changes()
     }
 

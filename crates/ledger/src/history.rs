@@ -12,7 +12,7 @@ use crate::queries::get_ledger;
 pub fn prove_balance(state: &Snapshot, account: &AccountId) -> Option<(Amount, TableProof)> {
     let accounts = &get_ledger(state).accounts;
     let (item_index, balance) = accounts.find_account(account)?;
-    let (page, branches) = accounts.build_balances().prove_item(item_index)?;
+    let (page, branches) = accounts.build_balances().prove_row(item_index)?;
     Some((balance, TableProof { page, branches, manifest: encode(&state.compute_manifest()) }))
 }
 

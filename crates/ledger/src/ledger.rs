@@ -6,16 +6,16 @@
 use std::sync::Arc;
 
 use handoff_chain::{
-    Admission, Application, ApplicationChunks, ApplicationLayout, Chunk, ChunkId, Execution,
-    ExecutionContext, Persistence, Refusal, Spending, ValidatorPolicy, ValueCache,
+    Admission, Application, ApplicationChunks, ApplicationLayout, BalanceTable, Chunk, ChunkId,
+    Execution, ExecutionContext, Persistence, Refusal, Spending, ValidatorPolicy, ValueCache,
 };
 use handoff_staking::{Releases, StakeFunds, Staking};
 use handoff_types::{
     AccountId, Action, Amount, DecodeError, Feature, Genesis, GenesisError, Hash, LogEntry,
-    Outcome, Rejection, Transaction, TransactionBody, hash_balances,
+    Outcome, Rejection, Transaction, TransactionBody,
 };
 
-use crate::accounts::{Accounts, Balances};
+use crate::accounts::Accounts;
 use crate::value::{LedgerValue, Records};
 
 /// Why a genesis file and its balances do not give a ledger.
@@ -47,19 +47,17 @@ impl Application for Ledger {
         None
     }
 
-    fn from_genesis(
-        genesis: &Genesis,
-        balances: &[(AccountId, Amount)],
-    ) -> Result<Self, LedgerError> {
+    fn from_genesis(genesis: &Genesis, balances: &BalanceTable) -> Result<Self, LedgerError> {
         let validators = genesis.spec.build_session()?.recipients;
-        let (expected, actual) = (genesis.spec.balances_hash, hash_balances(balances));
+        let (expected, actual) = (genesis.spec.balances_hash, balances.hash_rows());
         if actual != expected {
             return Err(LedgerError::BalancesHash { expected, actual });
         }
-        let mut amounts = balances.iter().map(|(_, balance)| balance.0);
+        let mut amounts = balances.iter_rows().map(|(_, balance)| balance.0);
         let supply = amounts.try_fold(validators.get_total_stake(), u128::checked_add);
         supply.ok_or(LedgerError::SupplyOverflow)?;
-        let accounts = Accounts::from_rows(balances).map_err(LedgerError::DuplicateAccount)?;
+        let accounts =
+            Accounts::from_opening_balances(balances).map_err(LedgerError::DuplicateAccount)?;
         let (records, value_cache) = Default::default();
         Ok(Self { accounts, staking: Staking::from_genesis(genesis)?, records, value_cache })
     }
@@ -184,7 +182,7 @@ impl Persistence for Ledger {
     fn get_layout(&self) -> ApplicationLayout {
         let table_length = self.accounts.get_account_count();
         ApplicationLayout {
-            table_chunk_count: Balances::count_chunks(table_length),
+            table_chunk_count: BalanceTable::count_chunks(table_length),
             table_length,
             ..self.staking.get_layout()
         }
@@ -205,7 +203,7 @@ impl Persistence for Ledger {
     fn decode_chunk(id: ChunkId, bytes: &[u8]) -> Result<Chunk, DecodeError> {
         match id {
             ChunkId::ApplicationQueue(_) => Releases::decode_chunk(bytes),
-            ChunkId::ApplicationTable(_) => Balances::decode_chunk(bytes),
+            ChunkId::ApplicationTable(_) => BalanceTable::decode_chunk(bytes),
             _ => Chunk::decode_value::<LedgerValue>(bytes),
         }
     }
@@ -215,7 +213,7 @@ impl Persistence for Ledger {
         let value = value.into_value::<LedgerValue>()?;
         let earlier_accounts = earlier.map(|ledger| ledger.accounts.clone());
         Some(Self {
-            accounts: Accounts::from_balances(Balances::from_chunks(table)?, earlier_accounts),
+            accounts: Accounts::from_balances(BalanceTable::from_chunks(table)?, earlier_accounts),
             staking: Staking::restore_snapshot(value.staking.clone(), queue, queue_offset)?,
             records: value.records.clone(),
             value_cache: ValueCache::default(),

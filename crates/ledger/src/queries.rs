@@ -91,7 +91,7 @@ impl LedgerQueries for Snapshot {
     }
 
     fn iter_balances(&self) -> impl Iterator<Item = (AccountId, Amount)> {
-        get_ledger(self).accounts.build_balances().iter_from(0).copied()
+        get_ledger(self).accounts.build_balances().iter_rows()
     }
 
     fn iter_unbonding_stake(&self) -> impl Iterator<Item = (AccountId, Amount)> {
@@ -101,7 +101,7 @@ impl LedgerQueries for Snapshot {
 
     fn compute_supply(&self) -> Amount {
         let Ledger { accounts, staking, .. } = get_ledger(self);
-        let balances = accounts.build_balances().iter_from(0).map(|(_, balance)| balance.0);
+        let balances = accounts.build_balances().iter_rows().map(|(_, balance)| balance.0);
         let stakes = (self.iter_pending_set().map(|member| member.stake))
             .chain(staking.iter_unreleased().map(|release| release.stake));
         Amount(balances.chain(stakes.map(|stake| stake.0.into())).sum())

@@ -100,7 +100,7 @@ pub(crate) fn check_local_files(
     if !has_snapshot_file(&config.data_directory) {
         let verification = genesis.verify(&mut Randomness::from_os());
         verification.map_err(|error| FileError::new(&config.genesis_file, error))?;
-        Chain::from_genesis::<Ledger>(genesis, &read_balances(&config.balances_file)?)
+        Chain::from_genesis::<Ledger>(genesis, read_balances(&config.balances_file)?)
             .map_err(|error| FileError::new(&config.balances_file, error))?;
     }
     check_listen_addresses(config).map(|()| counter_file)

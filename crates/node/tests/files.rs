@@ -3,11 +3,11 @@
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use handoff_node::files::{
-    Config, FileError, KeyFile, OwnerKeyFile, Seed, WriteMode, read_balances,
-    read_proposed_balances, write_balances,
+    Config, FileError, KeyFile, OwnerKeyFile, Seed, WriteMode, visit_proposed_balances,
+    write_balances,
 };
 use handoff_types::{Amount, PublicKey};
 use tempfile::TempDir;
@@ -56,6 +56,27 @@ fn config_errors_name_the_cause() {
     }
 }
 
+fn read_balances(path: &Path) -> Result<Vec<(PublicKey, Amount)>, FileError> {
+    Ok(handoff_node::files::read_balances(path)?.iter_rows().collect())
+}
+
+fn read_proposed_balances(path: &Path) -> Result<Vec<(PublicKey, Amount)>, FileError> {
+    let mut rows = Vec::new();
+    visit_proposed_balances(path, |row| rows.push(*row)).map(|()| rows)
+}
+
+#[test]
+fn a_balances_file_of_many_blocks_keeps_its_order_and_its_line_numbers() {
+    let rows: Vec<_> =
+        (0..250_000).map(|index| (PublicKey([index as u8; 32]), Amount(index))).collect();
+    let (_directory, path) = create_file("");
+    let path = path.with_file_name("large.csv");
+    write_balances(&path, &rows).unwrap();
+    assert!(read_balances(&path).unwrap() == rows);
+    let text = std::fs::read_to_string(&path).unwrap().replace(",200000\n", ",x\n");
+    assert_error(read_balances(&create_file(text).1).map(drop), &["line 200002:"]);
+}
+
 #[test]
 fn balances_accept_a_spreadsheet_export() {
     let (first, second) = ("AB".repeat(32), "cd".repeat(32));
@@ -64,7 +85,7 @@ fn balances_accept_a_spreadsheet_export() {
     let (directory, path) = create_file(text);
     assert_eq!(read_balances(&path).unwrap(), expected);
     let copy = directory.path().join("copy");
-    write_balances(&copy, &expected).unwrap();
+    write_balances(&copy, expected).unwrap();
     assert_eq!(read_balances(&copy).unwrap(), expected);
 }
 

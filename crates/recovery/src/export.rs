@@ -156,7 +156,6 @@ pub fn export_state(
     write_json(&output_directory.join("validators.json"), &file, WriteMode::CreateNew)?;
     let parameters_path = output_directory.join("parameters.toml");
     write_toml(&parameters_path, &get_last_parameters(&chain), WriteMode::CreateNew)?;
-    let balances: Vec<_> = chain.iter_balances().collect();
-    write_balances(&output_directory.join("balances.csv"), &balances)?;
+    write_balances(&output_directory.join("balances.csv"), chain.iter_balances())?;
     Ok(summary)
 }

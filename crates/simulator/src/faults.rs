@@ -263,7 +263,7 @@ impl Simulation {
         let result = open_engine::<handoff_ledger::Ledger>(Setup {
             disk: Arc::new(state.disk.clone()),
             genesis: &self.chain.genesis,
-            load_balances: &|| Ok(self.chain.balances.clone()),
+            load_balances: &|| Ok((&self.chain.balances).into()),
             keyring: state.keyring.clone(),
             options: state.options.clone(),
             randomness: self.randomness.fork(),

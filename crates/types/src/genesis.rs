@@ -250,13 +250,32 @@ fn write_if_present(value: &Option<String>, writer: &mut impl Write) -> io::Resu
 
 /// Hashes the opening balances in the order of their file.
 pub fn hash_balances(balances: &[(AccountId, Amount)]) -> Hash {
-    let mut hasher = handoff_crypto::Hasher::default();
-    hasher.update(Domain::Balances.get_tag());
-    for (account, balance) in balances {
-        hasher.update(&account.0);
-        hasher.update(&balance.0.to_le_bytes());
-    }
+    let mut hasher = BalancesHasher::default();
+    balances.iter().for_each(|row| hasher.add_row(row));
     hasher.finish()
+}
+
+/// Computes [`hash_balances`] of rows that arrive in parts.
+pub struct BalancesHasher(handoff_crypto::Hasher);
+
+impl Default for BalancesHasher {
+    fn default() -> Self {
+        let mut hasher = handoff_crypto::Hasher::default();
+        hasher.update(Domain::Balances.get_tag());
+        Self(hasher)
+    }
+}
+
+impl BalancesHasher {
+    #[inline]
+    pub fn add_row(&mut self, (account, balance): &(AccountId, Amount)) {
+        self.0.update(&account.0);
+        self.0.update(&balance.0.to_le_bytes());
+    }
+
+    pub fn finish(self) -> Hash {
+        self.0.finish()
+    }
 }
 
 impl GenesisSpec {

@@ -10,10 +10,12 @@ use std::any::Any;
 pub use admission::{Admission, Spending};
 pub(crate) use execution::check_transaction;
 pub use execution::{Execution, ExecutionContext, Refusal};
-use handoff_types::{AccountId, Amount, Genesis, GenesisError};
+use handoff_types::{Genesis, GenesisError};
 pub(crate) use persistence::Restorer;
 pub use persistence::{ApplicationChunks, ApplicationLayout, Persistence, ValueCache};
 pub use validators::{ProvenSet, ProvenValidator, ValidatorPolicy};
+
+use crate::BalanceTable;
 
 /// A deterministic state machine over the transactions of the log.
 ///
@@ -31,10 +33,7 @@ pub trait Application: Execution + Admission + Persistence + Any + Send + Sync {
         Self: Sized;
 
     /// `balances` are the opening balances, whose hash the application compares with `genesis`.
-    fn from_genesis(
-        genesis: &Genesis,
-        balances: &[(AccountId, Amount)],
-    ) -> Result<Self, Self::GenesisError>
+    fn from_genesis(genesis: &Genesis, balances: &BalanceTable) -> Result<Self, Self::GenesisError>
     where
         Self: Sized;
 

@@ -438,7 +438,8 @@ async fn a_stopped_node_exports_its_sets_and_balances() -> Result<()> {
 
     let (directory, arguments) = (&cluster.nodes[0].directory, EXPORT_COMMAND);
     let summary = run_command(directory, arguments, 0).await?;
-    let balances = read_balances(&directory.join("export/balances.csv"))?;
+    let balances =
+        Vec::from_iter(read_balances(&directory.join("export/balances.csv"))?.iter_rows());
     assert!(balances.contains(&(recipient, account.balance)));
     let file: Value = read_json(&directory.join("export/validators.json"))?;
     let sum_field = |list: &str, field: &str| {

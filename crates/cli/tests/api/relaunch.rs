@@ -53,7 +53,7 @@ async fn a_new_chain_starts_from_an_export_with_the_same_supply() -> Result<()> 
     run_command(&cluster.nodes[0].directory, &export, 0).await?;
     let sets: ExportedSets = read_json(&path.join("export/validators.json"))?;
     let mut balances: BTreeMap<_, _> =
-        read_balances(&path.join("export/balances.csv"))?.into_iter().collect();
+        read_balances(&path.join("export/balances.csv"))?.iter_rows().collect();
     assert_eq!((balances[&emptied_account], balances[&FEE_ACCOUNT]), (Amount(0), amount));
     for UnbondingStake { account, amount } in sets.unbonding {
         balances.entry(account).or_default().0 += amount.0;
@@ -61,7 +61,7 @@ async fn a_new_chain_starts_from_an_export_with_the_same_supply() -> Result<()> 
     // The last validator does not register again.
     let (absent, validators) = sets.pending_set.split_last().context("the set is empty")?;
     balances.entry(absent.account).or_default().0 += u128::from(absent.stake.0);
-    write_balances(&path.join("balances.csv"), &balances.clone().into_iter().collect::<Vec<_>>())?;
+    write_balances(&path.join("balances.csv"), balances.clone())?;
     std::fs::write(
         path.join("parameters.toml"),
         format!("epoch_duration_ms = {SHORT_EPOCH_MS}\ntransaction_fee = \"0\""),

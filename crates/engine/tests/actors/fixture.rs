@@ -100,7 +100,7 @@ pub fn start_configured_engine(
     open_engine::<Ledger>(Setup {
         disk: Arc::new(disk.clone()),
         genesis: &chain.genesis,
-        load_balances: &|| Ok(chain.balances.clone()),
+        load_balances: &|| Ok((&chain.balances).into()),
         keyring: Keyring::from_iter([derive_keys(9)]),
         options,
         randomness: Randomness::from_seed(1),

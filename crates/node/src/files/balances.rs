@@ -1,15 +1,20 @@
 //! `balances.csv`: the opening balances, one `account,balance` row each, after an optional header.
 
+use std::borrow::Borrow;
 use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 
 use handoff_api::parse_account;
+use handoff_chain::{BalanceTable, map_in_parallel};
 use handoff_types::{AccountId, Amount};
 
 use super::{FileError, Visibility, WriteMode, write_file};
 
 const HEADER: &str = "account,balance";
+/// A thread parses this many bytes at a time, and the rest of their last line.
+const BLOCK_BYTES: usize = 1 << 20;
+const TYPICAL_LINE_BYTES: usize = 72;
 
 pub(super) const SEPARATORS: [char; 3] = [',', ';', '\t'];
 
@@ -77,42 +82,91 @@ pub(super) fn quote_field(field: &str) -> String {
     format!("{:?}", field.chars().take(80).collect::<String>())
 }
 
-fn read_rows(
+type ParseLine = fn(&str) -> Result<Option<Row>, String>;
+
+/// Returns the next whole lines of `reader`, which are empty only at its end.
+fn read_block(reader: &mut BufReader<File>, file_bytes: usize) -> io::Result<Vec<u8>> {
+    let mut block = Vec::with_capacity(BLOCK_BYTES.min(file_bytes) + 2 * TYPICAL_LINE_BYTES);
+    reader.take(BLOCK_BYTES as u64).read_to_end(&mut block)?;
+    reader.read_until(b'\n', &mut block)?;
+    Ok(block)
+}
+
+/// Returns the number of valid lines at the start of `block`, and its rows or the next line's error.
+fn parse_block(
+    block: io::Result<Vec<u8>>,
+    parse_line: ParseLine,
+) -> (u64, Result<Vec<Row>, String>) {
+    let mut line_count = 0;
+    let parse_lines = |block: Vec<u8>| {
+        let mut rows = Vec::with_capacity(block.len() / TYPICAL_LINE_BYTES);
+        let (mut reader, mut line) = (&block[..], String::new());
+        while reader.read_line(&mut line).map_err(|error| error.to_string())? > 0 {
+            rows.extend(parse_line(line.trim_end_matches(['\n', '\r']))?);
+            line.clear();
+            line_count += 1;
+        }
+        Ok(rows)
+    };
+    let rows = block.map_err(|error| error.to_string()).and_then(parse_lines);
+    (line_count, rows)
+}
+
+/// Parses the file on all cores, and passes its rows to `visit_rows` in order, a block at a time.
+fn stream_rows(
     path: &Path,
-    parse_line: fn(&str) -> Result<Option<Row>, String>,
-) -> Result<Vec<Row>, FileError> {
-    let file = File::open(path).map_err(|error| FileError::new(path, error))?;
-    let mut balances = Vec::new();
-    for (line, number) in BufReader::new(file).lines().zip(1_u64..) {
-        let row = line.map_err(|error| error.to_string()).and_then(|line| parse_line(&line));
-        let row = row.map_err(|cause| FileError::new(path, format!("line {number}: {cause}")))?;
-        balances.extend(row);
-    }
-    Ok(balances)
+    parse_line: ParseLine,
+    mut visit_rows: impl FnMut(&[Row]),
+) -> Result<(), FileError> {
+    let describe = |error| FileError::new(path, error);
+    let mut reader = BufReader::new(File::open(path).map_err(describe)?);
+    let file_bytes = reader.get_ref().metadata().map_err(describe)?.len() as usize;
+    let row_count = file_bytes / TYPICAL_LINE_BYTES;
+    let blocks = std::iter::repeat_with(|| read_block(&mut reader, file_bytes));
+    let blocks = blocks.take_while(|block| !block.as_ref().is_ok_and(Vec::is_empty));
+    let mut line_number = 1;
+    let consume_rows = |(line_count, rows): (u64, Result<Vec<Row>, String>)| {
+        line_number += line_count;
+        let describe = |cause| FileError::new(path, format!("line {line_number}: {cause}"));
+        rows.map(|rows| visit_rows(&rows)).map_err(describe)
+    };
+    map_in_parallel(blocks, row_count, |block| parse_block(block, parse_line), consume_rows)
 }
 
 /// Returns the rows in the order of the file, which `balances_hash` depends on.
 ///
 /// It skips every line that begins with `#`, so the caller must compare `balances_hash`.
-pub fn read_balances(path: &Path) -> Result<Vec<Row>, FileError> {
-    read_rows(path, parse_row)
+pub fn read_balances(path: &Path) -> Result<BalanceTable, FileError> {
+    let mut table = BalanceTable::default();
+    stream_rows(path, parse_row, |rows| table.append_rows(rows)).map(|()| table)
 }
 
-/// Like [`read_balances`] for a genesis ceremony, where no hash reveals a skipped row yet.
-pub fn read_proposed_balances(path: &Path) -> Result<Vec<Row>, FileError> {
-    let rows = read_rows(path, parse_proposed_row)?;
-    if rows.is_empty() {
+/// Streams the rows for a genesis ceremony, where no hash reveals a skipped row yet.
+pub fn visit_proposed_balances(
+    path: &Path,
+    mut visit_row: impl FnMut(&Row),
+) -> Result<(), FileError> {
+    let mut has_rows = false;
+    stream_rows(path, parse_proposed_row, |rows| {
+        has_rows |= !rows.is_empty();
+        rows.iter().for_each(&mut visit_row);
+    })?;
+    if !has_rows {
         return Err(FileError::new(path, format!("line 1 to the end: found no row of {HEADER}")));
     }
-    Ok(rows)
+    Ok(())
 }
 
 /// Fails if the file exists.
-pub fn write_balances(path: &Path, balances: &[(AccountId, Amount)]) -> Result<(), FileError> {
+pub fn write_balances(
+    path: &Path,
+    balances: impl IntoIterator<Item = impl Borrow<Row>>,
+) -> Result<(), FileError> {
     write_file(path, Visibility::Public, WriteMode::CreateNew, |file| {
         let mut writer = BufWriter::new(file);
         writeln!(writer, "{HEADER}")?;
-        for (account, balance) in balances {
+        for row in balances {
+            let (account, balance) = row.borrow();
             writeln!(writer, "{account},{balance}")?;
         }
         writer.flush()

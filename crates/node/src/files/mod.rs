@@ -26,7 +26,7 @@ use handoff_types::{Genesis, PublicKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use balances::{read_balances, read_proposed_balances, write_balances};
+pub use balances::{read_balances, visit_proposed_balances, write_balances};
 pub use config::{Config, Limits, RemoteSignerConfig, Role, SignerConfig};
 pub(crate) use confirmation::is_run_confirmed;
 pub use confirmation::write_confirmation;
