@@ -4,15 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use handoff_epoch::EpochMachine;
-use handoff_types::{AccountId, Amount, DecodeError, EpochState, Hash};
+use handoff_types::{DecodeError, EpochState, Hash, Height};
 
 use crate::application::Restorer;
 use crate::bucket::Bucket;
 use crate::snapshot::EndedEpochs;
 use crate::{
-    Application, ApplicationChunks, Chain, Chunk, ChunkId, Manifest, SNAPSHOT_FORMAT_VERSION,
-    Snapshot, process_in_parallel,
+    Application, ApplicationChunks, Chain, Chunk, ChunkId, ChunkVerifier, Manifest,
+    PageFingerprints, SNAPSHOT_FORMAT_VERSION, Snapshot, StoredChunk, VerifiedChunk,
+    map_in_parallel,
 };
+
+/// An estimate, from which the number of threads follows.
+const ITEMS_PER_CHUNK: usize = 4096;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
@@ -38,6 +42,8 @@ pub struct SnapshotBuilder {
     manifest: Manifest,
     /// Each matches its hash in `manifest`.
     chunks: BTreeMap<ChunkId, Chunk>,
+    /// Other versions of the missing chunks, each with the height of a state that has it.
+    outdated: BTreeMap<ChunkId, (Height, Chunk)>,
     restorer: Restorer,
     /// The application of a local state, whose derived data the result may share.
     local_application: Option<Box<dyn Application>>,
@@ -50,31 +56,59 @@ impl SnapshotBuilder {
         Self::with_restorer(manifest, local.restorer)
     }
 
-    fn with_restorer(manifest: Manifest, restorer: Restorer) -> Self {
-        Self { manifest, chunks: BTreeMap::new(), restorer, local_application: None }
+    pub(crate) fn with_restorer(manifest: Manifest, restorer: Restorer) -> Self {
+        let (chunks, outdated) = Default::default();
+        Self { manifest, chunks, outdated, restorer, local_application: None }
     }
 
     pub fn get_manifest(&self) -> &Manifest {
         &self.manifest
     }
 
-    /// Builds another state of the same chain instead, and keeps the chunks that are unchanged.
+    /// Builds another state of the same chain instead. A changed chunk then needs only a difference.
     pub fn replace_manifest(&mut self, manifest: Manifest) {
-        self.chunks.retain(|id, _| manifest.find_hash(*id) == self.manifest.find_hash(*id));
-        self.manifest = manifest;
+        let previous = std::mem::replace(&mut self.manifest, manifest);
+        let chunks = std::mem::take(&mut self.chunks).into_iter();
+        let chunks = chunks.map(|(id, chunk)| (id, (previous.head.height, chunk)));
+        for (id, (height, chunk)) in std::mem::take(&mut self.outdated).into_iter().chain(chunks) {
+            self.insert_version(id, height, chunk);
+        }
     }
 
-    /// Takes the chunks that are unchanged since `local`, and its application's derived data.
+    /// Takes the chunks of `local`, and its application's derived data.
     pub fn reuse_snapshot(&mut self, local: &Snapshot) {
         if local.genesis_hash != self.manifest.genesis_hash {
             return;
         }
-        let mut buffer = Vec::new();
-        self.chunks.extend(self.manifest.chunks.iter().filter_map(|(id, hash)| {
-            let chunk = local.get_chunk(*id)?;
-            (chunk.0.compute_hash(&mut buffer) == *hash).then_some((*id, chunk))
-        }));
+        for id in self.iter_missing_chunks().collect::<Vec<_>>() {
+            if let Some(chunk) = local.get_chunk(id) {
+                self.insert_version(id, local.get_head().height, chunk);
+            }
+        }
         self.local_application = Some(local.application.clone());
+    }
+
+    /// Keeps `chunk` of the state at `height` if it is the required version, or the newest other one.
+    fn insert_version(&mut self, id: ChunkId, height: Height, chunk: Chunk) {
+        let Some(expected) = self.manifest.find_hash(id).filter(|_| !self.has_chunk(id)) else {
+            return;
+        };
+        if chunk.0.compute_hash(&mut Vec::new()) == expected {
+            self.outdated.remove(&id);
+            self.chunks.insert(id, chunk);
+        } else if self.find_outdated_height(id) < Some(height) {
+            self.outdated.insert(id, (height, chunk));
+        }
+    }
+
+    /// Returns the height of the version that this builder has of the missing chunk `id`.
+    pub fn find_outdated_height(&self, id: ChunkId) -> Option<Height> {
+        self.outdated.get(&id).map(|(height, _)| *height)
+    }
+
+    /// Describes that version. Returns `None` if only the whole chunk can replace it.
+    pub fn compute_fingerprints(&self, id: ChunkId, salt: u64) -> Option<PageFingerprints> {
+        PageFingerprints::new(&self.outdated.get(&id)?.1, salt)
     }
 
     pub fn iter_missing_chunks(&self) -> impl Iterator<Item = ChunkId> + '_ {
@@ -91,26 +125,39 @@ impl SnapshotBuilder {
 
     /// Verifies and keeps one chunk. An error changes nothing.
     pub fn add_chunk(&mut self, id: ChunkId, bytes: &[u8]) -> Result<(), SnapshotError> {
-        self.insert_chunk(id, self.decode_chunk(id, bytes)?)
-    }
-
-    fn decode_chunk(&self, id: ChunkId, bytes: &[u8]) -> Result<Chunk, DecodeError> {
-        match id {
-            ChunkId::EpochState => Chunk::decode_value::<Arc<EpochState>>(bytes),
-            ChunkId::EndedEpochs(_) => EndedEpochs::decode_chunk(bytes),
-            ChunkId::ReplayWindow { .. } => Bucket::decode_chunk(bytes),
-            _ => (self.restorer.decode_chunk)(id, bytes),
-        }
-    }
-
-    fn insert_chunk(&mut self, id: ChunkId, chunk: Chunk) -> Result<(), SnapshotError> {
-        let expected = self.manifest.find_hash(id).ok_or(SnapshotError::UnknownChunk(id))?;
-        let actual = chunk.0.compute_hash(&mut Vec::new());
-        if actual != expected {
-            return Err(SnapshotError::ChunkHash { id, expected, actual });
-        }
-        self.chunks.insert(id, chunk);
+        self.insert_chunk(self.create_verifier(id)?.verify_content(bytes)?);
         Ok(())
+    }
+
+    pub fn create_verifier(&self, id: ChunkId) -> Result<ChunkVerifier, SnapshotError> {
+        Ok(ChunkVerifier {
+            id,
+            height: self.manifest.head.height,
+            expected: self.manifest.find_hash(id).ok_or(SnapshotError::UnknownChunk(id))?,
+            restorer: self.restorer,
+            earlier: self.outdated.get(&id).map(|(_, chunk)| chunk.clone()),
+        })
+    }
+
+    /// The manifest may have been replaced since the creation of the chunk's verifier.
+    pub fn insert_chunk(&mut self, VerifiedChunk { id, height, chunk }: VerifiedChunk) {
+        self.insert_version(id, height, chunk);
+    }
+
+    /// Calls `read_chunk` for each missing chunk in increasing order, and verifies them in parallel.
+    pub fn load_chunks<E: From<SnapshotError> + Send>(
+        &mut self,
+        mut read_chunk: impl FnMut(ChunkId) -> Result<StoredChunk, E>,
+    ) -> Result<(), E> {
+        let verifiers = self.iter_missing_chunks().map(|id| self.create_verifier(id));
+        let verifiers = verifiers.collect::<Result<Vec<_>, _>>()?;
+        let item_count = verifiers.len() * ITEMS_PER_CHUNK;
+        map_in_parallel(
+            verifiers.into_iter().map(|verifier| (read_chunk(verifier.id), verifier)),
+            item_count,
+            |(stored, verifier)| Ok(verifier.verify_stored(&stored?)?),
+            |verified: Result<_, E>| verified.map(|chunk| self.insert_chunk(chunk)),
+        )
     }
 
     pub fn build_chain(self) -> Result<Chain, SnapshotError> {
@@ -122,7 +169,7 @@ impl SnapshotBuilder {
     }
 
     fn assemble_state(self) -> Option<Snapshot> {
-        let Self { manifest, chunks, restorer, local_application } = self;
+        let Self { manifest, chunks, restorer, local_application, .. } = self;
         let (mut epoch_chunk, mut value) = (None, None);
         let (mut ended_epochs, mut queue, mut table) = (Vec::new(), Vec::new(), Vec::new());
         let mut buckets = BTreeMap::<u64, Vec<Chunk>>::new();
@@ -155,35 +202,5 @@ impl SnapshotBuilder {
             restorer,
         };
         (state.compute_manifest() == manifest).then_some(state)
-    }
-}
-
-impl Chain {
-    /// Reads what [`Snapshot::encode_chunks`] wrote. The source vouches for the manifest.
-    pub fn from_chunks<A: Application>(
-        chunks: impl IntoIterator<Item = Result<Vec<u8>, impl std::fmt::Display>>,
-    ) -> Result<Self, SnapshotError> {
-        let mut chunks = chunks
-            .into_iter()
-            .map(|chunk| chunk.map_err(|error| SnapshotError::Read(error.to_string())));
-        let manifest = Manifest::from_bytes(&chunks.next().transpose()?.unwrap_or_default())?;
-        let mut builder = SnapshotBuilder::with_restorer(manifest, Restorer::new::<A>());
-        let expected = builder.manifest.chunks.len();
-        let (mut decoded, mut byte_count) = (Vec::new(), 0);
-        for (index, bytes) in chunks.enumerate() {
-            let excess = SnapshotError::ChunkCount { expected, actual: index + 1 };
-            let (id, _) = *builder.manifest.chunks.get(index).ok_or(excess)?;
-            let bytes = bytes?;
-            decoded.push((id, builder.decode_chunk(id, &bytes)?));
-            byte_count += bytes.len();
-        }
-        let item_count = byte_count / size_of::<(AccountId, Amount)>();
-        process_in_parallel(&mut decoded, item_count, |_, part| {
-            let mut buffer = Vec::new();
-            // This fills the hash caches that `insert_chunk` reads.
-            part.iter().for_each(|(_, chunk)| _ = chunk.0.compute_hash(&mut buffer));
-        });
-        decoded.into_iter().try_for_each(|(id, chunk)| builder.insert_chunk(id, chunk))?;
-        builder.build_chain()
     }
 }

@@ -13,6 +13,8 @@ mod chain;
 mod chunk;
 mod compact_index;
 mod difference;
+mod fingerprints;
+mod increment;
 mod index;
 mod manifest;
 mod parallel;
@@ -23,6 +25,7 @@ mod segment;
 mod snapshot;
 mod table;
 mod vector;
+mod verification;
 
 pub use application::{
     Admission, Application, ApplicationChunks, ApplicationLayout, Execution, ExecutionContext,
@@ -32,6 +35,8 @@ pub use buffered_vector::{Buffered, BufferedTable, BufferedVector, PersistentVec
 pub use builder::{SnapshotBuilder, SnapshotError};
 pub use chain::{Chain, ExecutedBlock};
 pub use chunk::{Chunk, ChunkId, Storable};
+pub use fingerprints::PageFingerprints;
+pub use increment::{ChunkChange, StoredChunk};
 pub use index::HashIndex;
 pub use manifest::{Manifest, SNAPSHOT_FORMAT_VERSION};
 pub use parallel::{map_in_parallel, process_in_parallel};
@@ -41,3 +46,4 @@ pub use segment::SpillFile;
 pub use snapshot::Snapshot;
 pub use table::{BalanceRow, BalanceTable};
 pub use vector::{Hashed, MerkleVector};
+pub use verification::{ChunkVerifier, VerifiedChunk};

@@ -95,11 +95,6 @@ impl ReplayIndex {
 }
 
 impl Snapshot {
-    /// Counts the ids in the replay window.
-    pub fn count_unexpired_ids(&self) -> usize {
-        self.replay_buckets.values().map(|bucket| bucket.get_length()).sum()
-    }
-
     /// Moves most of a large replay window to `spill_file`, for all states that share it. If there is
     /// none, `create_file` provides an empty one. Only the index stays in memory. An error loses nothing.
     pub fn spill_replay_window(

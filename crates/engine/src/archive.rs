@@ -18,12 +18,7 @@ use handoff_types::{Epoch, Hash, Height, Randomness, SignedCheckpoint, encode};
 use crate::{Actor, ArchiveInput, EngineError, Host, JournalInput, Notification, SignedSnapshot};
 
 /// What a block adds to a restart and to the journal's index, in transactions.
-const BLOCK_COST: usize = 20;
-
-/// A snapshot rewrites the whole replay window. Past this many ids, every four more delay it by
-/// one transaction, which bounds its share of the disk writes at any rate.
-const SMALL_WINDOW_ID_COUNT: usize = 2_000_000;
-const IDS_PER_DELAYED_TRANSACTION: usize = 4;
+pub(crate) const BLOCK_COST: usize = 20;
 
 pub(crate) struct Archive {
     storage: Storage,
@@ -171,9 +166,6 @@ impl Actor for Archive {
         if let Some(signed) = self.find_signed_candidate() {
             self.candidates.clear();
             self.schedule_snapshot();
-            let excess_count =
-                signed.snapshot.count_unexpired_ids().saturating_sub(SMALL_WINDOW_ID_COUNT);
-            self.remaining_before_snapshot += (excess_count / IDS_PER_DELAYED_TRANSACTION) as u64;
             host.post(JournalInput::Persist(Box::new(signed)));
         }
         if let Some(snapshot) = self.new_snapshot.take() {

@@ -18,6 +18,7 @@ mod penalties;
 mod relay_plan;
 mod replayed_checkpoints;
 mod replica;
+mod snapshot_loader;
 mod snapshots;
 mod synchronizer;
 mod verifier;
@@ -37,7 +38,8 @@ pub use interface::{
     MemberIdentity, Notification, Options, RecoveryState, ReplicaStatus, Setup,
 };
 pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, hash_proposal};
-pub use open::{load_snapshot, open_engine, read_chain, read_lineage, read_states, suspend_voting};
+pub use open::{open_engine, read_chain, read_lineage, read_states, suspend_voting};
 pub use overflow::{MAX_BACKLOG_BYTES, OverflowPolicy, QueuedInput};
 pub use relay_plan::RelayPlan;
+pub use snapshot_loader::{LoadedSnapshot, load_snapshot};
 pub use verifier::{PayloadError, VerificationJob, VerificationResult, VerifiedBatches};

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use handoff_chain::{Application, BalanceTable, Chain, ExecutedBlock, Snapshot, SnapshotError};
+use handoff_chain::{Application, BalanceTable, Chain, ExecutedBlock, Snapshot};
 use handoff_dkg::Participant;
 use handoff_resume::WitnessVerdict;
 use handoff_storage::{JournalRecord, Storage, StorageError};
 use handoff_sync::Archives;
 use handoff_types::{
-    Genesis, Hash, Height, Lineage, Position, Randomness, SafetyRecord, SignedCheckpoint, decode,
+    Genesis, Hash, Height, Lineage, Position, Randomness, SafetyRecord, SignedCheckpoint,
     planted_bug,
 };
 
@@ -20,6 +20,7 @@ use crate::keys::KeyManager;
 use crate::payload::PayloadActor;
 use crate::replayed_checkpoints::ReplayedCheckpoints;
 use crate::replica::{ConflictGuard, Replica, lacks_generation};
+use crate::snapshot_loader::{LoadedSnapshot, load_snapshot};
 use crate::snapshots::SnapshotWriter;
 use crate::synchronizer::SyncActor;
 use crate::verifier::Verifier;
@@ -48,10 +49,11 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     let snapshot_interval = setup.options.snapshot_interval;
     let mut archive = Archive::new(storage.clone(), snapshot_interval, setup.randomness.fork());
     let loaded = load_snapshot::<A>(&storage, setup.genesis)?;
-    let offer = loaded.as_ref().map(|(ledger, signed)| (ledger.take_snapshot(), signed.clone()));
-    let mut checkpoints = ReplayedCheckpoints::new(offer.clone(), recovered.checkpoint);
+    let snapshots = SnapshotWriter::new(storage.clone(), loaded.as_ref());
+    let offer = loaded.as_ref().map(LoadedSnapshot::build_offer);
+    let mut checkpoints = ReplayedCheckpoints::new(offer, recovered.checkpoint);
     let mut ledger = match loaded {
-        Some((ledger, _)) => ledger,
+        Some(loaded) => loaded.chain,
         None => {
             let ledger =
                 load_genesis::<A>(setup.genesis, setup.load_balances, &mut setup.randomness)?;
@@ -92,8 +94,6 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     }
 
     let Setup { genesis, keyring, options, mut randomness, .. } = setup;
-    let snapshot_height = offer.as_ref().map(|(snapshot, _)| snapshot.get_head().height);
-    let snapshots = SnapshotWriter::new(storage.clone(), snapshot_height.unwrap_or_default());
     let participant = Participant::new(keyring.clone(), randomness.fork(), options.dkg_profile);
     let keys = KeyManager::new(participant, checkpoints.unsigned.clone());
     let mut sync =
@@ -199,7 +199,7 @@ fn load_stored_state<A: Application>(
     randomness: &mut Randomness,
 ) -> Result<Chain, EngineError> {
     match load_snapshot::<A>(storage, genesis)? {
-        Some((chain, _)) => Ok(chain),
+        Some(loaded) => Ok(loaded.chain),
         None => load_genesis::<A>(genesis, load_balances, randomness),
     }
 }
@@ -231,32 +231,6 @@ fn prune_without_archives(
             storage.history.prune_below(Position(snapshot_log_size.saturating_sub(retained_count)))
         }
         _ => Ok(()),
-    }
-}
-
-/// A damaged snapshot counts as absent: the node then catches up from its peers.
-pub fn load_snapshot<A: Application>(
-    storage: &Storage,
-    genesis: &Genesis,
-) -> Result<Option<(Chain, SignedCheckpoint)>, EngineError> {
-    let Some((height, mut chunks)) = storage.snapshots.read_newest()? else { return Ok(None) };
-    let Some(checkpoint) = chunks.next().and_then(|chunk| decode(&chunk.ok()?).ok()) else {
-        tracing::warn!(%height, "ignoring a snapshot with a damaged checkpoint");
-        return Ok(None);
-    };
-    match Chain::from_chunks::<A>(chunks) {
-        Ok(ledger) => {
-            let (stored, configured) = (ledger.get_genesis_hash(), genesis.compute_hash());
-            if stored != configured {
-                return Err(StorageError::Genesis { stored, configured }.into());
-            }
-            Ok(Some((ledger, checkpoint)))
-        }
-        Err(error @ SnapshotError::Version(_)) => Err(EngineError::State(error.to_string())),
-        Err(error) => {
-            tracing::warn!(%height, %error, "ignoring a damaged snapshot");
-            Ok(None)
-        }
     }
 }
 

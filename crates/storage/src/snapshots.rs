@@ -1,23 +1,34 @@
-//! Ledger snapshots as sequences of opaque chunks. Only the newest snapshot is kept.
+//! Snapshots of the state, as sequences of opaque parts.
 //!
-//! A file is a header with the height, one frame for each chunk, and an end frame. Writing and
-//! reading hold one chunk in memory.
+//! A snapshot is a *base*, which is complete, or an *increment* to an earlier snapshot. A new base
+//! replaces all other files. A file is a header with the height, one frame for each part, and an end
+//! frame. Writing and reading hold one part in memory.
 
 use handoff_types::{Height, SignedCheckpoint, decode};
 
 use crate::StorageError;
-use crate::frame::{FRAME_OVERHEAD, Format, append_frame};
+use crate::frame::{FRAME_OVERHEAD, Format, append_frame, get_frame_length};
 use crate::volume::{File, Volume, format_path};
 
 pub(crate) const DIRECTORY: &str = "snapshots";
 pub(crate) const EXTENSION: &str = "snapshot";
 /// The last byte of a frame's body.
-const CHUNK_TAG: u8 = 0;
+const PART_TAG: u8 = 0;
 const END_TAG: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SnapshotFile {
+    pub height: Height,
+    pub byte_count: u64,
+}
 
 #[derive(Clone)]
 pub struct Snapshots {
     volume: Volume,
+}
+
+fn get_path(height: Height) -> String {
+    format_path(DIRECTORY, height.0, EXTENSION)
 }
 
 impl Snapshots {
@@ -25,56 +36,102 @@ impl Snapshots {
         Self { volume: volume.isolate_failures() }
     }
 
-    /// Stores a snapshot atomically and durably, then removes every other one. After a failure,
-    /// the storage remains writable and has the previous snapshot or this one.
-    pub fn write(
+    fn create_file(
         &self,
         height: Height,
-        chunks: impl IntoIterator<Item = impl AsRef<[u8]>>,
-    ) -> Result<(), StorageError> {
-        let frames = chunks.into_iter().map(Some).chain([None]).zip(0..).map(|(chunk, index)| {
-            let mut frame = Vec::new();
+        header: Vec<u8>,
+        parts: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<SnapshotFile, StorageError> {
+        let frames = parts.into_iter().map(Some).chain([None]).zip(0..).map(|(part, index)| {
+            let bytes = part.as_ref().map_or(&[][..], AsRef::as_ref);
+            let mut frame = Vec::with_capacity(FRAME_OVERHEAD + bytes.len() + 1);
             append_frame(&mut frame, index, |body| {
-                body.extend_from_slice(chunk.as_ref().map_or(&[], AsRef::as_ref));
-                body.push(if chunk.is_some() { CHUNK_TAG } else { END_TAG });
+                body.extend_from_slice(bytes);
+                body.push(if part.is_some() { PART_TAG } else { END_TAG });
             });
             frame
         });
-        let parts = std::iter::once(Format::Snapshot.encode_header(&height)).chain(frames);
-        self.volume.create_file(&format_path(DIRECTORY, height.0, EXTENSION), parts)?;
-        let heights = self.volume.list_numbers(DIRECTORY, EXTENSION)?;
-        let mut others = heights.into_iter().filter(|other| *other != height.0);
-        others.try_for_each(|other| {
-            self.volume.remove_file(&format_path(DIRECTORY, other, EXTENSION))
-        })
+        let file =
+            self.volume.create_file(&get_path(height), std::iter::once(header).chain(frames))?;
+        Ok(SnapshotFile { height, byte_count: file.get_length()? })
     }
 
-    /// Returns the log size of the checkpoint in the newest snapshot's first chunk, or 0 if that is
+    /// Stores a base atomically and durably, then removes every other snapshot. After a failure,
+    /// the storage remains writable and has the previous snapshots or this one.
+    pub fn write(
+        &self,
+        height: Height,
+        parts: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<SnapshotFile, StorageError> {
+        let file = self.create_file(height, Format::Snapshot.encode_header(&height), parts)?;
+        let mut others = self.list_heights()?.into_iter().rev().filter(|other| *other != height);
+        others.try_for_each(|other| self.volume.remove_file(&get_path(other))).map(|()| file)
+    }
+
+    /// Stores an increment to the snapshot at `previous_height`, atomically and durably.
+    pub fn write_increment(
+        &self,
+        (previous_height, height): (Height, Height),
+        parts: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<SnapshotFile, StorageError> {
+        let header = Format::Increment.encode_header(&(height, previous_height));
+        self.create_file(height, header, parts)
+    }
+
+    /// Lists the heights of all snapshots, in increasing order.
+    pub fn list_heights(&self) -> Result<Vec<Height>, StorageError> {
+        Ok(self.volume.list_numbers(DIRECTORY, EXTENSION)?.into_iter().map(Height).collect())
+    }
+
+    /// Like [`Snapshots::list_heights`], and opens each file for its length.
+    pub fn list_files(&self) -> Result<Vec<SnapshotFile>, StorageError> {
+        let describe_file = |height| {
+            let byte_count = self.volume.open_file(&get_path(height))?.get_length()?;
+            Ok(SnapshotFile { height, byte_count })
+        };
+        self.list_heights()?.into_iter().map(describe_file).collect()
+    }
+
+    /// Returns the log size of the checkpoint in the newest snapshot's first part, or 0 if that is
     /// absent or damaged.
     pub fn read_log_size(&self) -> Result<u64, StorageError> {
         let checkpoint: Option<SignedCheckpoint> =
-            self.read_newest()?.and_then(|(_, mut chunks)| decode(&chunks.next()?.ok()?).ok());
+            self.read_newest()?.and_then(|(_, mut parts)| decode(&parts.next()?.ok()?).ok());
         Ok(checkpoint.map_or(0, |signed| signed.checkpoint.log_size))
     }
 
-    /// Returns the height and the chunks of the newest snapshot. Only the chunks report corruption.
+    /// Returns the height and the parts of the newest snapshot. Only the parts report corruption.
     pub fn read_newest(&self) -> Result<Option<(Height, SnapshotReader)>, StorageError> {
-        let Some(height) = self.volume.list_numbers(DIRECTORY, EXTENSION)?.pop() else {
-            return Ok(None);
+        let newest = self.list_heights()?.pop();
+        newest.map(|height| Ok((height, self.read_snapshot(height)?))).transpose()
+    }
+
+    /// Opens the snapshot at `height`. Only the parts report corruption.
+    pub fn read_snapshot(&self, height: Height) -> Result<SnapshotReader, StorageError> {
+        let file = self.volume.open_file(&get_path(height))?;
+        let header = match file.read_header(Format::Snapshot) {
+            Err(error) if error.is_damage() => (file.read_header(Format::Increment))
+                .map(|((stored, previous), offset)| (stored, Some(previous), offset)),
+            result => result.map(|(stored, offset): (Height, _)| (stored, None, offset)),
         };
-        let file = self.volume.open_file(&format_path(DIRECTORY, height, EXTENSION))?;
-        let offset = match file.read_header::<u64>(Format::Snapshot) {
-            Ok((stored_height, offset)) if stored_height == height => Ok(offset),
-            Ok(_) => Err(file.report_corruption(0)),
-            Err(error) if error.is_damage() => Err(error),
+        let (previous_height, offset) = match header {
+            Ok((stored, previous, offset)) if stored == height && previous < Some(height) => {
+                (previous, Ok(offset))
+            }
+            Ok(_) => (None, Err(file.report_corruption(0))),
+            Err(error) if error.is_damage() => (None, Err(error)),
             Err(error) => return Err(error),
         };
-        Ok(Some((Height(height), SnapshotReader { file, offset: Some(offset), index: 0 })))
+        let description = SnapshotFile { height, byte_count: file.get_length()? };
+        Ok(SnapshotReader { description, previous_height, file, offset: Some(offset), index: 0 })
     }
 }
 
-/// Yields the chunks as they were written. A corrupt or truncated file ends with an error.
+/// Yields the parts as they were written. A corrupt or truncated file ends with an error.
 pub struct SnapshotReader {
+    pub description: SnapshotFile,
+    /// The height of the snapshot that this increment continues.
+    pub previous_height: Option<Height>,
     file: File,
     /// `None` after the end frame or an error.
     offset: Option<Result<u64, StorageError>>,
@@ -91,9 +148,23 @@ impl Iterator for SnapshotReader {
             Err(error) => return Some(Err(error)),
         };
         let next_offset = offset + (FRAME_OVERHEAD + body.len()) as u64;
-        (body.pop() == Some(CHUNK_TAG)).then(|| {
+        (body.pop() == Some(PART_TAG)).then(|| {
             (self.offset, self.index) = (Some(Ok(next_offset)), self.index + 1);
             Ok(body)
         })
+    }
+
+    /// Reads only the lengths of the skipped parts, which must exist. A wrong length leads to a
+    /// frame whose checksum fails.
+    fn nth(&mut self, skipped_count: usize) -> Option<Self::Item> {
+        for _ in 0..skipped_count {
+            let skip_frame = |offset| {
+                let length = get_frame_length(&self.file.read_bytes(offset, FRAME_OVERHEAD)?);
+                Ok(offset + length.expect("the bytes include the length") as u64)
+            };
+            self.offset = Some(self.offset.take()?.and_then(skip_frame));
+            self.index += 1;
+        }
+        self.next()
     }
 }

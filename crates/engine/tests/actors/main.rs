@@ -3,5 +3,6 @@
 
 mod fixture;
 mod generations;
+mod snapshots;
 mod stored_log;
 mod unknown_messages;

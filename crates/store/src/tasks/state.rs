@@ -142,6 +142,9 @@ impl<'a> StatePublisher<'a> {
         let Some((height, mut chunks)) = self.log.storage.snapshots.read_newest()? else {
             return Ok(());
         };
+        if chunks.previous_height.is_some() {
+            return Ok(());
+        }
         let Some(Ok(checkpoint)) =
             chunks.next().transpose()?.map(|chunk| decode::<SignedCheckpoint>(&chunk))
         else {

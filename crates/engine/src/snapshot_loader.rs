@@ -1,0 +1,99 @@
+//! Loading the newest intact snapshot: a base and its increments.
+
+use std::cell::Cell;
+
+use handoff_chain::{Application, Chain, Snapshot, SnapshotError};
+use handoff_storage::{SnapshotFile, SnapshotReader, Storage, StorageError};
+use handoff_types::{Genesis, Height, SignedCheckpoint, decode};
+
+use crate::EngineError;
+
+pub struct LoadedSnapshot {
+    pub chain: Chain,
+    pub checkpoint: SignedCheckpoint,
+    /// The base, and then its increments.
+    pub files: Vec<SnapshotFile>,
+}
+
+impl LoadedSnapshot {
+    pub fn build_offer(&self) -> (Snapshot, SignedCheckpoint) {
+        (self.chain.take_snapshot(), self.checkpoint.clone())
+    }
+}
+
+/// Records the height of its file in `damaged_height` when a read fails.
+struct TrackedReader<'a> {
+    reader: SnapshotReader,
+    damaged_height: &'a Cell<Height>,
+}
+
+impl Iterator for TrackedReader<'_> {
+    type Item = Result<Vec<u8>, StorageError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.nth(0)
+    }
+
+    fn nth(&mut self, skipped_count: usize) -> Option<Self::Item> {
+        let part = self.reader.nth(skipped_count)?;
+        Some(part.inspect_err(|_| self.damaged_height.set(self.reader.description.height)))
+    }
+}
+
+/// A damaged file counts as absent, with all increments that depend on it. The node then replays its
+/// journal from an earlier snapshot, or catches up from its peers.
+pub fn load_snapshot<A: Application>(
+    storage: &Storage,
+    genesis: &Genesis,
+) -> Result<Option<LoadedSnapshot>, EngineError> {
+    let mut heights = storage.snapshots.list_heights()?;
+    while let Some(&height) = heights.last() {
+        let mut readers = vec![storage.snapshots.read_snapshot(height)?];
+        while let Some(previous) =
+            readers[0].previous_height.filter(|height| heights.contains(height))
+        {
+            readers.insert(0, storage.snapshots.read_snapshot(previous)?);
+        }
+        // Without a read error, any file can be the cause, so only the base gets another attempt.
+        let suspect_index = usize::from(readers[0].previous_height.is_none() && readers.len() > 1);
+        let damaged_height = Cell::new(readers[suspect_index].description.height);
+        match load_files::<A>(readers, &damaged_height) {
+            Ok(loaded) => {
+                let (stored, configured) =
+                    (loaded.chain.get_genesis_hash(), genesis.compute_hash());
+                if stored != configured {
+                    return Err(StorageError::Genesis { stored, configured }.into());
+                }
+                return Ok(Some(loaded));
+            }
+            Err(error @ SnapshotError::Version(_)) => {
+                return Err(EngineError::State(error.to_string()));
+            }
+            Err(error) => tracing::warn!(%height, %error, "ignoring a damaged snapshot"),
+        }
+        heights.retain(|height| *height < damaged_height.get());
+    }
+    Ok(None)
+}
+
+/// `readers` are in increasing order of height.
+fn load_files<A: Application>(
+    readers: Vec<SnapshotReader>,
+    damaged_height: &Cell<Height>,
+) -> Result<LoadedSnapshot, SnapshotError> {
+    if let Some(height) = readers[0].previous_height {
+        return Err(SnapshotError::Read(format!("the file of height {height} is missing")));
+    }
+    let files = readers.iter().map(|reader| reader.description).collect();
+    let mut readers: Vec<_> =
+        readers.into_iter().map(|reader| TrackedReader { reader, damaged_height }).collect();
+    let mut last_checkpoint = Vec::new();
+    for reader in &mut readers {
+        let part = reader.next().transpose();
+        last_checkpoint =
+            part.map_err(|error| SnapshotError::Read(error.to_string()))?.unwrap_or_default();
+    }
+    let checkpoint = decode(&last_checkpoint)?;
+    let chain = Chain::from_increments::<A, _>(readers.remove(0), readers)?;
+    Ok(LoadedSnapshot { chain, checkpoint, files })
+}
