@@ -32,7 +32,7 @@ pub use participation::{ChainStop, ConflictProof, Participation, ValidatorPartic
 pub use proof::*;
 pub use receipt_page::{MAX_RECEIPT_PAGE_SIZE, ReceiptPage};
 pub use schema::normalize_openapi_document;
-pub use state::StateValue;
+pub use state::{StateProofInfo, StateValue};
 pub use status::*;
 pub use transaction::*;
 

@@ -23,13 +23,15 @@ mod reader;
 mod replay;
 mod segment;
 mod snapshot;
+mod state_map;
 mod table;
 mod vector;
 mod verification;
 
 pub use application::{
     Admission, Application, ApplicationChunks, ApplicationLayout, Execution, ExecutionContext,
-    Persistence, ProvenSet, ProvenValidator, Refusal, Spending, ValidatorPolicy, ValueCache,
+    Persistence, ProvedItem, ProvenSet, ProvenValidator, Queries, Refusal, Spending,
+    ValidatorPolicy, ValueCache,
 };
 pub use buffered_vector::{Buffered, BufferedTable, BufferedVector, PersistentVector};
 pub use builder::{SnapshotBuilder, SnapshotError};
@@ -44,6 +46,9 @@ pub use proof::compute_table_proof_root;
 pub use reader::ChainReader;
 pub use segment::SpillFile;
 pub use snapshot::Snapshot;
+pub use state_map::{
+    MAX_STATE_KEY_BYTES, MAX_STATE_VALUE_BYTES, StateMap, StateMapError, find_proved_value,
+};
 pub use table::{BalanceRow, BalanceTable};
 pub use vector::{Hashed, MerkleVector};
 pub use verification::{ChunkVerifier, VerifiedChunk};

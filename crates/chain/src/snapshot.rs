@@ -7,15 +7,15 @@ use handoff_epoch::EpochMachine;
 use handoff_types::merkle::Frontier;
 use handoff_types::{
     Amount, ChainHead, Checkpoint, Epoch, EpochState, EpochSummary, Hash, LogEntry, Parameters,
-    ProtocolVersion, Round, Transaction, Validator,
+    ProtocolVersion, Round, TableProof, Transaction, Validator, encode,
 };
 
 use crate::application::{Restorer, check_transaction};
 use crate::replay::Buckets;
 use crate::segment::ITEM_BYTES;
 use crate::{
-    Application, ApplicationLayout, ExecutionContext, Hashed, MerkleVector, Refusal, Spending,
-    ValidatorPolicy,
+    Application, ApplicationLayout, ExecutionContext, Hashed, MerkleVector, Queries, Refusal,
+    Spending, ValidatorPolicy,
 };
 
 const SUMMARIES_PER_PAGE: usize = 2;
@@ -96,9 +96,19 @@ impl Snapshot {
         self.get_validator_policy().get_pending_set().values().collect()
     }
 
-    /// See [`Application::query_state`].
+    pub fn get_queries(&self) -> &dyn Queries {
+        self.application.as_ref()
+    }
+
+    /// See [`Queries::query_state`].
     pub fn query_state(&self, key: &str) -> Option<String> {
         self.application.query_state(key)
+    }
+
+    /// See [`Queries::prove_state`]. It costs as much as [`Snapshot::compute_checkpoint`].
+    pub fn prove_state(&self, key: &str) -> Option<TableProof> {
+        let (page, branches) = self.application.prove_state(key)?;
+        Some(TableProof { page, branches, manifest: encode(&self.compute_manifest()) })
     }
 
     pub fn get_context(&self) -> ExecutionContext<'_> {

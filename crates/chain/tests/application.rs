@@ -5,8 +5,8 @@ use std::convert::Infallible;
 
 use handoff_chain::{
     Admission, Application, ApplicationChunks, ApplicationLayout, BalanceTable, Chain, Chunk,
-    ChunkId, Execution, ExecutionContext, Hashed, MerkleVector, Persistence, ProvenSet, Refusal,
-    SnapshotBuilder, ValidatorPolicy,
+    ChunkId, Execution, ExecutionContext, Hashed, MerkleVector, Persistence, ProvenSet, Queries,
+    Refusal, SnapshotBuilder, ValidatorPolicy,
 };
 use handoff_ledger::Ledger;
 use handoff_ledger::testing::{TestChain, build_parameters, build_transfer, derive_account};
@@ -44,6 +44,8 @@ impl Application for SenderList {
 }
 
 impl Admission for SenderList {}
+
+impl Queries for SenderList {}
 
 impl Execution for SenderList {
     fn check_transaction(&self, _: &ExecutionContext, _: &TransactionBody) -> Result<(), Refusal> {

@@ -12,6 +12,7 @@ use handoff_node::files::{
 };
 use serde_json::json;
 
+use crate::Program;
 use crate::exit::Exit;
 use crate::output::Output;
 use crate::passphrases::PassphrasePath;
@@ -162,7 +163,7 @@ fn check_congestion_control(name: &str) -> Result<(), String> {
 }
 
 impl Command {
-    pub fn run_command(self, output: &Output) -> Result<()> {
+    pub fn run_command(self, program: &Program, output: &Output) -> Result<()> {
         match self {
             Self::Init {
                 path,
@@ -202,7 +203,8 @@ impl Command {
                 #[cfg(target_os = "linux")]
                 check_congestion_control(&config.congestion_control)
                     .map_err(|cause| FileError::new(&path.config, cause))?;
-                let (genesis, identities) = handoff_node::check_start(&config, restored)?;
+                let (genesis, identities) =
+                    (program.select_tools(&config).check_start)(&config, restored)?;
                 output.print_result(&json!({
                     "chain_name": genesis.spec.chain_name,
                     "genesis_hash": genesis.compute_hash(),

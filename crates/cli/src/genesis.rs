@@ -15,6 +15,7 @@ use handoff_types::{
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
+use crate::Program;
 use crate::agreement::{Balances, Expectations, check_new_spec, describe_spec};
 use crate::config::ConfigPath;
 use crate::exit::Exit;
@@ -49,7 +50,7 @@ pub enum Command {
         /// transaction_fee
         #[arg(long, value_name = "FILE")]
         parameters: Option<PathBuf>,
-        /// The name of the state machine, if the nodes do not run the ledger
+        /// The name of the state machine, if it is not this program's
         #[arg(long, value_name = "NAME")]
         application: Option<String>,
         /// The specification to create
@@ -191,7 +192,7 @@ fn check_first_record(
 }
 
 impl Command {
-    pub fn run_command(self, output: &Output) -> Result<()> {
+    pub fn run_command(self, program: &Program, output: &Output) -> Result<()> {
         let randomness = &mut Randomness::from_os();
         let result = match self {
             Self::Register { prover, stake, address, output: path } => {
@@ -218,6 +219,7 @@ impl Command {
             } => {
                 let validators = read_json_files(&registrations)?;
                 let balances = Balances::read_proposal(&balances, &validators)?;
+                let application = application.or(program.get_application_name());
                 let parameters = read_parameters(parameters.as_deref(), application.is_none())?;
                 let spec = GenesisSpec {
                     format_version: GENESIS_FORMAT_VERSION,

@@ -4,12 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use handoff_node::files::{WriteMode, read_genesis, read_json, write_json};
-use handoff_recovery::{
-    LogVerification, NamedReport, Plan, RecoveryError, StoppedNode, export_state,
-};
+use handoff_recovery::{LogVerification, NamedReport, Plan, RecoveryError};
 use handoff_types::{Epoch, Hash};
 use serde_json::json;
 
+use crate::Program;
 use crate::config::ConfigPath;
 use crate::exit::Exit;
 use crate::output::{Output, print_progress};
@@ -92,12 +91,13 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run_command(self, output: &Output) -> Result<()> {
+    pub fn run_command(self, program: &Program, output: &Output) -> Result<()> {
         match self {
             Self::Report { config, intact, seal, verify_all, output: path } => {
                 let verification =
                     if verify_all { LogVerification::All } else { LogVerification::Newest };
-                let node = StoppedNode::open(config.read_config()?)?;
+                let config = config.read_config()?;
+                let node = (program.select_tools(&config).open_stopped_node)(config)?;
                 let report = match seal {
                     Some(genesis_hash) => {
                         node.create_sealed_report(intact, verification, genesis_hash)?
@@ -140,7 +140,7 @@ impl Command {
                 let config = reports.config.read_config()?;
                 let next_step =
                     describe_next_step(config.remote_signer.is_some(), summary.first_trusted_epoch);
-                StoppedNode::open(config)?.apply_plan(&plan)?;
+                (program.select_tools(&config).open_stopped_node)(config)?.apply_plan(&plan)?;
                 output.print_result(&json!({
                     "plan_hash": plan_hash,
                     "first_trusted_epoch": summary.first_trusted_epoch,
@@ -169,9 +169,9 @@ pub struct Export {
 }
 
 impl Export {
-    pub fn run_command(self, output: &Output) -> Result<()> {
+    pub fn run_command(self, program: &Program, output: &Output) -> Result<()> {
         let (config, reports) = (self.config.read_config()?, read_reports(&self.files)?);
-        output.print_result(&export_state(
+        output.print_result(&(program.select_tools(&config).export_state)(
             config,
             reports,
             self.accept_loss,

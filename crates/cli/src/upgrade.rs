@@ -3,6 +3,7 @@
 use anyhow::Result;
 use serde_json::json;
 
+use crate::Program;
 use crate::config::ConfigPath;
 use crate::exit::Exit;
 use crate::output::{Output, print_progress};
@@ -17,9 +18,10 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run_command(self, output: &Output) -> Result<()> {
+    pub fn run_command(self, program: &Program, output: &Output) -> Result<()> {
         let Self::Check { path } = self;
-        let report = handoff_node::check_upgrade(&path.read_config()?)?;
+        let config = path.read_config()?;
+        let report = (program.select_tools(&config).check_upgrade)(&config)?;
         for path in &report.temporary_key_files {
             print_progress(format!(
                 "warning: delete {}, which may hold plain seeds",

@@ -16,6 +16,7 @@ mod heartbeats;
 mod light;
 mod node;
 mod signing;
+mod state;
 
 pub use audit::{AuditError, AuditedEpoch, audit_chain, audit_to_epoch};
 pub use error::ClientError;
@@ -24,7 +25,7 @@ pub use handoff_api as api;
 pub use handoff_verifier as verifier;
 pub use light::{
     Deposit, LightClient, LightClientError, PageReader, ProvenPrefixes, UncomparedProvider,
-    VerifiedPage,
+    VerifiedPage, VerifiedValue,
 };
 pub use node::{NodeClient, Protocol};
 pub use signing::{DEFAULT_EXPIRY, get_unix_time_ms, sign_action};

@@ -101,8 +101,8 @@ fn prepare_directory(directory: &Path) -> Result<File> {
     Ok(lock)
 }
 
-/// Runs `handoff devnet`. The current executable must have the `node` subcommand.
-pub fn run_devnet(arguments: DevnetArguments) -> Result<()> {
+/// Runs `handoff devnet`. The current executable must have the `node` subcommand for `application`.
+pub fn run_devnet(arguments: DevnetArguments, application: Option<String>) -> Result<()> {
     let DevnetArguments { validators, epoch_seconds, rate, churn, remote_signers, directory } =
         arguments;
     ensure!(
@@ -123,7 +123,7 @@ pub fn run_devnet(arguments: DevnetArguments) -> Result<()> {
         ..Default::default()
     };
     let spec = NetworkSpec {
-        application: None,
+        application,
         chain_name: format!("devnet-{:08x}", rand::random::<u32>()),
         keys: KeySource { seed: rand::random() },
         parameters: Parameters {

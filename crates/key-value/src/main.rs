@@ -1,33 +1,17 @@
 //! The node program of the key-value store, and a demo on four local nodes.
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use clap::Parser;
+use handoff_cli::Program;
 use handoff_client::NodeClient;
 use handoff_key_value::{Cluster, KeyValueStore, TIMEOUT, get_value};
-use handoff_node::files::Config;
-use handoff_node::{
-    Hooks, StartOptions, abort_on_panic, init_logging, run_application_node, write_final_output,
-};
-use handoff_types::TrustedHash;
 
 const EPOCH_DURATION_MS: u64 = 3000;
 
-#[derive(Parser)]
-#[command(about = "A key-value store on handoff nodes")]
+#[derive(clap::Subcommand)]
 enum Command {
-    /// Runs one node. These options are the same as in `handoff node`.
-    Node {
-        #[arg(long)]
-        config: PathBuf,
-        #[arg(long)]
-        restored: bool,
-        #[arg(long)]
-        trusted_hash: Option<TrustedHash>,
-    },
     /// Starts four nodes, and times puts, gets, a catch-up and a restart.
     Demo {
         #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
@@ -77,24 +61,13 @@ async fn run_demo(key_count: u32) -> Result<()> {
     cluster.local.stop_nodes().await
 }
 
-fn run_command() -> Result<()> {
-    handoff_crypto::SimdLimit::read_environment()?;
-    match Command::parse() {
-        Command::Node { config, restored, trusted_hash } => {
-            let _log_guard = init_logging();
-            abort_on_panic();
-            let (config, hooks) = (Config::read(&config)?, Hooks::default());
-            let options = StartOptions { is_restored: restored, trusted_hash };
-            Ok(run_application_node::<KeyValueStore>(&config, options, hooks)?)
-        }
-        Command::Demo { key_count } => {
-            tokio::runtime::Runtime::new()?.block_on(run_demo(key_count))
-        }
-    }
-}
-
 fn main() -> ExitCode {
-    let Err(error) = run_command() else { return ExitCode::SUCCESS };
-    write_final_output(move || eprintln!("Error: {error:?}"));
-    ExitCode::FAILURE
+    let run_command = async |Command::Demo { key_count }, _: &_| {
+        // The cluster needs a runtime with several threads.
+        tokio::task::spawn_blocking(move || {
+            tokio::runtime::Runtime::new()?.block_on(run_demo(key_count))
+        })
+        .await?
+    };
+    Program::new::<KeyValueStore>().run_extended_command_line(run_command)
 }

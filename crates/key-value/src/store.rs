@@ -10,8 +10,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::{
     Admission, Application, ApplicationChunks, ApplicationLayout, BalanceTable, Chunk, ChunkId,
-    Execution, ExecutionContext, HashIndex, Hashed, MerkleVector, Persistence, ProvenSet, Refusal,
-    ValidatorPolicy,
+    Execution, ExecutionContext, HashIndex, Hashed, MerkleVector, Persistence, ProvenSet, Queries,
+    Refusal, ValidatorPolicy,
 };
 use handoff_types::{
     AccountId, Action, DecodeError, Feature, Genesis, GenesisError, Hash, Outcome, Rejection,
@@ -128,7 +128,9 @@ impl Application for KeyValueStore {
     fn get_validator_policy_mut(&mut self) -> &mut dyn ValidatorPolicy {
         self
     }
+}
 
+impl Queries for KeyValueStore {
     /// It also finds the invalid keys that blocks of earlier releases stored.
     fn query_state(&self, key: &str) -> Option<String> {
         self.find_row(&pad_key(key)?).map(|(_, value)| value.into())

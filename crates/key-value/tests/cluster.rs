@@ -80,7 +80,7 @@ async fn values_persist_through_handoffs_a_catch_up_and_a_restart() -> Result<()
     let config = Config::read(&nodes[0].directory.join(CONFIG_FILE))?;
     let refusals = std::thread::spawn(move || {
         [
-            check_start(&config, false).map(drop),
+            check_start::<handoff_ledger::Ledger>(&config, false).map(drop),
             run_node(&config, StartOptions::default(), Hooks::default()),
         ]
     });

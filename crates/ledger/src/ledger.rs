@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use handoff_chain::{
     Admission, Application, ApplicationChunks, ApplicationLayout, BalanceTable, Chunk, ChunkId,
-    Execution, ExecutionContext, Persistence, Refusal, Spending, ValidatorPolicy, ValueCache,
+    Execution, ExecutionContext, Persistence, Queries, Refusal, Spending, ValidatorPolicy,
+    ValueCache,
 };
 use handoff_staking::{Releases, StakeFunds, Staking};
 use handoff_types::{
@@ -171,6 +172,12 @@ impl Admission for Ledger {
 
     fn get_paid_fee(&self, context: &ExecutionContext, entry: &LogEntry) -> Option<Amount> {
         self.find_paid_fee(context, entry)
+    }
+}
+
+impl Queries for Ledger {
+    fn iter_balances(&self) -> Box<dyn Iterator<Item = (AccountId, Amount)> + '_> {
+        Box::new(self.accounts.build_balances().iter_rows())
     }
 }
 

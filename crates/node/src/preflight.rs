@@ -5,8 +5,7 @@ use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 
-use handoff_chain::Chain;
-use handoff_ledger::Ledger;
+use handoff_chain::{Application, Chain};
 use handoff_storage::{check_stored_genesis, has_journal_file, has_snapshot_file};
 use handoff_types::{Genesis, PublicKey, Randomness, Registration};
 use rustix::fs::{Access, access};
@@ -90,7 +89,7 @@ fn check_safety_record(
 }
 
 /// Checks the files and the addresses in `config`, apart from the keys. Returns the vote counter.
-pub(crate) fn check_local_files(
+pub(crate) fn check_local_files<A: Application>(
     config: &Config,
     genesis: &Genesis,
 ) -> Result<VoteCounterFile, NodeError> {
@@ -100,24 +99,24 @@ pub(crate) fn check_local_files(
     if !has_snapshot_file(&config.data_directory) {
         let verification = genesis.verify(&mut Randomness::from_os());
         verification.map_err(|error| FileError::new(&config.genesis_file, error))?;
-        Chain::from_genesis::<Ledger>(genesis, read_balances(&config.balances_file)?)
+        Chain::from_genesis::<A>(genesis, read_balances(&config.balances_file)?)
             .map_err(|error| FileError::new(&config.balances_file, error))?;
     }
     check_listen_addresses(config).map(|()| counter_file)
 }
 
-/// Fails if [`crate::run_node`] would refuse the files or the addresses in `config`. It does not
+/// Fails if [`crate::run_application_node`] would refuse the files or the addresses in `config`. It does not
 /// read the journal or the snapshot. Returns the genesis and the identities of the keys.
 ///
 /// Unless `is_restored`, it also fails for a genesis validator that has no safety record and no
 /// vote counter, which would show that the chain has started.
-pub fn check_start(
+pub fn check_start<A: Application>(
     config: &Config,
     is_restored: bool,
 ) -> Result<(Genesis, Vec<PublicKey>), NodeError> {
-    let genesis = read_application_genesis::<Ledger>(&config.genesis_file)?;
+    let genesis = read_application_genesis::<A>(&config.genesis_file)?;
     let identities = list_identities(config, genesis.compute_hash())?;
-    let counter_file = check_local_files(config, &genesis)?;
+    let counter_file = check_local_files::<A>(config, &genesis)?;
     crate::stores::open_stores(config, &genesis)?;
     let has_voted = counter_file.get_counter() != Default::default();
     if !is_restored && !has_voted {

@@ -4,9 +4,8 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use handoff_chain::Chain;
+use handoff_chain::{Application, Chain};
 use handoff_engine::{EngineError, Options, read_chain};
-use handoff_ledger::Ledger;
 use handoff_signer::Keyring;
 use handoff_staking::Staking;
 use handoff_storage::{
@@ -77,8 +76,11 @@ fn check_free_space(config: &Config, available_bytes: u64) -> Result<(), UnmetPr
 
 /// Returns the keys, unless they are in a remote signer. That still runs the earlier release, whose
 /// protocol may differ.
-fn check_configuration(config: &Config, genesis: &Genesis) -> Result<Option<Keyring>, NodeError> {
-    check_local_files(config, genesis)?;
+fn check_configuration<A: Application>(
+    config: &Config,
+    genesis: &Genesis,
+) -> Result<Option<Keyring>, NodeError> {
+    check_local_files::<A>(config, genesis)?;
     config.remote_signer.is_none().then(|| read_keyring(config)).transpose()
 }
 
@@ -92,19 +94,18 @@ struct StoredState {
 }
 
 impl StoredState {
-    fn read(config: &Config, genesis: &Genesis, version: u32) -> Result<Self, EngineError> {
+    fn read<A: Application>(
+        config: &Config,
+        genesis: &Genesis,
+        version: u32,
+    ) -> Result<Self, EngineError> {
         let (storage, recovered) = Storage::open_read_only(&config.data_directory)?;
         storage.check_conflict()?;
         let load_balances =
             || read_balances(&config.balances_file).map_err(|error| error.to_string());
         Ok(Self {
             version,
-            chain: read_chain::<Ledger>(
-                &storage,
-                genesis,
-                &load_balances,
-                &mut Randomness::from_os(),
-            )?,
+            chain: read_chain::<A>(&storage, genesis, &load_balances, &mut Randomness::from_os())?,
             record: recovered.safety.unwrap_or_default(),
             first_trusted_epoch: storage.read_recovery_metadata()?.first_trusted_epoch,
         })
@@ -173,11 +174,11 @@ fn list_temporary_key_files(key_file: &Path) -> Vec<PathBuf> {
 
 /// Lists every reason for which this build would refuse to start with `config`. It needs the memory
 /// and the time of a start. Fails if the genesis file is unusable.
-pub fn check_upgrade(config: &Config) -> Result<UpgradeReport, FileError> {
-    let genesis = read_application_genesis::<Ledger>(&config.genesis_file)?;
+pub fn check_upgrade<A: Application>(config: &Config) -> Result<UpgradeReport, FileError> {
+    let genesis = read_application_genesis::<A>(&config.genesis_file)?;
     let version = read_format_version(&config.data_directory);
     let stored_format_version = version.as_ref().ok().copied().flatten();
-    let keyring = check_configuration(config, &genesis).map_err(|error| {
+    let keyring = check_configuration::<A>(config, &genesis).map_err(|error| {
         UnmetPrecondition::new("configuration", error, "correct that file or setting")
     });
     let mut results = vec![keyring.clone().map(drop)];
@@ -190,7 +191,7 @@ pub fn check_upgrade(config: &Config) -> Result<UpgradeReport, FileError> {
         ))),
         Ok(Some(version)) => {
             results.push(check_free_space(config, measure_free_space(config)));
-            match StoredState::read(config, &genesis, version) {
+            match StoredState::read::<A>(config, &genesis, version) {
                 Err(error) => results.push(Err(report_state_error(error))),
                 Ok(state) => {
                     let keyring = keyring.ok().flatten();
@@ -212,7 +213,10 @@ pub fn check_upgrade(config: &Config) -> Result<UpgradeReport, FileError> {
 
 /// Fails if a start must not convert the data directory. Call it before [`crate::run_node`], which
 /// checks the other preconditions itself. A directory that is already converted is not loaded.
-pub fn check_conversion(config: &Config, allows_owner_change: bool) -> Result<(), FileError> {
+pub fn check_conversion<A: Application>(
+    config: &Config,
+    allows_owner_change: bool,
+) -> Result<(), FileError> {
     // The start reports an unreadable journal.
     let Ok(Some(version @ ..FORMAT_VERSION)) = read_format_version(&config.data_directory) else {
         return Ok(());
@@ -220,8 +224,8 @@ pub fn check_conversion(config: &Config, allows_owner_change: bool) -> Result<()
     let describe =
         |unmet| FileError::new(&config.data_directory, format!("was not converted: {unmet}"));
     check_free_space(config, measure_free_space(config)).map_err(describe)?;
-    let genesis = read_application_genesis::<Ledger>(&config.genesis_file)?;
-    let state = StoredState::read(config, &genesis, version)
+    let genesis = read_application_genesis::<A>(&config.genesis_file)?;
+    let state = StoredState::read::<A>(config, &genesis, version)
         .map_err(report_state_error)
         .map_err(describe)?;
     state.check_recovery().map_err(describe)?;

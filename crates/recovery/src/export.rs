@@ -6,11 +6,12 @@
 
 use std::path::Path;
 
-use handoff_chain::Snapshot;
-use handoff_ledger::LedgerQueries;
+use handoff_chain::{Application, Snapshot};
 use handoff_node::files::{
-    Config, FileError, WriteMode, read_genesis, write_balances, write_json, write_toml,
+    Config, FileError, WriteMode, read_genesis, write_balances, write_json, write_public_file,
+    write_toml,
 };
+use handoff_staking::{GovernanceSummary, Staking};
 use handoff_storage::has_journal_file;
 use handoff_types::{AccountId, Amount, Epoch, Hash, Height, Parameters, Validator};
 use serde::Serialize;
@@ -56,27 +57,38 @@ struct ValidatorsFile<'a> {
     unbonding: Vec<UnbondingStake>,
 }
 
+fn summarize_governance(state: &Snapshot) -> Option<GovernanceSummary> {
+    Some(Staking::find_in_snapshot(state)?.summarize_governance(state.get_context()))
+}
+
 /// Returns the parameters after every change that has passed, whatever its effective epoch.
 pub(crate) fn get_last_parameters(state: &Snapshot) -> Parameters {
-    let last_change = state.summarize_governance().scheduled_parameters.pop();
-    last_change.map_or_else(|| state.get_parameters().clone(), |(_, parameters)| parameters)
+    let last_change =
+        summarize_governance(state).and_then(|mut summary| summary.scheduled_parameters.pop());
+    last_change.map_or_else(|| state.get_next_parameters().clone(), |(_, parameters)| parameters)
 }
 
 /// Returns the pending set and the unbonding stake. The stake of a departing member counts as
 /// unbonding, so that the set meets `max_validators`.
 pub(crate) fn partition_stake(state: &Snapshot) -> (Vec<&Validator>, Vec<(AccountId, Amount)>) {
-    let departing_accounts = state.summarize_governance().departing_validators;
-    let (departing, remaining): (Vec<_>, _) =
-        state.iter_pending_set().partition(|member| departing_accounts.contains(&member.account));
+    let departing_accounts =
+        summarize_governance(state).map_or(Vec::new(), |summary| summary.departing_validators);
+    let (departing, remaining): (Vec<_>, _) = state
+        .list_pending_validators()
+        .into_iter()
+        .partition(|member| departing_accounts.contains(&member.account));
     let departing = departing.iter().map(|member| (member.account, Amount(member.stake.0.into())));
-    (remaining, state.iter_unbonding_stake().chain(departing).collect())
+    let releases = Staking::find_in_snapshot(state).into_iter().flat_map(Staking::iter_unreleased);
+    let unbonding = releases.map(|release| (release.account, Amount(release.stake.0.into())));
+    (remaining, unbonding.chain(departing).collect())
 }
 
-/// Writes `validators.json`, `parameters.toml` and `balances.csv`. It overwrites no file.
+/// Writes `validators.json`, `parameters.toml`, `balances.csv` and the application's own file. It
+/// overwrites no file.
 ///
 /// Unless `accepts_loss` is set, it fails if `reports` do not prove the state lossless or, without
 /// reports, if the node's own files show that something is missing.
-pub fn export_state(
+pub fn export_state<A: Application>(
     config: Config,
     mut reports: Vec<NamedReport>,
     accepts_loss: bool,
@@ -88,7 +100,7 @@ pub fn export_state(
         return Err(describe_empty().into());
     }
     let (genesis, has_reports) = (read_genesis(&config.genesis_file)?, !reports.is_empty());
-    let (node, mut possible_loss) = (StoppedNode::open(config)?, Vec::new());
+    let (node, mut possible_loss) = (StoppedNode::open::<A>(config)?, Vec::new());
     let own_report = node.build_anonymous_report()?;
     let name = path.display().to_string();
     if !has_reports {
@@ -129,6 +141,9 @@ pub fn export_state(
     possible_loss.extend((!has_reports).then(|| UNPROVEN_EXPORT_WARNING.to_owned()));
 
     let (state, checkpoint) = (chain.get_view(), chain.compute_checkpoint());
+    let (queries, (pending_set, unbonding)) = (chain.get_queries(), partition_stake(&chain));
+    let amounts = queries.iter_balances().chain(unbonding.clone()).map(|(_, amount)| amount.0);
+    let stakes = pending_set.iter().map(|member| member.stake.0.into());
     let summary = ExportSummary {
         is_lossless: possible_loss.is_empty(),
         possible_loss,
@@ -138,10 +153,9 @@ pub fn export_state(
         timestamp_ms: checkpoint.timestamp_ms,
         log_size: checkpoint.log_size,
         state_root: checkpoint.state_root,
-        account_count: chain.get_account_count(),
-        supply: chain.compute_supply(),
+        account_count: queries.iter_balances().count(),
+        supply: Amount(amounts.chain(stakes).fold(0, u128::saturating_add)),
     };
-    let (pending_set, unbonding) = partition_stake(&chain);
     let file = ValidatorsFile {
         format_version: EXPORT_FORMAT_VERSION,
         summary: &summary,
@@ -156,6 +170,11 @@ pub fn export_state(
     write_json(&output_directory.join("validators.json"), &file, WriteMode::CreateNew)?;
     let parameters_path = output_directory.join("parameters.toml");
     write_toml(&parameters_path, &get_last_parameters(&chain), WriteMode::CreateNew)?;
-    write_balances(&output_directory.join("balances.csv"), chain.iter_balances())?;
+    write_balances(&output_directory.join("balances.csv"), queries.iter_balances())?;
+    if let Some(file_name) = queries.get_export_file_name() {
+        write_public_file(&output_directory.join(file_name), |writer| {
+            queries.export_state(writer)
+        })?;
+    }
     Ok(summary)
 }

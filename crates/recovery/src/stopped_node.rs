@@ -10,9 +10,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use handoff_chain::Chain;
+use handoff_chain::{Application, Chain};
 use handoff_engine::{WitnessStore, read_lineage, read_states, suspend_voting};
-use handoff_ledger::Ledger;
 use handoff_node::files::{
     Config, FileError, VoteCounterFile, WitnessFiles, WriteMode, create_directories,
     is_generated_key, propagate_owner, read_application_genesis, read_balances, read_json,
@@ -57,8 +56,8 @@ pub struct StoppedNode {
 
 impl StoppedNode {
     /// Creates the data directory if it is missing, and repairs it as a start of the node would.
-    pub fn open(config: Config) -> Result<Self, RecoveryError> {
-        let genesis = read_application_genesis::<Ledger>(&config.genesis_file)?;
+    pub fn open<A: Application>(config: Config) -> Result<Self, RecoveryError> {
+        let genesis = read_application_genesis::<A>(&config.genesis_file)?;
         let path = &config.data_directory;
         create_directories(path).map_err(|error| FileError::from_write_error(path, error))?;
         let (storage, recovered) =
@@ -69,7 +68,7 @@ impl StoppedNode {
         let randomness = &mut Randomness::from_os();
         let journaled = recovered.checkpoint.clone();
         let (chain, initial_state) =
-            read_states::<Ledger>(&storage, &genesis, &load_balances, journaled, randomness)?;
+            read_states::<A>(&storage, &genesis, &load_balances, journaled, randomness)?;
         let initial_checkpoint = initial_state.map(|state| state.compute_checkpoint());
         Ok(Self { config, storage, recovered, chain, initial_checkpoint })
     }

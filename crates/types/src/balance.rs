@@ -1,4 +1,4 @@
-//! The proof of an account's balance in the state of a checkpoint.
+//! Proofs of an account's balance, or of another application's key, in the state of a checkpoint.
 
 use handoff_crypto::Hash;
 
@@ -20,6 +20,14 @@ pub struct TableProof {
 pub struct BalanceProof {
     pub account: AccountId,
     pub balance: Amount,
+    pub path: TableProof,
+    pub checkpoint: SignedCheckpoint,
+}
+
+/// Proves the page that decides the value of `key` after the entries below the checkpoint's `log_size`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StateProof {
+    pub key: String,
     pub path: TableProof,
     pub checkpoint: SignedCheckpoint,
 }

@@ -42,7 +42,7 @@ mod vote;
 mod vote_domain;
 
 pub use address::{AddressError, check_dialable_address};
-pub use balance::{BalanceProof, TableProof};
+pub use balance::{BalanceProof, StateProof, TableProof};
 pub use block::*;
 pub use certificate::*;
 pub use conflict::{ConflictError, ConflictingVotes};

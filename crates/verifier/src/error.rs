@@ -47,6 +47,8 @@ pub enum VerifyError {
         "the proof does not show a balance of {balance} for account {account} in the checkpoint's state"
     )]
     InvalidBalanceProof { account: AccountId, balance: Amount },
+    #[error("the proof does not show the value of key {key:?}: {cause}")]
+    InvalidStateProof { key: String, cause: String },
     #[error("neither the trusted state nor any of the handoffs has the hash {0}")]
     UnknownTrustedHash(Hash),
     #[error("the two signed messages do not conflict")]

@@ -4,6 +4,7 @@
 //! [`TrustedState`], a proof and the current time, and returns a new state or a [`VerifyError`].
 //! `docs/light-client.md` explains the trust model.
 
+mod application_state;
 mod balance;
 mod consistency;
 mod error;
@@ -13,6 +14,7 @@ mod link;
 mod page;
 mod state;
 
+pub use application_state::read_state_value;
 pub use consistency::{get_consistency_sizes, verify_consistency};
 pub use error::VerifyError;
 pub use evidence::{Conflict, Evidence};

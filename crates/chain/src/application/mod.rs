@@ -3,6 +3,7 @@
 mod admission;
 mod execution;
 mod persistence;
+mod queries;
 mod validators;
 
 use std::any::Any;
@@ -13,6 +14,7 @@ pub use execution::{Execution, ExecutionContext, Refusal};
 use handoff_types::{Genesis, GenesisError};
 pub(crate) use persistence::Restorer;
 pub use persistence::{ApplicationChunks, ApplicationLayout, Persistence, ValueCache};
+pub use queries::{ProvedItem, Queries};
 pub use validators::{ProvenSet, ProvenValidator, ValidatorPolicy};
 
 use crate::BalanceTable;
@@ -22,7 +24,7 @@ use crate::BalanceTable;
 /// The chain checks each transaction's signature, expiry and uniqueness, and gives it a position.
 ///
 /// `docs/applications.md` describes how to implement it and run it on a node.
-pub trait Application: Execution + Admission + Persistence + Any + Send + Sync {
+pub trait Application: Execution + Admission + Queries + Persistence + Any + Send + Sync {
     type GenesisError: std::error::Error + From<GenesisError>
     where
         Self: Sized;
@@ -41,9 +43,4 @@ pub trait Application: Execution + Admission + Persistence + Any + Send + Sync {
     fn get_validator_policy(&self) -> &dyn ValidatorPolicy;
 
     fn get_validator_policy_mut(&mut self) -> &mut dyn ValidatorPolicy;
-
-    /// Answers `GET /v1/state/{key}`. `key` is untrusted. It runs on a snapshot, off the commit path.
-    fn query_state(&self, _key: &str) -> Option<String> {
-        None
-    }
 }

@@ -14,6 +14,7 @@ mod history;
 mod pages;
 mod prefixes;
 mod selection;
+mod state;
 mod update;
 
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ use self::pages::fetch_checkpoint;
 pub use self::prefixes::ProvenPrefixes;
 use self::prefixes::{TreeHead, hash_url};
 use self::selection::Selection;
+pub use self::state::VerifiedValue;
 use self::update::{Proof, UpdateResult};
 use crate::{NodeClient, get_unix_time_ms};
 

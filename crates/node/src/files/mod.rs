@@ -243,6 +243,17 @@ pub fn read_application_genesis<A: handoff_chain::Application>(
     Ok(genesis)
 }
 
+/// Creates a file without secrets. It fails if the file exists.
+pub fn write_public_file(
+    path: &Path,
+    write_content: impl FnOnce(&mut dyn Write) -> std::io::Result<()>,
+) -> Result<(), FileError> {
+    write_file(path, Visibility::Public, WriteMode::CreateNew, |file| {
+        let mut writer = std::io::BufWriter::new(file);
+        write_content(&mut writer).and_then(|()| writer.flush())
+    })
+}
+
 /// Fails if the file exists.
 pub(crate) fn create_signer_record(path: &Path, content: &[u8]) -> Result<(), FileError> {
     write_file(path, Visibility::NodeSecret, WriteMode::CreateNew, |file| file.write_all(content))

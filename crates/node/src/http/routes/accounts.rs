@@ -79,7 +79,7 @@ impl Api {
     /// Returns the first state that `is_sufficient` accepts and whose checkpoint is signed.
     ///
     /// The request holds the states that await their signature, so an idle node holds none.
-    async fn wait_for_signed_state(
+    pub(super) async fn wait_for_signed_state(
         &self,
         is_sufficient: impl Fn(&Snapshot) -> bool,
     ) -> Result<(Snapshot, SignedCheckpoint)> {

@@ -6,15 +6,16 @@ use handoff_api::{
     Admission, DropWindow, GovernanceInfo, OpenProposal, OwnershipOffer, ScheduledParameters,
 };
 use handoff_chain::Snapshot;
-use handoff_ledger::LedgerQueries;
+use handoff_staking::Staking;
 use handoff_types::{Amount, Threshold};
 
 use crate::http::{ApiState, Result};
 
 fn describe_governance(state: &Snapshot) -> GovernanceInfo {
-    let (summary, view) = (state.summarize_governance(), state.get_view());
+    let staking = Staking::find_in_snapshot(state).expect("the route requires the staking module");
+    let (summary, view) = (staking.summarize_governance(state.get_context()), state.get_view());
     let convert_proposal = |open| {
-        let handoff_ledger::OpenProposal { proposal, voters, stake, expires_at_ms } = open;
+        let handoff_staking::OpenProposal { proposal, voters, stake, expires_at_ms } = open;
         OpenProposal { proposal, voters, stake, expires_at_ms }
     };
     let late_since_ms = summary.late_at_ms.filter(|it| state.get_head().timestamp_ms >= *it);
@@ -41,7 +42,9 @@ fn describe_governance(state: &Snapshot) -> GovernanceInfo {
             },
         ),
         min_stake: summary.min_stake,
-        pending_stake: Amount(state.iter_pending_set().map(|it| u128::from(it.stake.0)).sum()),
+        pending_stake: Amount(
+            state.list_pending_validators().iter().map(|member| u128::from(member.stake.0)).sum(),
+        ),
         unproven_stake: summary.unproven_stake,
         inactive_validators: summary.inactive_validators,
         departing_validators: summary.departing_validators,

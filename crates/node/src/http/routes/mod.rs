@@ -22,6 +22,7 @@ use axum::routing::get;
 use handoff_api::ApiError;
 use handoff_chain::Snapshot;
 use handoff_ledger::Ledger;
+use handoff_staking::Staking;
 use handoff_types::Height;
 use tower::Service;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
@@ -125,16 +126,21 @@ pub(super) async fn route_request(api: &Arc<Api>, router: &Router, request: Requ
     check_confirmed_history(api).and(result).into_response()
 }
 
-/// Returns the routes that read the application's state. Those of the ledger panic on any other.
+/// Returns the routes that read the application's state. Each panics on a state that lacks its module.
 fn build_application_router(state: &Snapshot) -> OpenApiRouter<Arc<Api>> {
-    if state.get_application::<Ledger>().is_none() {
-        return OpenApiRouter::new().routes(routes!(state::get_state_value));
+    let mut router = OpenApiRouter::new();
+    if Staking::find_in_snapshot(state).is_some() {
+        router = router.routes(routes!(governance::get_governance));
     }
-    OpenApiRouter::new()
+    if state.get_application::<Ledger>().is_none() {
+        return router
+            .routes(routes!(state::get_state_value))
+            .routes(routes!(state::get_state_proof));
+    }
+    router
         .routes(routes!(log::get_account))
         .routes(routes!(accounts::get_balance))
         .routes(routes!(accounts::get_balance_proof))
-        .routes(routes!(governance::get_governance))
 }
 
 pub(super) fn build_router(api: &Arc<Api>, state: &Snapshot) -> Router<Arc<Api>> {

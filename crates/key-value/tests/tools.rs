@@ -1,0 +1,60 @@
+//! The operator's commands on a chain of the store.
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use handoff_key_value::{Cluster, TIMEOUT, get_value};
+use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_handoff-key-value");
+
+fn run_command(directory: &Path, arguments: &str) -> Result<Value> {
+    let mut command = Command::new(PROGRAM);
+    let output =
+        command.current_dir(directory).args(arguments.split(' ')).arg("--json").output()?;
+    ensure!(output.status.success(), "`{arguments}` failed: {output:?}");
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chain_of_the_store_is_checked_exported_and_recovered() -> Result<()> {
+    let cluster = Cluster::start_nodes(Path::new(PROGRAM), 1500).await?;
+    let nodes = cluster.local.list_nodes();
+    cluster.put_values(&[("greeting".into(), "hello".into())]).await?;
+    cluster.wait_for_handoffs(1).await?;
+    let (directory, url) = (&nodes[0].directory, nodes[0].node.client.get_url());
+    assert_eq!(run_command(directory, &format!("state greeting --node {url}"))?["value"], "hello");
+    assert_eq!(run_command(directory, "config check")?["chain_name"], "key-value-demo");
+    cluster.local.stop_nodes().await?;
+    let upgrade = run_command(directory, "upgrade check")?;
+    assert_eq!(upgrade["stored_format_version"], upgrade["format_version"]);
+
+    // Half of the stake loses its data, so only a recovery restarts the chain.
+    for (node_index, node) in nodes.iter().enumerate() {
+        let flag = if node_index < 2 { " --intact" } else { "" };
+        if flag.is_empty() {
+            std::fs::remove_dir_all(&node.data_directory)?;
+        }
+        run_command(
+            &node.directory,
+            &format!("recover report --output ../{node_index}.json{flag}"),
+        )?;
+    }
+    let reports = "../0.json ../1.json ../2.json ../3.json";
+    let export =
+        run_command(directory, &format!("export --accept-loss --output-directory . {reports}"))?;
+    assert_eq!(export["log_size"], 1);
+    let plan = run_command(directory, &format!("recover plan {reports}"))?;
+    let plan_hash = plan["plan_hash"].as_str().unwrap_or_default();
+    for node in &nodes {
+        run_command(
+            &node.directory,
+            &format!("recover apply --accept-loss --plan-hash {plan_hash} {reports}"),
+        )?;
+    }
+    cluster.local.start_nodes(TIMEOUT).await?;
+    assert_eq!(get_value(&nodes[3].node.client, "greeting").await?.as_deref(), Some("hello"));
+    cluster.put_values(&[("greeting".into(), "recovered".into())]).await?;
+    cluster.local.check_processes()
+}
