@@ -92,12 +92,12 @@ pub trait CommittedState {
     /// Asks the application whether the transaction would get a log entry in this state.
     fn check_transaction(&self, transaction: &Transaction) -> Result<(), Refusal>;
 
-    /// See [`handoff_chain::Application::get_spending`].
+    /// See [`handoff_chain::Admission::get_spending`].
     fn get_spending(&self, _transaction: &Transaction) -> Option<Spending> {
         None
     }
 
-    /// See [`handoff_chain::Application::predict_rejection`].
+    /// See [`handoff_chain::Admission::predict_rejection`].
     fn predict_rejection(&self, _transaction: &Transaction) -> bool {
         false
     }
