@@ -46,7 +46,13 @@ PARAMETER_SIZES = {
     "min_round_timeout_ms": 8,
 }
 EXTENSION_SIZES = {"transaction_fee": 16, "requires_join_approval": 1, "has_stake_limits": 1}
-DEFAULT_EXTENSION: Json = {"transaction_fee": "0", "requires_join_approval": False, "has_stake_limits": True}
+DEFAULT_EXTENSION: Json = {
+    "transaction_fee": "0",
+    "requires_join_approval": False,
+    "has_stake_limits": True,
+    "account_fee": "0",
+}
+ACCOUNT_FEE_MARKER = b"\x02"
 FIXED_PARAMETERS = ("unbonding_period_ms", "trusting_period_ms", "max_expiry_ms")
 CONTRIBUTION_BYTES = 194
 
@@ -126,6 +132,8 @@ def encode_proposal(proposal: Json) -> bytes:
         return data + bytes.fromhex(proposal["account"]) + encode_integer(proposal["stake"])
     if proposal["type"] == "set_parameters":
         for name, size in (PARAMETER_SIZES | EXTENSION_SIZES).items():
+            if name == "has_stake_limits" and "account_fee" in proposal["changes"]:
+                data += ACCOUNT_FEE_MARKER + encode_integer(proposal["changes"]["account_fee"], 16)
             if name not in FIXED_PARAMETERS:
                 value = proposal["changes"].get(name)
                 data += b"\x00" if value is None else b"\x01" + encode_integer(value, size)
@@ -205,6 +213,8 @@ def encode_leaf(entry: Json, encoded_body: bytes) -> bytes:
         outcome = b"\x05" + encode_integer(entry["effective_epoch"]) if entry["vote"] == "passed" else b"\x04"
     elif "effective_epoch" in entry:
         outcome = b"\x01" + encode_integer(entry["effective_epoch"])
+    elif "account_fee" in entry:
+        outcome = b"\x06" + encode_integer(entry["account_fee"], 16)
     else:
         outcome = b"\x00"
     prefix = struct.pack("<QQQ", entry["position"], entry["epoch"], entry["timestamp_ms"])
@@ -233,7 +243,11 @@ def compute_genesis_hash(genesis: Json) -> bytes:
     data = encode_integer(spec["format_version"], 4) + encode_string(spec["chain_name"])
     data += encode_integer(spec["created_at_ms"])
     if (parameters := DEFAULT_EXTENSION | spec["parameters"]) != parameters | DEFAULT_EXTENSION:
-        data += bytes(8) + b"".join(encode_integer(parameters[name], size) for name, size in EXTENSION_SIZES.items())
+        data += bytes(8)
+        for name, size in EXTENSION_SIZES.items():
+            if name == "has_stake_limits" and int(parameters["account_fee"]):
+                data += ACCOUNT_FEE_MARKER + encode_integer(parameters["account_fee"], 16)
+            data += encode_integer(parameters[name], size)
     data += b"".join(encode_integer(spec["parameters"][name], size) for name, size in PARAMETER_SIZES.items())
     data += encode_integer(len(spec["validators"]), 4)
     for validator in spec["validators"]:

@@ -32,10 +32,13 @@ LATE_HANDOFF_AGE_MS = 5000
 MAX_UNBONDINGS_PER_EPOCH = 16
 FEE_ACCOUNT = "00" * 32
 MAX_VALIDATORS = 1024
+FREE_ACCOUNT_COUNT = 1_100_000
+ACCOUNTS_PER_SUPPLY = 10**10
 
 Outcome = tuple[str, str | None, int | None]
 AccountState = tuple[int, int, list[tuple[int, int]]]
 SUCCESS: Outcome = ("success", None, None)
+OVERDRAFT: Outcome = ("rejected", "insufficient_balance", None)
 
 
 def get_outcome(result: Json) -> Outcome:
@@ -54,6 +57,9 @@ class Replay:
         # For each epoch, its frozen sets before a drop, each with the position of that drop.
         self.superseded_sets: defaultdict[int, list[tuple[list[Json], int]]] = defaultdict(list)
         self.balances = defaultdict(int, {account: int(value) for account, value in run.balances.items()})
+        self.credited_accounts = set(run.balances)
+        # The log does not show the block in which the free accounts end, so the first payment does.
+        self.default_account_fee = 0
         self.unbondings: defaultdict[str, list[tuple[int, int]]] = defaultdict(list)
         self.pending = {v["account"]: v | {"keys": v["keys"]["keys"]} for v in run.genesis["spec"]["validators"]}
         # Accounts of the genesis have position -1.
@@ -182,10 +188,9 @@ class Replay:
             is_valid = verify_ed25519_signature(sender, message, signature)
             findings.require("PROOF", is_valid, "invalid transaction signature")
         if not self.charge_fee(entry):
-            expected: Outcome = "rejected", "insufficient_balance", None
-            findings.require_equal("SUPPLY", "outcome without the fee", expected, actual)
+            findings.require_equal("SUPPLY", "outcome without the fee", OVERDRAFT, actual)
         elif is_transfer:
-            expected = self.execute_transfer(sender, action["recipient"], int(action["amount"]))
+            expected = self.execute_paid_transfer(entry)
             if expected == SUCCESS:
                 self.first_credit_positions.setdefault(action["recipient"], position)
             if expected != actual:
@@ -230,9 +235,30 @@ class Replay:
         if (reported_fee := entry.get("fee", "0")) is None:
             has_upgrade = any(fault.kind.startswith("upgrade_") for fault in self.run.faults)
             self.findings.require("SUPPLY", has_upgrade, "fee is null, but no earlier release has run")
-        elif not is_paid or int(reported_fee) != fee:
-            self.findings.require_equal("SUPPLY", "fee and its payment", (fee, True), (int(reported_fee), is_paid))
+        else:
+            expected = int(entry.get("account_fee", fee)), True
+            if (actual := (int(reported_fee), is_paid)) != expected:
+                self.findings.require_equal("SUPPLY", "fee and its payment", expected, actual)
         return is_paid
+
+    def execute_paid_transfer(self, entry: Json) -> Outcome:
+        """Executes a transfer whose sender has paid the transaction fee, and charges the rest of an account fee."""
+        sender, action = entry["transaction"]["body"]["sender"], entry["transaction"]["body"]["action"]
+        recipient, amount, remaining_fee = action["recipient"], int(action["amount"]), 0
+        fee, account_fee = int(self.parameters["transaction_fee"]), int(self.parameters["account_fee"])
+        if recipient not in self.credited_accounts:
+            has_free_accounts = len(self.credited_accounts) < len(self.run.balances) + FREE_ACCOUNT_COUNT
+            if "account_fee" in entry and not (account_fee or self.default_account_fee or has_free_accounts):
+                self.default_account_fee = -(-self.compute_supply() // ACCOUNTS_PER_SUPPLY)
+            remaining_fee = max((account_fee or self.default_account_fee) - fee, 0)
+        if self.balances[sender] < amount + remaining_fee:
+            return OVERDRAFT
+        expected_fee = str(fee + remaining_fee) if remaining_fee else None
+        if entry.get("account_fee") != expected_fee:
+            self.findings.require_equal("SUPPLY", "account_fee", expected_fee, entry.get("account_fee"))
+        if remaining_fee:
+            self.execute_transfer(sender, FEE_ACCOUNT, remaining_fee)
+        return self.execute_transfer(sender, recipient, amount)
 
     def execute_stake_change(self, entry: Json, effective_epoch: int) -> None:
         """Applies an accepted stake change."""
@@ -374,7 +400,8 @@ class Replay:
 
     def execute_transfer(self, sender: str, recipient: str, amount: int) -> Outcome:
         if self.balances[sender] < amount:
-            return "rejected", "insufficient_balance", None
+            return OVERDRAFT
+        self.credited_accounts.add(recipient)
         self.balances[sender] -= amount
         self.balances[recipient] += amount
         return SUCCESS

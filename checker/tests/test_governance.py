@@ -29,16 +29,20 @@ def read_vectors(name: str) -> Json:
     return cast(Json, json.loads((VECTORS_DIRECTORY / name).read_text()))
 
 
-def replay_log(steps: list[tuple[int, Json, Json]], timestamp_ms: int, transcript_log_size: int) -> Replay:
+def replay_log(
+    steps: list[tuple[int, Json, Json]], timestamp_ms: int, transcript_log_size: int, account_fee: int = 0
+) -> Replay:
     """Each step is the index of a sender, its action, and the fields of its successful outcome."""
     genesis = read_vectors("genesis.json")
     spec = genesis["spec"]
     spec["validators"] = [spec["validators"][0] | {"account": account, "stake": "100"} for account in ACCOUNTS]
     spec["parameters"]["epoch_duration_ms"] = FREEZE_MS
+    spec["parameters"]["account_fee"] = str(account_fee)
+    balances = {ACCOUNTS[0]: "100"} if account_fee else {}
     epoch = {"epoch": 0, "phase": "key_committed", "start_timestamp_ms": 0, "freeze_timestamp_ms": FREEZE_MS}
     epoch["freeze_position"] = transcript_log_size
     handoff = {"message": struct.pack("<220xQ72x", transcript_log_size).hex()}
-    run = SimpleNamespace(genesis=genesis, balances={}, epochs=[epoch], handoffs=[handoff], faults=[])
+    run = SimpleNamespace(genesis=genesis, balances=balances, epochs=[epoch], handoffs=[handoff], faults=[])
     replay, entries = Replay(cast(Run, run), Findings(), {}), []
     for position, (sender, action, outcome) in enumerate(steps):
         transaction = encoding.sign_action(replay.chain_id, KEYS[sender], action, position, 9000)
@@ -50,13 +54,25 @@ def replay_log(steps: list[tuple[int, Json, Json]], timestamp_ms: int, transcrip
     return replay
 
 
-def test_encodings_match_the_vectors() -> None:
-    vectors, genesis = read_vectors("governance.json"), read_vectors("genesis.json")
+@pytest.mark.parametrize("file_name", ["governance.json", "account_fee.json"])
+def test_encodings_match_the_vectors(file_name: str) -> None:
+    vectors, genesis = read_vectors(file_name), read_vectors("genesis.json")
     for vector in vectors["entries"]:
         body = encoding.encode_body(vector["entry"]["transaction"]["body"])
         assert encoding.encode_leaf(vector["entry"], body).hex() == vector["leaf"]
     genesis["spec"]["parameters"] = vectors["parameters"]
     assert encoding.compute_genesis_hash(genesis).hex() == vectors["genesis_hash"]
+
+
+def test_exactly_the_first_transfer_to_an_account_pays_the_account_fee() -> None:
+    transfer = {"type": "transfer", "recipient": "ab" * 32, "amount": "5", "reference": ""}
+    paid: Json = {"account_fee": "30", "fee": "30"}
+    replay = replay_log([(0, transfer, paid), (0, transfer, {})], 0, 2, account_fee=30)
+    assert (replay.findings.messages, replay.balances[ACCOUNTS[0]]) == ([], 60)
+    for first, second in (({}, {}), (paid, paid), ({"account_fee": "30"}, {})):
+        replay = replay_log([(0, transfer, first), (0, transfer, second)], 0, 2, account_fee=30)
+        assert "fee" in replay.findings.messages[0]
+    assert "transfer outcome" in replay_log([(0, transfer, paid)], 0, 1, account_fee=96).findings.messages[0]
 
 
 def test_drop_is_valid_only_in_a_late_handoff_before_its_transcript() -> None:

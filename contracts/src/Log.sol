@@ -27,8 +27,10 @@ library Log {
 
     uint256 private constant ACTION_OFFSET = 72;
     uint256 private constant REFERENCE_OFFSET = 125;
-    /// The transaction's signature and the outcome `transferred`.
-    uint256 private constant TRAILER_BYTES = 65;
+    uint256 private constant SIGNATURE_BYTES = 64;
+    /// The outcome `account_created` has this tag and a fee of 16 bytes. `transferred` is the byte 0.
+    bytes1 private constant ACCOUNT_CREATED_TAG = 0x06;
+    uint256 private constant ACCOUNT_CREATED_BYTES = 17;
 
     /// @notice Reverts unless `leaf` is in the log at its own position.
     function verifyInclusion(bytes calldata leaf, bytes32[] calldata proof, uint64 logSize, bytes32 logRoot)
@@ -83,10 +85,11 @@ library Log {
     function parseTransfer(bytes calldata leaf) internal pure returns (Transfer memory) {
         if (leaf.length < REFERENCE_OFFSET || leaf[ACTION_OFFSET] != 0) revert NotTransferred();
         uint256 referenceEnd = REFERENCE_OFFSET + uint32(leaf.readUint64(REFERENCE_OFFSET - 4));
-        // A rejection is two bytes long, and its second byte may be zero.
-        if (leaf.length != referenceEnd + TRAILER_BYTES || leaf[leaf.length - 1] != 0) {
-            revert NotTransferred();
-        }
+        uint256 outcomeOffset = referenceEnd + SIGNATURE_BYTES;
+        bool isSuccess = leaf.length == outcomeOffset + 1
+            ? leaf[outcomeOffset] == 0
+            : leaf.length == outcomeOffset + ACCOUNT_CREATED_BYTES && leaf[outcomeOffset] == ACCOUNT_CREATED_TAG;
+        if (!isSuccess) revert NotTransferred();
         return Transfer({
             position: leaf.readUint64(0),
             epoch: leaf.readUint64(8),

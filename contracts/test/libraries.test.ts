@@ -4,7 +4,12 @@ import { test } from "node:test";
 import { VerificationError } from "@handoff/client";
 import { stringToHex } from "viem";
 
-import { getItem, logVectors, signatureVectors } from "@handoff/client/test-vectors";
+import {
+  getItem,
+  logVectors,
+  readVectorFile,
+  signatureVectors,
+} from "@handoff/client/test-vectors";
 import { encodePoints } from "../relayer/calldata.js";
 import { compileContract } from "../tools/compiler.js";
 import { DeployedContract } from "../tools/evm.js";
@@ -75,7 +80,8 @@ test("inclusion proofs lead to their roots", async () => {
 });
 
 test("only successful transfers parse", async () => {
-  for (const { entry, leaf } of logVectors.entries) {
+  const { entries } = JSON.parse(readVectorFile("account_fee.json")) as typeof logVectors;
+  for (const { entry, leaf } of [...logVectors.entries, ...entries]) {
     const { sender, action } = entry.transaction.body;
     const result = callHarness("parseTransfer", `0x${leaf}`);
     if (action.type !== "transfer" || entry.outcome !== "success") {

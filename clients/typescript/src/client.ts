@@ -45,6 +45,8 @@ export interface PrefixReceipt extends Receipt {
 export interface AccountInfo {
   account: Hex;
   balance: string;
+  /** Present if the account does not exist, and the transfer that creates it pays this as its fee. */
+  account_fee?: string;
   log_size: number;
 }
 

@@ -12,7 +12,7 @@ import {
   hashTagged,
   parseJsonFile,
 } from "./encoding.js";
-import type { ParameterChanges } from "./proposal.js";
+import { type ParameterChanges, encodeAccountFee } from "./proposal.js";
 import {
   type ProvenKeys,
   computeChainId,
@@ -48,7 +48,10 @@ export interface Genesis {
     chain_name: string;
     created_at_ms: number;
     parameters: Partial<Record<(typeof PARAMETERS)[number][0], number | string>> &
-      Pick<ParameterChanges, "transaction_fee" | "requires_join_approval" | "has_stake_limits">;
+      Pick<
+        ParameterChanges,
+        "transaction_fee" | "requires_join_approval" | "has_stake_limits" | "account_fee"
+      >;
     validators: { account: Hex; stake: string; keys: ProvenKeys; address: string }[];
     balances_hash: Hex;
     application?: string | null;
@@ -82,19 +85,29 @@ function encodeValidators(
   );
 }
 
-/** These three parameters are encoded, after eight zero bytes, only if one is not the default. */
+/** These four parameters are encoded, after eight zero bytes, only if one is not the default. */
 function encodeParameterExtension(parameters: Genesis["spec"]["parameters"]): Uint8Array[] {
   const {
     transaction_fee = "0",
     requires_join_approval = false,
     has_stake_limits = true,
+    account_fee = "0",
   } = parameters;
   const fee = encodeInteger("transaction_fee", transaction_fee, 16);
-  if (BigInt(transaction_fee) === 0n && !requires_join_approval && has_stake_limits) return [];
+  const hasAccountFee = BigInt(account_fee) !== 0n;
+  if (
+    BigInt(transaction_fee) === 0n &&
+    !requires_join_approval &&
+    has_stake_limits &&
+    !hasAccountFee
+  )
+    return [];
   return [
     new Uint8Array(8),
     fee,
-    Uint8Array.of(Number(requires_join_approval), Number(has_stake_limits)),
+    Uint8Array.of(Number(requires_join_approval)),
+    ...encodeAccountFee(hasAccountFee ? account_fee : undefined),
+    Uint8Array.of(Number(has_stake_limits)),
   ];
 }
 

@@ -10,6 +10,7 @@ const OUTCOME_TYPES = [
   "displaced",
   "vote_recorded",
   "proposal_passed",
+  "account_created",
 ] as const;
 const REJECTIONS = [
   "insufficient_balance",
@@ -36,7 +37,14 @@ export type Rejection = (typeof REJECTIONS)[number];
 
 /** A rejected transaction is in the log too, and has a valid receipt: check `outcome`. */
 export type Outcome =
-  | { outcome: "success"; effective_epoch?: number; displaced?: Hex; vote?: "recorded" | "passed" }
+  | {
+      outcome: "success";
+      effective_epoch?: number;
+      displaced?: Hex;
+      vote?: "recorded" | "passed";
+      /** What a transfer that created its recipient paid instead of the lower transaction fee. */
+      account_fee?: string;
+    }
   | { outcome: "rejected"; reason: Rejection };
 
 export type Commit = Outcome & { id: Hex; position: number; epoch: number };
@@ -84,6 +92,8 @@ function readOutcome(reader: Reader): Outcome {
       return { outcome: "success", vote: "recorded" };
     case "proposal_passed":
       return { outcome: "success", effective_epoch: reader.readNumber(), vote: "passed" };
+    case "account_created":
+      return { outcome: "success", account_fee: String(reader.readInteger(16)) };
   }
 }
 

@@ -31,6 +31,7 @@ export interface ParameterChanges {
   transaction_fee?: string;
   requires_join_approval?: boolean;
   has_stake_limits?: boolean;
+  account_fee?: string;
 }
 
 /** The changeable parameters in encoding order: name, size in bytes and JSON type. */
@@ -47,6 +48,15 @@ const CHANGE_FIELDS = [
   ["requires_join_approval", 1, "boolean"],
   ["has_stake_limits", 1, "boolean"],
 ] as const;
+
+/** Precedes an `account_fee`, which is encoded before `has_stake_limits` only if it is present. */
+const ACCOUNT_FEE_MARKER = 2;
+
+export function encodeAccountFee(fee: string | undefined): Uint8Array[] {
+  return fee === undefined
+    ? []
+    : [Uint8Array.of(ACCOUNT_FEE_MARKER), encodeInteger("account_fee", fee, 16)];
+}
 
 /** `accounts` has 1 to 32 items, in increasing order. */
 export type Proposal =
@@ -77,26 +87,37 @@ function readAccounts(reader: Reader): Hex[] {
   return reader.readHex(32 * reader.readNumber(4)).match(/.{64}/g) ?? [];
 }
 
-function encodeChanges(changes: ParameterChanges): Uint8Array[] {
+function encodeChanges({ account_fee, ...changes }: ParameterChanges): Uint8Array[] {
   const unknownName = Object.keys(changes).find((key) => CHANGE_FIELDS.every(([it]) => it !== key));
   if (unknownName !== undefined) {
     throw createMalformedError(`${unknownName} is not a parameter that can change`);
   }
   return CHANGE_FIELDS.flatMap(([name, size]) => {
     const value = changes[name];
-    if (value === undefined) return [Uint8Array.of(0)];
+    const prefix = name === "has_stake_limits" ? encodeAccountFee(account_fee) : [];
+    if (value === undefined) return [...prefix, Uint8Array.of(0)];
     const integer = typeof value === "boolean" ? Number(value) : value;
-    return [Uint8Array.of(1), encodeInteger(name, integer, size)];
+    return [...prefix, Uint8Array.of(1), encodeInteger(name, integer, size)];
   });
 }
 
 function readChanges(reader: Reader): ParameterChanges {
   const readBoolean = () => reader.readVariant([false, true]);
-  const entries = CHANGE_FIELDS.flatMap(([name, size, type]): [string, unknown][] => {
-    if (!readBoolean()) return [];
-    if (type === "boolean") return [[name, readBoolean()]];
-    return [[name, type === "string" ? String(reader.readInteger(size)) : reader.readNumber(size)]];
-  });
+  const entries: [string, unknown][] = [];
+  for (const [name, size, type] of CHANGE_FIELDS) {
+    const tag =
+      name === "has_stake_limits"
+        ? reader.readVariant([false, true, "account_fee"] as const)
+        : readBoolean();
+    if (tag === "account_fee") entries.push([tag, String(reader.readInteger(16))]);
+    if (!(tag === "account_fee" ? readBoolean() : tag)) continue;
+    if (type === "boolean") entries.push([name, readBoolean()]);
+    else
+      entries.push([
+        name,
+        type === "string" ? String(reader.readInteger(size)) : reader.readNumber(size),
+      ]);
+  }
   return Object.fromEntries(entries);
 }
 

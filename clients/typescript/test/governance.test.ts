@@ -6,22 +6,25 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import * as handoff from "../src/index.js";
 import { readVectorFile, transactionVectors } from "./fixtures.js";
 
-const vectors = JSON.parse(readVectorFile("governance.json")) as {
+interface Vectors {
   chain_id: string;
   entries: { entry: handoff.LogEntry; leaf: string }[];
   parameters: handoff.Genesis["spec"]["parameters"];
   genesis_hash: string;
-};
+}
+
+const files = ["governance.json", "account_fee.json"].map(
+  (name) => JSON.parse(readVectorFile(name)) as Vectors,
+);
 const seed = hexToBytes(transactionVectors.sender_seed);
 
 test("withdrawals, owner changes and votes are signed and decoded", () => {
-  for (const { entry, leaf } of vectors.entries) {
-    assert.deepEqual(handoff.decodeLogEntry(vectors.chain_id, leaf), entry);
-    const { transaction } = entry;
-    assert.deepEqual(
-      handoff.signTransaction(vectors.chain_id, seed, transaction.body),
-      transaction,
-    );
+  for (const { chain_id, entries } of files) {
+    for (const { entry, leaf } of entries) {
+      assert.deepEqual(handoff.decodeLogEntry(chain_id, leaf), entry);
+      const { transaction } = entry;
+      assert.deepEqual(handoff.signTransaction(chain_id, seed, transaction.body), transaction);
+    }
   }
 });
 
@@ -34,16 +37,18 @@ test("a proposal with repeated accounts or a fixed parameter is not signed", () 
   for (const proposal of proposals) {
     const action = { type: "vote", proposal } as const;
     const body = { sender, nonce: "0", expires_at_ms: 1, action };
-    assert.throws(() => handoff.signTransaction(vectors.chain_id, seed, body), {
+    assert.throws(() => handoff.signTransaction(transactionVectors.chain_id, seed, body), {
       code: "malformed",
     });
   }
 });
 
-test("the genesis hash covers the fee and the join approval", () => {
+test("the genesis hash covers the fees and the join approval", () => {
   const genesis = handoff.parseGenesis(readVectorFile("genesis.json"));
-  genesis.spec.parameters = vectors.parameters;
-  assert.equal(handoff.computeGenesisHash(genesis), vectors.genesis_hash);
+  for (const vectors of files) {
+    genesis.spec.parameters = vectors.parameters;
+    assert.equal(handoff.computeGenesisHash(genesis), vectors.genesis_hash);
+  }
 });
 
 test("a bound signature has the vector's bytes and id, and is valid only for its genesis", () => {

@@ -53,6 +53,9 @@ pub struct GovernanceInfo {
     /// The parameters of `epoch`. Those of genesis may be outdated.
     pub parameters: Parameters,
     pub scheduled_parameters: Vec<ScheduledParameters>,
+    /// What a transfer to a new account pays now. It is omitted unless it exceeds the transaction fee.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub account_fee: Option<Amount>,
     /// The first epoch that requires signatures to cover the genesis hash, once that vote has passed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bound_signature_epoch: Option<Epoch>,

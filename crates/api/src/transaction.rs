@@ -47,12 +47,16 @@ pub struct Commit {
     /// Present for a successful vote or retraction.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vote: Option<VoteResult>,
+    /// Present if a transfer created its recipient, and paid this instead of the lower transaction
+    /// fee. It equals the entry's `fee`, and a receipt proves it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub account_fee: Option<Amount>,
 }
 
 impl Commit {
     pub fn new(id: TransactionId, position: Position, epoch: Epoch, outcome: Outcome) -> Self {
         let (effective_epoch, reason, displaced, vote) = match outcome {
-            Outcome::Transferred => (None, None, None, None),
+            Outcome::Transferred | Outcome::AccountCreated { .. } => (None, None, None, None),
             Outcome::StakeChanged { effective_epoch } => (Some(effective_epoch), None, None, None),
             Outcome::Rejected(reason) => (None, Some(reason), None, None),
             Outcome::Displaced { effective_epoch, account } => {
@@ -63,8 +67,12 @@ impl Commit {
                 (Some(effective_epoch), None, None, Some(VoteResult::Passed))
             }
         };
+        let account_fee = match outcome {
+            Outcome::AccountCreated { account_fee } => Some(account_fee),
+            _ => None,
+        };
         let outcome = reason.map_or(OutcomeKind::Success, |_| OutcomeKind::Rejected);
-        Self { id, position, epoch, outcome, effective_epoch, reason, displaced, vote }
+        Self { id, position, epoch, outcome, effective_epoch, reason, displaced, vote, account_fee }
     }
 
     pub fn from_entry(chain_id: &ChainId, entry: &LogEntry) -> Self {
@@ -81,7 +89,9 @@ impl Commit {
             (_, Some(effective_epoch), _, Some(_)) => Outcome::ProposalPassed { effective_epoch },
             (_, Some(effective_epoch), ..) => Outcome::StakeChanged { effective_epoch },
             (.., Some(_)) => Outcome::VoteRecorded,
-            _ => Outcome::Transferred,
+            _ => (self.account_fee).map_or(Outcome::Transferred, |account_fee| {
+                Outcome::AccountCreated { account_fee }
+            }),
         }
     }
 }
@@ -189,6 +199,7 @@ impl<'de> Deserialize<'de> for Entry {
             reason: Option<Rejection>,
             displaced: Option<AccountId>,
             vote: Option<VoteResult>,
+            account_fee: Option<Amount>,
             timestamp_ms: u64,
             transaction: Transaction,
             #[serde(default = "get_zero_fee")]
@@ -203,12 +214,22 @@ impl<'de> Deserialize<'de> for Entry {
             reason,
             displaced,
             vote,
+            account_fee,
             timestamp_ms,
             transaction,
             fee,
         } = Fields::deserialize(deserializer)?;
-        let commit =
-            Commit { id, position, epoch, outcome, effective_epoch, reason, displaced, vote };
+        let commit = Commit {
+            id,
+            position,
+            epoch,
+            outcome,
+            effective_epoch,
+            reason,
+            displaced,
+            vote,
+            account_fee,
+        };
         Ok(Self { commit, timestamp_ms, transaction, fee })
     }
 }
@@ -262,6 +283,10 @@ pub struct AccountInfo {
     /// The actions for which it has a free entry now. It is omitted if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub free_actions: Vec<FreeAction>,
+    /// Present if the account does not exist, and the transfer that creates it pays this instead of the
+    /// lower transaction fee.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub account_fee: Option<Amount>,
     pub log_size: u64,
     pub epoch: Epoch,
     pub height: Height,

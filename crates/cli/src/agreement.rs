@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use handoff_client::get_unix_time_ms;
 use handoff_client::verifier::MAX_CLOCK_DRIFT_MS;
+use handoff_ledger::compute_default_account_fee;
 use handoff_node::files::{self, FileError};
 use handoff_types::{
     AccountId, Amount, BalancesHasher, GenesisSpec, Hash, Parameters, Registration,
@@ -52,6 +53,15 @@ impl Balances {
             refuse_duplicate(path, |account| seed.hash_one(account) == run[0])?;
         }
         Ok(Self { hash: hasher.finish(), account_count: fingerprints.len(), total })
+    }
+
+    /// Fills in the ledger's default account fee, unless the transaction fee covers it. A new chain thus
+    /// has no free accounts that one sender could use up.
+    pub fn complete_parameters(&self, parameters: &mut Parameters, validators: &[Registration]) {
+        let default_fee = compute_default_account_fee(Amount(self.total.0 + sum_stake(validators)));
+        if parameters.account_fee.0 == 0 && parameters.transaction_fee < default_fee {
+            parameters.account_fee = default_fee;
+        }
     }
 }
 
@@ -99,6 +109,13 @@ fn compare_fields(path: &Path, expected: &Value, actual: &Value) -> Result<()> {
     Err(Exit::VerificationFailed.create_error(FileError::new(path, cause)))
 }
 
+fn check_balances(path: &Path, spec: &GenesisSpec) -> Result<Balances> {
+    let balances = Balances::read_proposal(path, &spec.validators)?;
+    let [expected, actual] =
+        [balances.hash, spec.balances_hash].map(|hash| json!({ "balances_hash": hash }));
+    compare_fields(path, &expected, &actual).map(|()| balances)
+}
+
 impl Expectations {
     /// Without `--balances`, checks the file at `path` if it exists.
     pub fn with_default_balances(self, path: PathBuf) -> Self {
@@ -118,15 +135,20 @@ impl Expectations {
             let actual = spec.validators.iter().find(|member| member.account == expected.account);
             compare_fields(path, &json!(expected), &json!(actual))?;
         }
+        let balances =
+            self.balances.as_deref().map(|path| check_balances(path, spec)).transpose()?;
         if let Some(path) = &self.parameters {
-            let expected: Parameters = files::read_toml(path)?;
+            let mut expected: Parameters = files::read_toml(path)?;
+            // Only the balances determine the default account fee, and an earlier release omitted it.
+            if expected.account_fee.0 == 0 && spec.parameters.account_fee.0 > 0 {
+                match &balances {
+                    Some(balances) => balances.complete_parameters(&mut expected, &spec.validators),
+                    None => expected.account_fee = spec.parameters.account_fee,
+                }
+            }
             compare_fields(path, &json!(expected), &json!(spec.parameters))?;
         }
-        let Some(path) = &self.balances else { return Ok(None) };
-        let balances = Balances::read_proposal(path, &spec.validators)?;
-        let [expected, actual] =
-            [balances.hash, spec.balances_hash].map(|hash| json!({ "balances_hash": hash }));
-        compare_fields(path, &expected, &actual).map(|()| Some(balances))
+        Ok(balances)
     }
 
     /// Returns the options whose absence left a part of the specification unchecked.

@@ -97,7 +97,7 @@ pub fn read_json_files<T: DeserializeOwned>(paths: &[PathBuf]) -> Result<Vec<T>,
     paths.iter().map(|path| files::read_json_object(path)).collect()
 }
 
-/// No fee suits every supply, and 0 lets any account fill blocks and the nodes' memory. So the
+/// No fee suits every supply, and 0 lets any account fill blocks. So the
 /// ledger's fee has no default.
 fn read_parameters(path: Option<&Path>, is_ledger: bool) -> Result<Parameters> {
     #[derive(Default, serde::Deserialize)]
@@ -109,7 +109,7 @@ fn read_parameters(path: Option<&Path>, is_ledger: bool) -> Result<Parameters> {
     if is_ledger && transaction_fee.is_none() {
         return Err(Exit::InvalidInput.create_error(format!(
             "{} must set transaction_fee, as in `transaction_fee = \"1\"`. With \"0\", any account \
-             can fill blocks and create millions of accounts at no cost",
+             can fill blocks at no cost",
             path.map_or("a --parameters file".into(), Path::to_string_lossy)
         )));
     }
@@ -220,7 +220,10 @@ impl Command {
                 let validators = read_json_files(&registrations)?;
                 let balances = Balances::read_proposal(&balances, &validators)?;
                 let application = application.or(program.get_application_name());
-                let parameters = read_parameters(parameters.as_deref(), application.is_none())?;
+                let mut parameters = read_parameters(parameters.as_deref(), application.is_none())?;
+                if application.is_none() {
+                    balances.complete_parameters(&mut parameters, &validators);
+                }
                 let spec = GenesisSpec {
                     format_version: GENESIS_FORMAT_VERSION,
                     application,

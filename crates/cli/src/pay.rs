@@ -1,5 +1,6 @@
 //! `handoff pay`, which pays each row of a CSV file exactly once. [`plan`] has the argument.
 
+mod cost;
 mod journal;
 mod payer;
 mod plan;
@@ -18,8 +19,9 @@ use handoff_types::{
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use self::cost::Cost;
 use self::journal::Journal;
-use self::payer::{Ending, Payer, Submitter, check_balance};
+use self::payer::{Ending, Payer, Submitter};
 use self::plan::Plan;
 use self::reader::ChainReader;
 use crate::exit::{Exit, ReportedFailure};
@@ -122,7 +124,9 @@ impl Pay {
         if self.journal.try_exists()? {
             return Ok(());
         }
-        check_balance(payments.iter(), &state).context("nothing was signed")?;
+        if let Some(shortage) = Cost::new(payments.iter(), &state).find_shortage(reader).await? {
+            return Err(shortage.context("nothing was signed"));
+        }
         let period_ms = state.max_expiry_ms.min(DEFAULT_EXPIRY.as_millis() as u64);
         let plan = Plan {
             genesis_hash,
@@ -147,10 +151,14 @@ impl Pay {
         let mut reader = ChainReader(self.nodes.select_chain()?);
         if self.dry_run {
             let state = reader.fetch_state(&sender).await?;
+            let cost = Cost::new(file.payments.iter(), &state);
+            let account_fee_count = cost.count_new_accounts(&reader).await?;
             return output.print_result(&json!({
                 "row_count": row_count,
-                "total_with_fees": check_balance(file.payments.iter(), &state)?,
+                "total_with_fees": cost.check_balance(account_fee_count)?,
                 "fee": state.fee,
+                "account_fee": state.account_fee,
+                "account_fee_count": account_fee_count,
                 "sender_balance": state.account.balance,
             }));
         }

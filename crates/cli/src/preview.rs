@@ -37,7 +37,13 @@ pub async fn preview_transaction(
     let governance = nodes.query(async |node| node.get_governance().await).await?;
     let is_free =
         body.action.get_free_action().is_some_and(|action| account.free_actions.contains(&action));
-    let fee = if is_free { Amount(0) } else { governance.parameters.transaction_fee };
+    let mut fee = if is_free { Amount(0) } else { governance.parameters.transaction_fee };
+    if let Action::Transfer { recipient, .. } = &body.action
+        && governance.account_fee.is_some()
+    {
+        let recipient = nodes.query(async |node| node.get_account(recipient).await).await?;
+        fee = recipient.account_fee.unwrap_or(fee);
+    }
     let amount = match body.action {
         Action::Transfer { amount, .. } => amount,
         Action::Join { stake, .. } | Action::SetStake { stake } => {

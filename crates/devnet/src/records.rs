@@ -71,6 +71,7 @@ enum OutcomeForm {
     Displaced { effective_epoch: Epoch, account: handoff_types::AccountId },
     VoteRecorded,
     ProposalPassed { effective_epoch: Epoch },
+    AccountCreated { account_fee: handoff_types::Amount },
 }
 
 #[derive(

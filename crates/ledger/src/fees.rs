@@ -67,6 +67,9 @@ impl Ledger {
         context: &ExecutionContext,
         entry: &LogEntry,
     ) -> Option<Amount> {
+        if let Outcome::AccountCreated { account_fee } = entry.outcome {
+            return Some(account_fee);
+        }
         let fee = self.find_epoch_fee(context, entry.epoch)?;
         match self.records.fees.first_position {
             _ if fee.0 == 0 => Some(fee),

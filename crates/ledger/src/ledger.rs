@@ -90,7 +90,9 @@ impl Execution for Ledger {
         if context.has_feature(Feature::MembershipScopedRecords) {
             self.migrate_to_revision_4(context.epoch_state);
         }
-        if context.has_feature(Feature::AccountGrowthLimit) {
+        if context.has_feature(Feature::AccountFee) {
+            self.update_default_account_fee(context);
+        } else if context.has_feature(Feature::AccountGrowthLimit) {
             self.update_initial_account_count(context);
         }
         self.staking.begin_block(context, &mut self.accounts);
@@ -131,9 +133,7 @@ impl Ledger {
         let Action::Transfer { recipient, amount, .. } = action else {
             return self.staking.execute_action(context, &mut self.accounts, sender, action);
         };
-        self.accounts.debit_account(sender, *amount)?;
-        self.accounts.credit_account(recipient, *amount);
-        Ok(Outcome::Transferred)
+        self.execute_transfer(context, sender, recipient, *amount)
     }
 }
 
@@ -154,15 +154,19 @@ impl StakeFunds for Accounts {
 impl Admission for Ledger {
     /// Covers only transfers. Other actions may be free, and their number in a block is limited.
     fn get_spending(&self, context: &ExecutionContext, body: &TransactionBody) -> Option<Spending> {
-        let (Action::Transfer { amount, .. }, fee @ 1..) =
+        let (Action::Transfer { recipient, amount, .. }, fee @ 1..) =
             (&body.action, context.parameters.transaction_fee.0)
         else {
             return None;
         };
         let balance_after_fee =
             Amount(self.accounts.get_balance(&body.sender).0.saturating_sub(fee));
-        // A transfer above the balance is rejected, and pays only the fee.
-        let paid_amount = if *amount <= balance_after_fee { amount.0 } else { 0 };
+        let remaining_fee =
+            self.find_recipient_fee(context, recipient).map_or(0, |total| total.0 - fee);
+        // A transfer above the balance is rejected, and pays only the transaction fee.
+        let paid_amount = (amount.0.checked_add(remaining_fee))
+            .filter(|sum| *sum <= balance_after_fee.0)
+            .unwrap_or(0);
         Some(Spending { max_debit: Amount(paid_amount + fee), balance_after_fee })
     }
 

@@ -6,6 +6,7 @@ mod growth;
 mod history;
 mod ledger;
 mod legacy;
+mod legacy_growth;
 mod paid_entries;
 mod queries;
 #[cfg(feature = "testing")]
@@ -13,6 +14,7 @@ pub mod testing;
 mod value;
 
 pub use fees::FEE_ACCOUNT;
+pub use growth::compute_default_account_fee;
 pub use handoff_staking::{GovernanceSummary, OpenProposal, Unbonding};
 pub use history::{RewindError, prove_balance, rewind_balance};
 pub use ledger::{Ledger, LedgerError};

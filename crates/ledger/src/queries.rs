@@ -25,6 +25,9 @@ pub trait LedgerQueries {
 
     fn get_balance(&self, account: &AccountId) -> Amount;
 
+    /// Returns what a transfer to a new account pays now, if that exceeds the transaction fee.
+    fn find_account_fee(&self) -> Option<Amount>;
+
     /// Scans the unreleased stake decreases of all validators.
     fn get_account(&self, account: &AccountId) -> Account;
 
@@ -64,6 +67,10 @@ impl LedgerQueries for Snapshot {
         get_ledger(self).accounts.get_balance(account)
     }
 
+    fn find_account_fee(&self) -> Option<Amount> {
+        get_ledger(self).find_account_fee(&self.get_context())
+    }
+
     fn get_account(&self, account: &AccountId) -> Account {
         let releases =
             get_ledger(self).staking.iter_unreleased().filter(|it| it.account == *account);
@@ -100,9 +107,16 @@ impl LedgerQueries for Snapshot {
     }
 
     fn compute_supply(&self) -> Amount {
-        let Ledger { accounts, staking, .. } = get_ledger(self);
+        get_ledger(self).compute_supply()
+    }
+}
+
+impl Ledger {
+    /// The block's cache of balances must be empty.
+    pub(crate) fn compute_supply(&self) -> Amount {
+        let Self { accounts, staking, .. } = self;
         let balances = accounts.build_balances().iter_rows().map(|(_, balance)| balance.0);
-        let stakes = (self.iter_pending_set().map(|member| member.stake))
+        let stakes = (staking.get_state().pending_set.values().map(|member| member.stake))
             .chain(staking.iter_unreleased().map(|release| release.stake));
         Amount(balances.chain(stakes.map(|stake| stake.0.into())).sum())
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_staking::StakingState;
+use handoff_types::Amount;
 
 use crate::fees::Fees;
 use crate::paid_entries::PaidEntries;
@@ -16,8 +17,10 @@ pub struct Records {
     pub paid_entries: PaidEntries,
     /// Whether a block of revision 4 has completed the migration of the owners.
     pub has_migrated_owners: bool,
-    /// The number of accounts at the first block of revision 4 since the fee is 0.
+    /// The number of accounts after which the free ones are counted.
     pub initial_account_count: Option<u64>,
+    /// The account fee while that parameter is 0. It is set once the free accounts are used.
+    pub default_account_fee: Option<Amount>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -41,7 +44,13 @@ impl LedgerValue {
             pending_changes,
             bound_signature_epoch,
         } = staking;
-        let Records { fees, paid_entries, has_migrated_owners, initial_account_count } = records;
+        let Records {
+            fees,
+            paid_entries,
+            has_migrated_owners,
+            initial_account_count,
+            default_account_fee,
+        } = records;
         Ok(vec![
             borsh::to_vec(governance)?,
             borsh::to_vec(owner_lock_ends_ms)?,
@@ -53,6 +62,7 @@ impl LedgerValue {
                 initial_account_count,
             ))?,
             borsh::to_vec(bound_signature_epoch)?,
+            borsh::to_vec(default_account_fee)?,
         ])
     }
 }
@@ -83,6 +93,7 @@ impl BorshDeserialize for LedgerValue {
         let has_migrated_owners = read_unless_ended(reader)?;
         let initial_account_count = read_unless_ended(reader)?;
         let bound_signature_epoch = read_unless_ended(reader)?;
+        let default_account_fee = read_unless_ended(reader)?;
         let staking = StakingState {
             pending_set,
             governance,
@@ -94,7 +105,13 @@ impl BorshDeserialize for LedgerValue {
             pending_changes,
             bound_signature_epoch,
         };
-        let records = Records { fees, paid_entries, has_migrated_owners, initial_account_count };
+        let records = Records {
+            fees,
+            paid_entries,
+            has_migrated_owners,
+            initial_account_count,
+            default_account_fee,
+        };
         Ok(Self { staking: Arc::new(staking), records: Arc::new(records) })
     }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::{RawValue, Value};
 
 use crate::limits::MAX_VALIDATORS;
+use crate::proposal::{read_with_account_fee, write_with_account_fee};
 use crate::{
     AccountId, Amount, ChainId, Domain, Epoch, KeySession, ProvenKeys, Stake, Validator,
     ValidatorSet, ValidatorSetError,
@@ -57,23 +58,33 @@ pub struct Parameters {
     /// of late handoffs need false (`journal/decisions/stake-limits.md`).
     #[serde(skip_serializing_if = "Clone::clone")]
     pub has_stake_limits: bool,
+    /// What a transfer that creates its recipient pays instead of a lower `transaction_fee`. With 0,
+    /// which is omitted, the ledger derives it from the supply once the free accounts are used.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub account_fee: Amount,
 }
 
 fn is_zero(amount: &Amount) -> bool {
     amount.0 == 0
 }
 
-/// The values of the last three parameters that release 0.3.0 implies.
-const DEFAULT_EXTENSION: (Amount, bool, bool) = (Amount(0), false, true);
+/// The values of the last four parameters that release 0.3.0 implies.
+const DEFAULT_EXTENSION: (Amount, bool, bool, Amount) = (Amount(0), false, true, Amount(0));
 /// Precedes other values of them. It is not a valid `epoch_duration_ms`, which otherwise comes first.
 const EXTENSION_MARKER: u64 = 0;
 
 /// Parameters that release 0.3.0 can express keep its bytes, and so their genesis hash.
 impl BorshSerialize for Parameters {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let extension = (self.transaction_fee, self.requires_join_approval, self.has_stake_limits);
-        if extension != DEFAULT_EXTENSION {
-            BorshSerialize::serialize(&(EXTENSION_MARKER, extension), writer)?;
+        let Self { transaction_fee, requires_join_approval, has_stake_limits, account_fee, .. } =
+            *self;
+        if (transaction_fee, requires_join_approval, has_stake_limits, account_fee)
+            != DEFAULT_EXTENSION
+        {
+            let fields = (EXTENSION_MARKER, transaction_fee, requires_join_approval);
+            BorshSerialize::serialize(&fields, writer)?;
+            let account_fee = Some(account_fee).filter(|fee| !is_zero(fee));
+            write_with_account_fee(has_stake_limits, account_fee, writer)?;
         }
         let fields = (
             (self.epoch_duration_ms, self.unbonding_period_ms, self.trusting_period_ms),
@@ -90,12 +101,21 @@ impl BorshDeserialize for Parameters {
         let (mut extension, mut epoch_duration_ms) =
             (DEFAULT_EXTENSION, u64::deserialize_reader(reader)?);
         if epoch_duration_ms == EXTENSION_MARKER {
-            (extension, epoch_duration_ms) = BorshDeserialize::deserialize_reader(reader)?;
-            if extension == DEFAULT_EXTENSION {
+            let (transaction_fee, requires_join_approval) =
+                BorshDeserialize::deserialize_reader(reader)?;
+            let (has_stake_limits, account_fee) = read_with_account_fee(reader)?;
+            extension = (
+                transaction_fee,
+                requires_join_approval,
+                has_stake_limits,
+                account_fee.unwrap_or_default(),
+            );
+            epoch_duration_ms = u64::deserialize_reader(reader)?;
+            if extension == DEFAULT_EXTENSION || account_fee == Some(Amount(0)) {
                 return Err(io::Error::other("the default parameter extension must be omitted"));
             }
         }
-        let (transaction_fee, requires_join_approval, has_stake_limits) = extension;
+        let (transaction_fee, requires_join_approval, has_stake_limits, account_fee) = extension;
         Ok(Self {
             epoch_duration_ms,
             unbonding_period_ms: u64::deserialize_reader(reader)?,
@@ -111,6 +131,7 @@ impl BorshDeserialize for Parameters {
             transaction_fee,
             requires_join_approval,
             has_stake_limits,
+            account_fee,
         })
     }
 }
@@ -132,6 +153,7 @@ impl Default for Parameters {
             transaction_fee: Amount(0),
             requires_join_approval: false,
             has_stake_limits: true,
+            account_fee: Amount(0),
         }
     }
 }

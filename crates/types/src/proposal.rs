@@ -1,5 +1,7 @@
 //! What the owners of the validators decide by vote.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -52,22 +54,77 @@ impl Proposal {
     }
 }
 
+/// Precedes an `account_fee`. No encoding of `has_stake_limits`, or of its change, begins with it.
+const ACCOUNT_FEE_MARKER: u8 = 2;
+
+/// Writes `account_fee`, if there is one, before `has_stake_limits`, the last field of release 0.5.0.
+/// Values without it thus keep their bytes.
+pub(crate) fn write_with_account_fee(
+    has_stake_limits: impl BorshSerialize,
+    account_fee: Option<Amount>,
+    writer: &mut impl Write,
+) -> io::Result<()> {
+    match account_fee {
+        Some(fee) => {
+            BorshSerialize::serialize(&(ACCOUNT_FEE_MARKER, fee, has_stake_limits), writer)
+        }
+        None => has_stake_limits.serialize(writer),
+    }
+}
+
+pub(crate) fn read_with_account_fee<T: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<(T, Option<Amount>)> {
+    match u8::deserialize_reader(reader)? {
+        ACCOUNT_FEE_MARKER => {
+            let (account_fee, has_stake_limits) = BorshDeserialize::deserialize_reader(reader)?;
+            Ok((has_stake_limits, Some(account_fee)))
+        }
+        first_byte => {
+            Ok((T::deserialize_reader(&mut [first_byte].as_slice().chain(reader))?, None))
+        }
+    }
+}
+
 macro_rules! define_parameter_changes {
     ($($name:ident: $type:ty),* $(,)?) => {
         /// New values for some of the parameters. The trusting period, the unbonding period and
         /// `max_expiry_ms` cannot change, because clients take them from genesis.
-        #[derive(Clone, Debug, Default, PartialEq, Eq)]
-        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
         #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
         #[serde(deny_unknown_fields)]
         pub struct ParameterChanges {
             $(#[serde(default, skip_serializing_if = "Option::is_none")] pub $name: Option<$type>,)*
+            #[serde(default, skip_serializing_if = "Option::is_none")]
+            pub has_stake_limits: Option<bool>,
+            #[serde(default, skip_serializing_if = "Option::is_none")]
+            pub account_fee: Option<Amount>,
+        }
+
+        impl BorshSerialize for ParameterChanges {
+            fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+                $(BorshSerialize::serialize(&self.$name, writer)?;)*
+                write_with_account_fee(self.has_stake_limits, self.account_fee, writer)
+            }
+        }
+
+        impl BorshDeserialize for ParameterChanges {
+            fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+                $(let $name = BorshDeserialize::deserialize_reader(reader)?;)*
+                let (has_stake_limits, account_fee) = read_with_account_fee(reader)?;
+                Ok(Self { $($name,)* has_stake_limits, account_fee })
+            }
         }
 
         impl ParameterChanges {
             /// The caller must validate the result.
             pub fn apply_to(&self, parameters: &Parameters) -> Parameters {
-                Parameters { $($name: self.$name.unwrap_or(parameters.$name),)* ..*parameters }
+                Parameters {
+                    $($name: self.$name.unwrap_or(parameters.$name),)*
+                    has_stake_limits: self.has_stake_limits.unwrap_or(parameters.has_stake_limits),
+                    account_fee: self.account_fee.unwrap_or(parameters.account_fee),
+                    ..*parameters
+                }
             }
         }
     };
@@ -109,5 +166,4 @@ define_parameter_changes!(
     min_round_timeout_ms: u64,
     transaction_fee: Amount,
     requires_join_approval: bool,
-    has_stake_limits: bool,
 );

@@ -99,6 +99,8 @@ define_features! {
         StatementVoteDomain,
         /// A placement selects among the best scores again, by the mean round trip.
         SecondSelection,
+        /// A transfer that creates its recipient pays the account fee, and has no minimum amount.
+        AccountFee,
     }
 }
 

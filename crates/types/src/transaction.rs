@@ -438,6 +438,11 @@ pub enum Outcome {
     ProposalPassed {
         effective_epoch: Epoch,
     },
+    /// A successful transfer that created its recipient, and paid `account_fee` instead of the lower
+    /// transaction fee.
+    AccountCreated {
+        account_fee: Amount,
+    },
 }
 
 /// A leaf of the log. Expired and repeated transactions in a block get no entry.

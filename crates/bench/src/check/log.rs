@@ -16,6 +16,17 @@ use crate::history::{BalanceAnswer, History, ReceiptAnswer};
 
 const MIN_HASHES_PER_TASK: usize = 125;
 
+/// A chain without `account_fee` charges none for this many new accounts.
+const FREE_ACCOUNT_COUNT: usize = 1_100_000;
+const ACCOUNTS_PER_SUPPLY: u128 = 10_000_000_000;
+
+/// The transaction fee of an entry, and the parameter `account_fee` of its epoch.
+#[derive(Clone, Copy)]
+pub(super) struct Fees {
+    pub fee: Amount,
+    pub account_fee: Amount,
+}
+
 /// Claims in the order of the position or log size at which each is checked.
 struct Claims<T>(Peekable<std::vec::IntoIter<(u64, T)>>);
 
@@ -35,6 +46,10 @@ pub(super) struct LogChecker<'a> {
     chain_id: ChainId,
     frontier: Frontier,
     balances: HashMap<AccountId, u128>,
+    genesis_account_count: usize,
+    default_account_fee: Amount,
+    /// The log does not show the block in which the free accounts end, so the first payment does.
+    has_paid_default_fee: bool,
     /// Their balances also change through bonding and unbonding, which the model omits.
     owners: HashSet<AccountId>,
     /// The last 16 bytes of each entry's id.
@@ -59,7 +74,12 @@ impl<'a> LogChecker<'a> {
         let signed =
             receipts.iter().map(|answer| &answer.receipt.checkpoint).chain(&history.checkpoints);
         let checkpoints = signed.chain(&history.page_checkpoints).map(|signed| &signed.checkpoint);
+        let stakes = genesis.spec.validators.iter().map(|validator| u128::from(validator.stake.0));
+        let supply: u128 = balances.iter().map(|(_, amount)| amount.0).chain(stakes).sum();
         Self {
+            genesis_account_count: balances.len(),
+            default_account_fee: Amount(supply.div_ceil(ACCOUNTS_PER_SUPPLY)),
+            has_paid_default_fee: false,
             chain_id: genesis.spec.get_chain_id(),
             frontier: Frontier::default(),
             balances: balances.into_iter().map(|(account, amount)| (account, amount.0)).collect(),
@@ -101,7 +121,7 @@ impl<'a> LogChecker<'a> {
         &mut self,
         entry: &LogEntry,
         (id, leaf_hash): (TransactionId, Hash),
-        fee: Amount,
+        fees: Fees,
         findings: &mut Findings,
     ) {
         self.check_prefix(findings);
@@ -139,13 +159,35 @@ impl<'a> LogChecker<'a> {
             self.served_leaves.take_claim(position).is_none_or(|served| *served == leaf_hash),
             "the entry of a page at position {position} differs from the final log"
         );
-        self.apply_entry(entry, fee, findings);
+        self.apply_entry(entry, fees, findings);
         self.id_suffixes.push(u128::from_be_bytes(std::array::from_fn(|index| id.0[16 + index])));
         self.frontier.append_leaf(leaf_hash);
     }
 
-    fn apply_entry(&mut self, entry: &LogEntry, fee: Amount, findings: &mut Findings) {
-        let sender = entry.transaction.body.sender;
+    /// Returns what `entry`, a transfer to `recipient`, must pay instead of a lower transaction fee.
+    fn find_account_fee(
+        &mut self,
+        entry: &LogEntry,
+        recipient: &AccountId,
+        fees: Fees,
+    ) -> Option<Amount> {
+        let is_charged = matches!(entry.outcome, Outcome::AccountCreated { .. });
+        // Unbonded stake may have created an owner's account.
+        if self.balances.contains_key(recipient) || (self.owners.contains(recipient) && !is_charged)
+        {
+            return None;
+        }
+        let mut account_fee = fees.account_fee;
+        if account_fee.0 == 0 {
+            let new_count = self.balances.len() - self.genesis_account_count;
+            self.has_paid_default_fee |= is_charged && new_count >= FREE_ACCOUNT_COUNT;
+            account_fee = self.has_paid_default_fee.then_some(self.default_account_fee)?;
+        }
+        (account_fee > fees.fee).then_some(account_fee)
+    }
+
+    fn apply_entry(&mut self, entry: &LogEntry, fees: Fees, findings: &mut Findings) {
+        let (sender, fee) = (entry.transaction.body.sender, fees.fee);
         let is_transfer = !entry.transaction.body.action.is_stake_change();
         let is_paid = fee.0 == 0 || self.charge_fee(sender, fee);
         require!(
@@ -159,9 +201,13 @@ impl<'a> LogChecker<'a> {
             self.owners.insert(sender);
             return;
         };
+        let account_fee = self.find_account_fee(entry, &recipient, fees);
+        let remaining_fee = account_fee.map_or(0, |account_fee| account_fee.0 - fee.0);
+        let success = account_fee
+            .map_or(Outcome::Transferred, |account_fee| Outcome::AccountCreated { account_fee });
         let balance = self.balances.entry(sender).or_default();
-        let expected = match *balance >= amount.0 {
-            true => Outcome::Transferred,
+        let expected = match *balance >= amount.0.saturating_add(remaining_fee) {
+            true => success,
             false => Outcome::Rejected(Rejection::InsufficientBalance),
         };
         require!(
@@ -172,8 +218,11 @@ impl<'a> LogChecker<'a> {
             entry.position,
             entry.outcome
         );
-        if entry.outcome == Outcome::Transferred {
-            *balance = balance.saturating_sub(amount.0);
+        if entry.outcome == success {
+            *balance = balance.saturating_sub(amount.0.saturating_add(remaining_fee));
+            if remaining_fee > 0 {
+                *self.balances.entry(AccountId::default()).or_default() += remaining_fee;
+            }
             let balance = self.balances.entry(recipient).or_default();
             *balance = balance.saturating_add(amount.0);
         }

@@ -118,7 +118,7 @@ impl<'a> Checker<'a> {
     pub fn check_entries(&mut self, entries: &[LogEntry]) {
         for (entry, hashes) in entries.iter().zip(self.log.compute_hashes(entries)) {
             self.staking.check_entry(entry, &mut self.findings);
-            self.log.check_entry(entry, hashes, self.staking.get_fee(entry), &mut self.findings);
+            self.log.check_entry(entry, hashes, self.staking.get_fees(entry), &mut self.findings);
         }
     }
 

@@ -10,6 +10,7 @@ use handoff_types::{
 
 use super::epochs::find_epoch;
 use super::governance::GovernanceModel;
+use super::log::Fees;
 use super::{Findings, Promise, require};
 use crate::history::{EpochRecord, History};
 
@@ -87,8 +88,8 @@ impl<'a> StakingChecker<'a> {
         }
     }
 
-    /// Returns the fee of `entry`. Call it after [`Self::check_entry`].
-    pub fn get_fee(&self, entry: &LogEntry) -> Amount {
+    /// Returns the fees of `entry`. Call it after [`Self::check_entry`].
+    pub fn get_fees(&self, entry: &LogEntry) -> Fees {
         let body = &entry.transaction.body;
         let is_exempt = match body.action {
             Action::Vote { .. } | Action::RetractVote { .. } => {
@@ -103,11 +104,9 @@ impl<'a> StakingChecker<'a> {
             }
             _ => false,
         };
-        if is_exempt {
-            Amount(0)
-        } else {
-            self.governance.get_parameters(entry.epoch).transaction_fee
-        }
+        let parameters = self.governance.get_parameters(entry.epoch);
+        let fee = if is_exempt { Amount(0) } else { parameters.transaction_fee };
+        Fees { fee, account_fee: parameters.account_fee }
     }
 
     fn find_current(&self, epoch: Epoch, owner: &AccountId) -> Option<&'a Validator> {

@@ -9,16 +9,15 @@ use anyhow::Result;
 use handoff_client::api::{ErrorCode, MAX_BATCH_SIZE};
 use handoff_client::{Client, ClientError, SubmitError};
 use handoff_crypto::SigningKey;
-use handoff_node::files::Payment;
-use handoff_types::{Amount, SigningDomain};
+use handoff_types::SigningDomain;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
+use super::cost::Cost;
 use super::journal::Journal;
 use super::plan::Plan;
-use super::reader::{ChainReader, ChainState};
+use super::reader::ChainReader;
 use crate::accounts::RETRY_INTERVAL;
-use crate::exit::Exit;
 use crate::output::print_progress;
 
 /// This concurrency sustains 10,000 payments a second at a commit latency of up to 800 ms.
@@ -26,23 +25,6 @@ const MAX_CONCURRENT_BATCHES: usize = 8;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// The run ends after this long without a new result. It exceeds the longest period.
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
-
-/// Returns the sum of the amounts and the fees of `payments`, or fails if it exceeds the balance.
-pub fn check_balance<'a>(
-    payments: impl Iterator<Item = &'a Payment>,
-    ChainState { account, fee, .. }: &ChainState,
-) -> Result<Amount> {
-    let (row_count, total) =
-        payments.fold((0, 0), |(count, total), payment| (count + 1, total + payment.amount.0));
-    let (fees, balance) = (fee.0.saturating_mul(row_count), account.balance);
-    let cost = total.checked_add(fees).filter(|cost| *cost <= balance.0).map(Amount);
-    cost.ok_or_else(|| {
-        Exit::Rejected.create_error(format!(
-            "the sender's balance is {balance}, below the total of {total} plus the fees of {fees} \
-             for {row_count} open rows"
-        ))
-    })
-}
 
 /// Returns whether the nodes would repeat `error` for another transaction of the same row.
 fn is_refusal(error: &SubmitError) -> bool {
@@ -180,8 +162,8 @@ impl Payer {
         let unbooked_rows = iter_rows().filter(|index| {
             entries[*index].is_none_or(|entry| entry.commit.position.0 >= log_size)
         });
-        let shortage =
-            check_balance(unbooked_rows.map(|index| &plan.payments[index]), &state).err();
+        let cost = Cost::new(unbooked_rows.map(|index| &plan.payments[index]), &state);
+        let shortage = cost.find_shortage(&self.reader).await?;
         if open_rows.is_empty() || shortage.is_some() {
             if time_ms >= *self.last_expiry_ms.get_or_insert(expires_at_ms) {
                 return Ok(Some(Ending::Settled(shortage)));

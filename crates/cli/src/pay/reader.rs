@@ -1,8 +1,10 @@
 //! Reads the chain for `handoff pay`. Only the sender's log entries decide the result of a row.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use handoff_client::api::{AccountInfo, Cursor, MAX_PAGE_SIZE};
 use handoff_client::{ClientError, NodeClient};
 use handoff_types::{AccountId, Amount, Position};
@@ -13,11 +15,15 @@ use crate::output::print_progress;
 
 /// A page at this position is empty, and therefore follows a read barrier.
 const UNUSED_POSITION: Position = Position(1 << 62);
+/// Each look-up waits for a read barrier, and takes one connection.
+const MAX_CONCURRENT_LOOKUPS: usize = 64;
 
 /// The sender's account and the fee after a read barrier.
 pub struct ChainState {
     pub account: AccountInfo,
     pub fee: Amount,
+    /// What a transfer to a new account pays instead, if that is more.
+    pub account_fee: Option<Amount>,
     pub max_expiry_ms: u64,
 }
 
@@ -44,8 +50,26 @@ impl ChainReader {
         Ok(ChainState {
             account,
             fee: parameters.transaction_fee,
+            account_fee: governance.account_fee,
             max_expiry_ms: parameters.max_expiry_ms,
         })
+    }
+
+    /// Returns how many of `recipients` do not exist, so that a transfer to them pays the account fee.
+    pub async fn count_new_accounts(
+        &self,
+        recipients: &BTreeSet<AccountId>,
+    ) -> Result<usize, ClientError> {
+        print_progress(format_args!("looking up {} recipients", recipients.len()));
+        let fetch_account =
+            async |account| self.0.query(async |node| node.get_account(account).await).await;
+        let accounts =
+            stream::iter(recipients).map(fetch_account).buffer_unordered(MAX_CONCURRENT_LOOKUPS);
+        accounts
+            .try_fold(0, async |count, account| {
+                Ok(count + usize::from(account.account_fee.is_some()))
+            })
+            .await
     }
 
     /// Returns the present generation, with the position from which recoveries have replaced the log

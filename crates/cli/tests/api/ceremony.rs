@@ -72,6 +72,27 @@ async fn a_new_ledger_requires_an_explicit_fee() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_new_ledger_gets_an_account_fee_unless_its_transaction_fee_covers_it() -> Result<()> {
+    let (directory, account) = register_validator().await?;
+    let path = directory.path();
+    fs::write(path.join("opening.csv"), format!("{account},70000000000\n"))?;
+    for (parameters, expected) in [
+        ("transaction_fee = '7'", Some("8")),
+        ("transaction_fee = '8'", None),
+        ("transaction_fee = '0'\naccount_fee = '2'", Some("2")),
+    ] {
+        fs::write(path.join("fee.toml"), parameters)?;
+        let spec = run_command(path, SPEC_COMMAND, 0).await?;
+        assert_eq!(spec["parameters"]["account_fee"].as_str(), expected, "{parameters}");
+        fs::rename(path.join("spec.json"), path.join("last.json"))?;
+    }
+    // An operator whose file has the default notices the coordinator's other value.
+    fs::write(path.join("fee.toml"), "transaction_fee = '0'")?;
+    let deal = "genesis deal --spec last.json --balances opening.csv --parameters fee.toml --output dealing.json";
+    assert_failure(path, deal, 7, r#"account_fee is "2" in the specification, expected "8""#).await
+}
+
+#[tokio::test]
 async fn an_invalid_registration_is_reported_with_its_file() -> Result<()> {
     let ((directory, _), (other_directory, _)) =
         tokio::try_join!(register_validator(), register_validator())?;

@@ -11,8 +11,8 @@ use handoff_types::{
 };
 use tokio::task::JoinSet;
 
-use crate::cluster::{CHAIN_NAME, Cluster, KEYS, retry_request};
-use crate::command::assert_failure;
+use crate::cluster::{CHAIN_NAME, Cluster, KEYS, retry_request, wait_until};
+use crate::command::{assert_failure, build_command, run_command};
 use crate::governance::{pass_proposal, run_as_owner};
 
 const FEE: Amount = Amount(1000);
@@ -119,5 +119,64 @@ async fn a_node_admits_only_the_transfers_whose_fees_the_sender_can_pay_together
         let text = cluster.send_request("POST /v1/transactions/batch", &body).await?.body;
         assert_eq!(text.matches("\"overloaded\"").count(), refusal_count, "{text}");
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn previews_payments_and_entries_show_the_account_fee() -> Result<()> {
+    let parameters =
+        Parameters { transaction_fee: Amount(3), account_fee: FEE, ..Default::default() };
+    let cluster = Cluster::start_with_parameters(parameters).await?;
+    let (node, sender) = (cluster.get_node(1), cluster.nodes[1].node.account);
+    let fetch_balance = async |log_size| {
+        anyhow::Ok(
+            retry_request(async || node.get_balance(&sender, log_size).await).await?.balance.0,
+        )
+    };
+    let opening_balance = fetch_balance(None).await?;
+    let recipients = [7, 8, 9].map(|seed| SigningKey::from_seed(&[seed; 32]).get_public_key());
+    let transfer = format!("transfer --recipient {} --amount 1", recipients[0]);
+    assert_eq!(run_as_owner(&cluster, 1, &format!("{transfer} --dry-run")).await?["fee"], "1000");
+    assert_eq!(run_as_owner(&cluster, 1, &transfer).await?["account_fee"], "1000");
+    assert_eq!(run_as_owner(&cluster, 1, &format!("{transfer} --dry-run")).await?["fee"], "3");
+
+    // Two of the four rows create an account, and the file spends the whole balance.
+    let (directory, balance) = (&cluster.nodes[1].directory, opening_balance - 1001);
+    let write_rows = |last_amount: u128| {
+        let [existing, first, second] = recipients;
+        let text = format!(
+            "recipient,amount\n{existing},1\n{first},1\n{first},1\n{second},{last_amount}\n"
+        );
+        std::fs::write(directory.join("rows.csv"), text)
+    };
+    let pay = format!(
+        "pay rows.csv --journal rows.journal --owner-key {OWNER_KEY_FILE} --node {}",
+        node.get_url()
+    );
+    write_rows(balance - 2008)?;
+    assert_failure(
+        directory,
+        &pay,
+        5,
+        "fees of 2006 for 4 open rows, of which 2 create an account",
+    )
+    .await?;
+    write_rows(balance - 2009)?;
+    let preview = run_command(directory, &format!("{pay} --dry-run"), 0).await?;
+    assert_eq!(preview["total_with_fees"], balance.to_string());
+    assert_eq!(preview["account_fee_count"], 2);
+    wait_until(async || {
+        let output = build_command(directory, &pay).output().await;
+        output.is_ok_and(|output| output.status.success())
+    })
+    .await?;
+
+    let read_page =
+        async || node.get_account_entries(&sender, Position(0), 10, Duration::ZERO).await;
+    let mut fees =
+        Vec::from_iter(retry_request(read_page).await?.entries.iter().map(|entry| entry.fee));
+    fees.sort();
+    assert_eq!(fees, [3, 3, 1000, 1000, 1000].map(|fee| Some(Amount(fee))));
+    assert_eq!((fetch_balance(Some(0)).await?, fetch_balance(None).await?), (opening_balance, 0));
     Ok(())
 }

@@ -27,7 +27,7 @@ fn build_chains(has_name_suffix: bool) -> [TestChain; 2] {
     chains
 }
 
-fn restore_snapshot(chain: &TestChain) -> Chain {
+pub fn restore_snapshot(chain: &TestChain) -> Chain {
     let chunks = chain.ledger.encode_chunks().map(Ok::<_, std::convert::Infallible>);
     Chain::from_chunks::<handoff_ledger::Ledger>(chunks).unwrap()
 }

@@ -167,7 +167,7 @@ fn with_a_fee_each_new_account_costs_at_least_that_fee() {
 }
 
 /// Passes `amount` through `count` new accounts and back to account 5. It keeps no history.
-fn create_empty_accounts(chain: &mut TestChain, amount: u128, count: u64) {
+pub fn create_empty_accounts(chain: &mut TestChain, amount: u128, count: u64) {
     let first_seed = 100 + chain.ledger.get_account_count() as u64;
     for start in (0..count).step_by(5000) {
         let transfers = (start..count.min(start + 5000))
@@ -181,8 +181,9 @@ fn create_empty_accounts(chain: &mut TestChain, amount: u128, count: u64) {
 }
 
 #[test]
-fn an_account_cannot_grow_the_state_without_limit_with_the_default_parameters() {
+fn in_blocks_of_v4_the_minimum_first_transfer_doubles() {
     let mut chain = TestChain::with_current_rules(10, Parameters::default());
+    chain.protocol_version = ProtocolVersion::V4;
     for (amount, count, expected_count) in
         [(1, 1_150_000, 1_100_010), (3, 150_000, 1_200_010), (4, 10, 1_200_020)]
     {
@@ -194,11 +195,10 @@ fn an_account_cannot_grow_the_state_without_limit_with_the_default_parameters() 
     let changes = ParameterChanges { transaction_fee: Some(Amount(1)), ..Default::default() };
     pass_proposal(&mut chain, Proposal::SetParameters { changes });
     let transfer = chain.build_transaction(5, build_transfer(99, 3));
-    let refusal = chain.ledger.check_transaction(&transfer).unwrap_err().to_string();
-    assert!(refusal.contains("at least 4"), "{refusal}");
+    assert_eq!(chain.commit_block(vec![transfer], None).entries, []);
     chain.protocol_version = ProtocolVersion::V3;
     assert_eq!(chain.commit_action(5, build_transfer(98, 1)), Outcome::Transferred);
-    chain.protocol_version = ProtocolVersion::default();
+    chain.protocol_version = ProtocolVersion::V4;
 
     // A fee lifts the limit, and the count restarts when the fee is 0 again.
     chain.finish_epoch();
@@ -211,14 +211,18 @@ fn an_account_cannot_grow_the_state_without_limit_with_the_default_parameters() 
 
 /// The balance of 1,000,000 covers the 20 minimums from 1 to 2^19.
 #[test]
-fn a_whole_balance_creates_3_million_accounts_beyond_those_at_the_upgrade() {
+fn in_blocks_of_v4_a_whole_balance_creates_3_million_accounts_beyond_those_at_the_upgrade() {
     let mut chain = TestChain::with_current_rules(10, Parameters::default());
     chain.protocol_version = ProtocolVersion::V3;
     create_empty_accounts(&mut chain, 1, 5000);
-    chain.protocol_version = ProtocolVersion::default();
+    chain.protocol_version = ProtocolVersion::V4;
     create_empty_accounts(&mut chain, GENESIS_BALANCE.0, 3_010_000);
     assert_eq!(chain.ledger.get_account_count(), 3_005_010);
     let transfer = chain.build_transaction(5, build_transfer(99, GENESIS_BALANCE.0));
-    let refusal = chain.ledger.check_transaction(&transfer).unwrap_err().to_string();
-    assert!(refusal.contains("at least 1048576"), "{refusal}");
+    assert_eq!(chain.commit_block(vec![transfer], None).entries, []);
+
+    // The upgrade replaces that minimum with the default account fee.
+    chain.protocol_version = ProtocolVersion::default();
+    let expected = Outcome::AccountCreated { account_fee: Amount(1) };
+    assert_eq!(chain.commit_action(6, build_transfer(99, 1)), expected);
 }

@@ -1,4 +1,4 @@
-//! `governance.json`: the actions, outcomes and parameters that release 0.3.0 lacks.
+//! `governance.json` and `account_fee.json`: the actions, outcomes and parameters that release 0.3.0 lacks.
 
 use handoff_api::Entry;
 use handoff_types::{
@@ -21,7 +21,7 @@ pub struct GovernanceVectors {
 }
 
 pub fn generate_governance(mut genesis: Genesis) -> GovernanceVectors {
-    let (chain_id, effective_epoch) = (genesis.spec.get_chain_id(), Epoch(1));
+    let effective_epoch = Epoch(1);
     let (account, mut accounts) = (derive_account(1), [1, 2].map(derive_account).to_vec());
     accounts.sort();
     let changes = ParameterChanges {
@@ -59,6 +59,42 @@ pub fn generate_governance(mut genesis: Genesis) -> GovernanceVectors {
             Outcome::ProposalPassed { effective_epoch },
         ),
     ];
+    let parameters = &mut genesis.spec.parameters;
+    (parameters.transaction_fee, parameters.requires_join_approval) = (Amount(7), true);
+    build_vectors(genesis, results)
+}
+
+/// Returns the content of `account_fee.json`.
+pub fn generate_account_fee(mut genesis: Genesis) -> GovernanceVectors {
+    let account_fee = Amount(100_000_000);
+    let transfer = Action::Transfer {
+        recipient: derive_account(1),
+        amount: Amount(5),
+        reference: "first".into(),
+    };
+    let votes = [None, Some(false)].map(|has_stake_limits| {
+        let changes = ParameterChanges {
+            has_stake_limits,
+            account_fee: Some(Amount(u128::MAX)),
+            ..Default::default()
+        };
+        (
+            Action::Vote { proposal: Proposal::SetParameters { changes }.into() },
+            Outcome::VoteRecorded,
+        )
+    });
+    genesis.spec.parameters.account_fee = account_fee;
+    build_vectors(
+        genesis,
+        [(transfer, Outcome::AccountCreated { account_fee })].into_iter().chain(votes),
+    )
+}
+
+fn build_vectors(
+    genesis: Genesis,
+    results: impl IntoIterator<Item = (Action, Outcome)>,
+) -> GovernanceVectors {
+    let chain_id = genesis.spec.get_chain_id();
     let create_entry = |((action, outcome), index): ((Action, Outcome), u64)| {
         let transaction = sign_body(&chain_id, create_body(index, action));
         let (position, epoch, timestamp_ms) = (Position(index), Epoch(0), CREATED_AT_MS + index);
@@ -67,8 +103,6 @@ pub fn generate_governance(mut genesis: Genesis) -> GovernanceVectors {
             &LogEntry { position, epoch, timestamp_ms, transaction, outcome },
         )
     };
-    let parameters = &mut genesis.spec.parameters;
-    (parameters.transaction_fee, parameters.requires_join_approval) = (Amount(7), true);
     GovernanceVectors {
         chain_id,
         entries: results.into_iter().zip(0..).map(create_entry).collect(),
@@ -79,10 +113,15 @@ pub fn generate_governance(mut genesis: Genesis) -> GovernanceVectors {
 
 #[test]
 fn governance_encodings_are_unchanged_and_survive_their_json() {
-    let stored: GovernanceVectors = read_vectors("governance.json");
-    assert_eq!(stored, generate_governance(read_vectors("genesis.json")));
-    for EntryVector { entry, leaf_hash, .. } in stored.entries {
-        assert_eq!(LogEntry::from(entry).compute_leaf_hash(), leaf_hash);
+    for (file_name, expected) in [
+        ("governance.json", generate_governance(read_vectors("genesis.json"))),
+        ("account_fee.json", generate_account_fee(read_vectors("genesis.json"))),
+    ] {
+        let stored: GovernanceVectors = read_vectors(file_name);
+        assert_eq!(stored, expected);
+        for EntryVector { entry, leaf_hash, .. } in stored.entries {
+            assert_eq!(LogEntry::from(entry).compute_leaf_hash(), leaf_hash);
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use handoff_api::{
     Admission, DropWindow, GovernanceInfo, OpenProposal, OwnershipOffer, ScheduledParameters,
 };
 use handoff_chain::Snapshot;
+use handoff_ledger::{Ledger, LedgerQueries};
 use handoff_staking::Staking;
 use handoff_types::{Amount, Threshold};
 
@@ -25,6 +26,7 @@ fn describe_governance(state: &Snapshot) -> GovernanceInfo {
         scheduled_parameters: (summary.scheduled_parameters.into_iter())
             .map(|(epoch, parameters)| ScheduledParameters { epoch, parameters })
             .collect(),
+        account_fee: state.get_application::<Ledger>().and_then(|_| state.find_account_fee()),
         bound_signature_epoch: state.get_bound_signature_epoch(),
         proposals: summary.proposals.into_iter().map(convert_proposal).collect(),
         required_stake: Amount(view.get_validators().get_required_stake(Threshold::TwoThirds)),

@@ -262,6 +262,7 @@ pub async fn get_account(
         bonded_stake,
         unbondings: unbondings.collect(),
         free_actions: state.list_free_actions(&account),
+        account_fee: state.find_account_fee().filter(|_| !state.has_account(&account)),
         log_size: state.get_log_size(),
         epoch: state.get_view().get_epoch(),
         height: state.get_head().height,
