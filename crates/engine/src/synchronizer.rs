@@ -39,6 +39,7 @@ impl SyncActor {
         );
         if options.verifier_thread_count > 1 {
             synchronizer.enable_restore_threads();
+            synchronizer.enable_download_threads(options.verifier_thread_count);
         }
         synchronizer.set_stores(options.stores.clone());
         if let Some(retained_log_entries) = options.retained_log_entries {

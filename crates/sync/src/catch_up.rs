@@ -27,6 +27,8 @@ use crate::{
 
 /// How soon to look again for a peer that is not being skipped.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// How soon to look again for chunks that other threads have verified.
+const VERIFICATION_INTERVAL: Duration = Duration::from_millis(2);
 /// How long the replica may take for a page before its peer counts as failed.
 const APPLY_TIMEOUT: Duration = Duration::from_millis(250);
 const APPLY_TIMEOUT_PER_TRANSACTION: Duration = Duration::from_micros(20);
@@ -74,6 +76,8 @@ pub struct CatchUp {
     offering_peer: Option<PublicKey>,
     /// Why this node needs the operator.
     trust_error: Option<String>,
+    /// The further threads on which a download may verify its chunks.
+    pub max_thread_count: usize,
     pub fork_check: ForkCheck,
     pub events: Vec<SyncEvent>,
 }
@@ -90,6 +94,7 @@ impl CatchUp {
             spare_builder: None,
             offering_peer: None,
             trust_error: None,
+            max_thread_count: 0,
             fork_check: ForkCheck::default(),
             events: Vec::new(),
         }
@@ -148,6 +153,9 @@ impl CatchUp {
         match self.state {
             State::Idle => self.is_request_due.then_some(now + RETRY_INTERVAL),
             State::Requesting { .. } => None,
+            State::Downloading { ref download, .. } if download.is_verifying() => {
+                Some(now + VERIFICATION_INTERVAL)
+            }
             State::Downloading { .. } => Some(now + RETRY_INTERVAL),
             State::Applying { deadline, .. } => Some(deadline),
         }
@@ -392,6 +400,7 @@ impl CatchUp {
         self.offering_peer = Some(peer);
         let Checkpoint { epoch, height, .. } = checkpoint.0;
         tracing::info!(%epoch, %height, chunk_count = builder.get_missing_count(), "fetching a snapshot");
+        let builder = (builder, self.max_thread_count);
         let download =
             Box::new(Download::new(checkpoint, builder, self.history.clone(), peer, now));
         (self.state, self.trust_error) = (State::Downloading { download, trust }, None);
@@ -411,6 +420,7 @@ impl CatchUp {
         if local.head.height >= height || has_expired {
             return;
         }
+        download.collect_chunks(requests, context.now.monotonic);
         let is_downloaded = download.builder.get_missing_count() == 0;
         // Only the complete state shows whether a distrusted key has signed a discarded history, whose
         // log would differ from this node's. The executor and backfill compare the logs of any other.
@@ -419,6 +429,7 @@ impl CatchUp {
         if is_downloaded && is_log_checked {
             let deadline = context.now.monotonic + 8 * APPLY_TIMEOUT;
             let epoch = download.checkpoint.epoch;
+            tracing::info!(%height, byte_count = download.received_bytes, "fetched a snapshot");
             match self.finish_download(*download, local) {
                 Ok(()) => {
                     self.state =
@@ -433,6 +444,9 @@ impl CatchUp {
         } else if is_downloaded || download.request_chunks(requests, context) {
             self.state = State::Downloading { download, trust };
         } else {
+            let (byte_count, missing_count) =
+                (download.received_bytes, download.builder.get_missing_count());
+            tracing::info!(%height, byte_count, missing_count, "no peer serves the snapshot any longer");
             self.spare_builder = Some(download.builder);
             self.restart_attempt();
         }

@@ -1,59 +1,108 @@
 //! Fetching the chunks of one verified manifest from many peers at once.
 //!
 //! Many connections matter on long paths, since each starts with a small congestion window. The
-//! first request to a peer also makes it pin the snapshot.
+//! first request to a peer also makes it pin the snapshot. For a chunk of which this node has another
+//! version, it sends the fingerprints of the pages and receives those that differ.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use handoff_chain::{ChunkId, SnapshotBuilder};
+use handoff_chain::{ChunkId, SnapshotBuilder, SnapshotError, VerifiedChunk};
 use handoff_storage::History;
 use handoff_types::*;
 
 use crate::log_check::LogCheck;
 use crate::requests::{Context, Requests, SentRequest};
+use crate::worker_pool::WorkerPool;
 use crate::{Request, Response, StateProof};
 
 const MAX_SOURCE_COUNT: usize = 24;
 /// After this many peers have refused, the snapshot is too old to be worth more round trips.
 const MAX_REFUSAL_COUNT: usize = 48;
-/// The most outstanding requests: about 13 MB of balances.
-const MAX_WINDOW: usize = 64;
+/// The window limits the chunks that are requested or being verified. This one has about 13 MB of
+/// whole chunks of balances.
+const INITIAL_WINDOW: usize = 64;
+/// While the responses are small, the window grows until it has as many bytes, up to [`MAX_WINDOW`].
+const WINDOW_BYTES: usize = 13 << 20;
+const MAX_WINDOW: usize = 512;
 const MIN_WINDOW: usize = 2;
 /// How long the download waits with no request outstanding, while its sources are skipped.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// One thread verifies this many whole chunks in about 0.1 s.
+const MIN_CHUNKS_PER_THREAD: usize = 256;
+
+/// The order of the requests. A download that has to continue with a newer snapshot thereby makes
+/// progress, however little of it each snapshot allows.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    /// It shows whether this program can use the state.
+    EpochState,
+    /// The oldest version comes first, and no version is the oldest.
+    Version(Option<Height>),
+    /// It would expire before a later snapshot.
+    ReplayWindow,
+}
+
+struct Verification {
+    sent: SentRequest,
+    height: Height,
+    id: ChunkId,
+    result: Result<VerifiedChunk, SnapshotError>,
+}
 
 pub struct Download {
     pub checkpoint: Checkpoint,
     pub proof: StateProof,
     pub builder: SnapshotBuilder,
     pub log_check: LogCheck,
+    /// It includes each missing chunk.
+    queue: BTreeSet<(Priority, ChunkId)>,
+    /// The chunks for which a difference has failed.
+    whole_chunks: BTreeSet<ChunkId>,
+    pool: WorkerPool<Verification>,
+    unverified_chunks: BTreeSet<ChunkId>,
     sources: BTreeSet<PublicKey>,
     /// The peers that lack the snapshot or sent an invalid chunk of it.
     refusals: BTreeSet<PublicKey>,
     /// Halved by a timeout and increased by a chunk.
     window: usize,
+    /// A moving average of the valid responses.
+    mean_response_bytes: usize,
+    pub received_bytes: usize,
     last_progress_at: Duration,
 }
 
 impl Download {
+    /// Verifies the chunks on at most `max_thread_count` further threads.
     pub fn new(
         (checkpoint, proof): (Checkpoint, StateProof),
-        builder: SnapshotBuilder,
+        (builder, max_thread_count): (SnapshotBuilder, usize),
         history: History,
         source: PublicKey,
         now: Duration,
     ) -> Self {
-        let (sources, refusals) = (BTreeSet::from([source]), BTreeSet::new());
-        let log_check = LogCheck::new(history, &checkpoint);
+        let get_priority = |id| match id {
+            ChunkId::EpochState => Priority::EpochState,
+            ChunkId::ReplayWindow { .. } => Priority::ReplayWindow,
+            _ => Priority::Version(builder.find_outdated_height(id)),
+        };
+        let queue = builder.iter_missing_chunks().map(|id| (get_priority(id), id)).collect();
+        let thread_count =
+            max_thread_count.min(builder.get_missing_count() / MIN_CHUNKS_PER_THREAD);
         Self {
+            log_check: LogCheck::new(history, &checkpoint),
             checkpoint,
             proof,
             builder,
-            log_check,
-            sources,
-            refusals,
-            window: MAX_WINDOW,
+            queue,
+            whole_chunks: BTreeSet::new(),
+            pool: WorkerPool::new("chunks", thread_count),
+            unverified_chunks: BTreeSet::new(),
+            sources: BTreeSet::from([source]),
+            refusals: BTreeSet::new(),
+            window: INITIAL_WINDOW,
+            mean_response_bytes: WINDOW_BYTES / INITIAL_WINDOW,
+            received_bytes: 0,
             last_progress_at: now,
         }
     }
@@ -62,9 +111,16 @@ impl Download {
         self.checkpoint.height
     }
 
-    /// Fills the window. Returns `false` if the download has stalled and needs a newer offer.
-    pub fn request_chunks(&mut self, requests: &mut Requests, context: &mut Context) -> bool {
-        let height = self.get_height();
+    pub fn is_verifying(&self) -> bool {
+        self.pool.count_pending() > 0
+    }
+
+    /// Returns the usable sources, each with a load of 0.
+    fn select_sources(
+        &mut self,
+        requests: &mut Requests,
+        context: &Context,
+    ) -> BTreeMap<PublicKey, usize> {
         self.sources.retain(|peer| context.transport.is_connected(peer));
         let usable = self.sources.iter().filter(|peer| requests.is_usable(peer, context));
         let mut loads: BTreeMap<PublicKey, usize> = usable.map(|peer| (*peer, 0)).collect();
@@ -75,29 +131,52 @@ impl Download {
             self.sources.insert(peer);
             loads.insert(peer, 0);
         }
+        loads
+    }
 
-        let mut requested = BTreeSet::new();
-        for sent in requests.iter_outstanding() {
-            if let Request::Chunk { height: sent_height, id } = sent.request
-                && sent_height == height
-            {
-                requested.insert(id);
-                loads.entry(sent.peer).and_modify(|load| *load += 1);
+    /// Fills the window. Returns `false` if the download has stalled and needs a newer offer.
+    pub fn request_chunks(&mut self, requests: &mut Requests, context: &mut Context) -> bool {
+        let height = self.get_height();
+        let outstanding = requests.iter_outstanding().filter_map(|sent| match sent.request {
+            Request::Chunk { height: other, id } if other == height => Some((id, sent.peer)),
+            _ => None,
+        });
+        let outstanding: Vec<_> = outstanding.collect();
+        let mut active_count = outstanding.len() + self.pool.count_pending();
+        let free_count = self.window.saturating_sub(active_count);
+        // The search of the queue passes all active chunks, so a large window is filled in batches.
+        if free_count < self.window / (INITIAL_WINDOW / 4) {
+            return true;
+        }
+        let mut loads = self.select_sources(requests, context);
+        outstanding
+            .iter()
+            .for_each(|(_, peer)| _ = loads.entry(*peer).and_modify(|load| *load += 1));
+        let requested: BTreeSet<_> = outstanding.into_iter().map(|(id, _)| id).collect();
+        let (mut due_ids, mut finished) = (Vec::new(), Vec::new());
+        for entry @ (_, id) in &self.queue {
+            if due_ids.len() == free_count {
+                break;
+            } else if self.builder.has_chunk(*id) {
+                finished.push(*entry);
+            } else if !requested.contains(id) && !self.unverified_chunks.contains(id) {
+                due_ids.push(*id);
             }
         }
-        let unrequested = self.builder.iter_missing_chunks().filter(|id| !requested.contains(id));
-        let mut outstanding_count = requested.len();
-        for id in unrequested.take(self.window.saturating_sub(requested.len())) {
+        finished.iter().for_each(|entry| _ = self.queue.remove(entry));
+        for id in due_ids {
             let best = loads
                 .iter_mut()
                 .min_by_key(|(peer, load)| (requests.get_failure_count(peer), **load));
             let Some((peer, load)) = best else { break };
             *load += 1;
-            outstanding_count += 1;
-            requests.send_request(*peer, Request::Chunk { height, id }, context);
+            active_count += 1;
+            let fingerprints = (!self.whole_chunks.contains(&id))
+                .then(|| self.builder.compute_fingerprints(id, requests.sample_salt()));
+            requests.send_chunk_request(*peer, (height, id), fingerprints.flatten(), context);
         }
         let is_recent = context.now.monotonic < self.last_progress_at + STALL_TIMEOUT;
-        outstanding_count > 0 || (!self.sources.is_empty() && is_recent)
+        active_count > 0 || (!self.sources.is_empty() && is_recent)
     }
 
     pub fn shrink_window(&mut self) {
@@ -115,20 +194,60 @@ impl Download {
     ) {
         match response {
             Response::Bytes(_) if self.builder.has_chunk(id) => {}
-            Response::Bytes(bytes) if self.builder.add_chunk(id, &bytes).is_ok() => {
-                self.window = MAX_WINDOW.min(self.window + 1);
-                self.last_progress_at = now;
-                requests.record_success(&sent.peer);
+            Response::Bytes(bytes) => {
+                let (sent, verifier) = (*sent, self.builder.create_verifier(id));
+                self.unverified_chunks.insert(id);
+                self.pool.submit_job(move || {
+                    let result = verifier.and_then(|verifier| match sent.has_fingerprints {
+                        true => verifier.verify_change(&decode(&bytes)?),
+                        false => verifier.verify_content(&bytes),
+                    });
+                    Verification { sent, height, id, result }
+                });
+                self.collect_chunks(requests, now);
             }
             Response::Busy => requests.defer_peer(sent.peer, now),
             _ if height != self.get_height() => {}
-            response => {
-                if !matches!(response, Response::Unavailable) {
-                    tracing::warn!(peer = %sent.peer, ?id, "discarding an invalid chunk");
-                    requests.record_invalid_response(sent, now);
+            Response::Unavailable => self.remove_source(sent.peer),
+            _ => {
+                requests.record_invalid_response(sent, now);
+                self.remove_source(sent.peer);
+            }
+        }
+    }
+
+    fn remove_source(&mut self, peer: PublicKey) {
+        self.sources.remove(&peer);
+        self.refusals.insert(peer);
+    }
+
+    /// Takes the results of the finished verifications.
+    pub fn collect_chunks(&mut self, requests: &mut Requests, now: Duration) {
+        while let Some(Verification { sent, height, id, result }) = self.pool.take_result() {
+            self.unverified_chunks.remove(&id);
+            self.received_bytes += sent.response_bytes;
+            match result {
+                Ok(chunk) => {
+                    self.builder.insert_chunk(chunk);
+                    self.mean_response_bytes =
+                        (15 * self.mean_response_bytes + sent.response_bytes).div_ceil(16);
+                    let max_window = WINDOW_BYTES / self.mean_response_bytes;
+                    self.window = max_window.clamp(INITIAL_WINDOW, MAX_WINDOW).min(self.window + 1);
+                    self.last_progress_at = now;
+                    requests.record_success(&sent.peer);
                 }
-                self.sources.remove(&sent.peer);
-                self.refusals.insert(sent.peer);
+                Err(_) if height != self.get_height() => {}
+                // An honest peer's difference fails too if two fingerprints collide.
+                Err(error) if sent.has_fingerprints => {
+                    tracing::debug!(peer = %sent.peer, %error, "discarding a difference");
+                    requests.record_invalid_response(&sent, now);
+                    self.whole_chunks.insert(id);
+                }
+                Err(error) => {
+                    tracing::warn!(peer = %sent.peer, ?id, %error, "discarding an invalid chunk");
+                    requests.record_invalid_response(&sent, now);
+                    self.remove_source(sent.peer);
+                }
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_chain::{ChunkId, Manifest};
+use handoff_chain::{ChunkId, Manifest, PageFingerprints};
 use handoff_storage::{LogPage, SPLIT_PAGE_BYTES, SUBTREE_PAGE_LENGTH, SubtreePage};
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::*;
@@ -29,6 +29,14 @@ pub enum Message {
     HistoryReport(HistoryReport),
     ArchiveQuery(ArchiveQuery),
     ArchiveReport(ArchiveReport),
+    /// Like [`Request::Chunk`], from a node that has another version of the chunk. The bytes of the
+    /// response are a [`handoff_chain::ChunkChange`].
+    ChangeRequest {
+        id: u64,
+        height: Height,
+        chunk_id: ChunkId,
+        fingerprints: PageFingerprints,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use handoff_chain::{ChunkId, PageFingerprints};
 use handoff_types::*;
 
 use crate::budget::{BudgetKey, Budgets};
@@ -61,6 +62,8 @@ pub struct SentRequest {
     pub peer: PublicKey,
     pub request: Request,
     pub has_timed_out: bool,
+    /// Whether it was sent as a [`Message::ChangeRequest`].
+    pub has_fingerprints: bool,
     /// The size of the response, once it has arrived.
     pub response_bytes: usize,
     budget_key: BudgetKey,
@@ -91,6 +94,39 @@ impl Requests {
     }
 
     pub fn send_request(&mut self, peer: PublicKey, request: Request, context: &mut Context) {
+        let id = self.record_request(peer, request, false, context);
+        context.transport.send(&[peer], Channel::Sync, Message::Request { id, request }.to_bytes());
+    }
+
+    /// With `fingerprints`, it requests only the pages that differ from them.
+    pub fn send_chunk_request(
+        &mut self,
+        peer: PublicKey,
+        (height, chunk_id): (Height, ChunkId),
+        fingerprints: Option<PageFingerprints>,
+        context: &mut Context,
+    ) {
+        let request = Request::Chunk { height, id: chunk_id };
+        let id = self.record_request(peer, request, fingerprints.is_some(), context);
+        let message = match fingerprints {
+            Some(fingerprints) => Message::ChangeRequest { id, height, chunk_id, fingerprints },
+            None => Message::Request { id, request },
+        };
+        context.transport.send(&[peer], Channel::Sync, message.to_bytes());
+    }
+
+    pub fn sample_salt(&mut self) -> u64 {
+        self.randomness.sample_u64()
+    }
+
+    /// Returns the id of the request.
+    fn record_request(
+        &mut self,
+        peer: PublicKey,
+        request: Request,
+        has_fingerprints: bool,
+        context: &Context,
+    ) -> u64 {
         let round_trip = context.transport.get_round_trip(&peer).unwrap_or_default();
         // Other requests are sent one at a time, so their timeout delays everything.
         let max_exponent = if let Request::Chunk { .. } = request { MAX_FAILURE_COUNT } else { 2 };
@@ -106,6 +142,7 @@ impl Requests {
             peer,
             request,
             has_timed_out: false,
+            has_fingerprints,
             response_bytes: 0,
             budget_key,
             deadline,
@@ -116,7 +153,7 @@ impl Requests {
             sent_at: context.now.monotonic,
         };
         self.sent.insert(id, sent);
-        context.transport.send(&[peer], Channel::Sync, Message::Request { id, request }.to_bytes());
+        id
     }
 
     /// Returns the response in `bytes` and removes the request that it answers.

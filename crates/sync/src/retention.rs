@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use handoff_chain::Snapshot;
-use handoff_types::{Height, SignedCheckpoint};
+use handoff_types::{Checkpoint, Height, SignedCheckpoint};
 
 use crate::initial_state::InitialState;
 
@@ -19,9 +19,14 @@ const MAX_PIN_COUNT: usize = 6;
 const MAX_OBSERVER_PIN_COUNT: usize = 3;
 const PIN_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PIN_AGE: Duration = Duration::from_secs(300);
+/// All pins together hold at most the pages that this many transactions have replaced.
+const MAX_PIN_LAG: u64 = 2_000_000;
+/// A smaller state is fetched while it is among the recent ones, so it needs no pin.
+const MIN_SHARED_TABLE_LENGTH: usize = 1 << 20;
 
 struct Pin {
     snapshot: Snapshot,
+    checkpoint: Option<SignedCheckpoint>,
     created_at: Duration,
     used_at: Duration,
 }
@@ -76,11 +81,30 @@ impl Retention {
     pub fn set_signed(&mut self, signed: SignedCheckpoint, snapshot: Snapshot) {
         let epoch = signed.checkpoint.epoch;
         self.initial_state.take_if(|state| state.snapshot.get_view().get_epoch() <= epoch);
+        if let Some(pin) = self.pins.get_mut(&signed.checkpoint.height) {
+            pin.checkpoint = Some(signed.clone());
+        }
         self.signed = Some((signed, snapshot));
     }
 
-    pub fn get_signed(&self) -> Option<&(SignedCheckpoint, Snapshot)> {
-        self.signed.as_ref()
+    /// Returns the newest signed state, if it `is_useful`. While no slot is free to pin that, it
+    /// prefers the newest pinned one, so that any number of downloads share the slots.
+    pub fn select_offer(
+        &self,
+        is_validator: bool,
+        is_useful: impl Fn(&Checkpoint) -> bool,
+    ) -> Option<(&SignedCheckpoint, &Snapshot)> {
+        let pins = self.pins.values().rev().filter(|_| !self.has_free_slot(is_validator));
+        let pinned = pins.filter_map(|pin| Some((pin.checkpoint.as_ref()?, &pin.snapshot)));
+        let newest = self.signed.iter().map(|(signed, snapshot)| (signed, snapshot));
+        let is_large = |(_, snapshot): &(_, &Snapshot)| {
+            snapshot.get_application_layout().table_length >= MIN_SHARED_TABLE_LENGTH
+        };
+        pinned.filter(is_large).chain(newest).find(|(signed, _)| is_useful(&signed.checkpoint))
+    }
+
+    fn has_free_slot(&self, is_validator: bool) -> bool {
+        self.pins.len() < if is_validator { MAX_PIN_COUNT } else { MAX_OBSERVER_PIN_COUNT }
     }
 
     /// Keeps the initial state of an epoch until a checkpoint of that epoch is offered.
@@ -116,19 +140,23 @@ impl Retention {
         now: Duration,
     ) -> Option<Snapshot> {
         let snapshot = self.find_snapshot(height)?.clone();
-        let limit = if is_validator { MAX_PIN_COUNT } else { MAX_OBSERVER_PIN_COUNT };
         if let Some(pin) = self.pins.get_mut(&height) {
             pin.used_at = now;
-        } else if self.pins.len() < limit {
-            let pin = Pin { snapshot: snapshot.clone(), created_at: now, used_at: now };
+        } else if self.has_free_slot(is_validator) {
+            let signed = self.signed.as_ref().map(|(signed, _)| signed);
+            let checkpoint = signed.filter(|signed| signed.checkpoint.height == height).cloned();
+            let pin = Pin { snapshot: snapshot.clone(), checkpoint, created_at: now, used_at: now };
             self.pins.insert(height, pin);
         }
         Some(snapshot)
     }
 
     pub fn release_pins(&mut self, now: Duration) {
+        let log_size = self.recent.back().map_or(0, Snapshot::get_log_size);
         self.pins.retain(|_, pin| {
-            now < pin.used_at + PIN_IDLE_TIMEOUT && now < pin.created_at + MAX_PIN_AGE
+            now < pin.used_at + PIN_IDLE_TIMEOUT
+                && now < pin.created_at + MAX_PIN_AGE
+                && log_size <= pin.snapshot.get_log_size() + MAX_PIN_LAG
         });
     }
 }
@@ -154,7 +182,8 @@ mod tests {
                 retention
                     .add_checkpoint(SignedCheckpoint { checkpoint, signature: Default::default() });
             }
-            let height = retention.get_signed().map(|(signed, _)| signed.checkpoint.height);
+            let height =
+                retention.select_offer(true, |_| true).map(|(signed, _)| signed.checkpoint.height);
             assert!(height > Some(snapshots[12].get_head().height), "{height:?}");
         }
     }

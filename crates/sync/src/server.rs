@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use handoff_chain::Snapshot;
+use handoff_chain::{PageFingerprints, Snapshot};
 use handoff_storage::{LogPage, SPLIT_PAGE_BYTES, SUBTREE_LENGTH, Storage, StorageError};
 use handoff_types::*;
 
@@ -37,6 +37,9 @@ const REQUEST_COST_BYTES: usize = 16 << 10;
 const TRANSACTION_BYTES: u64 = 165;
 const EMPTY_BLOCK_BYTES: u64 = 400;
 const ACCOUNT_BYTES: u64 = 48;
+/// A page of blocks never spans two epochs, so each further epoch costs a round trip. A download
+/// receives about this much in one.
+const EPOCH_BYTES: u64 = 16 << 20;
 
 pub struct Server {
     pub storage: Storage,
@@ -45,14 +48,15 @@ pub struct Server {
     source_budgets: Budgets<Option<PeerSource>>,
 }
 
-/// A page of blocks never spans two epochs, so each missed epoch costs a round trip.
 fn is_far_behind(request: &CatchUpRequest, snapshot: &Snapshot) -> bool {
+    let further_epoch_count =
+        snapshot.get_view().get_epoch().0.saturating_sub(request.epoch.0).saturating_sub(1);
     let missed_bytes = snapshot.get_log_size().saturating_sub(request.log_size) * TRANSACTION_BYTES
-        + snapshot.get_head().height.0.saturating_sub(request.height.0) * EMPTY_BLOCK_BYTES;
+        + snapshot.get_head().height.0.saturating_sub(request.height.0) * EMPTY_BLOCK_BYTES
+        + further_epoch_count * EPOCH_BYTES;
     let snapshot_bytes = snapshot.get_application_layout().table_length as u64 * ACCOUNT_BYTES
         + snapshot.get_replay_window_bytes() as u64;
     missed_bytes > snapshot_bytes + BLOCK_PAGE_BYTES as u64
-        || snapshot.get_view().get_epoch() > request.epoch.next()
 }
 
 impl Server {
@@ -126,6 +130,7 @@ impl Server {
         &mut self,
         peer: &Peer,
         (id, request): (u64, Request),
+        fingerprints: Option<&PageFingerprints>,
         local: &LocalState,
         context: &mut Context,
     ) -> Result<(), StorageError> {
@@ -134,7 +139,8 @@ impl Server {
         let is_admitted = self.admit_request(peer, local, context);
         let response = match is_admitted {
             true => {
-                let response = self.build_response(request, is_validator, local, now)?;
+                let response =
+                    self.build_response((request, fingerprints), is_validator, local, now)?;
                 response.unwrap_or(Response::Unavailable)
             }
             false => Response::Busy,
@@ -158,7 +164,7 @@ impl Server {
 
     fn build_response(
         &mut self,
-        request: Request,
+        (request, fingerprints): (Request, Option<&PageFingerprints>),
         is_validator: bool,
         local: &LocalState,
         now: Duration,
@@ -167,7 +173,7 @@ impl Server {
         Ok(match request {
             Request::CatchUp(CatchUpRequest { max_page_bytes: 0, .. }) => Some(Response::Busy),
             Request::CatchUp(request) => {
-                let response = self.build_catch_up(&request, local)?;
+                let response = self.build_catch_up(&request, is_validator, local)?;
                 let height = match &response {
                     Some(Response::Offer(offer)) => Some(offer.checkpoint.checkpoint.height),
                     Some(Response::InitialStateOffer(offer)) => Some(offer.checkpoint.height),
@@ -180,7 +186,13 @@ impl Server {
             }
             Request::Chunk { height, id } => {
                 let snapshot = self.retention.pin_snapshot(height, is_validator, now);
-                snapshot.and_then(|snapshot| snapshot.encode_chunk(id)).map(Response::Bytes)
+                let encode_chunk = |snapshot: Snapshot| match fingerprints {
+                    Some(fingerprints) => {
+                        snapshot.encode_change(id, fingerprints).as_ref().map(encode)
+                    }
+                    None => snapshot.encode_chunk(id),
+                };
+                snapshot.and_then(encode_chunk).map(Response::Bytes)
             }
             Request::LogPage { from, is_exact: true, .. } if history.get_entry(from).is_err() => {
                 None
@@ -254,6 +266,7 @@ impl Server {
     fn build_catch_up(
         &self,
         request: &CatchUpRequest,
+        is_validator: bool,
         local: &LocalState,
     ) -> Result<Option<Response>, StorageError> {
         if request.generation_number > local.lineage.get_number() {
@@ -265,9 +278,8 @@ impl Server {
         {
             return Ok(Some(Response::InitialStateOffer(Box::new(offer))));
         }
-        let signed = self.retention.get_signed();
         // A later epoch at a lower height shows the peer that it is on another history.
-        let signed = signed.filter(|(SignedCheckpoint { checkpoint, .. }, _)| {
+        let signed = self.retention.select_offer(is_validator, |checkpoint| {
             checkpoint.height > request.height || checkpoint.epoch > request.epoch
         });
         if request.accepts_blocks

@@ -171,6 +171,11 @@ impl Synchronizer {
         self.backfill.has_restore_threads = true;
     }
 
+    /// Lets a large download verify on up to `thread_count` threads, which is not deterministic.
+    pub fn enable_download_threads(&mut self, thread_count: usize) {
+        self.catch_up.max_thread_count = thread_count;
+    }
+
     /// Reports that a snapshot of `log_size` entries is durable. Only those entries are pruned.
     pub fn record_durable_snapshot(&mut self, log_size: u64) {
         if let LogRole::Pruning(pruner) = &mut self.log_role {
@@ -296,7 +301,11 @@ impl Synchronizer {
         }
         match Message::from_bytes(bytes) {
             Ok(Message::Request { id, request }) => {
-                self.server.answer_request(peer, (id, request), local, context)?;
+                self.server.answer_request(peer, (id, request), None, local, context)?;
+            }
+            Ok(Message::ChangeRequest { id, height, chunk_id, fingerprints }) => {
+                let request = (id, Request::Chunk { height, id: chunk_id });
+                self.server.answer_request(peer, request, Some(&fingerprints), local, context)?;
             }
             Ok(Message::HistoryQuery { .. } | Message::ArchiveQuery(_))
                 if !self.server.admit_request(peer, local, context) => {}

@@ -4,6 +4,7 @@
 mod backfill;
 mod catch_up;
 mod cluster;
+mod differences;
 mod evidence;
 mod limits;
 mod pruning;
