@@ -9,18 +9,18 @@ use std::ops::Range;
 use handoff_types::merkle::Frontier;
 use handoff_types::{ChainId, Hash, LogEntry};
 
+use super::entry_frame::{EntriesHeader, EntryEncoding};
 use super::index::{IndexContent, encode_index};
 use super::index_batch::IndexBatch;
 use super::page::verify_leaves;
-use super::segment::{Summary, append_entry, get_id_key};
+use super::segment::{Summary, get_id_key};
 use super::{History, LogPage, PageError};
 use crate::StorageError;
-use crate::frame::Format;
 use crate::volume::StagedFile;
 
 /// [`History::insert_page`] gives a page of at least this many entries a segment of its own.
 pub(super) const MIN_IMPORTED_PAGE_LENGTH: usize = 1 << 15;
-const TYPICAL_FRAME_BYTES: usize = 210;
+const TYPICAL_FRAME_BYTES: usize = 170;
 
 /// The entries of a [`LogPage`] that belongs to a trusted log, in the form of a segment's files.
 pub struct VerifiedPage {
@@ -62,7 +62,11 @@ impl VerifiedPage {
         let mut frames = Vec::with_capacity(count * TYPICAL_FRAME_BYTES);
         for (entry, id) in page.entries.iter().zip(LogEntry::compute_ids(chain_id, &page.entries)) {
             let id_key = get_id_key(&id);
-            batch.add_entry(entry, id_key, append_entry(&mut frames, id_key, entry));
+            batch.add_entry(
+                entry,
+                id_key,
+                EntryEncoding::Short.append_entry(&mut frames, id_key, entry),
+            );
         }
         Ok(Self { first_frontier: page.frontier.clone(), frames, batch })
     }
@@ -102,7 +106,7 @@ impl History {
             return Ok(false);
         }
         self.compare_frontier(&first.first_frontier)?;
-        let header = Format::Entries.encode_header(&first.first_frontier);
+        let header = EntriesHeader::new(first.first_frontier.clone()).encode_frame();
         let Some(index) = build_index(pages, header.len()) else { return Ok(false) };
         let parts = std::iter::once(&header).chain(pages.iter().map(|page| &page.frames));
         let segment = match self.stage_segment(parts, index) {

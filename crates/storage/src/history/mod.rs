@@ -11,6 +11,7 @@
 //! segments. Only those keep a file open.
 
 mod comparison;
+mod entry_frame;
 mod import;
 mod index;
 mod index_batch;

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::Hash;
 use handoff_types::merkle::Frontier;
 
+use super::entry_frame::EntriesHeader;
 use super::index::IndexContent;
 use super::segment::{GROUP_LEVEL, OpenIndex, Segment, Summary};
 use crate::volume::{File, Volume};
@@ -79,7 +80,13 @@ impl PrefixIndex {
     pub fn into_segment(self, volume: &Volume, file: File) -> Segment {
         let Self { summary, frontier, nodes, group_offsets, id_keys } = self;
         let full_length = volume.sample_segment_bytes();
-        let open = OpenIndex { file, full_length, frontier, nodes, group_offsets, id_keys };
+        let start = summary.positions.start;
+        let first_frontier =
+            Frontier::from_peaks(start, nodes[..start.count_ones() as usize].to_vec());
+        let first_frontier = first_frontier.expect("there is one peak for each set bit");
+        let encoding = EntriesHeader::from_length(first_frontier, group_offsets[0]).encoding;
+        let open =
+            OpenIndex { file, encoding, full_length, frontier, nodes, group_offsets, id_keys };
         Segment { summary, open: Some(Box::new(open)) }
     }
 }

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use handoff_types::merkle::{Frontier, hash_leaf, hash_node};
-use handoff_types::{ChainId, Hash, LogEntry, Position, TransactionId, decode};
+use handoff_types::merkle::{Frontier, hash_node};
+use handoff_types::{ChainId, Hash, LogEntry, Position, TransactionId, get_encoded_size};
 
+use super::entry_frame::EntryFrame;
 use super::page::{LogPage, list_siblings};
 use super::root_file::{self, NodeId, SUBTREE_LEVEL};
 use super::segment::{GROUP_LEVEL, Group, GroupError, Segment, get_entries_path, get_id_key};
@@ -163,7 +164,12 @@ impl<'a> Reader<'a> {
         })?)
     }
 
-    fn read_encoded_entry(&mut self, position: u64) -> Result<&[u8], ReadError> {
+    /// `decode` returns `None` if the frame at `position` is malformed despite its checksum.
+    fn decode_frame<T>(
+        &mut self,
+        position: u64,
+        decode: impl FnOnce(EntryFrame) -> Option<T>,
+    ) -> Result<T, ReadError> {
         let group = match self.last_group.take() {
             Some(group) if group.positions.contains(&position) => group,
             _ => {
@@ -178,7 +184,10 @@ impl<'a> Reader<'a> {
                 })?
             }
         };
-        Ok(self.last_group.insert(group).get_encoded_entry(position))
+        decode(self.last_group.insert(group).get_frame(position)).ok_or_else(|| {
+            let start = self.state.find_preceding(position).map_or(0, Segment::get_start);
+            StorageError::report_corruption(&get_entries_path(self.volume, start), 0).into()
+        })
     }
 
     /// Checks the file length of the sealed segment with `position`, if there is one.
@@ -221,16 +230,12 @@ impl<'a> Reader<'a> {
     }
 
     pub fn read_leaf_hash(&mut self, position: u64) -> Result<Hash, ReadError> {
-        self.read_encoded_entry(position).map(hash_leaf)
+        self.decode_frame(position, |frame| frame.compute_leaf_hash())
     }
 
     pub fn read_entry(&mut self, position: u64) -> Result<LogEntry, ReadError> {
         self.check_readable(position)?;
-        decode(self.read_encoded_entry(position)?).map_err(|_| {
-            let segment = self.state.find_preceding(position);
-            let start = segment.map_or(0, |segment| segment.summary.positions.start);
-            StorageError::report_corruption(&get_entries_path(self.volume, start), 0).into()
-        })
+        self.decode_frame(position, |frame| frame.decode_entry())
     }
 
     /// Reads up to the end of `positions`, the first absent entry or `max_bytes`. Fails if the
@@ -248,7 +253,7 @@ impl<'a> Reader<'a> {
                 }
                 result => {
                     let entry = result?;
-                    byte_count += self.read_encoded_entry(position)?.len();
+                    byte_count += get_encoded_size(&entry);
                     if byte_count > max_bytes && !entries.is_empty() {
                         break;
                     }

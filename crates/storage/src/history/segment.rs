@@ -1,22 +1,23 @@
 //! A run of consecutive log entries in one file.
 //!
-//! The file has a header with the Merkle frontier at its first position, then one frame for each
-//! entry: `id key: u32 ‖ entry`. Entries are read in *groups*, aligned runs of 64 positions. The
-//! index has the offset of each group, the Merkle nodes that cover at least a group, and the id
+//! The file has a header with the Merkle frontier at its first position, then one
+//! [frame](super::entry_frame) for each entry. Entries are read in *groups*, aligned runs of 64
+//! positions. The index has the offset of each group, the Merkle nodes that cover at least a group, and the id
 //! keys. It is in memory while the segment is open, and in a second file once it is sealed.
 
 use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_types::merkle::{Frontier, hash_leaves};
-use handoff_types::{Hash, LogEntry, TransactionId, decode, encode_into};
+use handoff_types::merkle::Frontier;
+use handoff_types::{Hash, LogEntry, TransactionId};
 
+use super::entry_frame::{EntriesHeader, EntryEncoding, EntryFrame};
 use super::index::{IndexContent, IndexFile};
 use super::index_batch::IndexBatch;
 use super::prefix::PrefixIndex;
 use super::shards::get_segment_path;
 use crate::StorageError;
-use crate::frame::{FRAME_OVERHEAD, Format, append_frame, get_frame_length, parse_frame};
+use crate::frame::{FRAME_OVERHEAD, Format, get_frame_length};
 use crate::volume::{File, Volume};
 
 pub const DIRECTORY: &str = "history";
@@ -24,7 +25,6 @@ pub const ENTRIES_EXTENSION: &str = "entries";
 /// A partial read of a group includes this many further entries, since their sizes vary.
 const PREFIX_MARGIN_ENTRIES: u64 = 2;
 pub const GROUP_LEVEL: u32 = 6;
-const KEY_BYTES: usize = 4;
 
 pub fn get_entries_path(volume: &Volume, start: u64) -> String {
     get_segment_path(volume, (start, ENTRIES_EXTENSION))
@@ -46,19 +46,6 @@ pub struct Record<'a> {
     pub entry: &'a LogEntry,
     pub id: &'a TransactionId,
     pub leaf_hash: &'a Hash,
-}
-
-impl Record<'_> {
-    pub fn append_to(&self, bytes: &mut Vec<u8>) {
-        append_entry(bytes, get_id_key(self.id), self.entry);
-    }
-}
-
-/// Appends the frame of `entry`, and returns its length.
-pub fn append_entry(bytes: &mut Vec<u8>, id_key: u32, entry: &LogEntry) -> usize {
-    let offset = bytes.len();
-    append_frame(bytes, entry.position.0 as u32, |body| encode_into(&(id_key, entry), body));
-    bytes.len() - offset
 }
 
 /// What memory holds of every segment.
@@ -120,6 +107,7 @@ impl Summary {
 /// The index of a segment that can grow.
 pub struct OpenIndex {
     pub file: File,
+    pub encoding: EntryEncoding,
     pub full_length: u64,
     pub frontier: Frontier,
     /// The peaks of the frontier at the first position, then the nodes of at least
@@ -157,15 +145,18 @@ impl Segment {
     }
 
     pub fn create(volume: &Volume, frontier: Frontier) -> Result<Self, StorageError> {
-        let header = Format::Entries.encode_header(&frontier);
-        let file = volume.create_file(&get_entries_path(volume, frontier.get_size()), [&header])?;
-        Ok(Self::new(volume, file, header.len() as u32, frontier))
+        let header = EntriesHeader::new(frontier);
+        let bytes = header.encode_frame();
+        let path = get_entries_path(volume, header.frontier.get_size());
+        Ok(Self::new(volume, volume.create_file(&path, [&bytes])?, bytes.len() as u32, header))
     }
 
-    fn new(volume: &Volume, file: File, file_length: u32, frontier: Frontier) -> Self {
+    fn new(volume: &Volume, file: File, file_length: u32, header: EntriesHeader) -> Self {
+        let EntriesHeader { frontier, encoding } = header;
         let summary = Summary::new(frontier.get_size(), file_length);
         let open = OpenIndex {
             file,
+            encoding,
             full_length: volume.sample_segment_bytes(),
             nodes: frontier.get_peaks().to_vec(),
             frontier,
@@ -201,11 +192,12 @@ impl Segment {
         let mut segment = match prefix {
             Some(prefix) => prefix.into_segment(volume, file.clone()),
             None => {
-                let (frontier, header_length): (Frontier, _) = file.read_header(Format::Entries)?;
-                if frontier.get_size() != start {
+                let (header, header_length): (EntriesHeader, _) =
+                    file.read_header(Format::Entries)?;
+                if header.frontier.get_size() != start {
                     return Err(file.report_corruption(0));
                 }
-                Self::new(volume, file.clone(), header_length as u32, frontier)
+                Self::new(volume, file.clone(), header_length as u32, header)
             }
         };
         loop {
@@ -214,13 +206,13 @@ impl Segment {
             let bytes = file.read_readable_bytes(offset, length)?;
             let frontier = &segment.open.as_ref().expect("the segment is open").frontier;
             let mut batch = IndexBatch::new(frontier.clone());
-            let bodies = Vec::from_iter(parse_entries(&bytes, segment.summary.positions.end..end));
-            for body in &bodies {
-                let (id_key, entry): (u32, LogEntry) =
-                    decode(body).map_err(|_| file.report_corruption(offset))?;
-                batch.add_entry(&entry, id_key, FRAME_OVERHEAD + body.len());
+            let mut entries = Vec::new();
+            for frame in parse_entries(&bytes, segment.summary.positions.end..end) {
+                let entry = frame.decode_entry().ok_or_else(|| file.report_corruption(offset))?;
+                batch.add_entry(&entry, frame.id_key, frame.get_length());
+                entries.push(entry);
             }
-            batch.add_leaves(&hash_leaves(bodies, |body, leaf| leaf.extend(&body[KEY_BYTES..])));
+            batch.add_leaves(&LogEntry::compute_leaf_hashes(&entries));
             segment.index_entries(&batch);
             let valid_length = (u64::from(segment.summary.file_length) - offset) as usize;
             if valid_length > 0 {
@@ -268,6 +260,18 @@ impl Segment {
         let start = self.summary.positions.start;
         let peaks = self.read_nodes(volume, 0..start.count_ones() as usize)?;
         Ok(Frontier::from_peaks(start, peaks).expect("there is one peak for each set bit"))
+    }
+
+    /// Returns the header of the entries file, without reading that file.
+    pub fn recover_header(&self, volume: &Volume) -> Result<EntriesHeader, StorageError> {
+        let frontier = self.read_first_frontier(volume)?;
+        Ok(match &self.open {
+            Some(open) => EntriesHeader { frontier, encoding: open.encoding },
+            None => EntriesHeader::from_length(
+                frontier,
+                self.open_index(volume)?.read_group_range(0)?.start,
+            ),
+        })
     }
 
     fn read_nodes(
@@ -359,9 +363,9 @@ impl Segment {
         let positions = self.summary.get_group_positions(position);
         let mut offset = 0;
         let entries: Vec<_> = parse_entries(&bytes, positions.clone())
-            .map(|body| {
-                offset += FRAME_OVERHEAD + body.len();
-                offset - body.len() + KEY_BYTES..offset
+            .map(|frame| {
+                offset += frame.get_length();
+                offset - frame.get_length() + FRAME_OVERHEAD..offset
             })
             .collect();
         let is_complete = entries.len() as u64 == positions.end - positions.start;
@@ -375,17 +379,15 @@ fn decode_frames(mut frames: &[u8], mut start: u64, positions: &[u64]) -> Option
         for _ in std::mem::replace(&mut start, position)..position {
             frames = frames.get(get_frame_length(frames)?..)?;
         }
-        decode(parse_frame(frames, position as u32)?.get(KEY_BYTES..)?).ok()
+        EntryFrame::parse(frames, position)?.decode_entry()
     };
     positions.iter().map(decode_frame).collect()
 }
 
-/// Yields the bodies of the frames of `positions`, up to the first invalid one.
-fn parse_entries(mut bytes: &[u8], positions: Range<u64>) -> impl Iterator<Item = &[u8]> {
+/// Yields the frames of `positions`, up to the first invalid one.
+fn parse_entries(mut bytes: &[u8], positions: Range<u64>) -> impl Iterator<Item = EntryFrame<'_>> {
     positions.map_while(move |position| {
-        let body = parse_frame(bytes, position as u32).filter(|body| body.len() > KEY_BYTES)?;
-        bytes = &bytes[FRAME_OVERHEAD + body.len()..];
-        Some(body)
+        EntryFrame::parse(bytes, position).inspect(|frame| bytes = &bytes[frame.get_length()..])
     })
 }
 
@@ -404,7 +406,8 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn get_encoded_entry(&self, position: u64) -> &[u8] {
-        &self.bytes[self.entries[(position - self.positions.start) as usize].clone()]
+    pub fn get_frame(&self, position: u64) -> EntryFrame<'_> {
+        let body = &self.bytes[self.entries[(position - self.positions.start) as usize].clone()];
+        EntryFrame::from_body(body, position).expect("each frame of a group was parsed")
     }
 }

@@ -477,3 +477,26 @@ fn pruning_continues_although_the_floor_cannot_be_stored() {
     disk.crash(0);
     assert_eq!(open_storage(&disk).history.get_first_retained(), Position(700));
 }
+
+#[test]
+fn segments_of_version_5_are_extended_and_repaired_in_their_own_encoding() {
+    let log = Log::new(65_700);
+    let (source, disk) = (log.build_history(&MemoryDisk::new()), crate::directory::load_version(5));
+    let history = open_storage(&disk).history;
+    history.clear_floor().unwrap();
+    log.append_to(&history, 65_560..65_700).unwrap();
+    history.sync_with_index().unwrap();
+    for start in [0, 65_520] {
+        let (disk, path) = (disk.deep_copy(), format!("history/{start:020}.entries"));
+        let (history, mut intact) = (open_storage(&disk).history, Vec::new());
+        disk.edit_file(&path, |bytes| intact = std::mem::replace(bytes, vec![0; bytes.len()]));
+        assert!(matches!(history.get_entry(Position(start)), Err(ReadError::Gap { .. })));
+        fill_gaps(&history, &source).unwrap();
+        // The first frame has the format version.
+        let header_length = 8 + u32::from_le_bytes(*intact.first_chunk().unwrap()) as usize;
+        disk.edit_file(&path, |bytes| assert!(bytes[header_length..] == intact[header_length..]));
+        history.sync().unwrap();
+        disk.crash(start);
+        log.assert_served(&open_storage(&disk).history, (0..40).chain(65_500..65_700), 65_700);
+    }
+}

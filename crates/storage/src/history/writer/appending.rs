@@ -9,7 +9,7 @@ use crate::history::import::StagedSegment;
 use crate::history::index::{get_backup_path, get_index_path};
 use crate::history::index_batch::IndexBatch;
 use crate::history::reader::Reader;
-use crate::history::segment::{Record, Segment, append_entry, get_entries_path, get_id_key};
+use crate::history::segment::{Record, Segment, get_entries_path, get_id_key};
 use crate::history::shards::Shard;
 use crate::{ReadError, StorageError};
 
@@ -133,13 +133,13 @@ impl Writer<'_> {
         let (file, offset) = (open.file.clone(), u64::from(summary.file_length));
         let free_bytes = open.full_length.saturating_sub(offset) as usize;
         let next_start = state.find_next_start(start);
-        let mut batch = IndexBatch::new(open.frontier.clone());
+        let (mut batch, encoding) = (IndexBatch::new(open.frontier.clone()), open.encoding);
         drop(state);
 
         self.buffer.clear();
         for Record { entry, id, .. } in records {
             let id_key = get_id_key(id);
-            batch.add_entry(entry, id_key, append_entry(&mut self.buffer, id_key, entry));
+            batch.add_entry(entry, id_key, encoding.append_entry(&mut self.buffer, id_key, entry));
             if self.buffer.len() >= free_bytes {
                 break;
             }

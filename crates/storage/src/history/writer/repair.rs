@@ -7,7 +7,7 @@ use crate::StorageError;
 use crate::frame::Format;
 use crate::history::index::{IndexFile, get_index_path};
 use crate::history::reader::{Damage, DamagedGroup};
-use crate::history::segment::{Record, Segment, get_entries_path};
+use crate::history::segment::{Record, Segment, get_entries_path, get_id_key};
 use crate::volume::File;
 
 /// Adjacent groups share a write, since a partial write of an unreadable page fails.
@@ -141,11 +141,10 @@ impl Writer<'_> {
         {
             return Ok(None);
         }
-        let Some(frontier) = ignore_damage(segment.read_first_frontier(self.volume))? else {
+        let Some(header) = ignore_damage(segment.recover_header(self.volume))? else {
             return Ok(None);
         };
-        let (path, header) =
-            (get_entries_path(self.volume, start), Format::Entries.encode_header(&frontier));
+        let (path, header) = (get_entries_path(self.volume, start), header.encode_frame());
         let file = match self.volume.find_file(&path)? {
             Some(file) if file.get_length()? >= header.len() as u64 => file,
             _ => self.volume.create_file(&path, [header])?,
@@ -155,8 +154,8 @@ impl Writer<'_> {
         Ok(Some(summary.get_group_positions(summary.positions.end - 1).start))
     }
 
-    /// Overwrites each damaged group that the consecutive `records` cover. The encoding is
-    /// canonical, so the entries return to their offsets.
+    /// Overwrites each damaged group that the consecutive `records` cover. A segment's encoding is
+    /// deterministic, so the entries return to their offsets.
     pub fn restore_groups(&mut self, records: &[Record]) -> Result<(), StorageError> {
         let Some(first) = records.first().map(|record| record.entry.position.0) else {
             return Ok(());
@@ -171,13 +170,7 @@ impl Writer<'_> {
             let (start, positions) =
                 (segment.summary.positions.start, segment.summary.get_group_positions(position));
             let location = segment.locate_group(self.volume, position).and_then(|(file, range)| {
-                // The first group shares a page with the header.
-                let header = match position == start {
-                    true => {
-                        Format::Entries.encode_header(&segment.read_first_frontier(self.volume)?)
-                    }
-                    false => Vec::new(),
-                };
+                let header = segment.recover_header(self.volume)?;
                 Ok((file, u64::from(range.start)..u64::from(range.end), header))
             });
             drop(state);
@@ -185,12 +178,16 @@ impl Writer<'_> {
             // A part of a group stays damaged, but may complete the previous group's last page.
             let records = &records[indices.start..indices.end.min(records.len())];
             let is_unreadable = location.as_ref().is_err_and(StorageError::is_unreadable);
-            let Some((file, range, mut bytes)) = ignore_damage(location)? else {
+            let Some((file, range, header)) = ignore_damage(location)? else {
                 self.repair_damage(Damage::Segment { start, is_unreadable })?;
                 continue;
             };
+            // The first group shares a page with the header.
+            let mut bytes = if position == start { header.encode_frame() } else { Vec::new() };
             let offset = range.start - bytes.len() as u64;
-            records.iter().for_each(|record| record.append_to(&mut bytes));
+            for Record { entry, id, .. } in records {
+                header.encoding.append_entry(&mut bytes, get_id_key(id), entry);
+            }
             match writes.last_mut() {
                 Some(write)
                     if write.file.get_path() == file.get_path()
