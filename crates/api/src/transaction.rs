@@ -28,7 +28,7 @@ pub enum VoteResult {
 }
 
 /// A transaction's position in the log and its result. None of it ever changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Commit {
     pub id: TransactionId,
     pub position: Position,
@@ -77,7 +77,7 @@ impl Commit {
 
     pub fn from_entry(chain_id: &ChainId, entry: &LogEntry) -> Self {
         let id = entry.transaction.body.compute_id(chain_id);
-        Self::new(id, entry.position, entry.epoch, entry.outcome)
+        Self::new(id, entry.position, entry.epoch, entry.outcome.clone())
     }
 
     pub fn get_outcome(&self) -> Outcome {
@@ -97,7 +97,7 @@ impl Commit {
 }
 
 /// What is known of a transaction id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum TransactionStatus {
     /// Not in the log and not queued on this node. It may still commit. The server reports this
@@ -121,7 +121,7 @@ pub enum TransactionStatus {
 impl TransactionStatus {
     pub fn get_commit(&self) -> Option<Commit> {
         match self {
-            Self::Committed(commit) | Self::Rejected(commit) => Some(*commit),
+            Self::Committed(commit) | Self::Rejected(commit) => Some(commit.clone()),
             _ => None,
         }
     }

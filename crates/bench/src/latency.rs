@@ -195,7 +195,7 @@ mod tests {
             kind: SubmissionKind::Transfer,
             scheduled_us: scheduled_ms * 1000,
             finished_us: finished_ms * 1000,
-            acknowledgement: is_acknowledged.then_some(answer),
+            acknowledgement: is_acknowledged.then(|| answer.clone()),
             clock_error_ms: 0,
         };
         Latencies::new(&transfers.into_iter().map(build).collect::<Vec<_>>())

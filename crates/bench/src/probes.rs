@@ -101,7 +101,7 @@ impl Probes {
     pub fn find_acknowledged_position(&self, fraction: f64) -> Option<Position> {
         let submissions = self.network.submissions.lock();
         let submission = submissions.get((fraction * submissions.len() as f64) as usize)?;
-        Some(submission.acknowledgement?.position)
+        Some(submission.acknowledgement.as_ref()?.position)
     }
 
     /// Reads from all nodes, whatever their health, until it is dropped.

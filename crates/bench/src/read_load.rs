@@ -89,7 +89,7 @@ impl ReadLoad {
         generator: &mut Generator,
     ) -> Option<(TransactionId, Acknowledgement)> {
         let Submission { id, acknowledgement, .. } =
-            *self.probes.network.submissions.lock().choose(generator)?;
+            self.probes.network.submissions.lock().choose(generator)?.clone();
         Some((id, acknowledgement?))
     }
 

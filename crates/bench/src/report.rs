@@ -296,7 +296,7 @@ impl Report {
         let transcript_sizes =
             history.epochs.iter().map(|record| get_encoded_size(&record.transcript));
         self.transcript_bytes = transcript_sizes.max().unwrap_or_default();
-        let answers = || history.submissions.iter().filter_map(|s| s.acknowledgement);
+        let answers = || history.submissions.iter().filter_map(|s| s.acknowledgement.as_ref());
         for answer in answers() {
             if let Outcome::Rejected(reason) = answer.outcome {
                 let code = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();

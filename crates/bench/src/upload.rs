@@ -119,7 +119,7 @@ pub fn send_upload(
             scheduled_us: submission.scheduled_us.saturating_add_signed(offset_us),
             finished_us: submission.finished_us.saturating_add_signed(offset_us),
             clock_error_ms,
-            ..*submission
+            ..submission.clone()
         };
         BorshSerialize::serialize(&converted, &mut writer)?;
     }
@@ -248,12 +248,12 @@ mod tests {
                 driver: DriverReport { index, ..Default::default() },
                 ..Default::default()
             };
-            send_upload(&address, clock, run, summary, &[submission]).unwrap();
+            send_upload(&address, clock, run, summary, std::slice::from_ref(&submission)).unwrap();
         }
         let results = receiver.collect_uploads(RUN, Duration::from_secs(60)).await;
         let error = results.iter().find_map(|result| result.as_ref().err()).unwrap();
         assert!(error.to_string().starts_with("driver 2 ran"), "{error}");
-        let actual = results.iter().flatten().next().unwrap().submissions[0];
+        let actual = results.iter().flatten().next().unwrap().submissions[0].clone();
         let error_us = u64::from(actual.clock_error_ms) * 1000;
         assert!(
             actual.scheduled_us + error_us >= earliest_us

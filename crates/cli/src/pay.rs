@@ -201,8 +201,8 @@ fn report_results(
         Ending::Interrupted(cause) => (RowStatus::Unknown, Some(cause)),
     };
     let build_result = |row_index: usize| {
-        let entry = payer.journal.get_entries()[row_index];
-        let (status, reason) = match entry.map(|entry| entry.commit) {
+        let entry = payer.journal.get_entries()[row_index].as_ref();
+        let (status, reason) = match entry.map(|entry| &entry.commit) {
             Some(commit) if commit.outcome == OutcomeKind::Success => {
                 (RowStatus::Paid, Value::Null)
             }

@@ -284,6 +284,7 @@ impl Progress<'_> {
             submission.kind == SubmissionKind::Transfer
                 && submission
                     .acknowledgement
+                    .as_ref()
                     .is_some_and(|answer| answer.outcome == Outcome::Transferred)
         });
         let latency =

@@ -255,8 +255,9 @@ impl Network {
         commit: Option<Commit>,
     ) -> Option<Acknowledgement> {
         let record = Submission::new(id, kind, scheduled_us..self.clock.get_time_us(), commit);
+        let acknowledgement = record.acknowledgement.clone();
         self.submissions.lock().push(record);
-        record.acknowledgement
+        acknowledgement
     }
 
     /// Submits through the SDK's failover client and records the result.

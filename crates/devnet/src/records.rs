@@ -74,9 +74,7 @@ enum OutcomeForm {
     AccountCreated { account_fee: handoff_types::Amount },
 }
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgement {
     pub position: Position,
     pub epoch: Epoch,
@@ -85,7 +83,7 @@ pub struct Acknowledgement {
 }
 
 /// One transaction's submission, retries included.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Submission {
     pub id: TransactionId,
     pub kind: SubmissionKind,
@@ -123,6 +121,6 @@ impl Submission {
 
 impl From<&LogEntry> for Acknowledgement {
     fn from(entry: &LogEntry) -> Self {
-        Self { position: entry.position, epoch: entry.epoch, outcome: entry.outcome }
+        Self { position: entry.position, epoch: entry.epoch, outcome: entry.outcome.clone() }
     }
 }

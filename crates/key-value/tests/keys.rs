@@ -13,7 +13,7 @@ fn put_of_an_invalid_key_is_rejected_unless_an_earlier_release_built_its_block()
     for (protocol_version, key, expected) in [
         (ProtocolVersion::V3, "old.name", Outcome::Transferred),
         (ProtocolVersion::V4, "user-name", Outcome::Transferred),
-        (ProtocolVersion::V4, "user.name", rejection),
+        (ProtocolVersion::V4, "user.name", rejection.clone()),
         (ProtocolVersion::V4, "user\0name", rejection),
     ] {
         chain.protocol_version = protocol_version;

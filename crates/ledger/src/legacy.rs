@@ -27,7 +27,7 @@ pub fn get_fee(context: &ExecutionContext, body: &TransactionBody) -> Amount {
 /// Returns what `entry` paid in an epoch with `fee`. A sender that lacked the fee got an entry for
 /// nothing, and a rejected vote does not always show whether its sender was exempt.
 pub fn find_paid_fee(entry: &LogEntry, fee: Amount) -> Option<Amount> {
-    match (&entry.transaction.body.action, entry.outcome) {
+    match (&entry.transaction.body.action, &entry.outcome) {
         (_, Outcome::Rejected(Rejection::InsufficientBalance)) => None,
         (Action::Vote { .. } | Action::RetractVote { .. } | Action::Withdraw { .. }, outcome) => {
             (!matches!(outcome, Outcome::Rejected(_))).then_some(Amount(0))

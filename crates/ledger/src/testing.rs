@@ -193,7 +193,7 @@ impl TestChain {
     /// Commits `action` in a block of its own.
     pub fn commit_action(&mut self, sender: u64, action: Action) -> Outcome {
         let transaction = self.build_transaction(sender, action);
-        self.commit_block(vec![transaction], None).entries[0].outcome
+        self.commit_block(vec![transaction], None).entries[0].outcome.clone()
     }
 
     /// The step that the phase waits for. In phase `Active`, it moves the time to the freeze.

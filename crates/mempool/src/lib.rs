@@ -39,7 +39,7 @@ pub use unverified_queue::{Batch, UnverifiedQueue};
 const MAX_UNKNOWN_SENDER_COUNT: usize = 1024;
 
 /// What became of a submitted transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Resolution {
     Committed {
         position: Position,
@@ -68,7 +68,7 @@ pub enum Resolution {
 }
 
 /// The decision on one submission of a transaction. Each resubmission gets its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Admission {
     /// The number of transactions that were submitted to this mempool before this one.
     pub sequence: u64,
@@ -239,7 +239,7 @@ impl Mempool {
             _ if !is_current => Err(Resolution::Stale),
             _ if id.get_expiry_ms() > max_expiry_ms => Err(Resolution::ExpiryTooFar),
             (validity, Item::Transaction(transaction))
-                if needs_barrier(validity)
+                if needs_barrier(validity.clone())
                     || (validity.is_ok()
                         && self.has_undecided_predecessor(sequence, &transaction)) =>
             {

@@ -89,7 +89,8 @@ impl Mempool {
         }
         let oldest_at = self.arrivals.committed_at.saturating_sub(self.tuning.max_proposal_age);
         settled.extend(self.proposed.remove_blocks(|block| block.arrived_at < oldest_at));
-        for (id, &LogEntry { position, epoch, outcome, .. }) in entries {
+        for (id, entry) in entries {
+            let (position, epoch, outcome) = (entry.position, entry.epoch, entry.outcome.clone());
             let id = ItemId::from(*id);
             self.stream.resolve_item(id, Resolution::Committed { position, epoch, outcome }, now);
             if !was_proposed {

@@ -326,7 +326,10 @@ fn an_unknown_sender_is_judged_only_after_a_barrier_commits() {
         assert!(mempool.take_admissions().is_empty());
         commit_block(&mut mempool, &block, later_conditions);
         let id = sign_transfers(1, 0..1)[0].get_id();
-        assert_eq!(mempool.take_admissions(), [Admission { sequence: 0, id, result }]);
+        assert_eq!(
+            mempool.take_admissions(),
+            [Admission { sequence: 0, id, result: result.clone() }]
+        );
         assert_eq!(mempool.count_pending(), usize::from(result.is_ok()));
     }
 }
@@ -380,9 +383,9 @@ fn an_expiry_that_only_the_clock_allows_waits_until_the_head_allows_it_or_is_10_
 fn unknown_senders_that_get_no_barrier_get_retryable_refusals() {
     let mut mempool = create_mempool(20_000);
     mempool.submit_transactions(sign_transfers(1, 0..2000), UNFUNDED);
-    assert_eq!(take_admissions(&mut mempool), [Err(Resolution::SenderOverloaded); 976]);
+    assert_eq!(take_admissions(&mut mempool), vec![Err(Resolution::SenderOverloaded); 976]);
     mempool.report_stale();
-    assert_eq!(take_admissions(&mut mempool), [Err(Resolution::Stale); 1024]);
+    assert_eq!(take_admissions(&mut mempool), vec![Err(Resolution::Stale); 1024]);
 }
 
 #[test]
@@ -658,7 +661,11 @@ fn a_transfer_with_a_fee_is_admitted_only_once_a_block_can_execute_it() {
         let mut mempool = create_mempool(100);
         let conditions = Conditions { max_expiry_ms, ..conditions };
         mempool.submit_transactions(sign_transfers(1, 0..1), conditions);
-        assert_eq!(take_admissions(&mut mempool), [expected], "max_expiry_ms {max_expiry_ms}");
+        assert_eq!(
+            take_admissions(&mut mempool),
+            std::slice::from_ref(&expected),
+            "max_expiry_ms {max_expiry_ms}"
+        );
         assert_eq!(mempool.take_sendable(conditions).0.len(), usize::from(expected.is_ok()));
     }
 }
@@ -836,7 +843,7 @@ fn predicted_rejections_leave_room_for_transfers_and_other_stake_changes() {
     assert_eq!(take_admissions(&mut mempool).last(), Some(&Err(Resolution::Overloaded)));
     let others = [sign_transfers(0, 0..1), sign_actions(0, 0..1, &Action::Leave {})];
     mempool.submit_transactions(others.concat(), FUNDED);
-    assert_eq!(take_admissions(&mut mempool), [Ok(()); 2]);
+    assert_eq!(take_admissions(&mut mempool), [Ok(()), Ok(())]);
 }
 
 #[test]
@@ -846,7 +853,7 @@ fn an_invalid_unsent_stake_change_does_not_block_the_next_one_of_its_sender() {
     let conditions =
         Conditions { state: &RejectingState(None), now: TUNING.max_queue_delay, ..FUNDED };
     mempool.submit_transactions(sign_actions(0, 2..3, &Action::Leave {}), conditions);
-    assert_eq!(take_admissions(&mut mempool), [Ok(()); 2]);
+    assert_eq!(take_admissions(&mut mempool), [Ok(()), Ok(())]);
     assert_eq!((mempool.take_resolutions().len(), mempool.count_pending()), (1, 1));
 }
 

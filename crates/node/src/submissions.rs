@@ -31,7 +31,7 @@ const PAUSE_PER_TRANSACTION: Duration = Duration::from_millis(10);
 const RETRY_DELAY_DIVISOR: u32 = 4;
 
 /// What is known of one transaction of a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SubmissionState {
     Undecided,
     Admitted,
@@ -98,7 +98,7 @@ fn set_states(changes: &[(Arc<Submission>, usize, SubmissionState)]) {
     for changes in changes.chunk_by(|(first, ..), (second, ..)| Arc::ptr_eq(first, second)) {
         let submission = &changes[0].0;
         let mut progress = submission.progress.lock();
-        changes.iter().for_each(|(_, index, state)| progress.states[*index] = *state);
+        changes.iter().for_each(|(_, index, state)| progress.states[*index] = state.clone());
         let is_complete = progress.is_complete();
         drop(progress);
         if is_complete {
@@ -120,7 +120,7 @@ struct UndecidedTransactions {
     requests: BTreeMap<u64, (Arc<Submission>, usize)>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Pause {
     cause: Resolution,
     expires_at: Instant,
@@ -141,7 +141,11 @@ pub(crate) struct Submissions {
 impl Submissions {
     /// During a pause, returns the refusal that other transactions got just now.
     pub fn find_pause_cause(&self, now: Instant) -> Option<Resolution> {
-        self.pause.lock().filter(|pause| now < pause.expires_at).map(|pause| pause.cause)
+        self.pause
+            .lock()
+            .as_ref()
+            .filter(|pause| now < pause.expires_at)
+            .map(|pause| pause.cause.clone())
     }
 
     /// The age of a queue's oldest item is also the time in which that queue drains.
@@ -164,8 +168,10 @@ impl Submissions {
             let duration = PAUSE_PER_TRANSACTION * (request_length as u32 - 1);
             let pause = &mut *self.pause.lock();
             // The refusal of a small batch must not shorten a pause.
-            let expires_at =
-                pause.map_or(now, |pause| pause.expires_at).max(now + duration.min(MAX_PAUSE));
+            let expires_at = pause
+                .as_ref()
+                .map_or(now, |pause| pause.expires_at)
+                .max(now + duration.min(MAX_PAUSE));
             *pause = Some(Pause { cause, expires_at, target_pending_count });
         }
     }
@@ -204,10 +210,15 @@ impl Submissions {
             let (cause, pending_count) = (Resolution::Overloaded, self.waiters.lock().len());
             for submission in submissions {
                 for state in &mut submission.progress.lock().states {
-                    *state = SubmissionState::Resolved(cause);
+                    *state = SubmissionState::Resolved(cause.clone());
                     metrics.record_resolution(&cause, Duration::ZERO);
                 }
-                self.record_refusal(cause, submission, pending_count, submission.submitted_at);
+                self.record_refusal(
+                    cause.clone(),
+                    submission,
+                    pending_count,
+                    submission.submitted_at,
+                );
             }
             return;
         }
@@ -224,7 +235,7 @@ impl Submissions {
     pub fn record_admissions(&self, admissions: &[Admission], metrics: &Metrics) {
         let (now, mut changes) = (Instant::now(), Vec::with_capacity(admissions.len()));
         let (mut undecided, mut table) = (self.undecided.lock(), self.waiters.lock());
-        for &Admission { sequence, id, result } in admissions {
+        for Admission { sequence, id, result } in admissions.iter().cloned() {
             let (submission, index) =
                 undecided.requests.remove(&sequence).expect("each submission is decided once");
             assert_eq!(submission.ids[index], id, "submission {sequence} has two ids");
@@ -232,7 +243,7 @@ impl Submissions {
             {
                 Ok(()) => SubmissionState::Admitted,
                 Err(resolution) => {
-                    self.record_refusal(resolution, &submission, table.len(), now);
+                    self.record_refusal(resolution.clone(), &submission, table.len(), now);
                     metrics.record_resolution(&resolution, Duration::ZERO);
                     SubmissionState::Resolved(resolution)
                 }
@@ -249,7 +260,7 @@ impl Submissions {
     pub fn resolve_ids(&self, resolutions: &[(TransactionId, Resolution)], metrics: &Metrics) {
         let (now, mut changes) = (Instant::now(), Vec::with_capacity(resolutions.len()));
         let (mut table, mut oldest_commit) = (self.waiters.lock(), None::<Instant>);
-        for &(id, resolution) in resolutions {
+        for (id, resolution) in resolutions.iter().cloned() {
             let Entry::Occupied(mut entry) = table.entry(id) else { continue };
             let Waiters { submitted_at, requests } = entry.get_mut();
             metrics.record_resolution(&resolution, now.saturating_duration_since(*submitted_at));
@@ -257,7 +268,7 @@ impl Submissions {
                 oldest_commit = Some(oldest_commit.unwrap_or(now).min(*submitted_at));
             }
             changes.extend(requests.drain(..).filter_map(|(submission, index)| {
-                Some((submission.upgrade()?, index, SubmissionState::Resolved(resolution)))
+                Some((submission.upgrade()?, index, SubmissionState::Resolved(resolution.clone())))
             }));
             if resolution != Resolution::Stale {
                 entry.remove();
@@ -306,7 +317,8 @@ mod tests {
         }
 
         fn decide_range(&self, sequences: std::ops::Range<u64>, result: Result<(), Resolution>) {
-            let admissions = sequences.map(|sequence| Admission { sequence, id: ID, result });
+            let admissions =
+                sequences.map(|sequence| Admission { sequence, id: ID, result: result.clone() });
             self.submissions.record_admissions(&Vec::from_iter(admissions), &self.metrics);
         }
     }
@@ -315,7 +327,8 @@ mod tests {
     fn a_transaction_is_pending_from_its_admission_and_while_the_node_is_stale() {
         let fixture = Fixture::default();
         let submission = fixture.submit_copies(1);
-        let get_state = || (submission.get_states()[0], fixture.submissions.is_pending(&ID));
+        let get_state =
+            || (submission.get_states()[0].clone(), fixture.submissions.is_pending(&ID));
         assert_eq!(get_state(), (Undecided, false));
         fixture.decide_range(0..1, Ok(()));
         assert_eq!(get_state(), (Admitted, true));
@@ -342,7 +355,7 @@ mod tests {
         let submissions = [(); 2].map(|()| fixture.submit_copies(1));
         fixture.decide_range(1..2, Ok(()));
         fixture.decide_range(0..1, Err(Resolution::ExpiryTooFar));
-        let states = submissions.map(|submission| submission.get_states()[0]);
+        let states = submissions.map(|submission| submission.get_states()[0].clone());
         assert_eq!(states, [Resolved(Resolution::ExpiryTooFar), Admitted]);
         assert!(fixture.submissions.is_pending(&ID));
     }
@@ -351,7 +364,7 @@ mod tests {
     fn abandoned_submissions_count_until_they_are_decided() {
         let fixture = Fixture::default();
         fixture.submit_copies(MAX_UNDECIDED_COUNT);
-        let submit_copy = || fixture.submit_copies(1).get_states()[0];
+        let submit_copy = || fixture.submit_copies(1).get_states()[0].clone();
         assert_eq!(submit_copy(), Resolved(Resolution::Overloaded));
         fixture.decide_range(0..1, Ok(()));
         assert_eq!(submit_copy(), Undecided);
@@ -379,7 +392,7 @@ mod tests {
             let (submissions, cause) = (&fixture.submissions, Resolution::Overloaded);
             let submission = fixture.submit_copies(batch_length);
             for _ in 0..5000 {
-                submissions.record_refusal(cause, &submission, 0, now);
+                submissions.record_refusal(cause.clone(), &submission, 0, now);
             }
             let causes = [expected_ms - 1, expected_ms]
                 .map(|age_ms| submissions.find_pause_cause(now + Duration::from_millis(age_ms)));
@@ -415,11 +428,14 @@ mod tests {
             let admissions = (0..).zip(&ids).map(|(sequence, &id)| Admission {
                 sequence,
                 id,
-                result: if sequence < 80 { Ok(()) } else { Err(cause) },
+                result: if sequence < 80 { Ok(()) } else { Err(cause.clone()) },
             });
             submissions.record_admissions(&Vec::from_iter(admissions), &metrics);
             for id in &ids[..80 / DRAINED_SHARE_DIVISOR] {
-                assert_eq!(submissions.find_pause_cause(start + MAX_PAUSE / 2), Some(cause));
+                assert_eq!(
+                    submissions.find_pause_cause(start + MAX_PAUSE / 2),
+                    Some(cause.clone())
+                );
                 submissions.resolve_ids(&[(*id, Resolution::Expired)], &metrics);
             }
             assert_eq!(submissions.find_pause_cause(start), None);

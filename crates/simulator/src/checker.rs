@@ -257,8 +257,8 @@ impl Checker {
         let entry =
             self.model.positions.get(&id).map(|position| &self.model.log[position.0 as usize]);
         let is_true = match resolution {
-            Resolution::Committed { position, epoch, outcome } => entry.is_some_and(|entry| {
-                (entry.position, entry.epoch, entry.outcome) == (position, epoch, outcome)
+            Resolution::Committed { position, epoch, ref outcome } => entry.is_some_and(|entry| {
+                (entry.position, entry.epoch, &entry.outcome) == (position, epoch, outcome)
             }),
             Resolution::Duplicate { position } => {
                 entry.is_some_and(|entry| entry.position == position)

@@ -636,8 +636,8 @@ impl Simulation {
             }
             Notification::Resolved(resolutions) => {
                 for (id, resolution) in resolutions {
-                    self.checker.check_resolution(id, resolution)?;
-                    self.clients.record_resolution(id, resolution);
+                    self.checker.check_resolution(id, resolution.clone())?;
+                    self.clients.record_resolution(id, resolution.clone());
                     self.probes.record_resolution(node, id, resolution, self.now);
                 }
             }

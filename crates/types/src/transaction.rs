@@ -420,7 +420,7 @@ pub enum Rejection {
     DisplacementPending,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Outcome {
     /// A success without a further result: that of a transfer, or of an offer of ownership.
     Transferred,

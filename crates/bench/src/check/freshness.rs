@@ -29,7 +29,8 @@ fn iter_answers<T>(reads: &[Read<T>]) -> impl Iterator<Item = (&Read<T>, &T)> {
 }
 
 pub(super) fn check_freshness(history: &History, findings: &mut Findings) {
-    let acknowledged = history.submissions.iter().filter_map(|s| Some((s, s.acknowledgement?)));
+    let acknowledged =
+        history.submissions.iter().filter_map(|s| Some((s, s.acknowledgement.as_ref()?)));
     let epoch_reads = || iter_answers(&history.epoch_reads);
     let balance_reads = || iter_answers(&history.balance_reads);
     let epoch_floor = Floor::new(

@@ -87,7 +87,9 @@ impl<'a> LogChecker<'a> {
             id_suffixes: Vec::new(),
             unsigned_ids: unsigned.map(|submission| submission.id).collect(),
             acknowledgements: Claims::new(
-                submissions.iter().filter_map(|s| Some((s.acknowledgement?.position.0, s))),
+                submissions
+                    .iter()
+                    .filter_map(|s| Some((s.acknowledgement.as_ref()?.position.0, s))),
             ),
             receipts: Claims::new(receipts.iter().map(|answer| (answer.position.0, answer))),
             balance_reads: Claims::new(balance_reads.iter().filter_map(|read| {
@@ -139,7 +141,7 @@ impl<'a> LogChecker<'a> {
             require!(
                 findings,
                 P2,
-                (submission.id, submission.acknowledgement) == (id, Some(actual)),
+                (submission.id, submission.acknowledgement.clone()) == (id, Some(actual.clone())),
                 "a client recorded {submission:?}, but the final log has {id} with {actual:?}"
             );
         }
@@ -207,7 +209,7 @@ impl<'a> LogChecker<'a> {
             .map_or(Outcome::Transferred, |account_fee| Outcome::AccountCreated { account_fee });
         let balance = self.balances.entry(sender).or_default();
         let expected = match *balance >= amount.0.saturating_add(remaining_fee) {
-            true => success,
+            true => success.clone(),
             false => Outcome::Rejected(Rejection::InsufficientBalance),
         };
         require!(

@@ -130,7 +130,8 @@ impl<'a> StakingChecker<'a> {
     }
 
     pub fn check_entry(&mut self, entry: &LogEntry, findings: &mut Findings) {
-        let LogEntry { position, epoch, timestamp_ms, outcome, .. } = *entry;
+        let LogEntry { position, epoch, timestamp_ms, .. } = *entry;
+        let outcome = entry.outcome.clone();
         self.check_frozen_sets(position.0, findings);
         let next_start = find_epoch(self.epochs, epoch.next()).map(|next| next.start_position);
         let record = find_epoch(self.epochs, epoch).filter(|record| {

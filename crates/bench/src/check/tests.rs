@@ -89,7 +89,7 @@ fn order_across_drivers_is_checked_beyond_their_clock_error() {
 #[test]
 fn wrong_outcome_or_unsigned_transfer_violates_p2() {
     let overdraft = Outcome::Rejected(Rejection::InsufficientBalance);
-    assert_violation(P2, "a client recorded", |f| f.log[TRANSFER].outcome = overdraft);
+    assert_violation(P2, "a client recorded", |f| f.log[TRANSFER].outcome = overdraft.clone());
     assert_violation(P2, "from a balance of 96", |f| f.set_outcome(TRANSFER, overdraft));
     assert_violation(P2, "never validly signed", |f| {
         f.history.submissions[0].kind = SubmissionKind::BadSignature;
@@ -146,7 +146,7 @@ fn early_late_or_lost_stake_change_violates_p4() {
 #[test]
 fn only_an_unjustified_rejection_violates_p4() {
     let rejection = Outcome::Rejected(Rejection::NotValidator);
-    assert_violation(P4, "wrongly rejected", |f| f.set_outcome(STAKE_CHANGE, rejection));
+    assert_violation(P4, "wrongly rejected", |f| f.set_outcome(STAKE_CHANGE, rejection.clone()));
 
     let mut fixture = Fixture::new();
     let body = &mut fixture.log[STAKE_CHANGE].transaction.body;

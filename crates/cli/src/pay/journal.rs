@@ -30,7 +30,7 @@ struct Header {
 }
 
 /// The log entry of a row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowEntry {
     pub commit: Commit,
     pub fee: Option<Amount>,
@@ -138,7 +138,7 @@ impl Journal {
         }
         self.cursor = *cursor;
         for (row_index, entry) in entries {
-            self.entries[*row_index] = Some(*entry);
+            self.entries[*row_index] = Some(entry.clone());
         }
     }
 

@@ -160,7 +160,7 @@ impl Payer {
         let open_rows = Vec::from_iter(iter_rows().filter(|index| entries[*index].is_none()));
         // The balance is from before the entries at `log_size` and later.
         let unbooked_rows = iter_rows().filter(|index| {
-            entries[*index].is_none_or(|entry| entry.commit.position.0 >= log_size)
+            entries[*index].as_ref().is_none_or(|entry| entry.commit.position.0 >= log_size)
         });
         let cost = Cost::new(unbooked_rows.map(|index| &plan.payments[index]), &state);
         let shortage = cost.find_shortage(&self.reader).await?;

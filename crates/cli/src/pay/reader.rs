@@ -90,7 +90,7 @@ impl ChainReader {
         let page = self.query_nodes(fetch_page).await?;
         let entries = page.entries.iter().filter_map(|entry| {
             let row_index = plan.find_row(&entry.transaction.body)?;
-            Some((row_index, RowEntry { commit: entry.commit, fee: entry.fee }))
+            Some((row_index, RowEntry { commit: entry.commit.clone(), fee: entry.fee }))
         });
         let record = Record { cursor: page.get_next_cursor(), entries: entries.collect() };
         journal.append_record(&record)?;

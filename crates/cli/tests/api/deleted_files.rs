@@ -39,7 +39,7 @@ async fn validators_whose_data_directories_are_deleted_acknowledge_no_transfer()
 #[tokio::test(flavor = "multi_thread")]
 async fn validators_stop_when_their_files_are_moved_and_resume_when_those_return() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
-    let commit = cluster.commit_transfers(0..1).await?[0];
+    let commit = cluster.commit_transfers(0..1).await?[0].clone();
     let paths = ["data", "data/journal", "data/journal/bounds", "node.key.counter"];
     let moves =
         cluster.nodes.iter().zip(paths).map(|(local, path)| {

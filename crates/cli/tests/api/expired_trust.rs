@@ -41,7 +41,7 @@ async fn the_hash_of_a_lossy_plan_resumes_a_chain_from_one_disk_with_an_unsigned
     })
     .await?;
     let (nodes, directory) = (&cluster.nodes, cluster.directory.path());
-    let commit = cluster.commit_transfers(0..1).await?[0];
+    let commit = cluster.commit_transfers(0..1).await?[0].clone();
     cluster.wait_for_epoch(Epoch(commit.epoch.0 + 2)).await?;
     cluster.local.stop_nodes().await?;
     let expiry_ms = get_unix_time_ms() + TRUSTING_PERIOD_MS;
@@ -82,7 +82,7 @@ async fn the_hash_of_a_lossy_plan_resumes_a_chain_from_one_disk_with_an_unsigned
     for node in cluster.client.get_nodes() {
         wait_for_status(&node, |status| status.is_ready).await?;
     }
-    let later_commit = cluster.commit_transfers(1..2).await?[0];
+    let later_commit = cluster.commit_transfers(1..2).await?[0].clone();
     assert!(later_commit.position > commit.position);
     let arguments = format!(
         "light-client --genesis {GENESIS_FILE} --state state.json --once --trusted-hash {} --node {}",

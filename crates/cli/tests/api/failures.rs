@@ -16,7 +16,7 @@ use crate::mock_peer::start_mock_peer;
 #[tokio::test(flavor = "multi_thread")]
 async fn an_isolated_node_serves_immutable_facts_and_nothing_about_the_present() -> Result<()> {
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
-    let (node, commit) = (cluster.get_node(0), cluster.commit_transfers(0..1).await?[0]);
+    let (node, commit) = (cluster.get_node(0), cluster.commit_transfers(0..1).await?[0].clone());
     cluster.wait_for_epoch(commit.epoch.next()).await?;
     cluster.send_signal(&[1, 2, 3], Signal::STOP)?;
     let queued = sign_transfer(1, 1, 200_000);
@@ -49,7 +49,7 @@ async fn an_isolated_node_serves_immutable_facts_and_nothing_about_the_present()
     let result = node.submit_transaction(&sign_transfer(2, 1, 200_000)).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::Stale));
 
-    assert_eq!(node.get_transaction(&commit.id).await?.get_commit(), Some(commit));
+    assert_eq!(node.get_transaction(&commit.id).await?.get_commit(), Some(commit.clone()));
     assert_eq!(node.get_receipt(commit.position).await?.entry.commit, commit);
     assert_eq!(node.get_epoch(Epoch(0)).await?.epoch, Epoch(0));
     let start: serde_json::Value = node.get_json(&format!("/v1/epochs/{epoch}/start")).await?;
@@ -107,7 +107,7 @@ async fn pruned_entries_are_reported_as_pruned_and_handoffs_remain() -> Result<(
         (config.retained_log_entries, config.limits.snapshot_interval) = (Some(10), 100);
     };
     let cluster = Cluster::start_with_config(SHORT_EPOCH_MS, enable_pruning).await?;
-    let (node, first) = (cluster.get_node(0), cluster.commit_transfers(0..1).await?[0]);
+    let (node, first) = (cluster.get_node(0), cluster.commit_transfers(0..1).await?[0].clone());
     cluster.commit_prunable_transfers(1..300).await?;
     cluster.wait_for_epoch(Epoch(1)).await?;
     wait_until(async || {
@@ -138,7 +138,8 @@ async fn pruned_entries_are_reported_as_pruned_and_handoffs_remain() -> Result<(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_with_an_empty_disk_never_denies_a_committed_transfer() -> Result<()> {
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
-    let (node, commit) = (cluster.get_node(0), cluster.commit_transfers(0..2000).await?[1000]);
+    let (node, commit) =
+        (cluster.get_node(0), cluster.commit_transfers(0..2000).await?[1000].clone());
     cluster.wait_for_epoch(commit.epoch.next().next()).await?;
     let process = cluster.nodes[0].take_process().context("the node is running")?;
     process.terminate(TIMEOUT).await?;
@@ -149,7 +150,7 @@ async fn a_node_with_an_empty_disk_never_denies_a_committed_transfer() -> Result
         retry_request(async || node.get_receipt(commit.position).await),
         retry_request(async || node.get_epoch(commit.epoch.next()).await),
     )?;
-    assert_eq!((status.get_commit(), receipt.entry.commit), (Some(commit), commit));
+    assert_eq!((status.get_commit(), receipt.entry.commit), (Some(commit.clone()), commit));
     assert_eq!(epoch.group_key, cluster.get_node(1).get_epoch(epoch.epoch).await?.group_key);
     Ok(())
 }

@@ -171,7 +171,7 @@ async fn an_audit_leaves_a_node_that_fails_after_its_readiness_check() -> Result
 #[tokio::test(flavor = "multi_thread")]
 async fn a_paused_node_is_asked_again_if_no_other_has_the_answer() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
-    let commit = cluster.commit_transfers(0..1).await?[0];
+    let commit = cluster.commit_transfers(0..1).await?[0].clone();
     let node = cluster.get_node(0);
     retry_request(async || node.get_receipt(commit.position).await).await?;
     let stale_url = start_static_provider("/health/live", &()).await?;

@@ -19,7 +19,7 @@ use crate::command::run_command;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_receipt_verifies_from_genesis_two_epochs_later() -> Result<()> {
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
-    let commit = cluster.commit_transfers(0..50).await?[17];
+    let commit = cluster.commit_transfers(0..50).await?[17].clone();
     let state = TrustedState::from_genesis(&cluster.local.network.genesis)?;
     let mut light_client = LightClient::new(state, cluster.client.get_nodes());
     for epoch in [commit.epoch, commit.epoch.next().next()] {

@@ -181,7 +181,7 @@ pub async fn resume_chain(cluster: &Cluster, arguments: &str) -> Result<()> {
 /// Checks that all nodes have one log with each of `commits` at its position, and that a receipt of
 /// a new transfer verifies from genesis.
 async fn assert_commits_kept(cluster: &Cluster, commits: &[Commit]) -> Result<()> {
-    let last = cluster.commit_transfers(0..1).await?[0];
+    let last = cluster.commit_transfers(0..1).await?[0].clone();
     let mut logs = Vec::new();
     for node in cluster.client.get_nodes() {
         let (mut ids, mut from) = (Vec::new(), Cursor::default());
@@ -318,7 +318,7 @@ async fn a_plan_with_a_loss_removes_the_entries_that_it_discards() -> Result<()>
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     let mut commits = cluster.commit_transfers(1..5).await?;
     back_up_nodes(&cluster).await?;
-    let discarded = cluster.commit_transfers(5..6).await?[0];
+    let discarded = cluster.commit_transfers(5..6).await?[0].clone();
     let (local, node) = (&cluster.nodes[0], cluster.get_node(0));
     wait_until(async || {
         let page = node.get_log(discarded.position, 1, Duration::ZERO).await;
@@ -850,7 +850,7 @@ fn remove_commit_records(local: &LocalNode, position: Position) -> Result<()> {
 /// Commits a transfer with `nonce` and stops all nodes. Node 0 stops first, and holds that transfer
 /// only under its lock.
 async fn stop_with_locked_transfer(cluster: &Cluster, nonce: u64) -> Result<Commit> {
-    let commit = cluster.commit_transfers(nonce..nonce + 1).await?[0];
+    let commit = cluster.commit_transfers(nonce..nonce + 1).await?[0].clone();
     let node = cluster.get_node(0);
     wait_for_status(node, |status| status.log_size > commit.position.0).await?;
     let height = node.get_status().await?.height;

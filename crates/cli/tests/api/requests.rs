@@ -102,7 +102,7 @@ async fn a_full_queue_refuses_transactions_and_loses_none() -> Result<()> {
     for (item, result) in items.iter().zip(cluster.client.submit_batch(&transactions).await) {
         let commit = result?;
         if let BatchItem::Status(status) = item {
-            assert_eq!(status.get_commit(), Some(commit));
+            assert_eq!(status.get_commit(), Some(commit.clone()));
         }
         positions.push(commit.position.0);
     }

@@ -48,7 +48,7 @@ async fn an_old_data_directory_needs_a_nonce_even_without_the_restored_flag() ->
     wait_until_ready(&nodes[0]).await?;
     // Without node 3, a commit needs the vote of node 0, which the backup does not record.
     stop_node(&nodes[3]).await?;
-    let commit = cluster.commit_transfers(0..1).await?[0];
+    let commit = cluster.commit_transfers(0..1).await?[0].clone();
     for local in &nodes[..3] {
         stop_node(local).await?;
     }

@@ -13,7 +13,7 @@ use crate::command::{assert_failure, run_command};
 async fn a_receipt_verifies_after_the_trusting_period_by_either_procedure() -> Result<()> {
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
     let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
-    let (commit, url) = (cluster.commit_transfers(0..1).await?[0], node.get_url());
+    let (commit, url) = (cluster.commit_transfers(0..1).await?[0].clone(), node.get_url());
     cluster.wait_for_epoch(commit.epoch.next()).await?;
     let mut state = TrustedState::from_genesis(&node.get_genesis().await?)?;
     write_json(&directory.join("state.json"), &state, WriteMode::CreateNew)?;
@@ -45,7 +45,7 @@ async fn a_receipt_verifies_after_the_trusting_period_by_either_procedure() -> R
 async fn an_error_in_a_receipt_names_the_field() -> Result<()> {
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
     let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
-    let commit = cluster.commit_transfers(0..1).await?[0];
+    let commit = cluster.commit_transfers(0..1).await?[0].clone();
     cluster.wait_for_epoch(commit.epoch.next()).await?;
     write_json(&directory.join("trusted.json"), &node.get_genesis().await?, WriteMode::CreateNew)?;
     let arguments = format!("receipt 0 --output receipt.json --node {}", node.get_url());
@@ -69,7 +69,7 @@ async fn an_error_in_a_receipt_names_the_field() -> Result<()> {
 async fn verify_accepts_the_trusted_hash_of_an_ancestor_of_its_state() -> Result<()> {
     let cluster = Cluster::start(SHORT_EPOCH_MS).await?;
     let (directory, node) = (cluster.directory.path(), cluster.get_node(0));
-    let (commit, url) = (cluster.commit_transfers(0..1).await?[0], node.get_url());
+    let (commit, url) = (cluster.commit_transfers(0..1).await?[0].clone(), node.get_url());
     cluster.wait_for_epoch(Epoch(commit.epoch.0 + 3)).await?;
     let update = "light-client --genesis genesis.json --state state.json --once";
     run_command(directory, &format!("{update} --node {url}"), 0).await?;

@@ -62,7 +62,7 @@ async fn wait_for_pruning(node: &NodeClient) -> Result<()> {
 async fn assert_deposit_is_served(cluster: &Cluster, deposit: &Commit) -> Result<()> {
     let (node, account) = (cluster.get_node(0), get_depositor());
     let status = retry_request(async || node.get_transaction(&deposit.id).await).await?;
-    assert_eq!(status, TransactionStatus::from(*deposit));
+    assert_eq!(status, TransactionStatus::from(deposit.clone()));
     let mut absent_id = deposit.id;
     absent_id.0[31] ^= 1;
     let status = retry_request(async || node.get_transaction(&absent_id).await).await?;

@@ -103,7 +103,7 @@ impl Incident {
 
     /// Commits a transfer that no backup has, waits until `holder` serves it, and stops all nodes.
     async fn commit_discarded_transfer(&self, holder: &LocalNode) -> Result<Commit> {
-        let commit = self.cluster.commit_transfers(9..10).await?[0];
+        let commit = self.cluster.commit_transfers(9..10).await?[0].clone();
         wait_for_entry(holder, &commit).await?;
         self.cluster.local.stop_nodes().await.map(|()| commit)
     }

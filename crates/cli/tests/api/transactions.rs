@@ -110,7 +110,7 @@ async fn the_log_stream_resumes_on_any_node_without_gaps() -> Result<()> {
             let page =
                 retry_request(async || node.get_log(position, 333, Duration::from_secs(30)).await)
                     .await?;
-            commits.extend(page.entries.iter().map(|entry| entry.commit));
+            commits.extend(page.entries.iter().map(|entry| entry.commit.clone()));
             position = page.next_position;
             if position == Position(1600) {
                 break;

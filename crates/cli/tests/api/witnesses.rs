@@ -114,7 +114,7 @@ async fn roll_back_quorum(cluster: &Cluster) -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_killed_quorum_resumes_without_a_confirmation() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
-    let commit = cluster.commit_transfers(0..1).await?[0];
+    let commit = cluster.commit_transfers(0..1).await?[0].clone();
     kill_nodes(&cluster, &ALL_NODES).await?;
     start_nodes(&cluster, &QUORUM).await?;
     let status = cluster.get_node(0).get_status().await?;
@@ -127,7 +127,7 @@ async fn a_killed_quorum_resumes_without_a_confirmation() -> Result<()> {
 async fn after_a_power_loss_the_chain_names_the_missing_confirmations_and_resumes_with_a_quorum()
 -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
-    let commit = cluster.commit_transfers(0..1).await?[0];
+    let commit = cluster.commit_transfers(0..1).await?[0].clone();
     kill_nodes(&cluster, &ALL_NODES).await?;
     cluster.nodes.iter().try_for_each(|local| cluster.local.remove_witness(local))?;
     start_nodes(&cluster, &ALL_NODES).await?;

@@ -36,7 +36,7 @@ fn only_the_transfer_that_creates_an_account_pays_the_account_fee() {
         ] {
             let transfer = chain.build_transaction(5, build_transfer(recipient, amount));
             let entry = chain.commit_block(vec![transfer], None).entries.remove(0);
-            let actual = (entry.outcome, chain.ledger.get_paid_fee(&entry));
+            let actual = (entry.outcome.clone(), chain.ledger.get_paid_fee(&entry));
             assert_eq!(actual, (expected_outcome, Some(Amount(expected_fee))), "amount {amount}");
             entries.push(entry);
         }
@@ -53,7 +53,7 @@ fn of_two_transfers_in_one_block_the_first_creates_the_account() {
     let mut chain = start_chain(0, 100);
     let transfers = [5, 6].map(|sender| chain.build_transaction(sender, build_transfer(99, 1)));
     let entries = chain.commit_block(transfers.into(), None).entries;
-    let outcomes = Vec::from_iter(entries.iter().map(|entry| entry.outcome));
+    let outcomes = Vec::from_iter(entries.iter().map(|entry| entry.outcome.clone()));
     assert_eq!(outcomes, [build_creation(100), Outcome::Transferred]);
 }
 

@@ -115,7 +115,7 @@ fn change_of_an_inactive_member_blocks_only_a_join_that_leaves_a_third_of_the_st
     for (stake, joiner_stake, expected) in [
         (20, 21, expect_displacement(1, 0)),
         (58, 91, expect_displacement(1, 0)),
-        (59, 91, rejection),
+        (59, 91, rejection.clone()),
         (74, 75, expect_displacement(1, 0)),
         (74, 76, rejection),
     ] {

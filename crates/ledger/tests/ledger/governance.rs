@@ -119,9 +119,13 @@ fn withdrawals_in_one_block_stop_at_min_validators_and_a_vote_at_one_member() {
     let transactions = [5, 5, 0, 1].map(|seed| chain.build_transaction(seed, WITHDRAWAL));
     let entries = chain.commit_block(transactions.into(), None).entries;
     let too_few = Outcome::Rejected(Rejection::TooFewValidators);
-    let expected =
-        [expect_change(1), Outcome::Rejected(Rejection::NotValidator), expect_change(1), too_few];
-    assert_eq!(entries.iter().map(|entry| entry.outcome).collect::<Vec<_>>(), expected);
+    let expected = [
+        expect_change(1),
+        Outcome::Rejected(Rejection::NotValidator),
+        expect_change(1),
+        too_few.clone(),
+    ];
+    assert_eq!(entries.iter().map(|entry| entry.outcome.clone()).collect::<Vec<_>>(), expected);
     assert_eq!(commit_vote(&mut chain, 1, &propose_drop(&[1, 2, 3])), too_few);
     assert_eq!(pass_proposal(&mut chain, propose_drop(&[0, 1, 2])), expect_pass(1));
     chain.finish_epoch();
@@ -183,7 +187,7 @@ fn join_needs_an_admission_if_genesis_requires_it() {
     let propose = |stake| Proposal::Admit { account: derive_account(5), stake: Stake(stake) };
     assert_eq!(chain.commit_action(5, build_join(5, 5, 50)), not_approved);
     for (approved_stake, expected) in
-        [(49, not_approved), (0, not_approved), (50, expect_change(1))]
+        [(49, not_approved.clone()), (0, not_approved), (50, expect_change(1))]
     {
         assert_eq!(pass_proposal(&mut chain, propose(approved_stake)), expect_pass(0));
         assert_eq!(chain.commit_action(5, build_join(5, 5, 50)), expected);
@@ -219,7 +223,7 @@ fn limits_on_the_validator_count_must_hold_for_the_pending_set() {
     let mut chain = start_chain(build_parameters());
     let invalid = Outcome::Rejected(Rejection::InvalidParameters);
     for (min_validators, max_validators, expected) in [
-        (None, Some(3), invalid),
+        (None, Some(3), invalid.clone()),
         (Some(5), None, invalid),
         (Some(4), Some(4), Outcome::VoteRecorded),
     ] {
@@ -239,7 +243,7 @@ fn freeze_now_freezes_in_the_next_block_and_the_dkg_gates_the_handoff() {
         (0..4).map(|voter| chain.build_transaction(voter, vote.clone())).collect();
     transactions.push(chain.build_transaction(5, build_join(5, 5, 20)));
     let entries = chain.commit_block(transactions, None).entries;
-    let outcomes: Vec<_> = entries.iter().map(|entry| entry.outcome).collect();
+    let outcomes: Vec<_> = entries.iter().map(|entry| entry.outcome.clone()).collect();
     assert_eq!(outcomes[1..], [Outcome::VoteRecorded, expect_pass(1), NO_EFFECT, expect_change(1)]);
     let freeze_position = Position(chain.ledger.get_log_size());
     assert_eq!(chain.commit_action(6, build_join(6, 6, 20)), expect_change(2));
@@ -484,6 +488,9 @@ fn departing_member_that_has_left_enters_a_replacement_once_a_vote_frees_its_slo
     let vote = Action::Vote { proposal: proposal.clone().into() };
     let votes = (0..4).map(|seed| chain.build_transaction(seed, vote.clone())).collect();
     let entries = chain.commit_block(votes, None).entries;
-    assert_eq!([entries[2].outcome, entries[3].outcome], [expect_pass(1), NO_EFFECT]);
+    assert_eq!(
+        [entries[2].outcome.clone(), entries[3].outcome.clone()],
+        [expect_pass(1), NO_EFFECT]
+    );
     assert_eq!(commit_vote(&mut chain, 3, &proposal), too_few);
 }

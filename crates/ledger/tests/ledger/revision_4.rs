@@ -60,13 +60,18 @@ fn displacement_keeps_a_member_with_an_accepted_change_in_the_pending_set() {
 #[test]
 fn admission_of_an_account_that_has_accepted_a_validator_is_revocable() {
     let expected = [Rejected(Rejection::NoEffect), expect_pass(0)];
-    compare_revisions(build_parameters(), [(expected[0], 1), (expected[1], 0)], |chain| {
-        let build_admission = |stake| Proposal::Admit { account: derive_account(8), stake };
-        pass_proposal(chain, build_admission(Stake(5000)));
-        change_owner(chain, 0, 8);
-        let outcomes = [1, 2, 3].map(|voter| commit_vote(chain, voter, &build_admission(Stake(0))));
-        (outcomes[2], chain.ledger.summarize_governance().admissions.len())
-    });
+    compare_revisions(
+        build_parameters(),
+        [(expected[0].clone(), 1), (expected[1].clone(), 0)],
+        |chain| {
+            let build_admission = |stake| Proposal::Admit { account: derive_account(8), stake };
+            pass_proposal(chain, build_admission(Stake(5000)));
+            change_owner(chain, 0, 8);
+            let outcomes =
+                [1, 2, 3].map(|voter| commit_vote(chain, voter, &build_admission(Stake(0))));
+            (outcomes[2].clone(), chain.ledger.summarize_governance().admissions.len())
+        },
+    );
 }
 
 #[test]
@@ -277,7 +282,7 @@ fn account_of_a_dropped_member_names_no_validator_in_a_removal() {
         withdraw_transferred_joiner(chain, &[5]);
         chain.finish_epoch();
         assert_eq!(chain.commit_action(8, build_join(8, 5, 50)), expect_change(2));
-        [1, 2, 3].map(|voter| commit_vote(chain, voter, &propose_removal(5)))[2]
+        [1, 2, 3].map(|voter| commit_vote(chain, voter, &propose_removal(5)))[2].clone()
     });
 }
 

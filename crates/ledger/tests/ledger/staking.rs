@@ -193,7 +193,7 @@ fn random_changes_are_rejected_or_applied_exactly_once() {
                 }
             };
             let transaction = chain.build_transaction(sender, build_action(sender, change));
-            let actual = chain.commit_block(vec![transaction], step).entries[0].outcome;
+            let actual = chain.commit_block(vec![transaction], step).entries[0].outcome.clone();
             assert_eq!(actual, expected, "seed {seed}, {change:?}");
             if is_switch {
                 model.epoch += 1;

@@ -12,8 +12,8 @@ fn transfers_move_balances_or_are_rejected() {
     let mut chain = TestChain::with_current_rules(10, build_parameters());
     let (all, overdraft) = (GENESIS_BALANCE.0, Outcome::Rejected(Rejection::InsufficientBalance));
     for (sender, recipient, amount, expected) in [
-        (5, 6, all + 1, overdraft),
-        (5, 6, u128::MAX, overdraft),
+        (5, 6, all + 1, overdraft.clone()),
+        (5, 6, u128::MAX, overdraft.clone()),
         (5, 5, all, Outcome::Transferred),
         (5, 99, all, Outcome::Transferred),
         (5, 6, 1, overdraft),

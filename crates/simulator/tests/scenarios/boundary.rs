@@ -60,7 +60,7 @@ fn each_random_stake_change_is_rejected_or_applied_once() -> Outcome {
         simulation.run_for(Duration::from_millis(40))?;
     }
     simulation.finish()?;
-    let outcomes = simulation.get_model().log.iter().map(|entry| entry.outcome);
+    let outcomes = simulation.get_model().log.iter().map(|entry| entry.outcome.clone());
     let rejections: BTreeSet<_> = outcomes
         .filter_map(|outcome| match outcome {
             EntryOutcome::Rejected(rejection) => Some(rejection as u8),

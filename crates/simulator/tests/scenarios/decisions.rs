@@ -30,13 +30,13 @@ fn wait_for_outcomes(
 ) -> Result<Vec<EntryOutcome>, Violation> {
     wait_for_commits(simulation, ids.clone())?;
     let model = simulation.get_model();
-    Ok(ids.iter().map(|id| model.log[model.positions[id].0 as usize].outcome).collect())
+    Ok(ids.iter().map(|id| model.log[model.positions[id].0 as usize].outcome.clone()).collect())
 }
 
 fn join_offline(simulation: &mut Simulation, stake: u64) -> Result<EntryOutcome, Violation> {
     let id = simulation.change_stake(StakeChange::Join { stake })?;
     simulation.remove_node(JOINER)?;
-    Ok(wait_for_outcomes(simulation, vec![id])?[0])
+    Ok(wait_for_outcomes(simulation, vec![id])?[0].clone())
 }
 
 fn count_validators(simulation: &Simulation) -> usize {

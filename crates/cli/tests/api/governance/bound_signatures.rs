@@ -31,7 +31,7 @@ async fn submit_until_refusal(cluster: &Cluster) -> Result<[Transaction; 2]> {
             {
                 continue;
             }
-            result => drop(result?),
+            result => _ = result?,
         }
         committed = transfer;
         tokio::time::sleep(Duration::from_millis(5)).await;
