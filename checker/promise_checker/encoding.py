@@ -253,7 +253,10 @@ def compute_genesis_hash(genesis: Json) -> bytes:
     for validator in spec["validators"]:
         data += bytes.fromhex(validator["account"]) + encode_integer(validator["stake"])
         data += encode_proven_keys(validator["keys"]) + encode_string(validator["address"])
-    spec_hash = compute_hash(b"handoff/genesis-spec/v1" + data + bytes.fromhex(spec["balances_hash"]))
+    data += bytes.fromhex(spec["balances_hash"])
+    if "protocol_version" in spec:
+        data += encode_integer(spec["protocol_version"], 1)
+    spec_hash = compute_hash(b"handoff/genesis-spec/v1" + data)
     transcript_hash = compute_transcript_hash(bytes.fromhex(genesis["transcript"]))
     return compute_hash(b"handoff/genesis/v1" + spec_hash + transcript_hash)
 

@@ -55,6 +55,7 @@ export interface Genesis {
     validators: { account: Hex; stake: string; keys: ProvenKeys; address: string }[];
     balances_hash: Hex;
     application?: string | null;
+    protocol_version?: number | null;
   };
   transcript: Hex;
 }
@@ -124,6 +125,9 @@ export function computeGenesisHash({ spec, transcript }: Genesis): Hex {
     encodeValidators(spec.validators, encodeProvenKeys),
     decodeHex("balances_hash", spec.balances_hash, 32),
     ...(typeof spec.application === "string" ? [encodeString(spec.application)] : []),
+    ...(typeof spec.protocol_version === "number"
+      ? [encodeInteger("protocol_version", spec.protocol_version, 1)]
+      : []),
   );
   const transcriptHash = hashTagged("handoff/transcript/v1", decodeHex("transcript", transcript));
   return bytesToHex(hashTagged("handoff/genesis/v1", specHash, transcriptHash));

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use handoff_crypto::Transcript;
 use handoff_types::{
-    AccountId, Amount, Epoch, GroupKey, Hash, Position, Validator, ValidatorSet, hex_encoded,
+    AccountId, Amount, Epoch, GroupKey, Hash, Position, ProtocolVersion, Validator, ValidatorSet,
+    hex_encoded,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -33,11 +34,22 @@ impl From<&handoff_types::Phase> for EpochPhase {
     }
 }
 
+fn get_first_epoch_version() -> ProtocolVersion {
+    ProtocolVersion::FIRST_EPOCH_VERSION
+}
+
 /// A started epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EpochInfo {
     pub epoch: Epoch,
     pub phase: EpochPhase,
+    /// The version with which the epoch began. It is 4 if release 0.5.0 or an earlier one began it.
+    #[serde(default = "get_first_epoch_version")]
+    pub protocol_version: ProtocolVersion,
+    /// The newer version that the freeze has selected for the next epoch. It is final from phase
+    /// `key_committed` on, and becomes null if the transcript commits without enough confirmations.
+    #[serde(default)]
+    pub next_protocol_version: Option<ProtocolVersion>,
     pub group_key: GroupKey,
     pub validator_set_hash: Hash,
     /// Ordered by account.

@@ -284,6 +284,7 @@ impl Scenario {
 
     pub fn build_network_spec(&self) -> Result<NetworkSpec> {
         Ok(NetworkSpec {
+            protocol_version: Default::default(),
             application: None,
             chain_name: format!("bench-{}", self.seed),
             keys: KeySource { seed: self.seed },

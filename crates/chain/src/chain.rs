@@ -2,13 +2,14 @@
 //!
 //! Execution never fails. It skips what may not commit, and gives every other transaction an entry.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use handoff_epoch::{BlockExecutor, EpochMachine, EpochTransition};
 use handoff_types::merkle::Frontier;
 use handoff_types::{
     AccountId, Block, ChainHead, Epoch, EpochState, Feature, Genesis, Hash, LogEntry, Parameters,
-    Position, ProtocolVersion, Transaction, TransactionId, ValidatorSet,
+    Position, ProtocolVersion, PublicKey, Transaction, TransactionId, ValidatorSet,
 };
 use parking_lot::RwLock;
 
@@ -68,7 +69,7 @@ impl Chain {
         let previous_interval = state.machine.head.timestamp_ms / interval_ms;
         let mut executor = Executor {
             parameters: &state.parameters,
-            protocol_version: block.get_protocol_version(),
+            protocol_version: block.get_protocol_version(&state.machine.state),
             ended_epochs: &state.ended_epochs,
             frontier: &mut state.frontier,
             replay_buckets: &mut state.replay_buckets,
@@ -202,6 +203,11 @@ impl BlockExecutor for Executor<'_> {
 
     fn select_next_validators(&self) -> ValidatorSet {
         self.application.get_validator_policy().get_pending_set().build_validator_set()
+    }
+
+    fn list_pending_identities(&self) -> BTreeSet<PublicKey> {
+        let members = self.application.get_validator_policy().get_pending_set().values();
+        members.map(|member| member.keys.identity_key).collect()
     }
 
     fn is_freeze_requested(&self, epoch: Epoch) -> bool {

@@ -50,9 +50,14 @@ impl<T: ChunkContent + Clone> CloneContent for T {
     }
 }
 
+/// Returns the hash of the chunk that holds one value with this encoding.
+pub(crate) fn hash_value(bytes: &[u8]) -> Hash {
+    hash_parts(&[b"handoff/state-chunk/v1", bytes])
+}
+
 impl<T: Storable> ChunkContent for Arc<Hashed<T>> {
     fn compute_hash(&self, _buffer: &mut Vec<u8>) -> Hash {
-        self.cache_hash(|value| hash_parts(&[b"handoff/state-chunk/v1", &encode(value)]))
+        self.cache_hash(|value| hash_value(&encode(value)))
     }
 
     fn encode_content(&self) -> Vec<u8> {

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::hash_parts;
 use handoff_types::merkle::Frontier;
-use handoff_types::{ChainHead, Hash, Parameters, decode, encode};
+use handoff_types::{ChainHead, EpochState, Hash, Parameters, ProtocolVersion, decode, encode};
 
 use crate::{Chunk, ChunkId, Snapshot, SnapshotError};
 
@@ -39,6 +39,13 @@ impl Manifest {
 
     pub fn compute_state_root(&self) -> Hash {
         hash_parts(&[b"handoff/state/v1", &encode(self)])
+    }
+
+    /// Returns the state's protocol version if `bytes` are its [`ChunkId::EpochState`]. This decodes
+    /// nothing else, so it also works for a version that this program lacks.
+    pub fn verify_protocol_version(&self, bytes: &[u8]) -> Option<ProtocolVersion> {
+        (self.find_hash(ChunkId::EpochState) == Some(crate::chunk::hash_value(bytes)))
+            .then(|| EpochState::peek_protocol_version(bytes))
     }
 
     pub fn get_chunk_count(&self) -> usize {

@@ -7,7 +7,7 @@ use handoff_epoch::EpochMachine;
 use handoff_types::merkle::Frontier;
 use handoff_types::{
     Amount, ChainHead, Checkpoint, Epoch, EpochState, EpochSummary, Hash, LogEntry, Parameters,
-    ProtocolVersion, Round, TableProof, Transaction, Validator, encode,
+    Round, TableProof, Transaction, Validator, encode,
 };
 
 use crate::application::{Restorer, check_transaction};
@@ -117,7 +117,7 @@ impl Snapshot {
             epoch_state: self.get_view(),
             timestamp_ms: self.get_head().timestamp_ms,
             log_size: self.get_log_size(),
-            protocol_version: ProtocolVersion::default(),
+            protocol_version: self.get_view().get_active_version(),
             ended_epochs: &self.ended_epochs,
         }
     }

@@ -198,6 +198,7 @@ pub fn describe_spec(spec: &GenesisSpec, balances: Option<&Balances>) -> Value {
         "chain_name": spec.chain_name,
         "chain_id": spec.get_chain_id(),
         "application": spec.application,
+        "protocol_version": spec.protocol_version,
         "spec_hash": spec.compute_hash(),
         "created_at_ms": spec.created_at_ms,
         "balances_hash": spec.balances_hash,

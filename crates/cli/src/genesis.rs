@@ -226,6 +226,7 @@ impl Command {
                 }
                 let spec = GenesisSpec {
                     format_version: GENESIS_FORMAT_VERSION,
+                    protocol_version: Some(handoff_types::ProtocolVersion::NEWEST),
                     application,
                     chain_name,
                     created_at_ms: get_unix_time_ms(),

@@ -56,6 +56,7 @@ async fn check_progress(node: &NodeClient) -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn wrong_clocks_are_named_and_stop_neither_transfers_nor_handoffs() -> Result<()> {
     let spec = NetworkSpec {
+        protocol_version: Default::default(),
         application: None,
         chain_name: CHAIN_NAME.into(),
         keys: KEYS,

@@ -43,6 +43,7 @@ fn main() -> Result<()> {
     stakes[0] = Stake(1 << 40);
     let parameters = Parameters { epoch_duration_ms: 5000, ..Parameters::default() };
     let spec = NetworkSpec {
+        protocol_version: Default::default(),
         application: None,
         chain_name: "large".into(),
         keys: KEYS,

@@ -72,6 +72,7 @@ async fn measure_setup(
 ) -> Result<()> {
     let (keys, directory) = (KeySource { seed }, tempfile::tempdir_in(directory)?);
     let spec = NetworkSpec {
+        protocol_version: Default::default(),
         chain_name: "signer-latency".into(),
         application: None,
         keys,

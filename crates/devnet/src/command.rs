@@ -123,6 +123,7 @@ pub fn run_devnet(arguments: DevnetArguments, application: Option<String>) -> Re
         ..Default::default()
     };
     let spec = NetworkSpec {
+        protocol_version: Default::default(),
         application,
         chain_name: format!("devnet-{:08x}", rand::random::<u32>()),
         keys: KeySource { seed: rand::random() },

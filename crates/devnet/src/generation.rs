@@ -28,6 +28,8 @@ pub struct NetworkSpec {
     pub chain_name: String,
     /// See [`GenesisSpec::application`].
     pub application: Option<String>,
+    /// The version of epoch 0, which every node's program must support.
+    pub protocol_version: handoff_types::ProtocolVersion,
     pub keys: KeySource,
     pub parameters: Parameters,
     /// The genesis validators are the nodes from index 0.
@@ -80,6 +82,7 @@ impl NetworkSpec {
             self.stakes.par_iter().zip(peer_addresses).enumerate().map(register).unzip();
         let spec = GenesisSpec {
             format_version: GENESIS_FORMAT_VERSION,
+            protocol_version: Some(self.protocol_version),
             application: self.application.clone(),
             chain_name: self.chain_name.clone(),
             created_at_ms: handoff_client::get_unix_time_ms(),

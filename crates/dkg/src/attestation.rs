@@ -30,6 +30,8 @@ struct Candidate {
     share_count: Option<usize>,
     /// This node's `Ready`, and when it was signed.
     readiness: Option<(ConsensusSignature, Duration)>,
+    /// This node's confirmation of the selected version, which is signed with `readiness`.
+    confirmation: Option<ConsensusSignature>,
 }
 
 #[derive(Default)]
@@ -109,6 +111,7 @@ impl Attester {
             attestation,
             share_count,
             readiness,
+            confirmation: None,
         });
     }
 
@@ -266,6 +269,17 @@ impl Attester {
                 };
                 debug!(epoch = session.key_session.epoch.0, "signed ready");
                 candidate.readiness = Some((signature, context.now));
+                let is_supported = |version: &_| {
+                    context.local.versions.contains(*version)
+                        && member.keys.supports_version(*version)
+                };
+                candidate.confirmation =
+                    session.selected_version.filter(is_supported).and_then(|version| {
+                        member
+                            .keys
+                            .sign_confirmation(&session.key_session, transcript, version)
+                            .ok()
+                    });
             }
             let transcript_hash = candidate.hash;
             let signature = candidate.readiness.map(|(signature, _)| signature);
@@ -274,8 +288,9 @@ impl Attester {
             } else if std::mem::replace(&mut slot.is_prepared_reported, true) {
                 continue;
             }
-            let message =
-                Message::Ready { session_id: session.get_id(), transcript_hash, signature };
+            let (session_id, confirmation) =
+                (session.get_id(), signature.and(candidate.confirmation));
+            let message = Message::Ready { session_id, transcript_hash, signature, confirmation };
             send_answer(session, *aggregator, is_new, message, context);
         }
     }

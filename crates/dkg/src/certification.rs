@@ -7,13 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use handoff_crypto::Transcript;
 use handoff_types::{
-    CertifiedTranscript, Hash, KeySession, Peer, PublicKey, ReadyTranscript,
+    Activation, CertifiedTranscript, Hash, KeySession, Peer, PublicKey, ReadyTranscript,
     ReconfigurationCommand, Threshold, Validator, ValidatorIndex, ValidatorSet,
 };
 use tracing::debug;
 
 use crate::attestation::Attester;
+use crate::confirmation::{Confirmations, Verdict};
 use crate::context::Context;
 use crate::schedule::{GATE_FANOUT, MAX_READY_AGE, PendingCommand};
 use crate::session::Session;
@@ -24,6 +26,8 @@ use crate::{Message, Progress};
 pub(crate) struct CandidateSignatures {
     pub attestations: SignaturePool,
     pub readiness: SignaturePool,
+    /// They are present if the freeze has selected a protocol version.
+    pub confirmations: Option<Confirmations>,
     /// The senders of `Ready`, and when their last signature arrived, or else their first report.
     pub prepared_members: BTreeMap<ValidatorIndex, Duration>,
     /// Whether [`Self::discard_expired_quorum`] has discarded signatures since the last offer.
@@ -31,6 +35,35 @@ pub(crate) struct CandidateSignatures {
 }
 
 impl CandidateSignatures {
+    /// Returns the command that commits `transcript`, once no signature is awaited.
+    fn build_command(
+        &mut self,
+        session: &Session,
+        transcript: &Transcript,
+        context: &mut Context,
+    ) -> Option<ReconfigurationCommand> {
+        let (attestations, readiness) =
+            (self.attestations.get_result()?, self.readiness.get_result()?);
+        let confirmations =
+            match self.confirmations.as_mut().map(|pool| pool.decide_version(context)) {
+                Some(Verdict::Pending) => return None,
+                Some(Verdict::Confirmed(confirmations)) => Some(confirmations),
+                Some(Verdict::Unconfirmed) | None => None,
+            };
+        let (epoch, is_activating) = (session.key_session.epoch.0, confirmations.is_some());
+        debug!(epoch, is_activating, "certified a transcript");
+        let (session_id, transcript) = (session.get_id(), Arc::new(transcript.clone()));
+        let certified =
+            CertifiedTranscript { session_id, transcript, attestations: attestations.clone() };
+        let ready = ReadyTranscript { certified, readiness: readiness.clone() };
+        Some(match confirmations {
+            Some(confirmations) => {
+                ReconfigurationCommand::Activation(Arc::new(Activation { ready, confirmations }))
+            }
+            None => ReconfigurationCommand::ReadyTranscript(Arc::new(ready)),
+        })
+    }
+
     /// Discards each `Ready` that is older than a step timeout and whose sender is unreachable. It
     /// could start an epoch without a running quorum. The sender answers the next offer if it returns.
     fn discard_stale_readiness(&mut self, incoming: &ValidatorSet, context: &Context) {
@@ -61,6 +94,9 @@ impl CandidateSignatures {
                 && is_selected(*member);
             if is_stale {
                 self.readiness.remove_signature(*member);
+                if let Some(confirmations) = &mut self.confirmations {
+                    confirmations.remove_answer(*member);
+                }
             }
             !is_stale
         });
@@ -100,6 +136,10 @@ impl Certifier {
                     context,
                 ),
                 readiness: SignaturePool::new(recipients, Threshold::TwoThirds, ready, context),
+                confirmations: session.selected_version.map(|version| {
+                    let message = key_session.encode_confirmation_message(&hash, version);
+                    Confirmations::new(recipients, message, context)
+                }),
                 prepared_members: BTreeMap::new(),
                 is_offer_due: false,
             }
@@ -132,7 +172,7 @@ impl Certifier {
                     signatures.attestations.add_signature(attester, signature);
                 }
             }
-            Message::Ready { transcript_hash: hash, signature, .. } => {
+            Message::Ready { transcript_hash: hash, signature, confirmation, .. } => {
                 if let Some(member) = recipients.find_peer(peer)
                     && self.admit_hash(&recipients[member], hash)
                 {
@@ -141,6 +181,9 @@ impl Certifier {
                     if let Some(signature) = signature {
                         signatures.prepared_members.insert(member, context.now);
                         signatures.readiness.add_signature(member, signature);
+                        if let Some(confirmations) = &mut signatures.confirmations {
+                            confirmations.add_answer(member, confirmation);
+                        }
                     }
                 }
             }
@@ -177,22 +220,16 @@ impl Certifier {
             let incoming = &session.key_session.recipients;
             signatures.discard_stale_readiness(incoming, context);
             let CandidateSignatures { attestations, readiness, prepared_members, .. } = signatures;
-            if !attestations.verify_sum(context) && !readiness.verify_sum(context) {
-                continue;
+            let has_verified = attestations.verify_sum(context) || readiness.verify_sum(context);
+            if has_verified {
+                prepared_members.retain(|member, _| !context.is_excluded(&incoming[*member]));
+                signatures.discard_expired_quorum(context);
             }
-            prepared_members.retain(|member, _| !context.is_excluded(&incoming[*member]));
-            signatures.discard_expired_quorum(context);
-            if let Some(attestations) = signatures.attestations.get_result().cloned()
-                && let Some(readiness) = signatures.readiness.get_result().cloned()
-            {
-                debug!(epoch = session.key_session.epoch.0, "certified a transcript");
-                let (session_id, transcript) = (session.get_id(), Arc::new(transcript.clone()));
-                let certified = CertifiedTranscript { session_id, transcript, attestations };
-                let ready = Arc::new(ReadyTranscript { certified, readiness });
-                self.command =
-                    Some(PendingCommand::new(ReconfigurationCommand::ReadyTranscript(ready)));
+            self.command =
+                signatures.build_command(session, transcript, context).map(PendingCommand::new);
+            if has_verified || self.command.is_some() {
+                return true;
             }
-            return true;
         }
         false
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use handoff_signer::Keyring;
 use handoff_types::{
-    Channel, Epoch, PublicKey, Randomness, Transport, Validator, ValidatorIndex, ValidatorSet,
-    encode,
+    Channel, Epoch, ProtocolVersion, PublicKey, Randomness, Transport, Validator, ValidatorIndex,
+    ValidatorSet, VersionRange, encode,
 };
 use tracing::warn;
 
@@ -20,6 +20,9 @@ const LAGS_PER_TIMEOUT: u32 = 3;
 pub(crate) struct Local {
     pub keyring: Keyring,
     pub randomness: Randomness,
+    pub versions: VersionRange,
+    /// The version of the current epoch.
+    pub active_version: ProtocolVersion,
     pub is_replica_ready: bool,
     pub profile: DkgProfile,
     pub step_timeout: Duration,
@@ -72,13 +75,15 @@ impl Context<'_> {
         self.local.excluded_identities.contains(&validator.keys.identity_key)
     }
 
-    /// Whether the validator is this node or a connected peer.
+    /// Whether the validator is this node, or a connected peer that can take part in this epoch.
     pub fn is_reachable(&self, validators: &ValidatorSet, index: ValidatorIndex) -> bool {
         self.can_reach(&validators[index].keys.identity_key)
     }
 
     pub fn can_reach(&self, identity_key: &PublicKey) -> bool {
-        self.local.keyring.has_identity(identity_key) || self.transport.is_connected(identity_key)
+        self.local.keyring.has_identity(identity_key)
+            || (self.transport.is_connected(identity_key)
+                && self.transport.may_speak_version(identity_key, self.local.active_version))
     }
 
     /// Returns the first `count` reachable validators of `order`.

@@ -7,6 +7,7 @@ mod attestation;
 pub mod ceremony;
 mod certification;
 mod checkpoints;
+mod confirmation;
 mod context;
 mod dealing;
 mod early;

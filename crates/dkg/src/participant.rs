@@ -11,7 +11,7 @@ use std::time::Duration;
 use handoff_signer::Keyring;
 use handoff_types::{
     Channel, Checkpoint, Epoch, EpochState, Peer, Phase, Randomness, ReconfigurationCommand,
-    SignedCheckpoint, Time, Transport, Validator, ValidatorSet, decode,
+    SignedCheckpoint, Time, Transport, Validator, ValidatorSet, VersionRange, decode,
 };
 use tracing::debug;
 
@@ -94,6 +94,8 @@ impl Participant {
         let local = Local {
             keyring,
             randomness,
+            versions: VersionRange::SUPPORTED,
+            active_version: VersionRange::SUPPORTED.oldest,
             is_replica_ready: false,
             profile: profile.assert_valid(),
             lag_estimator: LagEstimator::default(),
@@ -103,6 +105,12 @@ impl Participant {
             loopback: VecDeque::new(),
         };
         Self { local, state: None, checkpoint_queue: CheckpointQueue::default(), deadline: None }
+    }
+
+    /// Replaces [`VersionRange::SUPPORTED`]. The participant does nothing in an epoch of another version.
+    pub fn with_versions(mut self, versions: VersionRange) -> Self {
+        self.local.versions = versions;
+        self
     }
 
     /// Replaces the keyring, and decrypts the shares again with it.
@@ -119,6 +127,11 @@ impl Participant {
     /// The sessions of one handoff must arrive in order. Entering an epoch erases the shares of the last.
     pub fn update_view(&mut self, view: Arc<EpochState>, now: Time, transport: &mut dyn Transport) {
         if self.state.as_ref().is_some_and(|state| !is_newer_view(&view, &state.view)) {
+            return;
+        }
+        self.local.active_version = view.get_active_version();
+        if !self.local.versions.contains(self.local.active_version) {
+            self.state = None;
             return;
         }
         debug!(epoch = view.get_epoch().0, phase = view.phase.get_name(), "entered a phase");

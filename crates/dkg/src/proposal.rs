@@ -56,7 +56,8 @@ impl Proposal {
             offered: BTreeSet::new(),
             ready_stake: 0,
             broadcast_at: None,
-            is_broadcast: false,
+            // A new version needs more signers than the first verifiers.
+            is_broadcast: session.selected_version.is_some(),
             backoff: Backoff::default(),
         }
     }
@@ -165,7 +166,8 @@ impl Proposal {
     ) -> Vec<PublicKey> {
         let KeySession { dealers, recipients, .. } = &session.key_session;
         let percent = context.local.profile.first_verifiers_percent;
-        let mut signers = Vec::new();
+        let confirmers = signatures.confirmations.iter().flat_map(|pool| pool.list_awaited());
+        let mut signers: Vec<_> = iter_identities(recipients, confirmers).collect();
         for (set, pool) in
             [(recipients, &signatures.readiness), (dealers, &signatures.attestations)]
         {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use handoff_crypto::DkgSession;
 use handoff_types::{
-    EpochState, Hash, KeySession, PublicKey, Validator, ValidatorIndex, ValidatorSet,
+    EpochState, Hash, KeySession, ProtocolVersion, PublicKey, Validator, ValidatorIndex,
+    ValidatorSet,
 };
 
 use crate::Message;
@@ -27,6 +28,8 @@ pub(crate) fn iter_identities<'a>(
 pub(crate) struct Session {
     pub key_session: KeySession,
     pub dkg_session: DkgSession,
+    /// The version that the incoming validators may confirm.
+    pub selected_version: Option<ProtocolVersion>,
     /// When this process learned of the freeze.
     pub started_at: Duration,
     /// The outgoing validators, in the order in which they aggregate and collect.
@@ -59,6 +62,7 @@ impl Session {
         Self {
             key_session: key_session.clone(),
             dkg_session,
+            selected_version: view.get_selected_version(),
             started_at: context.now,
             collector_order: order_gate_collectors(view, *session_id),
             direct_count,

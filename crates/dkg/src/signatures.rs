@@ -24,6 +24,8 @@ pub(crate) struct SignaturePool {
     stake: u128,
     /// Small validators count from this time on.
     small_signers_at: Duration,
+    /// Whether the result has every signature that has arrived, instead of the fewest that suffice.
+    pub includes_all_signers: bool,
     result: Option<MultiSignature>,
 }
 
@@ -41,6 +43,7 @@ impl SignaturePool {
             signatures: BTreeMap::new(),
             stake: 0,
             small_signers_at: context.now + context.local.step_timeout,
+            includes_all_signers: false,
             result: None,
         }
     }
@@ -91,7 +94,8 @@ impl SignaturePool {
         let mut collector = SignatureCollector::new(validators.clone(), self.message.clone());
         for signer in validators.order_by_stake() {
             let is_deferred = context.now < self.small_signers_at && is_small(validators, signer);
-            if is_deferred || collector.get_stake() >= required_stake {
+            let is_complete = collector.get_stake() >= required_stake && !self.includes_all_signers;
+            if is_deferred || is_complete {
                 break;
             }
             if let Some(signature) = self.signatures.get(&signer) {

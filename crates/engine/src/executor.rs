@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use handoff_chain::{Chain, ChainReader, ExecutedBlock};
 use handoff_storage::{Conflict, Storage, StorageError};
-use handoff_types::{Block, EpochState};
+use handoff_types::{Block, EpochState, ProtocolVersion, VersionRange};
 
 use crate::{Actor, EngineError, ExecutorInput, Host, ReplicaInput};
 
@@ -33,11 +33,31 @@ pub(crate) struct Executor {
     storage: Storage,
     /// The history's size at start. Every later position in it derives from a result of this actor.
     initial_history_size: u64,
+    versions: VersionRange,
+    /// The version that the storage has activated since the start.
+    activated_version: Option<ProtocolVersion>,
 }
 
 impl Executor {
-    pub fn new(chain: Chain, storage: Storage) -> Self {
-        Self { chain, initial_history_size: storage.history.get_stored_size(), storage }
+    pub fn new(
+        chain: Chain,
+        storage: Storage,
+        versions: VersionRange,
+    ) -> Result<Self, StorageError> {
+        let initial_history_size = storage.history.get_stored_size();
+        let mut executor =
+            Self { chain, storage, initial_history_size, versions, activated_version: None };
+        executor.activate_version().map(|()| executor)
+    }
+
+    /// Lets the storage follow the state's version, before any actor can write data of that version.
+    /// A program that lacks the version writes no such data.
+    fn activate_version(&mut self) -> Result<(), StorageError> {
+        let version = self.chain.get_view().get_newest_live_version().min(self.versions.newest);
+        if self.activated_version.replace(version) == Some(version) {
+            return Ok(());
+        }
+        self.storage.activate_version(version)
     }
 
     fn execute_block(&mut self, block: Block) -> Result<BlockOutcome, StorageError> {
@@ -96,6 +116,7 @@ impl Actor for Executor {
                 Vec::new()
             }
         };
+        self.activate_version()?;
         let result = ExecutionResult { outcomes, chain: ChainReader::clone(&self.chain) };
         host.post(ReplicaInput::Executed(Box::new(result)));
         Ok(())

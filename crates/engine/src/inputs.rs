@@ -37,6 +37,8 @@ pub enum ReplicaInput {
     GeneratedKeys(Vec<PublicKey>),
     /// The operator has stated that the safety record is current.
     RecordConfirmed,
+    /// The synchronizer has verified a state of this version, which the program lacks.
+    UnknownVersion(handoff_types::ProtocolVersion),
     /// A remote signer answered a request for a vote, or the request failed.
     SignerAnswered,
     /// Every record up to the [`JournalInput::Append`] with this `sync_id` is durable.

@@ -18,7 +18,7 @@ use handoff_sync::{Archives, SyncStatus};
 use handoff_types::{
     AccountId, ChainHead, ClockReading, ClockStatus, ConflictingVotes, Epoch, EpochState, Genesis,
     Header, Height, PublicKey, Randomness, Round, SignedCheckpoint, Signers, Time, TransactionId,
-    Transport, TrustedHash, ValidatorIndex, ValidatorSet,
+    Transport, TrustedHash, ValidatorIndex, ValidatorSet, VersionError, VersionRange,
 };
 
 use crate::{
@@ -59,6 +59,8 @@ pub struct ReplicaStatus {
     pub freshness: Freshness,
     /// Recovered, not known to be behind, and committing.
     pub is_current: bool,
+    /// The version that this program lacks, by verified data. The node is then not current.
+    pub version_error: Option<VersionError>,
     /// Whether the node began with an empty directory, and may have copied a discarded history.
     pub is_history_unconfirmed: bool,
     pub clock: ClockStatus,
@@ -285,6 +287,8 @@ pub struct Options {
     /// The number of threads over which a large batch of signatures is split.
     pub verifier_thread_count: usize,
     pub dkg_profile: DkgProfile,
+    /// The protocol versions that the node speaks. Only the simulator sets another range.
+    pub versions: VersionRange,
 }
 
 impl Default for Options {
@@ -305,6 +309,7 @@ impl Default for Options {
             has_shared_cores: false,
             verifier_thread_count: 1,
             dkg_profile: DkgProfile::DEDICATED_CORES,
+            versions: VersionRange::SUPPORTED,
         }
     }
 }

@@ -10,8 +10,9 @@ use handoff_resume::RecordState;
 use handoff_sync::ProgressEvidence;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
-    Barrier, Block, Certificate, Channel, CommittedBlocks, Domain, Epoch, Hash, Height, PublicKey,
-    ReconfigurationCommand, Round, RoundTripReport, SharedPayload, VoteDomains, decode, encode,
+    Announcements, Barrier, Block, Certificate, Channel, CommittedBlocks, Domain, Epoch, Hash,
+    Height, PublicKey, ReconfigurationCommand, Round, RoundTripReport, SharedPayload, VoteDomains,
+    decode, encode,
 };
 
 use crate::{GenerationProof, Host, RelayPlan};
@@ -115,6 +116,11 @@ pub enum Message {
     /// Asks a validator to repeat one of its votes for a later round.
     VoteRequest {
         after: (Epoch, Round),
+    },
+    /// Announcements of the version after that of `epoch`, for a proposer or a joiner's upstream.
+    Announcements {
+        epoch: Epoch,
+        announcements: Announcements,
     },
 }
 

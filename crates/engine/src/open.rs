@@ -9,7 +9,7 @@ use handoff_storage::{JournalRecord, Storage, StorageError};
 use handoff_sync::Archives;
 use handoff_types::{
     Genesis, Hash, Height, Lineage, Position, Randomness, SafetyRecord, SignedCheckpoint,
-    planted_bug,
+    VersionRange, planted_bug,
 };
 
 use crate::archive::Archive;
@@ -32,7 +32,8 @@ type LoadBalances<'a> = &'a dyn Fn() -> Result<BalanceTable, String>;
 
 /// Loads the newest snapshot, or genesis, and replays the journal after it. This blocks.
 pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineError> {
-    let (storage, recovered) = Storage::open(setup.disk.clone())?;
+    let versions = setup.options.versions;
+    let (storage, recovered) = Storage::open_with_versions(setup.disk.clone(), versions)?;
     storage.bind_genesis(setup.genesis.compute_hash())?;
     storage.check_conflict()?;
     storage.history.withhold_entries();
@@ -64,7 +65,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     prune_without_archives(&storage, ledger.get_log_size(), &setup.options)?;
     archive.skip_to_state(ledger.take_snapshot())?;
     tracing::info!(height = %ledger.get_head().height, "loaded the snapshot or genesis");
-    replay_journal(&storage, &mut ledger, |executed| {
+    replay_journal(&storage, &mut ledger, versions, |executed| {
         archive.record_block(executed)?;
         archive.discard_snapshot();
         checkpoints.record_block(executed);
@@ -94,7 +95,8 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     }
 
     let Setup { genesis, keyring, options, mut randomness, .. } = setup;
-    let participant = Participant::new(keyring.clone(), randomness.fork(), options.dkg_profile);
+    let participant = Participant::new(keyring.clone(), randomness.fork(), options.dkg_profile)
+        .with_versions(versions);
     let keys = KeyManager::new(participant, checkpoints.unsigned.clone());
     let mut sync =
         SyncActor::new(genesis, storage.clone(), &ledger, &keyring, &options, randomness.fork());
@@ -139,7 +141,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         keys: Box::new(keys),
         sync: Box::new(sync),
         verifier: Box::new(verifier),
-        executor: Box::new(Executor::new(ledger, storage.clone())),
+        executor: Box::new(Executor::new(ledger, storage.clone(), versions)?),
         payload: Box::new(payload),
     };
     Ok(Engine { actors, storage })
@@ -170,7 +172,7 @@ pub fn read_chain<A: Application>(
     randomness: &mut Randomness,
 ) -> Result<Chain, EngineError> {
     let mut chain = load_stored_state::<A>(storage, genesis, load_balances, randomness)?;
-    replay_journal(storage, &mut chain, |_| Ok(()))?;
+    replay_journal(storage, &mut chain, VersionRange::SUPPORTED, |_| Ok(()))?;
     Ok(chain)
 }
 
@@ -185,7 +187,7 @@ pub fn read_states<A: Application>(
 ) -> Result<(Chain, Option<Snapshot>), EngineError> {
     let mut chain = load_stored_state::<A>(storage, genesis, load_balances, randomness)?;
     let mut checkpoints = ReplayedCheckpoints::new(None, journaled);
-    replay_journal(storage, &mut chain, |executed| {
+    replay_journal(storage, &mut chain, VersionRange::SUPPORTED, |executed| {
         checkpoints.record_block(executed);
         Ok(())
     })?;
@@ -249,6 +251,7 @@ fn load_genesis<A: Application>(
 fn replay_journal(
     storage: &Storage,
     ledger: &mut Chain,
+    versions: VersionRange,
     mut record_block: impl FnMut(&ExecutedBlock) -> Result<(), StorageError>,
 ) -> Result<(), EngineError> {
     let journal = &storage.journal;
@@ -256,6 +259,8 @@ fn replay_journal(
         journal.read_committed(ledger.get_head().height.next(), REPLAY_PAGE_BYTES)?
     {
         for block in &page.blocks {
+            let version = ledger.get_view().get_active_version();
+            versions.check_implemented(version).map_err(StorageError::from)?;
             let head = ledger.get_head();
             if !ledger.get_view().is_next_block(&head, &block.header) {
                 let message = format!("the journal does not continue from height {}", head.height);

@@ -41,6 +41,7 @@ impl SyncActor {
             synchronizer.enable_restore_threads();
             synchronizer.enable_download_threads(options.verifier_thread_count);
         }
+        synchronizer.set_versions(options.versions);
         synchronizer.set_stores(options.stores.clone());
         if let Some(retained_log_entries) = options.retained_log_entries {
             let archives = options.archives.clone();
@@ -115,6 +116,9 @@ impl Actor for SyncActor {
                         StateProof::TrustedHash(lineage) => lineage,
                     };
                     host.post(ReplicaInput::Chain(Box::new(FetchedChain { chain, lineage })));
+                }
+                SyncEvent::UnknownVersion(version) => {
+                    host.post(ReplicaInput::UnknownVersion(version))
                 }
                 SyncEvent::Evidence(evidence) => host.post(ReplicaInput::Evidence(evidence)),
             }

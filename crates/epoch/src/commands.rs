@@ -1,7 +1,7 @@
 //! Which command each phase accepts, and what a voter verifies about it.
 
 use handoff_types::{
-    CertificateError, EpochState, Landmarks, LineageError, Phase, PlacementError,
+    Announcements, CertificateError, EpochState, Landmarks, LineageError, Phase, PlacementError,
     ReconfigurationCommand, SignedHandoff, planted_bug,
 };
 
@@ -14,6 +14,8 @@ pub enum CommandError {
     Session,
     #[error("the command lacks the `Ready` signatures that commit with the transcript")]
     Readiness,
+    #[error("the command confirms a protocol version, but the freeze has selected none")]
+    Unselected,
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]
@@ -33,6 +35,11 @@ pub fn match_command(
         }
         (Phase::Frozen { session }, ReconfigurationCommand::ReadyTranscript(ready)) => {
             ready.certified.session_id == session.session_id
+        }
+        (Phase::Active, ReconfigurationCommand::Announcements(_)) => true,
+        (Phase::Frozen { session }, ReconfigurationCommand::Activation(activation)) => {
+            state.get_selected_version().ok_or(CommandError::Unselected)?;
+            activation.ready.certified.session_id == session.session_id
         }
         (Phase::KeyCommitted { statement, .. }, ReconfigurationCommand::Switch(switch)) => {
             switch.handoff.statement == *statement
@@ -84,6 +91,15 @@ pub fn verify_command(
         }
         ReconfigurationCommand::Transcript(_) => return Err(CommandError::Readiness),
         ReconfigurationCommand::ReadyTranscript(ready) => ready.verify(get_session()?)?,
+        ReconfigurationCommand::Announcements(Announcements(announcements)) => {
+            let mut announcements = announcements.iter();
+            let result = announcements.try_for_each(|announcement| announcement.verify(state));
+            result.map_err(CertificateError::from)?
+        }
+        ReconfigurationCommand::Activation(activation) => {
+            let version = state.get_selected_version().ok_or(CommandError::Unselected)?;
+            activation.verify(get_session()?, version)?
+        }
         ReconfigurationCommand::Switch(switch) => {
             let is_ready = matches!(&state.phase,
                 Phase::KeyCommitted { readiness: Some(readiness), .. } if *readiness == switch.readiness);

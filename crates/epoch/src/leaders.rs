@@ -3,7 +3,7 @@
 //! No rule here breaks a tie by index, account or key, so choosing those gains nothing.
 
 use handoff_types::{
-    Domain, EpochState, Hash, Header, LeaderPreference, PublicKey, Switch, Threshold,
+    Domain, EpochState, Hash, Header, LeaderPreference, PublicKey, Signers, Switch, Threshold,
     UNKNOWN_ROUND_TRIP_MS, Validator, ValidatorIndex, ValidatorSet,
 };
 
@@ -44,17 +44,22 @@ pub fn transfer_preference(
 /// running, holds the pending transactions and learns of the commit first. Otherwise the leader is
 /// a stake-weighted sample among the `preferred_leaders` that signed `Ready`. Its seed is the new
 /// group key, which is created after the accounts and stakes are frozen.
+///
+/// If the epoch has a new protocol version, only one of its `confirmers` leads.
 pub fn select_first_leader(
     outgoing: &ValidatorSet,
     incoming: &ValidatorSet,
     preferred_leaders: &[ValidatorIndex],
     header: &Header,
     switch: &Switch,
+    confirmers: Option<&Signers>,
 ) -> ValidatorIndex {
-    let is_ready = |index: &ValidatorIndex| switch.readiness.signers.contains(*index);
+    let is_ready =
+        |index: &ValidatorIndex| confirmers.unwrap_or(&switch.readiness.signers).contains(*index);
     let find_incoming = |proposer: &Validator| {
         let index = incoming.find_account(&proposer.account)?;
-        (incoming[index].keys == proposer.keys || is_ready(&index)).then_some(index)
+        let is_unchanged = confirmers.is_none() && incoming[index].keys == proposer.keys;
+        (is_unchanged || is_ready(&index)).then_some(index)
     };
     let proposer = outgoing.get_members().get(usize::from(header.proposer));
     if let Some(index) = proposer.and_then(find_incoming) {
@@ -78,7 +83,14 @@ pub fn predict_first_leader(
 ) -> Option<PublicKey> {
     let (outgoing, incoming) = (state.get_validators(), state.get_next_validators()?);
     let preference = transfer_preference(&state.leader_preference, outgoing, incoming);
-    let index = select_first_leader(outgoing, incoming, &preference.leaders, header, switch);
+    let index = select_first_leader(
+        outgoing,
+        incoming,
+        &preference.leaders,
+        header,
+        switch,
+        state.get_confirmers(),
+    );
     Some(incoming[index].keys.identity_key)
 }
 

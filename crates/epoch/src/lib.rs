@@ -18,6 +18,7 @@ mod leaders;
 mod machine;
 mod placement;
 mod trust;
+mod versions;
 
 pub use commands::{CommandError, match_command, verify_command};
 pub use leaders::{predict_first_leader, select_first_leader};

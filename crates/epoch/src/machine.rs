@@ -1,19 +1,22 @@
 //! The transitions. A block runs in this order: freeze, transactions, drops, command, boundary.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use handoff_crypto::Transcript;
 use handoff_types::merkle::Frontier;
 use handoff_types::{
-    AccountId, Block, ChainHead, Epoch, EpochState, EpochSummary, Generation, Genesis,
-    GenesisError, HandoffStatement, Hash, Header, Height, KeySession, LeaderPreference, Lineage,
-    MultiSignature, Parameters, Phase, Placement, Position, ProtocolVersion,
-    ReconfigurationCommand, Round, Switch, Transaction, ValidatorSet, planted_bug,
+    AccountId, ActivationStage, Announcements, Block, ChainHead, Epoch, EpochState, EpochSummary,
+    Generation, Genesis, GenesisError, HandoffStatement, Hash, Header, Height, KeySession,
+    LeaderPreference, Lineage, MultiSignature, Parameters, Phase, Placement, Position,
+    ProtocolVersion, PublicKey, ReconfigurationCommand, Round, Switch, Transaction, ValidatorSet,
+    VersionSupport, planted_bug,
 };
 
 use crate::leaders::{select_first_leader, transfer_preference};
 use crate::match_command;
 use crate::placement::compute_preference;
+use crate::versions::{add_announcements, select_version};
 
 /// The log and the application, as the state machine uses them.
 pub trait BlockExecutor {
@@ -21,6 +24,11 @@ pub trait BlockExecutor {
 
     /// Returns the set of the next epoch. It is called once in each epoch, at the freeze.
     fn select_next_validators(&self) -> ValidatorSet;
+
+    /// Returns the identities of the set that [`Self::select_next_validators`] would return now.
+    fn list_pending_identities(&self) -> BTreeSet<PublicKey> {
+        self.select_next_validators().iter_identities().collect()
+    }
 
     /// Returns whether earlier transactions have asked for `epoch` to freeze at once.
     fn is_freeze_requested(&self, _epoch: Epoch) -> bool {
@@ -53,6 +61,7 @@ pub enum EpochTransition {
     None,
     GenerationCommitted,
     LeadersSelected,
+    VersionAnnounced,
     Frozen,
     SessionRestarted,
     KeyCommitted,
@@ -74,15 +83,12 @@ impl EpochMachine {
     /// Does not verify the key proofs and the transcript: [`Genesis::verify`] does.
     pub fn from_genesis(genesis: &Genesis) -> Result<Self, GenesisError> {
         let (session, block_hash) = (genesis.spec.build_session()?, genesis.compute_hash());
-        let transcript = genesis.transcript.clone();
+        let (transcript, spec_hash) = (genesis.transcript.clone(), genesis.spec.compute_hash());
+        let mut state = build_state(session, transcript, spec_hash, block_hash);
+        state.protocol_version = genesis.spec.protocol_version.unwrap_or(state.protocol_version);
         Ok(Self {
             head: ChainHead { block_hash, ..ChainHead::default() },
-            state: Arc::new(build_state(
-                session,
-                transcript,
-                genesis.spec.compute_hash(),
-                block_hash,
-            )),
+            state: Arc::new(state),
             freeze_block_hash: Hash::default(),
         })
     }
@@ -113,7 +119,10 @@ impl EpochMachine {
         let restart = self.restart_session(executor);
         let applied = payload.command.as_ref().and_then(|command| match command {
             ReconfigurationCommand::Placement(placement) => {
-                self.apply_placement(placement, block.get_protocol_version())
+                self.apply_placement(placement, block.get_protocol_version(&self.state))
+            }
+            ReconfigurationCommand::Announcements(announcements) => {
+                self.apply_announcements(announcements, executor)
             }
             _ => self.apply_command(block, command, executor.get_log()),
         });
@@ -157,7 +166,9 @@ impl EpochMachine {
             self.state.get_validators().clone(),
             Arc::new(recipients),
         );
-        self.make_state_mut().phase = Phase::Frozen { session };
+        let state = self.make_state_mut();
+        state.support.stage = select_version(&state.support, &session.recipients);
+        state.phase = Phase::Frozen { session };
     }
 
     /// Only `Frozen` allows this: after the transcript's commit, the old key may endorse the set.
@@ -184,6 +195,22 @@ impl EpochMachine {
         Some(EpochTransition::LeadersSelected)
     }
 
+    fn apply_announcements(
+        &mut self,
+        announcements: &Announcements,
+        executor: &impl BlockExecutor,
+    ) -> Option<EpochTransition> {
+        if !matches!(self.state.phase, Phase::Active) {
+            return None;
+        }
+        let pending_identities = executor.list_pending_identities();
+        let support = add_announcements(&self.state.support, announcements, &pending_identities);
+        (support != self.state.support).then(|| {
+            self.make_state_mut().support = support;
+            EpochTransition::VersionAnnounced
+        })
+    }
+
     fn apply_command(
         &mut self,
         block: &Block,
@@ -195,6 +222,15 @@ impl EpochMachine {
             (Phase::Frozen { session }, ReconfigurationCommand::ReadyTranscript(ready)) => {
                 let (transcript, readiness) =
                     (ready.certified.transcript.clone(), ready.readiness.clone());
+                self.make_state_mut().support.stage = ActivationStage::Unselected;
+                self.commit_transcript(session, transcript, Some(readiness), log)
+            }
+            (Phase::Frozen { session }, ReconfigurationCommand::Activation(activation)) => {
+                let (ready, confirmers) = (&activation.ready, &activation.confirmations.signers);
+                let (transcript, readiness) =
+                    (ready.certified.transcript.clone(), ready.readiness.clone());
+                self.make_state_mut().support.stage =
+                    ActivationStage::Confirmed(confirmers.clone());
                 self.commit_transcript(session, transcript, Some(readiness), log)
             }
             (
@@ -266,9 +302,13 @@ impl EpochMachine {
         let KeySession { dealers, recipients, .. } = &next.session;
         next.leader_preference =
             transfer_preference(&self.state.leader_preference, dealers, recipients);
+        let (leaders, confirmers) = (next.get_preferred_leaders(), self.state.get_confirmers());
         next.first_leader =
-            select_first_leader(dealers, recipients, next.get_preferred_leaders(), header, switch);
-        next.protocol_version = next.protocol_version.max(block.get_protocol_version());
+            select_first_leader(dealers, recipients, leaders, header, switch, confirmers);
+        next.protocol_version = match confirmers {
+            Some(_) => self.state.get_confirmed_version(),
+            None => next.protocol_version.max(block.get_protocol_version(&self.state)),
+        };
         next.summary.handoff = Some(switch.handoff.clone());
         let boundary = header.get_switch_boundary();
         self.make_state_mut().phase = Phase::Switching { next: Arc::new(next), boundary };
@@ -284,6 +324,10 @@ impl EpochMachine {
         next.summary.start_position = Position(log.get_size());
         next.summary.start_timestamp_ms = self.head.timestamp_ms;
         next.lineage = self.state.lineage.clone();
+        next.ended_versions = self.state.ended_versions.clone();
+        if next.protocol_version > self.state.protocol_version {
+            next.ended_versions.push((self.state.protocol_version, self.state.get_epoch()));
+        }
         let ended = Box::new(self.state.summary.clone());
         self.state = Arc::new(next);
         self.head.round = Round(0);
@@ -320,6 +364,8 @@ fn build_state(
         start_block_hash,
         phase: Phase::Active,
         protocol_version: ProtocolVersion::FIRST_EPOCH_VERSION,
+        support: VersionSupport::default(),
+        ended_versions: Vec::new(),
         lineage: Lineage::default(),
     }
 }

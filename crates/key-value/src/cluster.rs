@@ -46,6 +46,7 @@ impl Cluster {
     /// `program` is this crate's executable. It returns once every node is ready.
     pub async fn start_nodes(program: &Path, epoch_duration_ms: u64) -> Result<Self> {
         let spec = NetworkSpec {
+            protocol_version: Default::default(),
             application: KeyValueStore::get_name().map(Into::into),
             chain_name: "key-value-demo".into(),
             keys: KeySource { seed: Randomness::from_os().sample_u64() },

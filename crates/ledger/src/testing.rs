@@ -78,7 +78,7 @@ pub struct TestChain {
     pub time_ms: u64,
     /// The term of the next block. Term 0 gives the blocks of release 0.3.0, whose switch has no tail.
     pub term: Term,
-    /// The rules of the next block, unless its term is 0.
+    /// The rules of the next block, unless its term is 0. From version 5 on, the epoch decides them.
     pub protocol_version: ProtocolVersion,
     /// The same dealers create the same group key until it changes.
     pub dkg_seed: u64,
@@ -102,6 +102,7 @@ impl TestChain {
         };
         let spec = GenesisSpec {
             format_version: GENESIS_FORMAT_VERSION,
+            protocol_version: None,
             application: None,
             chain_name,
             created_at_ms: START_TIME_MS,
@@ -161,8 +162,8 @@ impl TestChain {
         let (head, epoch) = (self.ledger.get_head(), self.ledger.get_view().get_epoch());
         let protocol_version =
             if self.term < Term::FIRST { ProtocolVersion::V1 } else { self.protocol_version };
-        let payload =
-            Payload { transactions, command: step, protocol_version, ..Payload::default() };
+        let legacy_version = (protocol_version < ProtocolVersion::V5).then_some(protocol_version);
+        let payload = Payload { transactions, command: step, legacy_version, ..Payload::default() };
         let parent_hash = self.ledger.get_view().get_expected_parent_hash(&head);
         let mut parent = QuorumCertificate::from_block(epoch, Round(0), parent_hash);
         parent.target.round = head.round;
@@ -217,7 +218,15 @@ impl TestChain {
                     return Some(ReconfigurationCommand::Transcript(Arc::new(certified)));
                 }
                 let ready = ReadyTranscript { certified, readiness: MultiSignature::default() };
-                Some(ReconfigurationCommand::ReadyTranscript(Arc::new(ready)))
+                if view.get_selected_version().is_none() {
+                    return Some(ReconfigurationCommand::ReadyTranscript(Arc::new(ready)));
+                }
+                let signers = (0..session.recipients.get_members().len() as u16).collect();
+                let confirmations = MultiSignature { signers, signature: Default::default() };
+                Some(ReconfigurationCommand::Activation(Arc::new(Activation {
+                    ready,
+                    confirmations,
+                })))
             }
             Phase::KeyCommitted { session, statement, .. } => {
                 let signature = self.sign_message(view.get_epoch(), &statement.encode_message());
@@ -241,6 +250,19 @@ impl TestChain {
         while self.ledger.get_view().get_epoch() == epoch {
             self.advance_phase();
         }
+    }
+
+    /// Commits the announcements of the whole pending set, and hands off to the next protocol version.
+    /// The phase must be `Active`.
+    pub fn activate_next_version(&mut self) {
+        let build_announcement = |member: &Validator| Announcement {
+            identity_key: member.keys.identity_key,
+            signature: Default::default(),
+        };
+        let members = self.ledger.list_pending_validators().into_iter();
+        let announcements = Announcements(members.map(build_announcement).collect());
+        self.commit_block(Vec::new(), Some(ReconfigurationCommand::Announcements(announcements)));
+        self.finish_epoch();
     }
 
     /// Builds the generation of a recovery plan that keeps the blocks up to the head.

@@ -406,6 +406,7 @@ fn load_engine<A: Application>(
         load_balances: &load_balances,
         keyring: keyring.clone(),
         options: Options {
+            versions: handoff_types::VersionRange::SUPPORTED,
             is_restored,
             vote_counter,
             witness_store: Some(witnesses.clone()),

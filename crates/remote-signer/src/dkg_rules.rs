@@ -13,12 +13,13 @@ use std::sync::Arc;
 use handoff_crypto::{Transcript, VerifiedTranscript};
 use handoff_signer::{EndorsementRequest, NotSigned, ShareSigner};
 use handoff_types::{
-    Checkpoint, Epoch, HandoffStatement, Hash, KeySession, MultiSignature, Randomness, Threshold,
+    Checkpoint, Epoch, HandoffStatement, Hash, KeySession, MultiSignature, ProtocolVersion,
+    Randomness, Threshold,
 };
 
 use crate::SigningService;
 use crate::protocol::{DkgRequest, Response, TranscriptId};
-use crate::service::{Refusal, State, check_chain, check_hash};
+use crate::service::{Refusal, State, check_chain, check_hash, check_version};
 
 /// The current key, the next one and a few candidates.
 const MAX_CACHED_TRANSCRIPTS: usize = 6;
@@ -78,6 +79,7 @@ impl SigningService {
             }
             DkgRequest::Attestation(id) => self.sign_candidate(id, false),
             DkgRequest::Ready(id) => self.sign_candidate(id, true),
+            DkgRequest::Confirmation(id, version) => self.sign_confirmation(id, version),
             DkgRequest::Checkpoint { key, checkpoint } => self.sign_checkpoint(key, checkpoint),
             DkgRequest::Endorsement { key, next_key, statement, readiness } => {
                 self.sign_endorsement([key, next_key], &statement, &readiness)
@@ -121,6 +123,23 @@ impl SigningService {
             transcripts.push_back(Arc::new(LoadedTranscript { id, session, hash, verified }));
         }
         Ok(Response::TranscriptLoaded)
+    }
+
+    /// The signer confirms only a version under which it would vote itself.
+    fn sign_confirmation(
+        &self,
+        id: TranscriptId,
+        version: ProtocolVersion,
+    ) -> Result<Response, Failure> {
+        check_version(version)?;
+        let LoadedTranscript { session, verified, .. } = &*self.find_transcript(id)?;
+        let member = {
+            let state = self.state.lock();
+            state.check_dealers(session)?;
+            state.find_membership(&session.recipients)?
+        };
+        let signature = member.keys.sign_confirmation(session, verified.get_transcript(), version);
+        Ok(Response::Signature(get_local_signature(signature)))
     }
 
     /// Several candidates of one session may be signed: consensus selects one of them.

@@ -94,6 +94,7 @@ pub enum DkgRequest {
         statement: HandoffStatement,
         readiness: MultiSignature,
     },
+    Confirmation(TranscriptId, ProtocolVersion),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -9,7 +9,9 @@ use handoff_signer::{
     ConsensusKeyHolder, EndorsementRequest, IdentityKey, NotSigned, PendingVote, RemoteVoter,
     ShareSigner, Signer, VoteRequest,
 };
-use handoff_types::{Checkpoint, Epoch, KeySession, Randomness, ValidatorIndex, ValidatorKeys};
+use handoff_types::{
+    Checkpoint, Epoch, KeySession, ProtocolVersion, Randomness, ValidatorIndex, ValidatorKeys,
+};
 
 use crate::client::{Link, VoteReply, Waiter};
 use crate::protocol::{
@@ -70,7 +72,7 @@ impl RemoteKeys {
 
     fn sign_candidate(
         &self,
-        build_request: fn(TranscriptId) -> DkgRequest,
+        build_request: impl FnOnce(TranscriptId) -> DkgRequest,
         session: &KeySession,
         transcript: &Transcript,
     ) -> Result<ConsensusSignature, NotSigned> {
@@ -140,6 +142,15 @@ impl Signer for RemoteKeys {
         transcript: &Transcript,
     ) -> Result<ConsensusSignature, NotSigned> {
         self.sign_candidate(DkgRequest::Ready, session, transcript)
+    }
+
+    fn sign_confirmation(
+        &self,
+        session: &KeySession,
+        transcript: &Transcript,
+        version: ProtocolVersion,
+    ) -> Result<ConsensusSignature, NotSigned> {
+        self.sign_candidate(|id| DkgRequest::Confirmation(id, version), session, transcript)
     }
 }
 

@@ -14,8 +14,9 @@ use handoff_signer::{
 };
 use handoff_types::limits::MAX_KEYRING_KEYS;
 use handoff_types::{
-    Certificate, CertificateError, ChainId, Epoch, EpochKey, GenesisSpec, Hash, Lineage, PublicKey,
-    Round, SafetyRecord, SignedHandoff, Term, ValidatorSet, VoteDomains,
+    Certificate, CertificateError, ChainId, Epoch, EpochKey, GenesisSpec, Hash, Lineage,
+    ProtocolVersion, PublicKey, Round, SafetyRecord, SignedHandoff, Term, ValidatorSet,
+    VersionError, VersionRange, VoteDomains,
 };
 use parking_lot::Mutex;
 
@@ -60,6 +61,8 @@ pub(crate) enum Refusal {
     Unsafe { epoch: Epoch, last_voted_round: Round, abandoned_term: Term },
     #[error("the signer has signed another {0} that is at least as high")]
     Conflict(&'static str),
+    #[error("the signer is outdated: {0}")]
+    Version(#[from] VersionError),
     #[error("a certificate is invalid: {0}")]
     Certificate(#[from] CertificateError),
     #[error("a handoff or a transcript is invalid: {0}")]
@@ -83,6 +86,10 @@ fn check_recorded_hash(name: &'static str, expected: Hash, actual: Hash) -> Resu
 
 pub(crate) fn check_chain(expected: ChainId, actual: ChainId) -> Result<(), Refusal> {
     check_hash("chain id", Hash(expected.0), Hash(actual.0))
+}
+
+pub(crate) fn check_version(version: ProtocolVersion) -> Result<(), Refusal> {
+    Ok(VersionRange::SUPPORTED.check_implemented(version)?)
 }
 
 fn check_count(name: &'static str, count: usize, max_count: usize) -> Result<(), Refusal> {
@@ -359,6 +366,7 @@ impl State {
         let statement_hash = self.get_epoch(epoch)?.statement_hash;
         let EpochStart { ref validators, start_block_hash, protocol_version, .. } =
             *self.started_epochs.get(&epoch).ok_or_else(|| self.refuse_epoch(epoch))?;
+        check_version(protocol_version)?;
         let membership = self.find_membership(validators)?;
         let domains =
             VoteDomains::new(chain_id, epoch, statement_hash, protocol_version, &self.lineage);

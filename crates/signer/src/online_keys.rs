@@ -5,8 +5,8 @@ use handoff_crypto::{
     PartialSignature, Transcript, VerifiedTranscript, hash_parts,
 };
 use handoff_types::{
-    AccountId, ChainId, Checkpoint, KeySession, ProvenKeys, Randomness, ValidatorIndex,
-    ValidatorKeys,
+    AccountId, ChainId, Checkpoint, KeySession, ProtocolVersion, ProvenKeys, Randomness,
+    ValidatorIndex, ValidatorKeys,
 };
 use zeroize::Zeroizing;
 
@@ -93,6 +93,16 @@ impl Signer for OnlineKeys {
         transcript: &Transcript,
     ) -> Result<ConsensusSignature, NotSigned> {
         Ok(self.consensus.sign(&session.encode_ready_message(&transcript.get_hash())))
+    }
+
+    fn sign_confirmation(
+        &self,
+        session: &KeySession,
+        transcript: &Transcript,
+        version: ProtocolVersion,
+    ) -> Result<ConsensusSignature, NotSigned> {
+        let message = session.encode_confirmation_message(&transcript.get_hash(), version);
+        Ok(self.consensus.sign(&message))
     }
 }
 

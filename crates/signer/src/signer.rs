@@ -7,8 +7,8 @@ use handoff_crypto::{
     Transcript, VerifiedTranscript,
 };
 use handoff_types::{
-    Checkpoint, Domain, EpochState, HandoffStatement, Hash, KeySession, MultiSignature, Randomness,
-    RoundTripReport, ValidatorIndex, ValidatorKeys,
+    Announcement, Checkpoint, Domain, EpochState, HandoffStatement, Hash, KeySession,
+    MultiSignature, ProtocolVersion, Randomness, RoundTripReport, ValidatorIndex, ValidatorKeys,
 };
 
 use crate::{OnlineKeys, RemoteVoter};
@@ -65,6 +65,25 @@ pub trait Signer: Any + Send + Sync {
         session: &KeySession,
         transcript: &Transcript,
     ) -> Result<ConsensusSignature, NotSigned>;
+
+    /// States with the consensus key that this validator can take over with `transcript` under `version`.
+    fn sign_confirmation(
+        &self,
+        session: &KeySession,
+        transcript: &Transcript,
+        version: ProtocolVersion,
+    ) -> Result<ConsensusSignature, NotSigned>;
+
+    /// Whether the program that holds the keys speaks `version`, if that is not the node's own.
+    fn supports_version(&self, _version: ProtocolVersion) -> bool {
+        true
+    }
+
+    /// Announces the version after that of `state` with the identity key.
+    fn create_announcement(&self, state: &EpochState) -> Announcement {
+        let signature = self.get_identity_key().0.sign(&Announcement::encode_message(state));
+        Announcement { identity_key: self.get_public_keys().identity_key, signature }
+    }
 
     /// Signs `Domain::Connection ‖ encoded_binding` with the identity key.
     fn sign_handshake(&self, encoded_binding: &[u8]) -> Signature {

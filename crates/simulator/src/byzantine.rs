@@ -376,6 +376,7 @@ impl Rewriter<'_> {
             (
                 Misbehavior::Signer,
                 KeyMessage::Attestation { signature, .. }
+                | KeyMessage::Ready { confirmation: Some(signature), .. }
                 | KeyMessage::Ready { signature: Some(signature), .. },
             ) => *signature = self.sign_message(b"another message")?,
             (
@@ -450,10 +451,28 @@ impl Rewriter<'_> {
             }
             *placement = Arc::new(Placement::new(state, reports));
         }
+        if let ReconfigurationCommand::Announcements(Announcements(announcements)) = &mut step {
+            let signature = announcements.first()?.signature;
+            let identities = self.view.get_validators().iter_identities();
+            let forged = identities.map(|identity_key| Announcement { identity_key, signature });
+            *announcements = forged.take(limits::MAX_ANNOUNCEMENTS_PER_BLOCK).collect();
+        }
         let Some(session) = self.view.phase.get_session() else { return Some(step) };
+        if let Some(version) = self.view.get_selected_version()
+            && let Some(ready) = step.get_ready_transcript().cloned()
+            && self.randomness.sample_chance(50)
+        {
+            let hash = ready.certified.transcript.get_hash();
+            let message = session.encode_confirmation_message(&hash, version);
+            let confirmations = self.sign_alone(&session.recipients, &message)?;
+            let activation = Arc::new(Activation { ready, confirmations });
+            return Some(ReconfigurationCommand::Activation(activation));
+        }
         match &mut step {
             ReconfigurationCommand::Placement(_)
             | ReconfigurationCommand::Transcript(_)
+            | ReconfigurationCommand::Announcements(_)
+            | ReconfigurationCommand::Activation(_)
             | ReconfigurationCommand::Freeze
             | ReconfigurationCommand::Recover(_) => {}
             ReconfigurationCommand::ReadyTranscript(ready) => {

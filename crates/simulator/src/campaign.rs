@@ -35,16 +35,26 @@ const SLOW_PROPOSAL_GAP: Duration = Duration::from_millis(1900);
 
 /// An even `seed` injects faults, heals them and checks liveness. An odd one checks the bounds on
 /// delay and work beside generative adversaries. `validator_count` defaults to a number from 4 to 10.
-/// Without it, some even seeds then run a prolonged fault on a second network.
+/// Without it, some even seeds then run a prolonged fault on a second network. Every other even seed
+/// also repeats its faults during a rolling upgrade.
 pub fn run_seed(seed: u64, validator_count: Option<usize>) -> Result<Report, Violation> {
-    let mut report = run_random_faults(seed, validator_count)?;
+    let mut report = run_random_faults(seed, validator_count, false)?;
+    if seed % 4 == 2 {
+        let counts = run_random_faults(seed, validator_count, true)?.counts;
+        let names = ["upgrades", "downgrades", "refused downgrades", "activations"];
+        report.counts.extend(counts.into_iter().filter(|(name, _)| names.contains(name)));
+    }
     if validator_count.is_none() {
         run_prolonged_fault(seed, &mut report)?;
     }
     Ok(report)
 }
 
-fn run_random_faults(seed: u64, validator_count: Option<usize>) -> Result<Report, Violation> {
+fn run_random_faults(
+    seed: u64,
+    validator_count: Option<usize>,
+    has_upgrade: bool,
+) -> Result<Report, Violation> {
     let mut randomness = Randomness::from_seed(seed).fork();
     let config = sample_config(seed, validator_count, &mut randomness);
     tracing::info!(?config, "starting");
@@ -70,6 +80,11 @@ fn run_random_faults(seed: u64, validator_count: Option<usize>) -> Result<Report
     let is_long_epoch = campaign.simulation.config.chain.epoch_duration_ms > 2000;
     let last_epoch =
         Epoch(if is_long_epoch { 1 } else { campaign.randomness.sample_choice([1, 2, 3]) });
+    let last_epoch = if has_upgrade { last_epoch.next() } else { last_epoch };
+    if has_upgrade {
+        let percent = campaign.randomness.sample_choice([50, 85, 100]);
+        campaign.upgrade_nodes(percent, Duration::ZERO)?;
+    }
     if campaign.randomness.sample_chance(85) {
         campaign.wait_for_blocks(1)?;
     }
@@ -81,6 +96,9 @@ fn run_random_faults(seed: u64, validator_count: Option<usize>) -> Result<Report
         && campaign.simulation.get_model().get_epoch() < last_epoch
     {
         campaign.wait_for_moment(mean_gap)?;
+        if has_upgrade {
+            campaign.change_programs()?;
+        }
         if let Some(kind) = campaign.randomness.sample_item(&kinds) {
             campaign.inject_fault(kind)?;
         }
@@ -181,6 +199,29 @@ impl Campaign {
             .chain(self.change.iter().map(|(_, stakes)| stakes.clone()))
             .chain(self.decision.sets.iter().cloned())
             .all(|stakes| self.simulation.is_within_budget(&stakes, nodes))
+    }
+
+    /// Upgrades each node that has the old program with a probability of `percent`.
+    fn upgrade_nodes(&mut self, percent: usize, downtime: Duration) -> Result<(), Violation> {
+        for node in 0..self.simulation.get_node_count() {
+            if self.simulation.get_versions(node).newest == OLD_VERSION
+                && self.randomness.sample_chance(percent)
+            {
+                self.simulation.install_program(&[node], NEW_VERSION, downtime)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// An operator goes back most often while a handoff has selected the new version.
+    fn change_programs(&mut self) -> Result<(), Violation> {
+        let downtime = self.randomness.sample_scaled([0, 100, 1000]);
+        let VersionRecord { active, next, .. } = self.simulation.get_model().get_current().versions;
+        if self.randomness.sample_chance(if next > active { 30 } else { 3 }) {
+            let node = self.randomness.sample_index(self.simulation.get_node_count());
+            return self.simulation.install_program(&[node], OLD_VERSION, downtime);
+        }
+        self.upgrade_nodes(10, downtime)
     }
 
     /// In most seeds, the leader becomes one of the adversaries.

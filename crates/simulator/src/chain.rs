@@ -80,6 +80,7 @@ impl Chain {
         };
         let spec = GenesisSpec {
             format_version: GENESIS_FORMAT_VERSION,
+            protocol_version: None,
             application: None,
             chain_name,
             created_at_ms: GENESIS_TIME_MS,

@@ -187,6 +187,16 @@ impl Checker {
             "height {height} is {:?}, not {stage:?}",
             record.stage
         );
+        let (active, expected_versions) = (view.get_active_version(), record.versions);
+        let next = match view.get_next_epoch() {
+            Some((next, _)) => next.protocol_version,
+            None => view.get_selected_version().unwrap_or(active),
+        };
+        require!(
+            [active, next] == expected_versions,
+            AgreedVersion,
+            "height {height} has the versions {active} and {next}, expected {expected_versions:?}"
+        );
         if let (Some(actual), Some(expected)) = (view.phase.get_session(), &record.next_session) {
             require!(
                 (actual.session_id, &actual.recipients)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use handoff_dkg::DkgProfile;
 use handoff_engine::*;
 use handoff_signer::{Keyring, OnlineKeys};
-use handoff_storage::{MemoryDisk, Storage};
+use handoff_storage::{MemoryDisk, Storage, StorageError};
 use handoff_types::*;
 
 use crate::chain::derive_keys;
@@ -134,13 +134,14 @@ impl Simulation {
     pub(crate) fn add_node(&mut self, owner: usize) -> Result<NodeIndex, Violation> {
         let node = self.nodes.len();
         let disk = create_initialized_disk(self.config.segment_bytes);
-        let keys = derive_keys(owner, 0);
+        let (keys, versions) = (derive_keys(owner, 0), VersionRange::ending_at(crate::OLD_VERSION));
         self.network.endpoints.push(Endpoint {
             peer: Peer::new([keys.public.identity_key]),
             is_seed: node == 0 || node >= self.config.chain.stakes.len(),
             started_at: self.now,
             stopped_at: Duration::ZERO,
             dialed: Vec::new(),
+            versions,
             latency: self.randomness.sample_duration(self.config.max_latency / 2),
         });
         let witness_store = Arc::new(MemoryWitnessStore::new(keys.public.identity_key));
@@ -161,6 +162,7 @@ impl Simulation {
                 has_shared_cores: self.config.has_shared_cores,
                 dkg_profile: select_dkg_profile(&self.config),
                 witness_store: Some(witness_store.clone()),
+                versions,
                 ..Options::default()
             },
             witness_store,
@@ -230,7 +232,7 @@ impl Simulation {
 
     /// Stores `lineage` on a stopped node, as `handoff recover apply` does.
     pub fn write_lineage(&mut self, node: NodeIndex, lineage: &Lineage) -> Result<(), Violation> {
-        Storage::open(Arc::new(self.nodes[node].disk.clone()))
+        open_storage(self.nodes[node].disk.clone())
             .and_then(|(storage, _)| storage.write_lineage(lineage))
             .map_err(|error| describe!(NoFatalError, "node {node} stores no lineage: {error}"))
     }
@@ -270,6 +272,9 @@ impl Simulation {
         });
         match result {
             Ok(engine) => state.process = Some(Process::new(engine, self.now)),
+            Err(EngineError::Storage(StorageError::Protocol(error))) => {
+                return self.handle_refused_downgrade(node, &error);
+            }
             Err(error) => return self.handle_engine_error(node, &error),
         }
         state.options.is_restored = false;
@@ -308,7 +313,7 @@ impl Simulation {
         }
         if let Some(signing) = &mut state.signing {
             signing.forget_proposals();
-            let (_, recovered) = Storage::open(Arc::new(state.disk.deep_copy()))
+            let (_, recovered) = open_storage(state.disk.deep_copy())
                 .map_err(|error| describe!(NoFatalError, "node {node} cannot restart: {error}"))?;
             signing.check_durability(&recovered.safety.unwrap_or_default())?;
         }
@@ -411,10 +416,9 @@ impl Simulation {
                 self.stop_node(node, kill)?;
                 self.replace_disk(node, self.nodes[node].backup.deep_copy());
                 let state = &mut self.nodes[node];
-                let (_, recovered) =
-                    Storage::open(Arc::new(state.backup.deep_copy())).map_err(|error| {
-                        describe!(NoFatalError, "node {node} has no backup: {error}")
-                    })?;
+                let (_, recovered) = open_storage(state.backup.deep_copy()).map_err(|error| {
+                    describe!(NoFatalError, "node {node} has no backup: {error}")
+                })?;
                 let progress = recovered.safety.unwrap_or_default().get_progress();
                 state.is_nonce_required = progress < state.highest_vote_counter;
                 // If an earlier fault took the counter too, nothing reveals this rollback.
@@ -519,6 +523,11 @@ impl Simulation {
         }
         Ok(())
     }
+}
+
+/// Opens the disk of either program.
+fn open_storage(disk: MemoryDisk) -> Result<(Storage, handoff_storage::Recovered), StorageError> {
+    Storage::open_with_versions(Arc::new(disk), VersionRange::ending_at(crate::NEW_VERSION))
 }
 
 fn select_dkg_profile(config: &crate::Config) -> DkgProfile {

@@ -43,6 +43,8 @@ mod staking;
 mod study;
 mod study_report;
 mod traffic;
+mod upgrades;
+mod version_model;
 mod violation;
 mod witnesses;
 
@@ -65,6 +67,8 @@ pub use simulation::{Config, Report, Simulation};
 pub use staking::StakeChange;
 pub use study::{Study, StudyFault, run_study};
 pub use study_report::StudyReport;
+pub use upgrades::{NEW_VERSION, OLD_VERSION};
+pub use version_model::VersionRecord;
 pub use violation::{Property, Violation};
 
 /// The index of a node in a simulation. The genesis validators come first.

@@ -15,9 +15,10 @@ const LIVENESS_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Simulation {
-    /// Heals all faults, then requires that a handoff completes, that every transaction is resolved,
+    /// Completes any upgrade and heals all faults, then requires that a handoff completes, that every transaction is resolved,
     /// and that every honest node reaches the new epoch, answers a read and proves every entry.
     pub fn finish(&mut self) -> Result<Report, Violation> {
+        self.complete_upgrade()?;
         self.heal_faults()?;
         let (epoch, height) = (self.get_model().get_epoch().next(), self.get_model().get_height());
         self.wait_for("a commit", |simulation| Ok(simulation.get_model().get_height() > height))?;

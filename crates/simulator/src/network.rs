@@ -171,6 +171,7 @@ pub(crate) struct Endpoint {
     pub started_at: Duration,
     /// Its peers notice that it has stopped at this time.
     pub stopped_at: Duration,
+    pub versions: handoff_types::VersionRange,
     /// Sorted.
     pub dialed: Vec<NodeIndex>,
     /// The one-way delay of a link is the sum of this value at its two ends, plus jitter.

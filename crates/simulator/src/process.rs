@@ -177,6 +177,11 @@ impl Transport for StepHost<'_> {
         }
     }
 
+    fn find_versions(&self, peer: &PublicKey) -> Option<handoff_types::VersionRange> {
+        let remote = self.network.nodes_by_identity.get(peer)?.first()?;
+        Some(self.network.endpoints[*remote].versions)
+    }
+
     fn list_peers(&self) -> Vec<PublicKey> {
         let endpoints = self.network.endpoints.iter().enumerate();
         let connected =

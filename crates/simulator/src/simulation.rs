@@ -252,6 +252,8 @@ impl Simulation {
         let (model, mut counts) = (self.get_model(), self.counts.clone());
         counts.insert("blocks", model.get_height().0);
         counts.insert("handoffs", model.get_epoch().0);
+        let is_activated = model.get_current().versions.active > crate::OLD_VERSION;
+        counts.extend(is_activated.then_some(("activations", 1)));
         counts.insert("log entries", model.log.len() as u64);
         counts.insert("checkpoints", self.checker.count_checkpoints() as u64);
         Report {
@@ -531,6 +533,7 @@ impl Simulation {
             "a message has {} bytes",
             bytes.len()
         );
+        self.check_sent_version(sender, &content)?;
         if let Content::Consensus(message) = &content {
             self.checker.record_certificates(&content);
             if !is_relayed {
@@ -619,6 +622,15 @@ impl Simulation {
         node: NodeIndex,
         notification: Notification,
     ) -> Result<(), Violation> {
+        match &notification {
+            Notification::Committed { state, .. } => {
+                self.check_spoken_epoch(node, state.get_epoch(), "executed a block")?
+            }
+            Notification::ReplicaStatus(ReplicaStatus { version_error: Some(error), .. }) => {
+                self.check_version_error(error)?
+            }
+            _ => {}
+        }
         let Node { process: Some(process), relay: Some(relay), .. } = &mut self.nodes[node] else {
             return Ok(());
         };

@@ -12,6 +12,9 @@ pub enum Property {
     StakeChanges,
     /// P5: a read reflects everything that was committed before it.
     FreshReads,
+    /// A version begins only with the announcements and confirmations of 5/6 of the incoming stake, and
+    /// no node acts under a version that it lacks.
+    AgreedVersion,
     /// Only valid transactions commit, each once, and balances follow from them.
     ValidExecution,
     /// An honest validator never contradicts itself, and signs only what its disk covers.

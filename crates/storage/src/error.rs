@@ -2,7 +2,7 @@
 
 use std::io;
 
-use handoff_types::{Hash, Position};
+use handoff_types::{Hash, Position, VersionError};
 
 /// Paths are relative to the data directory, except in errors from [`crate::OsDisk::open`].
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +29,8 @@ pub enum StorageError {
     Genesis { stored: Hash, configured: Hash },
     #[error("{path} has format version {actual}, but this build supports version {expected}")]
     Version { path: String, expected: u32, actual: u32 },
+    #[error(transparent)]
+    Protocol(#[from] VersionError),
     #[error("{path} is corrupt at byte {offset}{}", suggest_repair(path))]
     Corrupt { path: String, offset: u64 },
     #[error("the disk cannot read {path} from byte {offset}{}", suggest_repair(path))]

@@ -17,6 +17,7 @@ mod frame;
 mod history;
 mod inspection;
 mod journal;
+mod protocol_version;
 mod recovery;
 mod snapshots;
 mod store_catalog;
@@ -25,7 +26,7 @@ mod volume;
 
 use std::sync::Arc;
 
-use handoff_types::{Hash, PublicKey, SafetyRecord};
+use handoff_types::{Hash, PublicKey, SafetyRecord, VersionRange};
 
 pub use account_index::{AccountIndex, AccountPage, DEFAULT_RUN_LENGTH};
 pub use blobs::Blobs;
@@ -85,6 +86,15 @@ impl Storage {
 
     /// Opens a data directory, which may be empty, and repairs what a crash left incomplete.
     pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Recovered), StorageError> {
+        Self::open_with_versions(disk, VersionRange::SUPPORTED)
+    }
+
+    /// Like [`Storage::open`], for a program that supports the protocol `versions`.
+    pub fn open_with_versions(
+        disk: Arc<dyn Disk>,
+        versions: VersionRange,
+    ) -> Result<(Self, Recovered), StorageError> {
+        protocol_version::check_marker(&disk, versions)?;
         let (storage, recovered) = Self::open_files(disk)?;
         storage.check_unsealed()?;
         Ok((storage, recovered))
@@ -105,6 +115,7 @@ impl Storage {
     /// Like [`Storage::open`], but also accepts a sealed directory, and a journal without its bounds,
     /// whose safety record then no longer counts as intact.
     pub fn open_for_recovery(disk: Arc<dyn Disk>) -> Result<(Self, Recovered), StorageError> {
+        protocol_version::check_marker(&disk, VersionRange::SUPPORTED)?;
         Journal::replace_lost_bounds(&Volume::open(disk.clone())?)?;
         Self::open_files(disk)
     }

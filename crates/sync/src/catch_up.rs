@@ -78,6 +78,8 @@ pub struct CatchUp {
     trust_error: Option<String>,
     /// The further threads on which a download may verify its chunks.
     pub max_thread_count: usize,
+    /// The generation in which a verified state has had a protocol version that this program lacks.
+    outdated_generation: Option<u64>,
     pub fork_check: ForkCheck,
     pub events: Vec<SyncEvent>,
 }
@@ -95,6 +97,7 @@ impl CatchUp {
             offering_peer: None,
             trust_error: None,
             max_thread_count: 0,
+            outdated_generation: None,
             fork_check: ForkCheck::default(),
             events: Vec::new(),
         }
@@ -128,6 +131,12 @@ impl CatchUp {
         requests: &mut Requests,
         context: &mut Context,
     ) -> Option<Duration> {
+        if self.outdated_generation == Some(local.lineage.get_number())
+            || local.view.get_active_version() > local.versions.newest
+        {
+            (self.state, self.is_request_due) = (State::Idle, false);
+            return None;
+        }
         let now = context.now.monotonic;
         match std::mem::replace(&mut self.state, State::Idle) {
             State::Applying { peer, epoch, height, has_more, .. }
@@ -421,6 +430,21 @@ impl CatchUp {
             return;
         }
         download.collect_chunks(requests, context.now.monotonic);
+        if let Some(version) = download.protocol_version
+            && version > local.versions.newest
+        {
+            // A distrusted key may have signed a discarded history, so another peer is asked.
+            if local.has_distrusted_key() {
+                tracing::warn!(%height, %version, "refusing a snapshot of an unknown protocol version");
+                let now = context.now.monotonic;
+                return self
+                    .offering_peer
+                    .iter()
+                    .for_each(|peer| requests.record_failure(*peer, now));
+            }
+            self.outdated_generation = Some(local.lineage.get_number());
+            return self.events.push(SyncEvent::UnknownVersion(version));
+        }
         let is_downloaded = download.builder.get_missing_count() == 0;
         // Only the complete state shows whether a distrusted key has signed a discarded history, whose
         // log would differ from this node's. The executor and backfill compare the logs of any other.

@@ -55,6 +55,8 @@ pub struct Download {
     pub proof: StateProof,
     pub builder: SnapshotBuilder,
     pub log_check: LogCheck,
+    /// The verified version of the state, once its first chunk has arrived.
+    pub protocol_version: Option<ProtocolVersion>,
     /// It includes each missing chunk.
     queue: BTreeSet<(Priority, ChunkId)>,
     /// The chunks for which a difference has failed.
@@ -94,6 +96,7 @@ impl Download {
             checkpoint,
             proof,
             builder,
+            protocol_version: None,
             queue,
             whole_chunks: BTreeSet::new(),
             pool: WorkerPool::new("chunks", thread_count),
@@ -192,6 +195,10 @@ impl Download {
         requests: &mut Requests,
         now: Duration,
     ) {
+        if let (ChunkId::EpochState, Response::Bytes(bytes)) = (id, &response) {
+            let version = self.builder.get_manifest().verify_protocol_version(bytes);
+            self.protocol_version = self.protocol_version.or(version);
+        }
         match response {
             Response::Bytes(_) if self.builder.has_chunk(id) => {}
             Response::Bytes(bytes) => {

@@ -30,6 +30,8 @@ pub enum SyncEvent {
     Chain(Box<Chain>, StateProof),
     /// Verified from this node's own key, before the download of a snapshot begins.
     Evidence(Box<crate::ProgressEvidence>),
+    /// A verified state has this protocol version, which the program lacks. Catch-up has ended.
+    UnknownVersion(ProtocolVersion),
 }
 
 /// What authenticates a fetched state.
@@ -49,6 +51,7 @@ pub(crate) struct LocalState {
     pub lineage: Lineage,
     spec: GenesisSpec,
     pub keyring: Keyring,
+    pub versions: VersionRange,
     trusted_hash: Option<TrustedHash>,
     /// The statement hash that this node trusted before its start, and when that trust expires.
     journaled_trust: Option<(Hash, u64)>,
@@ -138,6 +141,7 @@ impl Synchronizer {
                 snapshot,
                 spec: genesis.spec.clone(),
                 keyring,
+                versions: VersionRange::SUPPORTED,
                 trusted_hash,
                 journaled_trust: None,
             },
@@ -150,6 +154,11 @@ impl Synchronizer {
             retirement: Retirement::default(),
             stores: None,
         }
+    }
+
+    /// Replaces [`VersionRange::SUPPORTED`]. Catch-up ends at the first epoch of a newer version.
+    pub fn set_versions(&mut self, versions: VersionRange) {
+        self.local.versions = versions;
     }
 
     /// Lets `stores` count toward pruning. Call it before [`Synchronizer::enable_pruning`].

@@ -9,9 +9,9 @@ use handoff_crypto::{Hash, define_bytes};
 use crate::limited::read_command;
 use crate::limits::{MAX_PAYLOAD_BYTES, MAX_PLACEMENT_BYTES, MAX_SWITCH_BYTES};
 use crate::{
-    CertifiedTranscript, Domain, Epoch, Generation, Height, Placement, QuorumCertificate,
-    ReadyTranscript, Round, SharedPayload, Switch, Transaction, ValidatorIndex, VoteTarget,
-    planted_bug,
+    Activation, Announcements, CertifiedTranscript, Domain, Epoch, Generation, Height, Placement,
+    QuorumCertificate, ReadyTranscript, Round, SharedPayload, Switch, Transaction, ValidatorIndex,
+    VoteTarget, planted_bug,
 };
 
 /// The number of blocks that the outgoing set executes after its switch block.
@@ -99,6 +99,21 @@ pub enum ReconfigurationCommand {
     Freeze,
     /// Appends the next generation of the voters' lineage to that of the state.
     Recover(Arc<Generation>),
+    /// Records support for the next protocol version, until the epoch ends.
+    Announcements(Announcements),
+    /// Commits a transcript like [`Self::ReadyTranscript`], and confirms the selected version.
+    Activation(#[borsh(deserialize_with = "read_command::<_, MAX_PAYLOAD_BYTES>")] Arc<Activation>),
+}
+
+impl ReconfigurationCommand {
+    /// Returns the transcript that this command commits with `Ready`, under either version.
+    pub fn get_ready_transcript(&self) -> Option<&ReadyTranscript> {
+        match self {
+            Self::ReadyTranscript(ready) => Some(ready),
+            Self::Activation(activation) => Some(&activation.ready),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -106,8 +121,9 @@ pub struct Payload {
     pub transactions: Vec<Transaction>,
     pub barriers: Vec<Barrier>,
     pub command: Option<ReconfigurationCommand>,
-    /// The version that built it. An empty payload does not encode it.
-    pub protocol_version: crate::ProtocolVersion,
+    /// The version that built it, if that precedes 5. Any later payload follows its epoch's version,
+    /// and an empty one encodes none.
+    pub legacy_version: Option<crate::ProtocolVersion>,
 }
 
 impl Payload {

@@ -18,6 +18,7 @@ impl ChainId {
 /// The purpose of a hash or a signature. No tag is a prefix of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Domain {
+    Announcement,
     Attestation,
     Balances,
     Block,
@@ -25,6 +26,7 @@ pub enum Domain {
     Checkpoint,
     Commit,
     Complaint,
+    Confirmation,
     Connection,
     Generation,
     GenerationTranscript,
@@ -52,6 +54,7 @@ pub enum Domain {
 impl Domain {
     pub const fn get_tag(self) -> &'static [u8] {
         match self {
+            Self::Announcement => b"handoff/announcement/v1",
             Self::Attestation => b"handoff/attestation/v1",
             Self::Balances => b"handoff/balances/v1",
             Self::Block => b"handoff/block/v1",
@@ -59,6 +62,7 @@ impl Domain {
             Self::Checkpoint => b"handoff/checkpoint/v1",
             Self::Commit => b"handoff/commit/v1",
             Self::Complaint => b"handoff/complaint/v1",
+            Self::Confirmation => b"handoff/confirmation/v1",
             Self::Connection => b"handoff/connection/v1",
             Self::Generation => b"handoff/generation/v1",
             Self::GenerationTranscript => b"handoff/generation-transcript/v1",

@@ -11,7 +11,7 @@ use handoff_crypto::{DkgSession, GroupKey, Hash, Transcript};
 use crate::{
     ChainHead, ChainId, Domain, Epoch, EpochKey, GenerationPreimage, HandoffStatement, Header,
     Height, LeaderPreference, Lineage, MultiSignature, Position, ProtocolVersion, Round,
-    SignedHandoff, ValidatorIndex, ValidatorSet, planted_bug,
+    SignedHandoff, ValidatorIndex, ValidatorSet, VersionSupport, planted_bug,
 };
 
 /// The DKG in which `dealers` create the group key of `epoch` for `recipients`.
@@ -155,14 +155,18 @@ pub struct EpochState {
     pub first_leader: ValidatorIndex,
     pub phase: Phase,
     pub leader_preference: LeaderPreference,
-    /// The version of the switch block that began this epoch.
+    /// The version with which this epoch began. See [`EpochState::get_active_version`].
     pub protocol_version: ProtocolVersion,
+    pub support: VersionSupport,
+    /// The earlier versions, each with its last epoch, oldest first. It is empty until the epoch is entered.
+    pub ended_versions: Vec<(ProtocolVersion, Epoch)>,
     /// The generations whose `Recover` command has committed. It is empty until the epoch is entered.
     pub lineage: Lineage,
 }
 
-/// Takes the position of the phase's tag in a state that has a version and a lineage.
-const VERSIONED_STATE_TAG: u8 = 5;
+/// Every other state begins with this in place of the epoch number, and then has its version. All
+/// later versions must keep these bytes, by which a program recognizes a state that it cannot decode.
+const VERSIONED_STATE_PREFIX: [u8; 8] = [u8::MAX; 8];
 
 fn serialize_start(state: &EpochState, writer: &mut impl Write) -> io::Result<()> {
     let EpochState { summary, session, transcript, start_block_hash, first_leader, .. } = state;
@@ -183,6 +187,8 @@ fn deserialize_start(reader: &mut impl Read) -> io::Result<EpochState> {
         phase,
         leader_preference,
         protocol_version: ProtocolVersion::FIRST_EPOCH_VERSION,
+        support: VersionSupport::default(),
+        ended_versions: Vec::new(),
         lineage: Lineage::default(),
     })
 }
@@ -246,14 +252,19 @@ impl BorshDeserialize for Phase {
 
 impl BorshSerialize for EpochState {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        serialize_start(self, writer)?;
+        let Self { protocol_version, support, lineage, phase, leader_preference, .. } = self;
         let next_version = self.get_next_epoch().map(|(next, _)| next.protocol_version);
-        let versions = [self.protocol_version, next_version.unwrap_or(self.protocol_version)];
-        if versions != [ProtocolVersion::FIRST_EPOCH_VERSION; 2] || self.lineage.get_number() > 0 {
-            let Self { lineage, phase, leader_preference, .. } = self;
-            return (VERSIONED_STATE_TAG, versions, lineage, phase, leader_preference)
+        let versions = [*protocol_version, next_version.unwrap_or(*protocol_version)];
+        if versions != [ProtocolVersion::FIRST_EPOCH_VERSION; 2]
+            || *support != VersionSupport::default()
+            || lineage.get_number() > 0
+        {
+            (VERSIONED_STATE_PREFIX, versions).serialize(writer)?;
+            serialize_start(self, writer)?;
+            return (support, &self.ended_versions, lineage, phase, leader_preference)
                 .serialize(writer);
         }
+        serialize_start(self, writer)?;
         self.phase.serialize(writer)?;
         if self.leader_preference == LeaderPreference::for_whole_set(self.get_validators()) {
             return Ok(());
@@ -264,19 +275,25 @@ impl BorshSerialize for EpochState {
 
 impl BorshDeserialize for EpochState {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let mut state = deserialize_start(reader)?;
-        let tag = u8::deserialize_reader(reader)?;
-        if tag == VERSIONED_STATE_TAG {
+        let prefix = <[u8; 8]>::deserialize_reader(reader)?;
+        if prefix == VERSIONED_STATE_PREFIX {
             let [version, next_version] = BorshDeserialize::deserialize_reader(reader)?;
+            let mut state = deserialize_start(reader)?;
             state.protocol_version = version;
-            (state.lineage, state.phase, state.leader_preference) =
-                BorshDeserialize::deserialize_reader(reader)?;
+            (
+                state.support,
+                state.ended_versions,
+                state.lineage,
+                state.phase,
+                state.leader_preference,
+            ) = BorshDeserialize::deserialize_reader(reader)?;
             if let Phase::Switching { next, .. } = &mut state.phase {
                 Arc::make_mut(next).protocol_version = next_version;
             }
             return Ok(state);
         }
-        state.phase = Phase::deserialize_reader(&mut [tag].chain(&mut *reader))?;
+        let mut state = deserialize_start(&mut prefix.chain(&mut *reader))?;
+        state.phase = Phase::deserialize_reader(reader)?;
         let mut remaining_bytes = Vec::new();
         if reader.read_to_end(&mut remaining_bytes)? > 0 {
             state.leader_preference = borsh::from_slice(&remaining_bytes)?;
@@ -286,6 +303,12 @@ impl BorshDeserialize for EpochState {
 }
 
 impl EpochState {
+    /// Returns the version of the encoded state in `bytes`, without decoding the rest.
+    pub fn peek_protocol_version(bytes: &[u8]) -> ProtocolVersion {
+        let version = bytes.strip_prefix(&VERSIONED_STATE_PREFIX).and_then(<[u8]>::first);
+        version.map_or(ProtocolVersion::FIRST_EPOCH_VERSION, |number| ProtocolVersion(*number))
+    }
+
     pub fn get_epoch(&self) -> Epoch {
         self.summary.epoch
     }

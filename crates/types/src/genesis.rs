@@ -12,8 +12,8 @@ use serde_json::value::{RawValue, Value};
 use crate::limits::MAX_VALIDATORS;
 use crate::proposal::{read_with_account_fee, write_with_account_fee};
 use crate::{
-    AccountId, Amount, ChainId, Domain, Epoch, KeySession, ProvenKeys, Stake, Validator,
-    ValidatorSet, ValidatorSetError,
+    AccountId, Amount, ChainId, Domain, Epoch, KeySession, ProtocolVersion, ProvenKeys, Stake,
+    Validator, ValidatorSet, ValidatorSetError,
 };
 
 pub const GENESIS_FORMAT_VERSION: u32 = 1;
@@ -264,9 +264,16 @@ pub struct GenesisSpec {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(serialize_with = "write_if_present")]
     pub application: Option<String>,
+    /// The version of epoch 0. The files of releases up to 0.5.0 have none, and keep their hash.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "write_if_present")]
+    pub protocol_version: Option<ProtocolVersion>,
 }
 
-fn write_if_present(value: &Option<String>, writer: &mut impl Write) -> io::Result<()> {
+fn write_if_present(
+    value: &Option<impl BorshSerialize>,
+    writer: &mut impl Write,
+) -> io::Result<()> {
     value.iter().try_for_each(|value| BorshSerialize::serialize(value, writer))
 }
 
@@ -347,6 +354,10 @@ impl GenesisSpec {
     pub fn build_session(&self) -> Result<KeySession, GenesisError> {
         if self.format_version != GENESIS_FORMAT_VERSION {
             return Err(GenesisError::Version(self.format_version));
+        }
+        if let Some(ProtocolVersion(number)) = self.protocol_version {
+            let (min, max) = (ProtocolVersion::OLDEST_SPOKEN.0.into(), u8::MAX.into());
+            check_range("protocol_version", number.into(), min, max)?;
         }
         self.parameters.validate()?;
         let Parameters { min_validators, max_validators, min_stake, .. } = self.parameters;

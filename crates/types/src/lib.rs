@@ -2,6 +2,7 @@
 //!
 //! Nothing here does I/O or reads a clock.
 
+mod activation;
 mod address;
 mod balance;
 mod block;
@@ -41,6 +42,7 @@ mod version;
 mod vote;
 mod vote_domain;
 
+pub use activation::{Activation, ActivationStage, Announcement, Announcements, VersionSupport};
 pub use address::{AddressError, check_dialable_address};
 pub use balance::{BalanceProof, StateProof, TableProof};
 pub use block::*;
@@ -78,6 +80,6 @@ pub use transaction_verifier::TransactionVerifier;
 pub use transport::*;
 pub use trusted_hash::{TrustedHash, TrustedHashError};
 pub use validator::*;
-pub use version::{ProtocolVersion, VersionRange};
+pub use version::{ProtocolVersion, VersionError, VersionRange};
 pub use vote::*;
 pub use vote_domain::VoteDomains;

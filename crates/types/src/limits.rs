@@ -15,6 +15,8 @@ pub const MAX_STAKE_CHANGES_PER_BLOCK: usize = 16;
 /// Most joins and key rotations in a block. Each proof takes about 1 ms of every executor, even if
 /// it is invalid.
 pub const MAX_KEY_PROOFS_PER_BLOCK: usize = 4;
+/// Most announcements of a protocol version in a block. Their verification takes about 3 ms.
+pub const MAX_ANNOUNCEMENTS_PER_BLOCK: usize = 64;
 /// Most accounts in one proposal.
 pub const MAX_PROPOSAL_ACCOUNTS: usize = 32;
 /// Most barriers in a block.

@@ -1,9 +1,10 @@
 //! The versions of the protocol, and the table of the features that each introduced.
 //!
-//! A block executes under the version that built it: its payload's encoding names that version, and
-//! the block's hash covers the encoding. All nodes therefore agree on the rules of each block, whatever
-//! height each had executed before an upgrade. An empty payload has one encoding, and the same effect
-//! under all versions. An epoch has the version of the switch block that began it.
+//! A block executes under the version of its epoch. Before version 5, a chain changed its rules within
+//! an epoch, so such a payload's encoding names the version that built it, and it replays under that.
+//!
+//! To add a version, give it a constant, make that [`ProtocolVersion::NEWEST`] and list its features
+//! here. `docs/architecture.md` has the rules that its changes must follow.
 
 use std::io::{self, Read, Write};
 
@@ -11,10 +12,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limited::read_list;
 use crate::limits::{MAX_BARRIERS_PER_BLOCK, MAX_TRANSACTIONS_PER_BLOCK};
-use crate::{Block, Payload, ProtocolVersion, ReconfigurationCommand};
+use crate::{Block, EpochState, Payload, ProtocolVersion, ReconfigurationCommand};
 
 /// The lowest bit of the byte that precedes a payload's command. The other bits name the version.
 const COMMAND_FLAG: u8 = 1;
+/// These bits say that a payload follows its epoch's version. Lower values name the versions 2 to 4.
+const EPOCH_VERSION_FLAGS: u8 = 6;
 
 macro_rules! define_features {
     ($($version:ident { $($(#[$attribute:meta])* $name:ident,)* })*) => {
@@ -111,24 +114,19 @@ impl ProtocolVersion {
     pub fn has_feature(self, feature: Feature) -> bool {
         self >= feature.get_first_version()
     }
-
-    fn encode_flags(self) -> u8 {
-        self.0.saturating_sub(Self::V2.0) << 1
-    }
-
-    /// Returns `V2` for an unknown version, whose flags then fail to encode again.
-    fn decode_flags(flags: u8) -> Self {
-        Some(Self((flags >> 1) + Self::V2.0))
-            .filter(|version| *version <= Self::NEWEST)
-            .unwrap_or(Self::V2)
-    }
 }
 
 impl Block {
-    pub fn get_protocol_version(&self) -> ProtocolVersion {
-        match self.header.round.is_legacy() {
-            true => ProtocolVersion::V1,
-            false => ProtocolVersion::decode_flags(self.payload.compute_flags()),
+    /// Returns the version under which this block executes in the epoch of `state`.
+    pub fn get_protocol_version(&self, state: &EpochState) -> ProtocolVersion {
+        if self.header.round.is_legacy() {
+            ProtocolVersion::V1
+        } else if self.payload.is_empty() && state.protocol_version < ProtocolVersion::V5 {
+            // Any release may have built it, and all of them have executed it under this version.
+            ProtocolVersion::V2
+        } else {
+            let legacy_version = self.payload.legacy_version.filter(|_| self.payload.is_legacy());
+            legacy_version.unwrap_or(state.get_active_version())
         }
     }
 }
@@ -137,11 +135,15 @@ impl Payload {
     /// Whether an earlier release built it. It then replays under that release's rules, and gets
     /// no vote.
     pub fn is_legacy(&self) -> bool {
-        self.protocol_version != ProtocolVersion::default() && !self.is_empty()
+        self.legacy_version.is_some() && !self.is_empty()
     }
 
     fn compute_flags(&self) -> u8 {
-        let version_flags = if self.is_empty() { 0 } else { self.protocol_version.encode_flags() };
+        let version_flags = match self.legacy_version {
+            _ if self.is_empty() => 0,
+            Some(version) => version.0.saturating_sub(ProtocolVersion::V2.0) << 1,
+            None => EPOCH_VERSION_FLAGS,
+        };
         if self.command.is_some() { version_flags | COMMAND_FLAG } else { version_flags }
     }
 }
@@ -160,15 +162,15 @@ impl BorshDeserialize for Payload {
         transactions.shrink_to_fit();
         let barriers = read_list::<_, MAX_BARRIERS_PER_BLOCK>(reader)?;
         let flags = u8::deserialize_reader(reader)?;
-        if flags & !COMMAND_FLAG > ProtocolVersion::NEWEST.encode_flags() {
+        if flags & !COMMAND_FLAG > EPOCH_VERSION_FLAGS {
             return Err(crate::create_unknown_tag_error("a payload's flags", flags));
         }
         let command = (flags & COMMAND_FLAG != 0)
             .then(|| ReconfigurationCommand::deserialize_reader(reader))
             .transpose()?;
         let mut payload = Self { transactions, barriers, command, ..Self::default() };
-        if !payload.is_empty() {
-            payload.protocol_version = ProtocolVersion::decode_flags(flags);
+        if !payload.is_empty() && flags < EPOCH_VERSION_FLAGS {
+            payload.legacy_version = Some(ProtocolVersion(ProtocolVersion::V2.0 + (flags >> 1)));
         }
         let expected_flags = payload.compute_flags();
         if flags != expected_flags {
@@ -188,17 +190,17 @@ mod tests {
     #[test]
     fn each_protocol_version_keeps_its_flags() {
         for (flags, expected) in [
-            (0u8, Some((ProtocolVersion::V2, true))),
-            (2, Some((ProtocolVersion::V3, true))),
-            (4, Some((ProtocolVersion::V4, true))),
-            (6, Some((ProtocolVersion::V5, false))),
+            (0u8, Some((Some(ProtocolVersion::V2), true))),
+            (2, Some((Some(ProtocolVersion::V3), true))),
+            (4, Some((Some(ProtocolVersion::V4), true))),
+            (6, Some((None, false))),
             (8, None),
         ] {
             let bytes = encode(&(Vec::<Transaction>::new(), vec![Barrier::default()], flags));
             let payload = decode::<Payload>(&bytes).ok();
             assert!(payload.iter().all(|payload| encode(payload) == bytes));
             assert_eq!(
-                payload.map(|payload| (payload.protocol_version, payload.is_legacy())),
+                payload.map(|payload| (payload.legacy_version, payload.is_legacy())),
                 expected
             );
         }

@@ -71,6 +71,11 @@ pub trait Transport {
     /// Counts a received message with an [unknown tag](crate::DecodeError::is_unknown_tag).
     fn record_unknown_message(&self, _channel: Channel) {}
 
+    /// Returns false only if the handshake of `peer` has shown that it lacks `version`.
+    fn may_speak_version(&self, peer: &PublicKey, version: crate::ProtocolVersion) -> bool {
+        self.find_versions(peer).is_none_or(|versions| versions.contains(version))
+    }
+
     fn is_connected(&self, peer: &PublicKey) -> bool {
         self.get_round_trip(peer).is_some()
     }

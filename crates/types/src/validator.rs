@@ -54,6 +54,8 @@ pub enum Threshold {
     OneHalf,
     /// A quorum: any two share an honest validator.
     TwoThirds,
+    /// The support that a new protocol version needs. Unlike the others, exactly this share suffices.
+    FiveSixths,
 }
 
 /// The validators of one epoch, ordered by account, with distinct keys and positive stakes.
@@ -119,6 +121,7 @@ impl ValidatorSet {
             Threshold::OneThird => self.total_stake / 3,
             Threshold::OneHalf => self.total_stake / 2,
             Threshold::TwoThirds => self.total_stake * 2 / 3,
+            Threshold::FiveSixths => (self.total_stake * 5 - 1) / 6,
         }
     }
 

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
     Serialize,
     Deserialize,
 )]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 pub struct ProtocolVersion(pub u8);
 
 impl ProtocolVersion {
@@ -39,6 +40,12 @@ impl ProtocolVersion {
 
     /// No program speaks an earlier version, although their blocks still replay.
     pub const OLDEST_SPOKEN: Self = Self::V5;
+
+    /// Names the first release with this version, which must be 6 or later. Releases are numbered by
+    /// this rule, so that a program can name one that did not exist when it was built.
+    pub fn format_first_release(self) -> String {
+        format!("0.{self}.0")
+    }
 
     pub const fn next(self) -> Self {
         Self(self.0.saturating_add(1))
@@ -82,6 +89,12 @@ impl VersionRange {
         (self.oldest..=self.newest).contains(&version)
     }
 
+    /// Fails if a program with this range cannot execute the blocks or read the files of `version`.
+    pub fn check_implemented(self, version: ProtocolVersion) -> Result<(), VersionError> {
+        let error = VersionError { required: version, supported: self };
+        if version <= self.newest { Ok(()) } else { Err(error) }
+    }
+
     /// Returns the newest version that both ranges contain.
     pub fn find_common_version(self, other: Self) -> Option<ProtocolVersion> {
         let version = self.newest.min(other.newest);
@@ -102,6 +115,18 @@ impl Display for VersionRange {
             false => write!(formatter, "{} to {}", self.oldest, self.newest),
         }
     }
+}
+
+/// The chain has activated a version that is newer than this program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the chain requires protocol version {required}, but this program supports {supported}: install \
+     release {} or a later one that supports version {required}, and keep the data directory",
+    .required.format_first_release()
+)]
+pub struct VersionError {
+    pub required: ProtocolVersion,
+    pub supported: VersionRange,
 }
 
 #[cfg(test)]

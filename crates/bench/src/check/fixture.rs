@@ -55,6 +55,7 @@ fn build_spec(randomness: &mut Randomness) -> GenesisSpec {
     };
     GenesisSpec {
         format_version: GENESIS_FORMAT_VERSION,
+        protocol_version: None,
         application: None,
         chain_name: "fixture".into(),
         created_at_ms: 0,

@@ -123,6 +123,7 @@ impl Cluster {
         change_config: impl FnOnce(&mut Config),
     ) -> Result<Self> {
         let spec = NetworkSpec {
+            protocol_version: Default::default(),
             application: None,
             chain_name: CHAIN_NAME.into(),
             keys: KEYS,

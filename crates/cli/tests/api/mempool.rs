@@ -22,6 +22,7 @@ const MAX_PENDING_COUNT: usize = 20_000;
 
 async fn start_cluster_with_fee() -> Result<Cluster> {
     let spec = NetworkSpec {
+        protocol_version: Default::default(),
         application: None,
         chain_name: CHAIN_NAME.into(),
         keys: KEYS,

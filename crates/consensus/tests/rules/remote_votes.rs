@@ -74,6 +74,15 @@ impl Signer for ScriptedSigner {
         Err(NotSigned)
     }
 
+    fn sign_confirmation(
+        &self,
+        _: &KeySession,
+        _: &Transcript,
+        _: handoff_types::ProtocolVersion,
+    ) -> Result<ConsensusSignature, NotSigned> {
+        Err(NotSigned)
+    }
+
     fn sign_ready(&self, _: &KeySession, _: &Transcript) -> Result<ConsensusSignature, NotSigned> {
         Err(NotSigned)
     }

@@ -36,6 +36,7 @@ pub fn create_spec(stakes: &[u64]) -> GenesisSpec {
     });
     GenesisSpec {
         format_version: GENESIS_FORMAT_VERSION,
+        protocol_version: None,
         application: None,
         chain_name: CHAIN_NAME.into(),
         created_at_ms: 0,
@@ -81,6 +82,8 @@ pub fn create_view(session: &KeySession, transcript: &Arc<Transcript>) -> EpochS
         phase: Phase::Active,
         leader_preference: handoff_types::LeaderPreference::for_whole_set(&session.recipients),
         protocol_version: Default::default(),
+        support: Default::default(),
+        ended_versions: Vec::new(),
         lineage: Default::default(),
     }
 }

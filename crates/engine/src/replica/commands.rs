@@ -12,6 +12,8 @@ use handoff_types::{
     ReconfigurationCommand, RoundTripReport, ValidatorIndex,
 };
 
+use super::announcements::AnnouncementPool;
+
 /// An epoch's first placement is due this long after its start. The time grows eightfold for each
 /// further one, since connections settle after a launch, up to the interval.
 const FIRST_PLACEMENT_AGE_MS: u64 = 2000;
@@ -26,6 +28,7 @@ const MIN_REPORTED_ABSENCE: Duration = Duration::from_secs(30);
 pub(super) struct CommandPool {
     /// It is verified, and has not committed.
     pub pending: Option<ReconfigurationCommand>,
+    pub announcements: AnnouncementPool,
     /// The epoch and the sequence number of the placement that the reports are for.
     placement_id: (Epoch, u64),
     /// The landmarks of that placement, once a report has arrived.
@@ -40,13 +43,17 @@ impl CommandPool {
     /// Whether `command` is the handoff step that the phase waits for, and this pool lacks it.
     pub fn is_needed(&self, state: &EpochState, command: &ReconfigurationCommand) -> bool {
         self.pending.is_none()
-            && !matches!(command, ReconfigurationCommand::Placement(_))
+            && !matches!(
+                command,
+                ReconfigurationCommand::Placement(_) | ReconfigurationCommand::Announcements(_)
+            )
             && match_command(state, command).is_ok()
     }
 
     /// Drops what the new state no longer accepts.
     pub fn follow_state(&mut self, state: &EpochState) {
         self.pending.take_if(|command| match_command(state, command).is_err());
+        self.announcements.follow_state(state);
         let placement_id = (state.get_epoch(), state.get_placement_sequence());
         if std::mem::replace(&mut self.placement_id, placement_id) != placement_id {
             self.reports.clear();
@@ -121,6 +128,8 @@ impl CommandPool {
         };
         let is_placement_due = matches!(state.phase, Phase::Active)
             && self.placement_due_at.is_some_and(|at| now >= at);
-        self.pending.clone().or_else(|| is_placement_due.then(build_placement))
+        (self.pending.clone())
+            .or_else(|| is_placement_due.then(build_placement))
+            .or_else(|| self.announcements.get_batch().map(ReconfigurationCommand::Announcements))
     }
 }

@@ -8,10 +8,10 @@ use handoff_chain::Snapshot;
 use handoff_consensus::{
     Consensus, EpochConfig, Fanout, Proposal, Recipients, Role, Schedule, Shares, TuningProfile,
 };
-use handoff_signer::{Keyring, SafetyRules};
+use handoff_signer::{Keyring, Membership, SafetyRules};
 use handoff_types::{
     Block, ChainHead, Domain, Epoch, EpochState, Height, Lineage, Parameters, PublicKey, Round,
-    Time, Transport, ValidatorIndex,
+    Time, Transport, ValidatorIndex, VersionRange,
 };
 
 use crate::{Delivery, Host, Message};
@@ -112,16 +112,21 @@ impl LiveEpoch {
         }
     }
 
-    /// Returns the function that consensus asks for round trips.
+    /// Returns the function that consensus asks for round trips. A peer that lacks this epoch's
+    /// version counts as disconnected, so it gets no role.
     pub fn bind_round_trips<'a>(
         &self,
         transport: &'a dyn Transport,
     ) -> impl Fn(ValidatorIndex) -> Option<Duration> + use<'a> {
         let (validators, own_index) =
             (self.state.get_validators().clone(), self.consensus.get_own_index());
-        move |index| match Some(index) == own_index {
-            true => Some(Duration::ZERO),
-            false => transport.get_round_trip(&validators[index].keys.identity_key),
+        let version = self.state.get_active_version();
+        move |index| {
+            if Some(index) == own_index {
+                return Some(Duration::ZERO);
+            }
+            let peer = &validators[index].keys.identity_key;
+            transport.get_round_trip(peer).filter(|_| transport.may_speak_version(peer, version))
         }
     }
 }
@@ -132,6 +137,7 @@ pub(super) struct Environment<'a> {
     pub keyring: &'a Keyring,
     pub lineage: &'a Lineage,
     pub safety: &'a SafetyRules,
+    pub versions: VersionRange,
     pub now: Duration,
 }
 
@@ -139,6 +145,7 @@ pub(super) struct LiveEpochs {
     pub current: LiveEpoch,
     pub next: Option<LiveEpoch>,
     has_shared_cores: bool,
+    versions: VersionRange,
     /// Journaled blocks of epochs that are not live yet. A crash can lose an installed snapshot, but
     /// not the votes that followed it.
     later_blocks: Vec<Block>,
@@ -155,7 +162,13 @@ impl LiveEpochs {
         let (state, head) = (chain.get_view(), chain.get_head());
         let tuning = build_tuning(state, chain.get_parameters(), has_shared_cores);
         let current = start_epoch(state, head, (tuning, &mut blocks, None), environment);
-        let mut epochs = Self { current, next: None, has_shared_cores, later_blocks: blocks };
+        let mut epochs = Self {
+            current,
+            next: None,
+            has_shared_cores,
+            versions: environment.versions,
+            later_blocks: blocks,
+        };
         epochs.follow_state(chain, environment);
         epochs
     }
@@ -196,8 +209,11 @@ impl LiveEpochs {
         }
     }
 
+    /// Returns `None` for an epoch whose version is newer than this program, which thus gets no input.
     pub fn find_epoch(&mut self, epoch: Epoch) -> Option<&mut LiveEpoch> {
-        self.iter_mut().find(|live| live.state.get_epoch() == epoch)
+        let newest_version = self.versions.newest;
+        let live = self.iter_mut().find(|live| live.state.get_epoch() == epoch);
+        live.filter(|live| live.state.get_active_version() <= newest_version)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &LiveEpoch> {
@@ -215,6 +231,16 @@ impl LiveEpochs {
             _ => &mut self.current,
         }
     }
+}
+
+/// A node signs nothing in an epoch whose version is outside `versions`.
+pub(super) fn find_membership(
+    keyring: &Keyring,
+    state: &EpochState,
+    versions: VersionRange,
+) -> Option<Membership> {
+    let is_spoken = versions.contains(state.get_active_version());
+    keyring.find_membership(state.get_validators()).filter(|_| is_spoken)
 }
 
 fn get_boundary(state: &EpochState) -> Option<Height> {
@@ -239,7 +265,7 @@ fn start_epoch(
     state: &Arc<EpochState>,
     head: ChainHead,
     (tuning, journaled_blocks, previous): (TuningProfile, &mut Vec<Block>, Option<&Consensus>),
-    Environment { keyring, lineage, safety, now }: Environment,
+    Environment { keyring, lineage, safety, versions, now }: Environment,
 ) -> LiveEpoch {
     let epoch = state.get_epoch();
     let config = EpochConfig {
@@ -251,7 +277,7 @@ fn start_epoch(
         first_leader: state.first_leader,
         head: ChainHead { block_hash: state.get_expected_parent_hash(&head), ..head },
         boundary: get_boundary(state),
-        membership: keyring.find_membership(state.get_validators()),
+        membership: find_membership(keyring, state, versions),
     };
     let mut consensus = Consensus::new(config, safety, previous, now);
     let blocks = journaled_blocks.extract_if(.., |block| block.header.epoch <= epoch);

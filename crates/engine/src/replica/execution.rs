@@ -133,6 +133,9 @@ impl Replica {
             }
             self.report_progress(host);
         }
+        if self.get_state().get_active_version() > self.options.versions.newest {
+            return false;
+        }
         let now = host.get_time();
         let core = self.epochs.current.consensus.get_core();
         let (epoch, height) = (core.get_epoch(), core.get_head().height);
@@ -351,6 +354,7 @@ impl Replica {
             keyring: &self.keyring,
             lineage: &self.generations.lineage,
             safety: &self.safety,
+            versions: self.options.versions,
             now,
         };
         self.epochs.follow_state(&self.chain, environment);
@@ -363,7 +367,8 @@ impl Replica {
         if !Arc::ptr_eq(&previous, &state) {
             let (epoch, phase) = (state.get_epoch(), state.phase.get_name());
             let is_switching = state.get_next_epoch().is_some();
-            tracing::info!(%epoch, phase, is_switching, height = %head.height, "the epoch state changed");
+            let protocol_version = state.get_active_version().0;
+            tracing::info!(%epoch, phase, is_switching, protocol_version, height = %head.height, "the epoch state changed");
             self.publish_peers(host);
             self.commands.follow_state(&state);
             self.predicted_leader = None;

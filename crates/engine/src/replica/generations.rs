@@ -192,12 +192,18 @@ impl Replica {
         host.post(JournalInput::Lineage(lineage.clone()));
         host.post(SyncInput::Lineage(lineage.clone()));
 
-        let environment =
-            Environment { keyring: &self.keyring, lineage: &lineage, safety: &self.safety, now };
+        let environment = Environment {
+            keyring: &self.keyring,
+            lineage: &lineage,
+            safety: &self.safety,
+            versions: self.options.versions,
+            now,
+        };
         let has_shared_cores = self.options.has_shared_cores;
         self.epochs = LiveEpochs::new(&self.chain, Vec::new(), has_shared_cores, environment);
         self.generations = Generations::new(lineage, &self.options);
         self.penalties = Default::default();
+        self.status.offered_version = None;
         self.follow_branch();
         self.update_sync_status(host);
     }

@@ -76,7 +76,7 @@ impl Replica {
             // A lagging peer probes, and the answer sends it to the proof that it lacks.
             Some(epoch) if epoch < current_epoch => return,
             Some(epoch) if self.epochs.find_epoch(epoch).is_none() => {
-                if epoch == current_epoch.next() {
+                if epoch == current_epoch.next() && self.find_version_error().is_none() {
                     self.hold_early_message(sender, message, host);
                 }
                 return;
@@ -255,6 +255,11 @@ impl Replica {
                     && state.get_validators().find_peer(&sender.peer) == Some(report.reporter)
                     && let Err(error) = self.commands.add_report(state, report, now)
                 {
+                    self.penalties.penalize_peer(sender, &error, now);
+                }
+            }
+            Message::Announcements { epoch, announcements } => {
+                if let Err(error) = self.receive_announcements(sender, epoch, announcements) {
                     self.penalties.penalize_peer(sender, &error, now);
                 }
             }

@@ -3,6 +3,7 @@
 //! It never blocks and never touches the disk. Its components own their state and know nothing of
 //! each other, so the methods of [`Replica`] only carry messages and effects between them.
 
+mod announcements;
 mod block_fetcher;
 mod block_server;
 mod block_sizer;
@@ -111,6 +112,7 @@ impl Replica {
             keyring: &keyring,
             lineage: &lineage,
             safety: &safety,
+            versions: options.versions,
             now: Duration::ZERO,
         };
         let mut commands = commands::CommandPool::default();
@@ -265,6 +267,7 @@ impl Replica {
                 .remove_stale_samples(self.epochs.current.state.get_validators(), host);
             self.vote_audits.poll_audits(&self.epochs.current, host);
             self.measure_network(host);
+            self.send_announcements(host);
         }
     }
 
@@ -284,7 +287,11 @@ impl Replica {
             self.resumption.discard_nonce();
         }
         for live in self.epochs.iter_mut() {
-            live.consensus.set_membership(keyring.find_membership(live.state.get_validators()));
+            live.consensus.set_membership(epochs::find_membership(
+                &keyring,
+                &live.state,
+                self.options.versions,
+            ));
         }
         self.keyring = keyring.clone();
         // The DKG must not sign `Ready` with a key that has yet to recover.
@@ -327,6 +334,7 @@ impl Actor for Replica {
             ReplicaInput::GeneratedKeys(identities) => {
                 self.safety.cover_generated_keys(&identities)
             }
+            ReplicaInput::UnknownVersion(version) => self.status.offered_version = Some(version),
             ReplicaInput::RecordConfirmed => self.resumption.record_confirmation(),
             // The poll that follows notices a disconnected leader, and releases signed votes.
             ReplicaInput::Disconnected { peer } => {

@@ -34,6 +34,13 @@ pub(super) struct PayloadLink {
     is_loaded: bool,
 }
 
+impl PayloadLink {
+    /// Lists the peers through which this node's items reach a block.
+    pub fn list_stream_recipients(&self) -> Vec<PublicKey> {
+        self.targets.proposers.iter().copied().chain(self.targets.upstream_gateway).collect()
+    }
+}
+
 impl Replica {
     /// Lists the nodes that propose now or are about to, in either live epoch.
     pub(super) fn list_proposers(&self, with_standbys: bool) -> Vec<PublicKey> {

@@ -278,7 +278,9 @@ fn group_recipients(
     let voters =
         validators.iter_identities().zip(0..).filter(|(_, index)| *index != header.proposer);
     let voters = voters.map(|(peer, index)| {
-        (peer, live.consensus.is_active(index, now) && !aggregators.contains(&index))
+        let is_active = live.consensus.is_active(index, now)
+            && host.may_speak_version(&peer, live.state.get_active_version());
+        (peer, is_active && !aggregators.contains(&index))
     });
     let mut groups = BTreeMap::<_, (Duration, Vec<_>)>::new();
     for (peer, can_relay) in

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
+use handoff_types::{ProtocolVersion, VersionError};
+
 use super::Replica;
 use crate::{Host, JournalInput, KeysInput, Notification, ReplicaStatus};
 
@@ -28,6 +30,10 @@ pub(crate) struct StatusTracker {
     /// Whether the node began with an empty directory, and has not recovered since. It may then have
     /// copied a discarded history, on which no nonce can commit.
     pub is_history_unconfirmed: bool,
+    /// The version of a verified snapshot that the synchronizer has refused as too new.
+    pub offered_version: Option<ProtocolVersion>,
+    /// The error that was last logged.
+    version_error: Option<VersionError>,
     /// The payload actor's gauge of the transactions that clients wait for.
     pub pending_count: Arc<AtomicUsize>,
     pub timeout_count: u64,
@@ -89,7 +95,21 @@ impl Replica {
         }
     }
 
+    /// The error begins with the confirmation, so that clients move to other nodes while their
+    /// pending transactions can still commit. The node votes until the old epoch ends.
+    pub(super) fn find_version_error(&self) -> Option<VersionError> {
+        let version = self.get_state().get_confirmed_version();
+        let version = self.status.offered_version.map_or(version, |offered| offered.max(version));
+        self.options.versions.check_implemented(version).err()
+    }
+
     pub(super) fn update_sync_status(&mut self, host: &mut dyn Host) {
+        let version_error = self.find_version_error();
+        if std::mem::replace(&mut self.status.version_error, version_error) != version_error
+            && let Some(error) = version_error
+        {
+            tracing::error!("this node stops serving: {error}");
+        }
         let timeout = self.epochs.current.get_progress_timeout()
             + 2 * self.epochs.current.consensus.get_sync_delay();
         let (max_age, now) = (STALE_AFTER + 2 * timeout, host.get_time().monotonic);
@@ -100,7 +120,8 @@ impl Replica {
         }
         // A nonce in the tail recovers only the epoch that is ending, which makes no node current.
         let can_follow = super::resumption::has_recovered(&self.epochs.current, &self.safety)
-            && self.safety.has_recovered_any_key();
+            && self.safety.has_recovered_any_key()
+            && version_error.is_none();
         let has_commit_within =
             |age| can_follow && self.progress.last_live_commit_at.is_some_and(|at| now < at + age);
         let is_current = has_commit_within(max_age);
@@ -167,6 +188,7 @@ impl Replica {
             recovery: self.resumption.get_recovery_state(live, &self.safety),
             freshness: self.resumption.get_freshness(),
             is_current: self.status.is_current(),
+            version_error: self.status.version_error,
             is_history_unconfirmed: self.status.is_history_unconfirmed,
             clock: self.network_time.get_status(),
             last_commit_at: self.progress.last_commit_at,

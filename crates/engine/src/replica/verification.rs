@@ -54,28 +54,26 @@ impl VerificationQueue {
             else {
                 return false;
             };
-            let state = match &block.payload.command {
+            let command = block.payload.command.as_ref();
+            let ready = command.and_then(ReconfigurationCommand::get_ready_transcript);
+            let state = match command {
                 Some(ReconfigurationCommand::Recover(generation))
                     if lineage.get_generations().contains(generation) =>
                 {
                     None
                 }
-                // The freeze overtook the placement, so execution will ignore it.
-                Some(ReconfigurationCommand::Placement(_))
-                    if !matches!(live.state.phase, Phase::Active) =>
-                {
-                    None
-                }
+                // The freeze overtook the command, so execution will ignore it.
+                Some(
+                    ReconfigurationCommand::Placement(_) | ReconfigurationCommand::Announcements(_),
+                ) if !matches!(live.state.phase, Phase::Active) => None,
                 // A restart of the session overtook the transcript, so execution will ignore it.
-                Some(ReconfigurationCommand::ReadyTranscript(ready))
-                    if superseded_ids.contains(&ready.certified.session_id) =>
+                _ if ready
+                    .is_some_and(|ready| superseded_ids.contains(&ready.certified.session_id)) =>
                 {
                     None
                 }
                 // The statement of this transcript must name the newest generation.
-                Some(ReconfigurationCommand::ReadyTranscript(_))
-                    if live.state.lineage != *lineage =>
-                {
+                _ if ready.is_some() && live.state.lineage != *lineage => {
                     return true;
                 }
                 Some(command) if match_command(&live.state, command).is_err() => return true,

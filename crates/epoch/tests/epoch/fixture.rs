@@ -94,11 +94,7 @@ impl Fixture {
             header,
             payload: SharedPayload::from(Payload {
                 command,
-                protocol_version: if self.is_legacy {
-                    handoff_types::ProtocolVersion::V2
-                } else {
-                    Default::default()
-                },
+                legacy_version: self.is_legacy.then_some(handoff_types::ProtocolVersion::V2),
                 ..Payload::default()
             }),
         };

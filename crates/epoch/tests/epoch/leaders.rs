@@ -188,11 +188,11 @@ fn first_leader_is_the_proposer_if_it_stays_and_otherwise_a_ready_signer() {
         switch.readiness.signers = (0..4).filter(|index| *index != absent).collect();
         for proposer in 0..4 {
             let header = Header { proposer, round: term.get_first_round(), ..Header::default() };
-            assert_eq!(select_first_leader(&set, &set, &[0, 1], &header, &switch), proposer);
+            assert_eq!(select_first_leader(&set, &set, &[0, 1], &header, &switch, None), proposer);
             let mut members = set.get_members().to_vec();
             members[usize::from(proposer)].keys.identity_key = Default::default();
             let rotated = ValidatorSet::new(members).unwrap();
-            let leader = select_first_leader(&set, &rotated, &[0, 1], &header, &switch);
+            let leader = select_first_leader(&set, &rotated, &[0, 1], &header, &switch, None);
             assert_ne!(leader, absent);
             assert!(leader == proposer || proposer == absent);
         }
@@ -209,9 +209,12 @@ fn sampled_first_leader_is_preferred_and_depends_only_on_the_group_key() {
     let mut counts = [0u128; 6];
     for seed in 0..4000u16 {
         switch.handoff.statement.group_key.0[..2].copy_from_slice(&seed.to_le_bytes());
-        let leader = select_first_leader(&outgoing, &incoming, &[0, 1, 2], &header, &switch);
+        let leader = select_first_leader(&outgoing, &incoming, &[0, 1, 2], &header, &switch, None);
         switch.handoff.statement.timestamp_ms += 1;
-        assert_eq!(select_first_leader(&outgoing, &incoming, &[0, 1, 2], &header, &switch), leader);
+        assert_eq!(
+            select_first_leader(&outgoing, &incoming, &[0, 1, 2], &header, &switch, None),
+            leader
+        );
         counts[usize::from(leader)] += 1;
     }
     assert_eq!(counts[1] + counts[2], 4000);

@@ -82,6 +82,8 @@ fn build_state(
         phase: Phase::Active,
         leader_preference: LeaderPreference::for_whole_set(&key.session.recipients),
         protocol_version: Default::default(),
+        support: Default::default(),
+        ended_versions: Vec::new(),
         lineage: Default::default(),
     })
 }

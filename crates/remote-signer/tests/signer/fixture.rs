@@ -79,6 +79,7 @@ impl Fixture {
         });
         let spec = GenesisSpec {
             format_version: GENESIS_FORMAT_VERSION,
+            protocol_version: None,
             chain_name: "test".into(),
             created_at_ms: 0,
             application: None,

@@ -233,8 +233,14 @@ fn a_shard_with_a_forged_transaction_gets_no_vote() -> Outcome {
 
 #[test]
 fn a_payload_that_names_the_rules_of_an_earlier_release_gets_no_vote() -> Outcome {
-    assert_eq!(count_votes_for_shard(|payload| payload.protocol_version = ProtocolVersion::V2)?, 0);
-    assert_eq!(count_votes_for_shard(|payload| payload.protocol_version = ProtocolVersion::V3)?, 0);
+    assert_eq!(
+        count_votes_for_shard(|payload| payload.legacy_version = Some(ProtocolVersion::V2))?,
+        0
+    );
+    assert_eq!(
+        count_votes_for_shard(|payload| payload.legacy_version = Some(ProtocolVersion::V3))?,
+        0
+    );
     Ok(())
 }
 

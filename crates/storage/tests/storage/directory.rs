@@ -136,9 +136,9 @@ fn a_directory_of_version_2_is_upgraded_whole_despite_a_crash_at_any_operation()
     let (mut chain, log) = (build_chain(5, 100), Log::new(30));
     // The stored payloads must keep the encoding of release 0.3.0, which their hashes cover.
     chain.iter_mut().for_each(|block| {
-        block
-            .payload
-            .edit_payload(|payload| payload.protocol_version = handoff_types::ProtocolVersion::V2)
+        block.payload.edit_payload(|payload| {
+            payload.legacy_version = Some(handoff_types::ProtocolVersion::V2)
+        })
     });
     for seed in 0..300 {
         let disk = load_version(2);

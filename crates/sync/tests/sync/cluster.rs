@@ -245,6 +245,7 @@ impl Cluster {
                 client.store_blobs();
                 self.installed_count += 1;
             }
+            SyncEvent::UnknownVersion(version) => panic!("no test state has version {version}"),
             SyncEvent::Evidence(evidence) => {
                 self.has_contradicting_evidence |= evidence.find_conflict(&client.ledger).is_some();
                 assert!(self.is_conflict_expected || !self.has_contradicting_evidence);

@@ -126,6 +126,7 @@ impl Chain {
         };
         let spec = GenesisSpec {
             format_version: GENESIS_FORMAT_VERSION,
+            protocol_version: None,
             application: None,
             chain_name: CHAIN_NAME.into(),
             created_at_ms: CREATED_AT_MS,

@@ -118,6 +118,9 @@ impl Replica {
     pub(super) fn renew_subscriptions(&mut self, host: &mut dyn Host) {
         let (state, now) = (&self.epochs.current.state, host.get_time().monotonic);
         self.streams.subscribers.remove_expired(now);
+        if state.get_active_version() > self.options.versions.newest {
+            return self.streams.upstreams.remove_all(host);
+        }
         if self.can_use_feed(now) {
             self.streams.feed.renew_subscription(host);
         }

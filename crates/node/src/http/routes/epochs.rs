@@ -100,8 +100,16 @@ impl<'a> EpochReader<'a> {
         let outgoing = Self::new(api, state, dealer_epoch).read_validators()?;
         let (dealers, next) =
             (transcript.get_dealers(), state.get_epoch_summary(summary.epoch.next()));
+        let view = state.get_view();
+        let protocol_version = view.find_epoch_version(summary.epoch);
+        let next_protocol_version = match next {
+            Some(next) => Some(view.find_epoch_version(next.epoch)),
+            None => view.get_selected_version(),
+        };
         Ok(EpochInfo {
             epoch: summary.epoch,
+            protocol_version,
+            next_protocol_version: next_protocol_version.filter(|next| *next > protocol_version),
             phase: next.map_or((&state.get_view().phase).into(), |_| EpochPhase::Ended),
             group_key: summary.group_key,
             validator_set_hash: summary.validator_set_hash,
