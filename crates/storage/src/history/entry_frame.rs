@@ -96,7 +96,7 @@ impl EntryEncoding {
     pub fn append_entry(self, bytes: &mut Vec<u8>, id_key: u32, entry: &LogEntry) -> usize {
         let (offset, Transaction { body, signature }) = (bytes.len(), &entry.transaction);
         append_frame(bytes, entry.position.0 as u32, |bytes| {
-            match (self, &body.action, entry.outcome) {
+            match (self, &body.action, &entry.outcome) {
                 (
                     Self::Short,
                     Action::Transfer { recipient, amount, reference },
