@@ -10,7 +10,7 @@ binary=target/release/handoff
 {
   build_stages=(
     build-tests build-release install lint-rust build-old:{0.5.0,6d5550b,0.4.0,0.3.0}
-    lint-crate:{benchmarks/consensus-comparison,benchmarks/dkg-comparison,benchmarks/wan-forwarder,fuzz}
+    lint-crate:{benchmarks/consensus-comparison,benchmarks/dkg-comparison,benchmarks/state-comparison,benchmarks/wan-forwarder,fuzz}
     build-planted-bugs build-clients packages minio python-environment lint-python journal-index
   )
   background_stages=(lint-shell planted-bugs)

@@ -46,7 +46,7 @@ impl State for MemoryState {
     }
 
     fn compute_root(&mut self) -> Result<()> {
-        self.table.apply_changes().hash_chunks();
+        self.table.apply_changes();
         self.checkpoints.push_front(self.table.clone());
         self.checkpoints.truncate(RETAINED_CHECKPOINT_COUNT);
         Ok(())

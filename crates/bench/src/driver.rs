@@ -359,7 +359,7 @@ impl<'a> Driver<'a> {
             writer.write_history(genesis, &history)?;
         }
         let spec = self.scenario.build_network_spec()?;
-        let balances = block_in_place(|| spec.derive_balances());
+        let balances = block_in_place(|| Vec::from_iter(spec.iter_balances()));
         ensure!(
             hash_balances(&balances) == genesis.spec.balances_hash,
             "the opening balances differ from the genesis"

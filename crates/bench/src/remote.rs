@@ -18,7 +18,7 @@ use handoff_devnet::{
     build_runtime, get_node_directory, run_monitor,
 };
 use handoff_node::files::{self, WriteMode};
-use handoff_types::{Epoch, Position, Stake, hash_balances, is_valid_address};
+use handoff_types::{Epoch, Position, Stake, is_valid_address};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -181,7 +181,7 @@ pub fn generate_network(arguments: GenerateArguments) -> Result<()> {
     let spec = scenario.build_network_spec()?;
     let addresses: Vec<_> =
         (0..validator_count).map(|index| layout.get_peer_address(index)).collect();
-    let genesis = spec.create_genesis(&addresses, hash_balances(&spec.derive_balances()))?;
+    let genesis = spec.create_genesis(&addresses, spec.hash_balances())?;
     files::write_genesis(&directory.join(GENESIS_FILE), &genesis)?;
     files::write_json(&directory.join(LAYOUT_FILE), &layout, WriteMode::Replace)?;
     std::fs::write(directory.join(SCENARIO_FILE), read_text(&arguments.scenario)?)?;
@@ -199,12 +199,12 @@ pub fn install_host(arguments: &InstallArguments) -> Result<Vec<PathBuf>> {
     let (scenario, layout, genesis) = read_network(network)?;
     let indices = layout.list_node_indices(host)?;
     let spec = scenario.build_network_spec()?;
-    let balances = spec.derive_balances();
     ensure!(
-        hash_balances(&balances) == genesis.spec.balances_hash,
+        spec.hash_balances() == genesis.spec.balances_hash,
         "{SCENARIO_FILE} does not match {GENESIS_FILE}"
     );
-    spec.write_shared_files(directory, &genesis, &balances)?;
+    spec.write_balances(directory)?;
+    spec.write_shared_files(directory, &genesis)?;
     let node_count = layout.count_nodes();
     for &index in &indices {
         let (_, peer_port, api_port) = layout.locate_node(index);

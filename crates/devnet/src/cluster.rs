@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use handoff_node::files::{Config, WitnessFiles};
-use handoff_types::{Epoch, Hash, Position, hash_balances};
+use handoff_types::{Epoch, Hash, Position};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::task::{JoinSet, block_in_place};
@@ -142,10 +142,9 @@ impl LocalCluster {
         let genesis_seeds = peer_addresses.iter().rev().take(STAYING_SEED_COUNT);
         let seeds = genesis_seeds.chain(&state.vacant_seeds).copied().collect();
 
-        let balances = spec.derive_balances();
         let advertised: Vec<_> = peer_addresses.iter().map(ToString::to_string).collect();
-        let genesis = spec.create_genesis(&advertised, hash_balances(&balances))?;
-        spec.write_shared_files(&directory, &genesis, &balances)?;
+        let genesis = spec.create_genesis(&advertised, spec.write_balances(&directory)?)?;
+        spec.write_shared_files(&directory, &genesis)?;
         let network = Arc::new(Network::new(genesis, spec.keys)?);
         let program = program.to_owned();
         let cluster = Self {

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use handoff_node::files::{self, Config, KeyFile, OwnerKeyFile, Seed, WriteMode};
 use handoff_types::{
-    AccountId, Amount, ChainId, GENESIS_FORMAT_VERSION, Genesis, GenesisSpec, Hash, Parameters,
-    Randomness, Registration, SafetyRecord, Stake,
+    AccountId, Amount, BalancesHasher, ChainId, GENESIS_FORMAT_VERSION, Genesis, GenesisSpec, Hash,
+    Parameters, Randomness, Registration, SafetyRecord, Stake,
 };
 use rayon::prelude::*;
 
@@ -61,8 +61,22 @@ pub fn check_free_space(directory: &Path, required_bytes: u64) -> Result<()> {
 }
 
 impl NetworkSpec {
-    pub fn derive_balances(&self) -> Vec<(AccountId, Amount)> {
-        self.keys.derive_balances(self.stakes.len(), self.load_account_count)
+    pub fn iter_balances(&self) -> impl Iterator<Item = (AccountId, Amount)> + use<> {
+        self.keys.iter_balances(self.stakes.len(), self.load_account_count)
+    }
+
+    pub fn hash_balances(&self) -> Hash {
+        let mut hasher = BalancesHasher::default();
+        self.iter_balances().for_each(|row| hasher.add_row(&row));
+        hasher.finish()
+    }
+
+    /// Writes the balances file of the network in `directory`, and returns its `balances_hash`.
+    pub fn write_balances(&self, directory: &Path) -> Result<Hash> {
+        let mut hasher = BalancesHasher::default();
+        let rows = self.iter_balances().inspect(|row| hasher.add_row(row));
+        files::write_balances(&directory.join(BALANCES_FILE), rows)?;
+        Ok(hasher.finish())
     }
 
     /// Runs the ceremony. `peer_addresses` starts with those of the genesis validators.
@@ -93,15 +107,9 @@ impl NetworkSpec {
         Ok(handoff_dkg::ceremony::run_local(&spec, &online_keys, &mut Randomness::from_os())?)
     }
 
-    /// Writes the files that all nodes in `directory` share.
-    pub fn write_shared_files(
-        &self,
-        directory: &Path,
-        genesis: &Genesis,
-        balances: &[(AccountId, Amount)],
-    ) -> Result<()> {
+    /// Writes the other files that all nodes in `directory` share.
+    pub fn write_shared_files(&self, directory: &Path, genesis: &Genesis) -> Result<()> {
         files::write_genesis(&directory.join(GENESIS_FILE), genesis)?;
-        files::write_balances(&directory.join(BALANCES_FILE), balances)?;
         let user = OwnerKeyFile { seed: Seed::from_bytes(self.keys.derive_user_seed()) };
         Ok(user.write(&directory.join(OWNER_KEY_FILE))?)
     }

@@ -28,7 +28,7 @@ use crate::{
 };
 
 const MAX_RATE: f64 = 1e7;
-const MAX_ACCOUNTS: u64 = 100_000_000;
+const MAX_ACCOUNTS: u64 = 1_000_000_000;
 /// The keys of the most popular accounts are derived before the load starts.
 const CACHED_KEY_COUNT: u64 = 1 << 17;
 /// The transfers in flight are limited to this many seconds of the highest rate, or to the count.
@@ -162,10 +162,6 @@ pub struct Load {
     send_delays_us: Mutex<Vec<u64>>,
 }
 
-fn derive_key(network: &Network, account_index: u64) -> LoadKey {
-    LoadKey::from_seed(&network.keys.derive_load_seed(account_index))
-}
-
 impl Load {
     pub fn new(
         network: Arc<Network>,
@@ -175,7 +171,8 @@ impl Load {
         settings.rate /= f64::from(share.count);
         settings.bursts.iter_mut().for_each(|burst| burst.rate /= f64::from(share.count));
         let cached_indices = (0..settings.accounts.min(CACHED_KEY_COUNT)).into_par_iter();
-        let key_cache = cached_indices.map(|index| derive_key(&network, index)).collect();
+        let key_cache =
+            cached_indices.map(|index| network.keys.derive_load_signer(index)).collect();
         Ok(Self {
             network,
             share_index: share.index,
@@ -189,7 +186,7 @@ impl Load {
 
     fn get_key(&self, account_index: u64) -> LoadKey {
         let cached_key = self.key_cache.get(account_index as usize).copied();
-        cached_key.unwrap_or_else(|| derive_key(&self.network, account_index))
+        cached_key.unwrap_or_else(|| self.network.keys.derive_load_signer(account_index))
     }
 
     /// Samples an account with the popularity that it has as a recipient.

@@ -5,6 +5,7 @@
 //! Each signature has its own point, so a verifier does the same work as for any other.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -58,8 +59,11 @@ impl LoadKey {
     /// Derives the key of RFC 8032, section 5.1.5.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let hash = Sha512::digest(seed);
-        let scalar =
-            Scalar::from_bytes_mod_order(clamp_integer(std::array::from_fn(|index| hash[index])));
+        let bytes = clamp_integer(std::array::from_fn(|index| hash[index]));
+        Self::from_scalar(Scalar::from_bytes_mod_order(bytes))
+    }
+
+    fn from_scalar(scalar: Scalar) -> Self {
         Self { account: PublicKey(EdwardsPoint::mul_base(&scalar).compress().0), scalar }
     }
 
@@ -73,6 +77,40 @@ impl LoadKey {
         signature.0[..32].copy_from_slice(&nonce_point);
         signature.0[32..].copy_from_slice((nonce + challenge * self.scalar).as_bytes());
         Transaction { body, signature }
+    }
+}
+
+/// Keys whose scalars form an arithmetic progression, so that each next account costs one addition.
+pub(crate) struct KeySequence {
+    first: Scalar,
+    step: Scalar,
+}
+
+impl KeySequence {
+    pub fn new(seeds: [[u8; 32]; 2]) -> Self {
+        let [first, step] = seeds.map(Scalar::from_bytes_mod_order);
+        Self { first, step }
+    }
+
+    fn compute_scalar(&self, index: u64) -> Scalar {
+        self.first + Scalar::from(index) * self.step
+    }
+
+    pub fn derive_key(&self, index: u64) -> LoadKey {
+        LoadKey::from_scalar(self.compute_scalar(index))
+    }
+
+    pub fn iter_accounts(&self, indices: Range<u64>) -> impl Iterator<Item = AccountId> + use<> {
+        let scalars = [self.compute_scalar(indices.start) - self.step, self.step];
+        let [mut point, step] = scalars.map(|scalar| EdwardsPoint::mul_base(&scalar));
+        let compress_batch = move || {
+            EdwardsPoint::compress_batch(&[(); NONCE_BATCH_LENGTH].map(|()| {
+                point += step;
+                point
+            }))
+        };
+        let points = std::iter::repeat_with(compress_batch).flatten();
+        indices.zip(points).map(|(_, point)| PublicKey(point.0))
     }
 }
 
