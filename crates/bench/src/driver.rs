@@ -14,10 +14,10 @@ use anyhow::{Context, Result, bail, ensure};
 use handoff_devnet::{
     Clock, EventKind, Load, LoadShare, Network, Node, NodePool, Timeline, Usage, run_churn,
 };
-use handoff_types::{Epoch, hash_balances};
+use handoff_types::Epoch;
 use tokio::task::{JoinSet, block_in_place};
 
-use crate::check::{Checker, check_real_time_order};
+use crate::check::{Checker, ModelBalances, check_real_time_order};
 use crate::collection::{ChainReader, read_statuses, sample_nodes};
 use crate::history::{History, HistoryWriter};
 use crate::latency::compute_window;
@@ -359,9 +359,9 @@ impl<'a> Driver<'a> {
             writer.write_history(genesis, &history)?;
         }
         let spec = self.scenario.build_network_spec()?;
-        let balances = block_in_place(|| Vec::from_iter(spec.iter_balances()));
+        let balances = block_in_place(|| ModelBalances::new(spec.iter_balances()));
         ensure!(
-            hash_balances(&balances) == genesis.spec.balances_hash,
+            balances.opening_hash == genesis.spec.balances_hash,
             "the opening balances differ from the genesis"
         );
         let mut checker = Checker::new(genesis, balances, &history);

@@ -232,7 +232,8 @@ impl Fixture {
 
     pub fn check_history(&self) -> Vec<Violation> {
         let balances = vec![(KEYS.derive_load_key(0).get_public_key(), Amount(100))];
-        let mut checker = Checker::new(&self.genesis, balances, &self.history);
+        let mut checker =
+            Checker::new(&self.genesis, super::ModelBalances::new(balances), &self.history);
         self.log.chunks(5).for_each(|page| checker.check_entries(page));
         checker.finish_check()
     }

@@ -1,6 +1,6 @@
 //! P2: the final log against acknowledgements, signed roots, receipts and a model of balances.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::iter::Peekable;
 
 use handoff_devnet::{Acknowledgement, Submission, SubmissionKind};
@@ -11,7 +11,7 @@ use handoff_types::{
 };
 use rayon::prelude::*;
 
-use super::{Findings, Promise, require};
+use super::{Findings, ModelBalances, Promise, require};
 use crate::history::{BalanceAnswer, History, ReceiptAnswer};
 
 const MIN_HASHES_PER_TASK: usize = 125;
@@ -45,8 +45,7 @@ impl<T: Send> Claims<T> {
 pub(super) struct LogChecker<'a> {
     chain_id: ChainId,
     frontier: Frontier,
-    balances: HashMap<AccountId, u128>,
-    genesis_account_count: usize,
+    balances: ModelBalances,
     default_account_fee: Amount,
     /// The log does not show the block in which the free accounts end, so the first payment does.
     has_paid_default_fee: bool,
@@ -63,11 +62,7 @@ pub(super) struct LogChecker<'a> {
 }
 
 impl<'a> LogChecker<'a> {
-    pub fn new(
-        genesis: &Genesis,
-        balances: Vec<(AccountId, Amount)>,
-        history: &'a History,
-    ) -> Self {
+    pub fn new(genesis: &Genesis, balances: ModelBalances, history: &'a History) -> Self {
         let History { submissions, receipts, balance_reads, handoffs, .. } = history;
         let unsigned = submissions.iter().filter(|s| s.kind == SubmissionKind::BadSignature);
         let statements = handoffs.iter().map(|handoff| &handoff.statement);
@@ -75,14 +70,13 @@ impl<'a> LogChecker<'a> {
             receipts.iter().map(|answer| &answer.receipt.checkpoint).chain(&history.checkpoints);
         let checkpoints = signed.chain(&history.page_checkpoints).map(|signed| &signed.checkpoint);
         let stakes = genesis.spec.validators.iter().map(|validator| u128::from(validator.stake.0));
-        let supply: u128 = balances.iter().map(|(_, amount)| amount.0).chain(stakes).sum();
+        let supply = balances.sum_opening_balances() + stakes.sum::<u128>();
         Self {
-            genesis_account_count: balances.len(),
             default_account_fee: Amount(supply.div_ceil(ACCOUNTS_PER_SUPPLY)),
             has_paid_default_fee: false,
             chain_id: genesis.spec.get_chain_id(),
             frontier: Frontier::default(),
-            balances: balances.into_iter().map(|(account, amount)| (account, amount.0)).collect(),
+            balances,
             owners: genesis.spec.validators.iter().map(|validator| validator.account).collect(),
             id_suffixes: Vec::new(),
             unsigned_ids: unsigned.map(|submission| submission.id).collect(),
@@ -175,13 +169,14 @@ impl<'a> LogChecker<'a> {
     ) -> Option<Amount> {
         let is_charged = matches!(entry.outcome, Outcome::AccountCreated { .. });
         // Unbonded stake may have created an owner's account.
-        if self.balances.contains_key(recipient) || (self.owners.contains(recipient) && !is_charged)
+        if self.balances.find_balance(recipient).is_some()
+            || (self.owners.contains(recipient) && !is_charged)
         {
             return None;
         }
         let mut account_fee = fees.account_fee;
         if account_fee.0 == 0 {
-            let new_count = self.balances.len() - self.genesis_account_count;
+            let new_count = self.balances.created_count;
             self.has_paid_default_fee |= is_charged && new_count >= FREE_ACCOUNT_COUNT;
             account_fee = self.has_paid_default_fee.then_some(self.default_account_fee)?;
         }
@@ -207,7 +202,7 @@ impl<'a> LogChecker<'a> {
         let remaining_fee = account_fee.map_or(0, |account_fee| account_fee.0 - fee.0);
         let success = account_fee
             .map_or(Outcome::Transferred, |account_fee| Outcome::AccountCreated { account_fee });
-        let balance = self.balances.entry(sender).or_default();
+        let balance = self.balances.get_balance_mut(sender);
         let expected = match *balance >= amount.0.saturating_add(remaining_fee) {
             true => success.clone(),
             false => Outcome::Rejected(Rejection::InsufficientBalance),
@@ -223,19 +218,19 @@ impl<'a> LogChecker<'a> {
         if entry.outcome == success {
             *balance = balance.saturating_sub(amount.0.saturating_add(remaining_fee));
             if remaining_fee > 0 {
-                *self.balances.entry(AccountId::default()).or_default() += remaining_fee;
+                *self.balances.get_balance_mut(AccountId::default()) += remaining_fee;
             }
-            let balance = self.balances.entry(recipient).or_default();
+            let balance = self.balances.get_balance_mut(recipient);
             *balance = balance.saturating_add(amount.0);
         }
     }
 
     /// Returns whether `sender` could pay `fee` to the zero account.
     fn charge_fee(&mut self, sender: AccountId, fee: Amount) -> bool {
-        let balance = self.balances.entry(sender).or_default();
+        let balance = self.balances.get_balance_mut(sender);
         let Some(rest) = balance.checked_sub(fee.0) else { return false };
         *balance = rest;
-        *self.balances.entry(AccountId::default()).or_default() += fee.0;
+        *self.balances.get_balance_mut(AccountId::default()) += fee.0;
         true
     }
 
@@ -253,7 +248,7 @@ impl<'a> LogChecker<'a> {
         }
         while let Some((node_index, answer)) = self.balance_reads.take_claim(size) {
             let BalanceAnswer { account, balance, .. } = answer;
-            let expected = self.balances.get(account).copied().unwrap_or_default();
+            let expected = self.balances.find_balance(account).unwrap_or_default();
             require!(
                 findings,
                 P5,

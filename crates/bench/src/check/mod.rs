@@ -4,6 +4,7 @@
 //! balances and validator sets, and shares no logic with the ledger. The final log passes through
 //! it once, in order: memory is 16 bytes per entry beside the history and the balances.
 
+mod balances;
 mod epochs;
 #[cfg(test)]
 mod fixture;
@@ -16,9 +17,10 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use handoff_types::{AccountId, Amount, Genesis, LogEntry};
+use handoff_types::{Genesis, LogEntry};
 use serde::{Deserialize, Serialize};
 
+pub use self::balances::ModelBalances;
 use crate::history::History;
 
 /// The most violations of one promise that are listed. Further ones are only counted.
@@ -96,11 +98,7 @@ pub struct Checker<'a> {
 
 impl<'a> Checker<'a> {
     /// Runs the checks that need no log.
-    pub fn new(
-        genesis: &'a Genesis,
-        balances: Vec<(AccountId, Amount)>,
-        history: &'a History,
-    ) -> Self {
+    pub fn new(genesis: &'a Genesis, balances: ModelBalances, history: &'a History) -> Self {
         let mut findings = Findings::default();
         epochs::check_epochs(genesis, history, &mut findings);
         for answer in &history.wrong_answers {
