@@ -77,7 +77,7 @@ impl SnapshotBuilder {
 
     /// Takes the chunks of `local`, and its application's derived data.
     pub fn reuse_snapshot(&mut self, local: &Snapshot) {
-        if local.genesis_hash != self.manifest.genesis_hash {
+        if local.is_placeholder || local.genesis_hash != self.manifest.genesis_hash {
             return;
         }
         for id in self.iter_missing_chunks().collect::<Vec<_>>() {
@@ -200,6 +200,7 @@ impl SnapshotBuilder {
             replay_buckets: Arc::new(buckets.collect::<Option<_>>()?),
             application: (restorer.restore_snapshot)(chunks, local_application.as_deref())?,
             restorer,
+            is_placeholder: false,
         };
         (state.compute_manifest() == manifest).then_some(state)
     }

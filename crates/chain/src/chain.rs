@@ -41,8 +41,16 @@ impl Chain {
         genesis: &Genesis,
         balances: impl Into<BalanceTable>,
     ) -> Result<Self, A::GenesisError> {
+        let create_application = || A::from_genesis(genesis, &balances.into());
+        Self::build_genesis_state(genesis, create_application).map(Self::from_snapshot)
+    }
+
+    pub(crate) fn build_genesis_state<A: Application>(
+        genesis: &Genesis,
+        create_application: impl FnOnce() -> Result<A, A::GenesisError>,
+    ) -> Result<Snapshot, A::GenesisError> {
         let machine = EpochMachine::from_genesis(genesis)?;
-        Ok(Self::from_snapshot(Snapshot {
+        Ok(Snapshot {
             genesis_hash: machine.head.block_hash,
             parameters: genesis.spec.parameters.clone(),
             epoch_chunk: Hashed::new(machine.state.clone()),
@@ -50,9 +58,10 @@ impl Chain {
             ended_epochs: EndedEpochs::default(),
             frontier: Frontier::default(),
             replay_buckets: Buckets::default(),
-            application: Box::new(A::from_genesis(genesis, &balances.into())?),
+            application: Box::new(create_application()?),
             restorer: Restorer::new::<A>(),
-        }))
+            is_placeholder: false,
+        })
     }
 
     /// Indexes the replay window of `state`.
@@ -63,6 +72,7 @@ impl Chain {
 
     /// `block` must be committed, and the next after the head. Its signatures are not verified here.
     pub fn execute_block(&mut self, block: &Block) -> ExecutedBlock {
+        assert!(!self.is_placeholder, "a state without the opening balances executes no block");
         let chain_id = self.get_view().session.chain_id;
         let (state, capacity) = (&mut self.0.state, block.payload.transactions.len());
         let interval_ms = state.parameters.checkpoint_interval_ms;

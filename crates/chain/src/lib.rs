@@ -18,6 +18,7 @@ mod increment;
 mod index;
 mod manifest;
 mod parallel;
+mod placeholder;
 mod proof;
 mod reader;
 mod replay;

@@ -34,6 +34,7 @@ pub struct Snapshot {
     pub(crate) replay_buckets: Buckets,
     pub(crate) application: Box<dyn Application>,
     pub(crate) restorer: Restorer,
+    pub(crate) is_placeholder: bool,
 }
 
 impl Snapshot {

@@ -278,6 +278,9 @@ pub struct Options {
     /// A snapshot is written to disk before this many transactions follow the last. A block
     /// counts as 20.
     pub snapshot_interval: u64,
+    /// Without a snapshot on disk, the node fetches one instead of loading the opening balances,
+    /// unless the chain or its own journal may depend on them.
+    pub avoids_opening_balances: bool,
     /// The operator has confirmed that it is recent. Needed only after this node, or the whole
     /// chain, was down for the trusting period.
     pub trusted_hash: Option<TrustedHash>,
@@ -305,6 +308,7 @@ impl Default for Options {
             archives: Archives::SeedsOrValidators(Vec::new()),
             stores: None,
             snapshot_interval: 500_000,
+            avoids_opening_balances: false,
             trusted_hash: None,
             has_shared_cores: false,
             verifier_thread_count: 1,

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use handoff_chain::{Application, BalanceTable, Chain, ExecutedBlock, Snapshot};
 use handoff_dkg::Participant;
 use handoff_resume::WitnessVerdict;
+use handoff_signer::Keyring;
 use handoff_storage::{JournalRecord, Storage, StorageError};
 use handoff_sync::Archives;
 use handoff_types::{
-    Genesis, Hash, Height, Lineage, Position, Randomness, SafetyRecord, SignedCheckpoint,
+    Epoch, Genesis, Hash, Height, Lineage, Position, Randomness, SafetyRecord, SignedCheckpoint,
     VersionRange, planted_bug,
 };
 
@@ -55,6 +56,12 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     let mut checkpoints = ReplayedCheckpoints::new(offer, recovered.checkpoint);
     let mut ledger = match loaded {
         Some(loaded) => loaded.chain,
+        None if setup.options.avoids_opening_balances
+            && !needs_opening_balances(&storage, &record, (setup.genesis, &setup.keyring))? =>
+        {
+            tracing::info!("this node starts from a peer's snapshot, without the opening balances");
+            create_placeholder::<A>(setup.genesis, &mut setup.randomness)?
+        }
         None => {
             let ledger =
                 load_genesis::<A>(setup.genesis, setup.load_balances, &mut setup.randomness)?;
@@ -236,15 +243,41 @@ fn prune_without_archives(
     }
 }
 
+/// Whether the journal has the first block, or this node may have to vote before any checkpoint exists.
+fn needs_opening_balances(
+    storage: &Storage,
+    record: &SafetyRecord,
+    (genesis, keyring): (&Genesis, &Keyring),
+) -> Result<bool, StorageError> {
+    let mut keys = genesis.spec.validators.iter().map(|member| &member.keys.keys.identity_key);
+    let can_vote = keys.any(|key| {
+        keyring.has_identity(key)
+            && record.covered_keys.as_ref().is_none_or(|covered| covered.contains(key))
+    });
+    Ok((can_vote && record.get_progress().0 == Epoch(0))
+        || storage.journal.read_committed(Height(1), 0)?.is_some())
+}
+
+fn describe_genesis_error(error: impl std::fmt::Display) -> EngineError {
+    EngineError::State(format!("genesis: {error}"))
+}
+
+fn create_placeholder<A: Application>(
+    genesis: &Genesis,
+    randomness: &mut Randomness,
+) -> Result<Chain, EngineError> {
+    genesis.verify(randomness).map_err(describe_genesis_error)?;
+    Chain::create_placeholder::<A>(genesis).map_err(describe_genesis_error)
+}
+
 fn load_genesis<A: Application>(
     genesis: &Genesis,
     load_balances: LoadBalances,
     randomness: &mut Randomness,
 ) -> Result<Chain, EngineError> {
-    let describe = |error: &dyn std::fmt::Display| EngineError::State(format!("genesis: {error}"));
-    genesis.verify(randomness).map_err(|error| describe(&error))?;
+    genesis.verify(randomness).map_err(describe_genesis_error)?;
     let balances = load_balances().map_err(EngineError::State)?;
-    Chain::from_genesis::<A>(genesis, balances).map_err(|error| describe(&error))
+    Chain::from_genesis::<A>(genesis, balances).map_err(describe_genesis_error)
 }
 
 /// Stops at the first block that the journal lacks.

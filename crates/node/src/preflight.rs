@@ -65,6 +65,14 @@ fn check_listen_addresses(config: &Config) -> Result<(), NodeError> {
     bind("listen_address", config.listen_address).map(drop)
 }
 
+fn find_registration<'a>(
+    genesis: &'a Genesis,
+    identities: &[PublicKey],
+) -> Option<&'a Registration> {
+    let mut validators = genesis.spec.validators.iter();
+    validators.find(|validator| identities.contains(&validator.keys.keys.identity_key))
+}
+
 /// Without a safety record, a validator votes only after the others commit. At the start of a
 /// chain, a third of the stake in that state stops it.
 fn check_safety_record(
@@ -72,8 +80,7 @@ fn check_safety_record(
     genesis: &Genesis,
     identities: &[PublicKey],
 ) -> Result<(), FileError> {
-    let mut validators = genesis.spec.validators.iter();
-    match validators.find(|it| identities.contains(&it.keys.keys.identity_key)) {
+    match find_registration(genesis, identities) {
         Some(Registration { account, .. }) if !has_journal_file(data_directory) => {
             Err(FileError::new(
                 data_directory,
@@ -89,9 +96,11 @@ fn check_safety_record(
 }
 
 /// Checks the files and the addresses in `config`, apart from the keys. Returns the vote counter.
+/// Unless `requires_balances`, the balances file may be absent.
 pub(crate) fn check_local_files<A: Application>(
     config: &Config,
     genesis: &Genesis,
+    requires_balances: bool,
 ) -> Result<VoteCounterFile, NodeError> {
     let counter_file =
         VoteCounterFile::read(&config.get_vote_counter_file(), genesis.compute_hash())?;
@@ -99,8 +108,10 @@ pub(crate) fn check_local_files<A: Application>(
     if !has_snapshot_file(&config.data_directory) {
         let verification = genesis.verify(&mut Randomness::from_os());
         verification.map_err(|error| FileError::new(&config.genesis_file, error))?;
-        Chain::from_genesis::<A>(genesis, read_balances(&config.balances_file)?)
-            .map_err(|error| FileError::new(&config.balances_file, error))?;
+        if requires_balances || config.balances_file.exists() {
+            Chain::from_genesis::<A>(genesis, read_balances(&config.balances_file)?)
+                .map_err(|error| FileError::new(&config.balances_file, error))?;
+        }
     }
     check_listen_addresses(config).map(|()| counter_file)
 }
@@ -116,7 +127,9 @@ pub fn check_start<A: Application>(
 ) -> Result<(Genesis, Vec<PublicKey>), NodeError> {
     let genesis = read_application_genesis::<A>(&config.genesis_file)?;
     let identities = list_identities(config, genesis.compute_hash())?;
-    let counter_file = check_local_files::<A>(config, &genesis)?;
+    let requires_balances = find_registration(&genesis, &identities).is_some()
+        && has_journal_file(&config.data_directory);
+    let counter_file = check_local_files::<A>(config, &genesis, requires_balances)?;
     crate::stores::open_stores(config, &genesis)?;
     let has_voted = counter_file.get_counter() != Default::default();
     if !is_restored && !has_voted {

@@ -423,6 +423,7 @@ fn load_engine<A: Application>(
             archives: select_archives(config),
             stores: stores.map(|stores| stores as _),
             snapshot_interval: config.limits.snapshot_interval,
+            avoids_opening_balances: crate::files::is_absent_or_large(&config.balances_file),
         },
         randomness: Randomness::from_os(),
     });

@@ -80,7 +80,7 @@ fn check_configuration<A: Application>(
     config: &Config,
     genesis: &Genesis,
 ) -> Result<Option<Keyring>, NodeError> {
-    check_local_files::<A>(config, genesis)?;
+    check_local_files::<A>(config, genesis, true)?;
     config.remote_signer.is_none().then(|| read_keyring(config)).transpose()
 }
 

@@ -150,6 +150,7 @@ fn sample_config(seed: u64, validator_count: Option<usize>, randomness: &mut Ran
     let has_long_epochs = randomness.sample_chance(if seed % 2 == 1 { 65 } else { 25 });
     Config {
         hardware: None,
+        avoids_opening_balances: false,
         max_backlog_bytes: handoff_engine::MAX_BACKLOG_BYTES,
         seed,
         has_stake_limits: randomness.sample_chance(85),

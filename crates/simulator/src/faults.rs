@@ -155,6 +155,7 @@ impl Simulation {
             disk,
             options: Options {
                 snapshot_interval: self.config.snapshot_interval,
+                avoids_opening_balances: self.config.avoids_opening_balances,
                 retained_log_entries: self
                     .config
                     .retained_log_entries

@@ -47,6 +47,8 @@ pub struct Config {
     /// The mean time between two client requests.
     pub request_interval: Duration,
     pub snapshot_interval: u64,
+    /// See [`Options::avoids_opening_balances`].
+    pub avoids_opening_balances: bool,
     /// For one node. The others keep everything.
     pub retained_log_entries: Option<u64>,
     pub segment_bytes: u64,
@@ -77,6 +79,7 @@ impl Config {
             max_latency: Duration::from_millis(10),
             request_interval: Duration::from_millis(100),
             snapshot_interval: 400,
+            avoids_opening_balances: false,
             retained_log_entries: None,
             segment_bytes: 8192,
             has_shared_cores: false,
@@ -658,6 +661,9 @@ impl Simulation {
                 self.checker.check_read(&snapshot, process.read_heights[last_read_id as usize])?;
                 self.probes.record_answer(node, last_read_id, self.now);
                 self.count_event("answered reads");
+            }
+            Notification::Snapshot(snapshot) if snapshot.is_placeholder() => {
+                self.count_event("starts without the opening balances");
             }
             Notification::Snapshot(snapshot) => self.checker.check_snapshot(&snapshot)?,
             Notification::Checkpoint(signed) => {

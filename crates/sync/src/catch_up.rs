@@ -200,7 +200,8 @@ impl CatchUp {
             height: local.head.height,
             log_size: local.snapshot.get_log_size(),
             epoch: trust.get_last_epoch(),
-            accepts_blocks: trust.get_last_epoch() == local.view.get_epoch()
+            accepts_blocks: !local.snapshot.is_placeholder()
+                && trust.get_last_epoch() == local.view.get_epoch()
                 && trust.find_expiry(now_ms).is_none(),
             generation_number: local.lineage.get_number(),
             max_page_bytes: self.max_page_bytes as u32,

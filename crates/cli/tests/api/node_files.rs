@@ -101,7 +101,7 @@ async fn config_check_fails_when_the_node_would() -> Result<()> {
             "not a directory",
         ),
         (Config { api_address: listener.local_addr()?, ..config.clone() }, 1, "api_address"),
-        (Config { balances_file: "absent.csv".into(), ..unused.clone() }, 3, "absent.csv"),
+        (Config { balances_file: "absent.csv".into(), ..config.clone() }, 3, "absent.csv"),
         (Config { balances_file: "other.csv".into(), ..unused.clone() }, 3, "other.csv"),
         (Config { genesis_file: "other.json".into(), ..unused }, 3, "transcript is invalid"),
     ];

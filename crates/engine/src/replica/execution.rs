@@ -133,7 +133,9 @@ impl Replica {
             }
             self.report_progress(host);
         }
-        if self.get_state().get_active_version() > self.options.versions.newest {
+        if self.chain.is_placeholder()
+            || self.get_state().get_active_version() > self.options.versions.newest
+        {
             return false;
         }
         let now = host.get_time();

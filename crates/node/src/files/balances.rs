@@ -157,6 +157,13 @@ pub fn visit_proposed_balances(
     Ok(())
 }
 
+/// Whether a node should fetch a snapshot instead of reading the balances at `path`. A small file, of
+/// up to about 200,000 accounts, takes less time than the round trips for a snapshot.
+pub(crate) fn is_absent_or_large(path: &Path) -> bool {
+    const MAX_SMALL_FILE_BYTES: u64 = 16 << 20;
+    !path.metadata().is_ok_and(|metadata| metadata.len() <= MAX_SMALL_FILE_BYTES)
+}
+
 /// Fails if the file exists.
 pub fn write_balances(
     path: &Path,

@@ -282,3 +282,23 @@ fn a_node_that_is_six_checkpoint_intervals_behind_publishes_checkpoints() -> Out
         simulation.get_checkpoint(3).is_some_and(|checkpoint| checkpoint.height > height)
     })
 }
+
+#[test]
+fn nodes_without_the_opening_balances_join_and_replace_a_disk_in_any_epoch() -> Outcome {
+    for handoff_count in [0, 2] {
+        let mut config = Config { avoids_opening_balances: true, ..Config::new(3, vec![100; 4]) };
+        config.chain.epoch_duration_ms = 4000;
+        let mut simulation = Simulation::new(config)?;
+        let observer = simulation.add_observer()?;
+        simulation.run_until(TIMEOUT, are_all_nodes_current)?;
+        wait_for_handoffs(&mut simulation, handoff_count)?;
+        simulation.inject_fault(&[1], Fault::WipeDisk, SECOND)?;
+        simulation.change_stake(StakeChange::Join { stake: 50 })?;
+        simulation.run_for(2 * SECOND)?;
+        simulation.inject_fault(&[observer], Fault::PowerLoss, SECOND)?;
+        wait_for_handoffs(&mut simulation, 2)?;
+        assert_eq!(get_count(&simulation, "starts without the opening balances"), 3);
+        simulation.finish()?;
+    }
+    Ok(())
+}

@@ -104,7 +104,8 @@ async fn require_confirmed_history(
 
 fn check_confirmed_history(api: &Api) -> Result<()> {
     let is_unconfirmed = (api.node).read_replica_status(|status| {
-        status.is_history_unconfirmed && status.head.height > Height(0)
+        (status.is_history_unconfirmed && status.head.height > Height(0))
+            || status.head_state.is_placeholder()
     });
     match is_unconfirmed {
         true => Err(api.describe_stale(
