@@ -68,6 +68,8 @@ pub enum PayloadInput {
     /// Each transaction is answered by [`crate::Notification::Admissions`]. An admitted one later
     /// gets [`crate::Notification::Resolved`], once for all submissions of its id.
     Submit(Vec<VerifiedTransaction>),
+    /// The same for the transactions of one request. The queue has room for all or for none.
+    SubmitBatch(Vec<VerifiedTransaction>),
     /// Ids must increase. It is answered by [`crate::Notification::ReadReady`], or never.
     Read {
         read_id: u64,

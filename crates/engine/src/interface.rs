@@ -111,6 +111,8 @@ pub enum Notification {
     /// A block was committed and executed. Not sent for blocks replayed from the local journal.
     Executed(Arc<ExecutedBlock>),
     Admissions(Vec<Admission>),
+    /// The queue had no room for a batch.
+    QueueFull(crate::FullQueue),
     /// The resolutions of a block precede the [`Notification::ReadReady`] of that block.
     Resolved(Vec<(TransactionId, Resolution)>),
     /// `snapshot` holds everything committed anywhere before each read up to `last_read_id` arrived.

@@ -27,7 +27,7 @@ pub use executor::{BlockOutcome, ExecutionResult};
 pub use freshness::{WitnessStore, WitnessUpdate};
 pub use generation_proof::GenerationProof;
 pub use handoff_consensus::TuningProfile;
-pub use handoff_mempool::{Admission, Resolution, Segment};
+pub use handoff_mempool::{Admission, FullQueue, Resolution, Segment};
 pub use handoff_resume::{Freshness, RecordState, RecordVersion, Witness};
 pub use inputs::{
     ActorId, ActorInput, ArchiveInput, ExecutorInput, FetchedChain, Input, JournalInput, KeysInput,

@@ -6,6 +6,7 @@
 
 mod barriers;
 mod fair_queue;
+mod full_queue;
 mod inclusion;
 mod item;
 mod proposed;
@@ -29,6 +30,7 @@ use handoff_types::{
 use barriers::BarrierIndex;
 pub use barriers::Barriers;
 pub use fair_queue::{LaneId, Purpose, Route};
+pub use full_queue::FullQueue;
 pub use inclusion::{BlockArrivals, InclusionBound, InclusionTimer, Lateness};
 pub use item::{Class, Item, Segment};
 pub use stream::InclusionReport;
@@ -213,17 +215,36 @@ impl Mempool {
         conditions: Conditions,
     ) {
         for transaction in transactions {
-            self.admit_transaction(self.next_sequence, transaction, false, conditions);
+            self.admit_transaction(self.next_sequence, transaction, false, None, conditions);
             self.next_sequence += 1;
         }
     }
 
+    /// Like [`Mempool::submit_transactions`], but the queue has room for all new transfers or for none,
+    /// so their client learns of a refusal at once. Returns the queue's state after such a refusal.
+    pub fn submit_batch(
+        &mut self,
+        transactions: Vec<VerifiedTransaction>,
+        conditions: Conditions,
+    ) -> Option<FullQueue> {
+        let decision =
+            self.stream.check_batch_room(&transactions, self.max_pending_count, conditions);
+        let has_room = decision.as_ref().map(Result::is_ok);
+        for transaction in transactions {
+            self.admit_transaction(self.next_sequence, transaction, false, has_room, conditions);
+            self.next_sequence += 1;
+        }
+        decision?.err()
+    }
+
     /// `follows_barrier` says whether a barrier that was sampled after the submission has committed.
+    /// `has_batch_room` is the decision of [`stream::Stream::check_batch_room`].
     fn admit_transaction(
         &mut self,
         sequence: u64,
         transaction: VerifiedTransaction,
         follows_barrier: bool,
+        has_batch_room: Option<bool>,
         conditions: Conditions,
     ) {
         let Conditions { state, is_current, max_expiry_ms, .. } = conditions;
@@ -251,7 +272,9 @@ impl Mempool {
             }
             _ if is_too_late => Err(Resolution::ExpiryTooFar),
             (Err(resolution), _) => Err(resolution),
-            (Ok(()), item) => self.stream.submit_item(item, self.max_pending_count, conditions),
+            (Ok(()), item) => {
+                self.stream.submit_item(item, self.max_pending_count, has_batch_room, conditions)
+            }
         };
         self.admissions.push(Admission { sequence, id, result });
     }

@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use handoff_types::limits::{MAX_KEY_PROOFS_PER_BLOCK, MAX_STAKE_CHANGES_PER_BLOCK};
-use handoff_types::{AccountId, Action, TransactionId, compute_transfer_time};
+use handoff_types::{AccountId, Action, TransactionId, VerifiedTransaction, compute_transfer_time};
 
 use crate::item::ItemId;
 use crate::proposed::ProposedBlocks;
 use crate::window::CreditWindow;
 use crate::{
-    BlockArrivals, Class, CommittedState, Conditions, FlowTuning, InclusionBound, Item, Lateness,
-    Resolution, Segment,
+    BlockArrivals, Class, CommittedState, Conditions, FlowTuning, FullQueue, InclusionBound, Item,
+    Lateness, Resolution, Segment,
 };
 
 /// This fraction of a node's queue is reserved for the senders that have little in it.
@@ -222,8 +222,49 @@ impl Stream {
 
     /// A sender is light if, with `item`, it has at most half as many transactions as the average.
     fn is_sender_light(&self, item: &Item) -> bool {
-        2 * (self.count_for_sender(item) + 1) * self.sender_counts.len().max(1)
-            <= self.submitted_count
+        self.count_for_sender(item) < self.get_max_light_count()
+    }
+
+    fn get_max_light_count(&self) -> usize {
+        self.submitted_count / (2 * self.sender_counts.len().max(1))
+    }
+
+    /// Checks that a queue of `max_count` transactions has room for all new transfers of a batch.
+    /// Returns `None` if they are decided separately: there is only one, or they would never fit.
+    pub fn check_batch_room(
+        &mut self,
+        batch: &[VerifiedTransaction],
+        max_count: usize,
+        conditions: Conditions,
+    ) -> Option<Result<(), FullQueue>> {
+        let shared_count = max_count - max_count / RESERVE_DIVISOR;
+        let is_backlogged =
+            self.queues[Class::Transfer as usize].is_backlogged(&self.tuning, conditions);
+        let max_pending_count =
+            if is_backlogged { self.submitted_count.min(shared_count) } else { shared_count };
+        let has_room = |count| self.submitted_count + count <= max_pending_count;
+        if has_room(batch.len()) {
+            return Some(Ok(()));
+        }
+        let senders = Vec::from_iter(batch.iter().filter_map(|transaction| {
+            let (id, body) = (transaction.get_id(), &transaction.get_transaction().body);
+            let is_new =
+                !self.contains(&id.into()) && conditions.state.find_position(&id).is_none();
+            (is_new && !body.action.is_stake_change()).then_some(&body.sender)
+        }));
+        if !(2..=shared_count).contains(&senders.len()) {
+            return None;
+        }
+        let max_light_count = self.get_max_light_count();
+        let mut queue = FullQueue { max_pending_count, max_light_count, ..FullQueue::default() };
+        if max_light_count > 1 {
+            let counts = self.sender_counts.iter().filter(|((_, is_change), _)| !is_change);
+            queue.sender_counts.extend(counts.map(|((sender, _), count)| (*sender, *count)));
+        }
+        let is_admitted = has_room(senders.len())
+            || (self.submitted_count + senders.len() <= max_count
+                && queue.is_batch_light(senders.into_iter()));
+        Some(if is_admitted { Ok(()) } else { Err(queue) })
     }
 
     /// Adds a client's transaction, if there is room and its sender can pay the fee after its pending
@@ -232,6 +273,7 @@ impl Stream {
         &mut self,
         item: Item,
         max_count: usize,
+        has_batch_room: Option<bool>,
         conditions: Conditions,
     ) -> Result<(), Resolution> {
         // An expired change would otherwise block its sender until its subqueue has drained.
@@ -240,7 +282,11 @@ impl Stream {
                 self.evict_if_invalid(id, conditions.state, conditions.now);
             }
         }
-        self.check_room(&item, max_count, conditions)?;
+        match has_batch_room.filter(|_| item.get_class(false) == Class::Transfer) {
+            None => self.check_room(&item, max_count, conditions)?,
+            Some(false) if !self.contains(&item.get_id()) => return Err(Resolution::Overloaded),
+            Some(_) => {}
+        }
         let (id, mut reserved_amount) = (item.get_id(), 0);
         if let Some(transaction) = item.get_transaction()
             && let Some(spending) = conditions.state.get_spending(transaction)

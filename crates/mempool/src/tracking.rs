@@ -113,7 +113,7 @@ impl Mempool {
         while let Some((_, sequence, transaction)) =
             self.unknown_senders.pop_front_if(|(index, ..)| self.barriers.is_complete(*index))
         {
-            self.admit_transaction(sequence, transaction, true, conditions);
+            self.admit_transaction(sequence, transaction, true, None, conditions);
         }
     }
 

@@ -135,6 +135,39 @@ fn a_submission_past_the_limit_is_refused_unless_it_is_pending() {
 }
 
 #[test]
+fn a_batch_has_room_as_a_whole_and_a_light_one_passes_a_flood() {
+    let mut mempool = create_mempool(3200);
+    let mut submit_batch = |transfers| {
+        let full_queue = mempool.submit_batch(transfers, FUNDED);
+        let refusals = take_admissions(&mut mempool).into_iter().filter(Result::is_err);
+        (refusals.count(), full_queue.map(|queue| queue.max_pending_count))
+    };
+    for start in [0, 950, 1900] {
+        assert_eq!(submit_batch(sign_transfers(1, start..start + 950)), (0, None));
+    }
+    assert_eq!(submit_batch(sign_transfers(1, 2850..3001)), (151, Some(3000)));
+    // Pending transfers need no room, and are never refused.
+    assert_eq!(submit_batch(sign_transfers(1, 2500..3001)), (151, Some(3000)));
+    assert_eq!(submit_batch(sign_transfers(1, 2500..3000)), (0, None));
+    let mixed = [sign_transfers(2, 0..9), sign_transfers(1, 3000..3001)].concat();
+    assert_eq!(submit_batch(mixed), (10, Some(3000)));
+    assert_eq!(submit_batch(sign_transfers(2, 0..201)), (201, Some(3000)));
+    assert_eq!(submit_batch(sign_transfers(2, 0..200)), (0, None));
+}
+
+#[test]
+fn a_congested_queue_refuses_a_whole_batch_below_its_limit() {
+    let mut mempool = create_mempool(20_000);
+    mempool.submit_batch(sign_transfers(1, 0..1000), FUNDED);
+    take_segment(&mut mempool, Duration::ZERO);
+    let conditions = Conditions { now: TUNING.max_queue_delay, ..FUNDED };
+    let full_queue = mempool.submit_batch(sign_transfers(1, 1000..1100), conditions);
+    assert_eq!(full_queue.map(|queue| queue.max_pending_count), Some(1000));
+    assert!(mempool.submit_batch(sign_transfers(2, 0..100), conditions).is_none());
+    assert_eq!(mempool.count_pending(), 1100);
+}
+
+#[test]
 fn one_sender_neither_fills_the_queue_nor_delays_another() {
     let (mut mempool, now) = (create_mempool(3200), Duration::ZERO);
     assert_eq!(count_refusals(&mut mempool, sign_actions(1, 0..100, &Action::Leave {}), now), 84);

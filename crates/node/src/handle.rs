@@ -123,13 +123,14 @@ pub type NodeHandle = Arc<Node>;
 
 impl Node {
     /// Hands `transactions` to the payload actor.
-    pub fn submit_transactions(&self, transactions: Vec<VerifiedTransaction>) -> Arc<Submission> {
+    pub fn submit_batch(&self, transactions: Vec<VerifiedTransaction>) -> Arc<Submission> {
         let ids = transactions.iter().map(VerifiedTransaction::get_id).collect();
-        let post_transactions = || self.clients.payload.push(PayloadInput::Submit(transactions));
+        let post_transactions =
+            || self.clients.payload.push(PayloadInput::SubmitBatch(transactions));
         self.clients.submissions.add_submission(ids, post_transactions, &self.metrics)
     }
 
-    /// Like [`Node::submit_transactions`], with one submission for each of `transactions`.
+    /// Like [`Node::submit_batch`], with one submission for each of `transactions`.
     pub fn submit_each(&self, transactions: Vec<VerifiedTransaction>) -> Vec<Arc<Submission>> {
         let create_submission =
             |transaction: &VerifiedTransaction| Submission::new(vec![transaction.get_id()]);

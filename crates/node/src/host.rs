@@ -222,6 +222,9 @@ impl Host for NodeHost {
             Notification::Admissions(admissions) => {
                 node.clients.submissions.record_admissions(&admissions, &node.metrics)
             }
+            Notification::QueueFull(queue) => {
+                node.clients.submissions.intake.record_full_queue(queue, std::time::Instant::now())
+            }
             Notification::Resolved(resolutions) => {
                 self.trace_resolutions(&resolutions);
                 node.clients.submissions.resolve_ids(&resolutions, &node.metrics)

@@ -15,6 +15,7 @@ mod health;
 mod host;
 mod http;
 mod indexer;
+mod intake;
 mod key_retention;
 mod key_source;
 mod mailbox;

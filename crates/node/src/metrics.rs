@@ -68,8 +68,8 @@ fn convert_to_seconds(milliseconds: u64) -> f64 {
 }
 
 impl Metrics {
-    pub(crate) fn record_resolution(&self, resolution: &Resolution, latency: Duration) {
-        let result = match resolution {
+    pub(crate) fn record_resolutions<'a>(&self, resolutions: impl Iterator<Item = &'a Resolution>) {
+        let get_name = |resolution: &Resolution| match resolution {
             Resolution::Committed { outcome: Outcome::Rejected(_), .. } => "rejected",
             Resolution::Committed { .. } => "committed",
             Resolution::Duplicate { .. } => "duplicate",
@@ -80,10 +80,15 @@ impl Metrics {
             Resolution::Overloaded | Resolution::SenderOverloaded => "overloaded",
             Resolution::Stale => "stale",
         };
-        self.resolutions.get_or_create(&[("result", result)]).inc();
-        if matches!(resolution, Resolution::Committed { .. }) {
-            self.commit_latency.observe(latency.as_secs_f64());
+        let mut names = resolutions.map(get_name).peekable();
+        while let Some(name) = names.next() {
+            let count = 1 + std::iter::from_fn(|| names.next_if_eq(&name)).count();
+            self.resolutions.get_or_create(&[("result", name)]).inc_by(count as u64);
         }
+    }
+
+    pub(crate) fn record_commit_latency(&self, latency: Duration) {
+        self.commit_latency.observe(latency.as_secs_f64());
     }
 
     pub(crate) fn record_stage(&self, (name, duration): Stage) {

@@ -4,34 +4,30 @@
 //! the resolution of its id, so the table of ids equals the payload actor's pending transactions.
 //! A request is woken only when all of its transactions have reached the stage that it awaits.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use handoff_engine::{Admission, Resolution};
 use handoff_types::TransactionId;
 use parking_lot::Mutex;
+use smallvec::{SmallVec, smallvec};
 use tokio::sync::Notify;
 
+use crate::intake::Intake;
 use crate::metrics::Metrics;
 
 /// How many clients may wait for the same transaction.
 const MAX_WAITERS_PER_TRANSACTION: usize = 64;
 /// How many transactions may wait for their admission, including those of abandoned requests.
 const MAX_UNDECIDED_COUNT: usize = 32_768;
-/// A transaction is refused only after it was parsed and verified. Retries would multiply that work
-/// and slow the commits that make room, so a refusal pauses the verification of whole batches until
-/// this fraction of the pending transactions has left. Meanwhile, batches are submitted in parts.
-const DRAINED_SHARE_DIVISOR: usize = 8;
-const MAX_PAUSE: Duration = Duration::from_secs(1);
-/// The pause follows the work that the refused request cost. A single submission causes none.
-const PAUSE_PER_TRANSACTION: Duration = Duration::from_millis(10);
 /// A refused client returns after this fraction of the backlog has left, so the queue never empties.
 const RETRY_DELAY_DIVISOR: u32 = 4;
 
 /// What is known of one transaction of a request.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SubmissionState {
     Undecided,
     Admitted,
@@ -47,17 +43,27 @@ pub enum Stage {
 
 struct Progress {
     /// Parallel to [`Submission::ids`].
-    states: Vec<SubmissionState>,
+    states: SmallVec<[SubmissionState; 1]>,
+    /// The number of `states` that have yet to reach each [`Stage`].
+    remaining_counts: [usize; 2],
     awaited_stage: Stage,
 }
 
 impl Progress {
+    fn set_state(&mut self, index: usize, state: SubmissionState) {
+        let count_stages = |state| match state {
+            SubmissionState::Undecided => 0,
+            SubmissionState::Admitted => 1,
+            SubmissionState::Resolved(_) => 2,
+        };
+        let previous = std::mem::replace(&mut self.states[index], state);
+        for count in &mut self.remaining_counts[count_stages(previous)..count_stages(state)] {
+            *count -= 1;
+        }
+    }
+
     fn is_complete(&self) -> bool {
-        self.states.iter().all(|state| match state {
-            SubmissionState::Undecided => false,
-            SubmissionState::Admitted => self.awaited_stage == Stage::Admission,
-            SubmissionState::Resolved(_) => true,
-        })
+        self.remaining_counts[self.awaited_stage as usize] == 0
     }
 }
 
@@ -71,13 +77,17 @@ pub struct Submission {
 
 impl Submission {
     pub(crate) fn new(ids: Vec<TransactionId>) -> Arc<Self> {
-        let states = vec![SubmissionState::Undecided; ids.len()];
-        let progress = Mutex::new(Progress { states, awaited_stage: Stage::Resolution });
+        let states = smallvec![SubmissionState::Undecided; ids.len()];
+        let progress = Mutex::new(Progress {
+            states,
+            remaining_counts: [ids.len(); 2],
+            awaited_stage: Stage::Resolution,
+        });
         Arc::new(Self { submitted_at: Instant::now(), ids, progress, completion: Notify::new() })
     }
 
     pub fn get_states(&self) -> Vec<SubmissionState> {
-        self.progress.lock().states.clone()
+        self.progress.lock().states.to_vec()
     }
 
     /// Returns once every transaction has reached `stage`, or at `timeout` after the submission.
@@ -93,87 +103,78 @@ impl Submission {
     }
 }
 
-/// Sets the state at each index, and wakes the submissions that this completes.
-fn set_states(changes: &[(Arc<Submission>, usize, SubmissionState)]) {
-    for changes in changes.chunk_by(|(first, ..), (second, ..)| Arc::ptr_eq(first, second)) {
-        let submission = &changes[0].0;
-        let mut progress = submission.progress.lock();
-        changes.iter().for_each(|(_, index, state)| progress.states[*index] = state.clone());
-        let is_complete = progress.is_complete();
-        drop(progress);
-        if is_complete {
-            submission.completion.notify_one();
+/// New states, in runs for the same submission. They are set after the tables' locks are released.
+#[derive(Default)]
+struct StateChanges {
+    /// Each run's submission, and its end in `states`.
+    runs: Vec<(Weak<Submission>, usize)>,
+    states: Vec<(usize, SubmissionState)>,
+}
+
+impl StateChanges {
+    fn add_change(&mut self, (submission, index): &Waiter, state: SubmissionState) {
+        self.states.push((*index, state));
+        match self.runs.last_mut() {
+            Some((last, end)) if last.ptr_eq(submission) => *end += 1,
+            _ => self.runs.push((submission.clone(), self.states.len())),
+        }
+    }
+
+    /// Sets the states, and wakes the submissions that this completes.
+    fn apply_changes(self) {
+        let mut start = 0;
+        for (submission, end) in self.runs {
+            let states = &self.states[std::mem::replace(&mut start, end)..end];
+            let Some(submission) = submission.upgrade() else { continue };
+            let mut progress = submission.progress.lock();
+            states.iter().for_each(|(index, state)| progress.set_state(*index, *state));
+            let is_complete = progress.is_complete();
+            drop(progress);
+            if is_complete {
+                submission.completion.notify_one();
+            }
         }
     }
 }
 
+/// A request, and the index of a transaction in it.
+type Waiter = (Weak<Submission>, usize);
+
 struct Waiters {
     submitted_at: Instant,
-    /// Each request, with the index of the transaction in it.
-    requests: Vec<(Weak<Submission>, usize)>,
+    /// Almost every transaction has one request, which thus needs no allocation.
+    requests: SmallVec<[Waiter; 1]>,
 }
 
 #[derive(Default)]
 struct UndecidedTransactions {
     next_sequence: u64,
-    /// The request and the index for each [`Admission::sequence`].
+    count: usize,
+    /// Each request by the [`Admission::sequence`] of its first transaction, with its part of `count`.
     requests: BTreeMap<u64, (Arc<Submission>, usize)>,
-}
-
-#[derive(Clone)]
-struct Pause {
-    cause: Resolution,
-    expires_at: Instant,
-    /// The pause ends early once at most this many transactions are pending.
-    target_pending_count: usize,
 }
 
 #[derive(Default)]
 pub(crate) struct Submissions {
+    pub intake: Intake,
     undecided: Mutex<UndecidedTransactions>,
     waiters: Mutex<HashMap<TransactionId, Waiters>>,
-    pause: Mutex<Option<Pause>>,
     /// When the oldest transaction of the last commit was submitted, or the first one since the
     /// queue was empty. It is `None` while the queue is empty.
     backlog_start: Mutex<Option<Instant>>,
 }
 
 impl Submissions {
-    /// During a pause, returns the refusal that other transactions got just now.
-    pub fn find_pause_cause(&self, now: Instant) -> Option<Resolution> {
-        self.pause
-            .lock()
-            .as_ref()
-            .filter(|pause| now < pause.expires_at)
-            .map(|pause| pause.cause.clone())
-    }
-
     /// The age of a queue's oldest item is also the time in which that queue drains.
     pub fn estimate_retry_delay(&self) -> Duration {
         self.backlog_start.lock().map_or(Duration::ZERO, |start| start.elapsed())
             / RETRY_DELAY_DIVISOR
     }
 
-    fn record_refusal(
-        &self,
-        cause: Resolution,
-        submission: &Submission,
-        pending_count: usize,
-        now: Instant,
-    ) {
-        let request_length = submission.ids.len();
-        // Any other refusal is specific to its sender or its transaction.
-        if request_length > 1 && matches!(cause, Resolution::Overloaded | Resolution::Stale) {
-            let target_pending_count = pending_count - pending_count / DRAINED_SHARE_DIVISOR;
-            let duration = PAUSE_PER_TRANSACTION * (request_length as u32 - 1);
-            let pause = &mut *self.pause.lock();
-            // The refusal of a small batch must not shorten a pause.
-            let expires_at = pause
-                .as_ref()
-                .map_or(now, |pause| pause.expires_at)
-                .max(now + duration.min(MAX_PAUSE));
-            *pause = Some(Pause { cause, expires_at, target_pending_count });
-        }
+    /// Counts the transactions that are undecided or pending.
+    pub fn count_unresolved(&self) -> usize {
+        let undecided = self.undecided.lock();
+        undecided.count + self.waiters.lock().len()
     }
 
     pub fn is_pending(&self, id: &TransactionId) -> bool {
@@ -204,102 +205,113 @@ impl Submissions {
         post_transactions: impl FnOnce(),
         metrics: &Metrics,
     ) {
-        let count: usize = submissions.iter().map(|submission| submission.ids.len()).sum();
-        let UndecidedTransactions { next_sequence, requests } = &mut *self.undecided.lock();
-        if requests.len() + count > MAX_UNDECIDED_COUNT {
-            let (cause, pending_count) = (Resolution::Overloaded, self.waiters.lock().len());
+        let added_count: usize = submissions.iter().map(|submission| submission.ids.len()).sum();
+        let UndecidedTransactions { next_sequence, count, requests } = &mut *self.undecided.lock();
+        if *count + added_count > MAX_UNDECIDED_COUNT {
+            let state = SubmissionState::Resolved(Resolution::Overloaded);
             for submission in submissions {
-                for state in &mut submission.progress.lock().states {
-                    *state = SubmissionState::Resolved(cause.clone());
-                    metrics.record_resolution(&cause, Duration::ZERO);
-                }
-                self.record_refusal(
-                    cause.clone(),
-                    submission,
-                    pending_count,
-                    submission.submitted_at,
-                );
+                let mut progress = submission.progress.lock();
+                (0..submission.ids.len()).for_each(|index| progress.set_state(index, state));
             }
-            return;
+            return metrics
+                .record_resolutions(std::iter::repeat_n(&Resolution::Overloaded, added_count));
         }
-        for submission in submissions {
-            for index in 0..submission.ids.len() {
-                requests.insert(*next_sequence, (submission.clone(), index));
-                *next_sequence += 1;
-            }
+        *count += added_count;
+        for submission in submissions.iter().filter(|submission| !submission.ids.is_empty()) {
+            requests.insert(*next_sequence, (submission.clone(), submission.ids.len()));
+            *next_sequence += submission.ids.len() as u64;
         }
         // Posting under the lock gives the payload actor the same sequence numbers.
         post_transactions();
     }
 
-    pub fn record_admissions(&self, admissions: &[Admission], metrics: &Metrics) {
-        let (now, mut changes) = (Instant::now(), Vec::with_capacity(admissions.len()));
+    pub fn record_admissions(&self, mut admissions: &[Admission], metrics: &Metrics) {
+        let (now, mut changes) = (Instant::now(), StateChanges::default());
         let (mut undecided, mut table) = (self.undecided.lock(), self.waiters.lock());
-        for Admission { sequence, id, result } in admissions.iter().cloned() {
-            let (submission, index) =
-                undecided.requests.remove(&sequence).expect("each submission is decided once");
-            assert_eq!(submission.ids[index], id, "submission {sequence} has two ids");
-            let state = match result.and_then(|()| add_waiter(table.entry(id), &submission, index))
+        undecided.count -= admissions.len();
+        while let Some(first) = admissions.first() {
+            let request = undecided.requests.range_mut(..=first.sequence).next_back();
+            let (&start, (submission, undecided_count)) =
+                request.expect("the request is undecided");
+            let sequences = start..start + submission.ids.len() as u64;
+            let run = admissions.iter().take_while(|other| sequences.contains(&other.sequence));
+            let run = admissions.split_off(..run.count()).filter(|run| !run.is_empty());
+            let run = run.expect("each submission is decided once");
+            let mut waiter = (Arc::downgrade(submission), 0);
+            for &Admission { sequence, id, result } in run {
+                waiter.1 = (sequence - start) as usize;
+                assert_eq!(submission.ids[waiter.1], id, "submission {sequence} has two ids");
+                let result = result
+                    .and_then(|()| add_waiter(table.entry(id), &waiter, submission.submitted_at));
+                let state =
+                    result.map_or_else(SubmissionState::Resolved, |()| SubmissionState::Admitted);
+                changes.add_change(&waiter, state);
+            }
+            if submission.ids.len() > 1
+                && run.iter().any(|other| other.result == Err(Resolution::Stale))
             {
-                Ok(()) => SubmissionState::Admitted,
-                Err(resolution) => {
-                    self.record_refusal(resolution.clone(), &submission, table.len(), now);
-                    metrics.record_resolution(&resolution, Duration::ZERO);
-                    SubmissionState::Resolved(resolution)
-                }
-            };
-            changes.push((submission, index, state));
+                self.intake.record_stale_refusal(now);
+            }
+            *undecided_count -= run.len();
+            if *undecided_count == 0 {
+                undecided.requests.remove(&start);
+            }
         }
         if !table.is_empty() {
             self.backlog_start.lock().get_or_insert(now);
         }
         drop((undecided, table));
-        set_states(&changes);
+        metrics.record_resolutions(changes.states.iter().filter_map(|(_, state)| match state {
+            SubmissionState::Resolved(resolution) => Some(resolution),
+            _ => None,
+        }));
+        changes.apply_changes();
     }
 
     pub fn resolve_ids(&self, resolutions: &[(TransactionId, Resolution)], metrics: &Metrics) {
-        let (now, mut changes) = (Instant::now(), Vec::with_capacity(resolutions.len()));
+        let (now, mut changes) = (Instant::now(), StateChanges::default());
         let (mut table, mut oldest_commit) = (self.waiters.lock(), None::<Instant>);
-        for (id, resolution) in resolutions.iter().cloned() {
-            let Entry::Occupied(mut entry) = table.entry(id) else { continue };
+        metrics.record_resolutions(resolutions.iter().filter_map(|(id, resolution)| {
+            let Entry::Occupied(mut entry) = table.entry(*id) else { return None };
             let Waiters { submitted_at, requests } = entry.get_mut();
-            metrics.record_resolution(&resolution, now.saturating_duration_since(*submitted_at));
             if matches!(resolution, Resolution::Committed { .. }) {
+                metrics.record_commit_latency(now.saturating_duration_since(*submitted_at));
                 oldest_commit = Some(oldest_commit.unwrap_or(now).min(*submitted_at));
             }
-            changes.extend(requests.drain(..).filter_map(|(submission, index)| {
-                Some((submission.upgrade()?, index, SubmissionState::Resolved(resolution.clone())))
-            }));
-            if resolution != Resolution::Stale {
+            for waiter in requests.drain(..) {
+                changes.add_change(&waiter, SubmissionState::Resolved(*resolution));
+            }
+            if *resolution != Resolution::Stale {
                 entry.remove();
             }
-        }
-        self.pause.lock().take_if(|pause| table.len() <= pause.target_pending_count);
+            Some(resolution)
+        }));
         let mut backlog_start = self.backlog_start.lock();
         *backlog_start = oldest_commit.or(*backlog_start).filter(|_| !table.is_empty());
         drop((table, backlog_start));
-        set_states(&changes);
+        changes.apply_changes();
     }
 }
 
 fn add_waiter(
     entry: Entry<TransactionId, Waiters>,
-    submission: &Arc<Submission>,
-    index: usize,
+    waiter: &Waiter,
+    submitted_at: Instant,
 ) -> Result<(), Resolution> {
-    let submitted_at = submission.submitted_at;
     let Waiters { requests, .. } =
-        entry.or_insert_with(|| Waiters { submitted_at, requests: Vec::with_capacity(1) });
+        entry.or_insert_with(|| Waiters { submitted_at, requests: SmallVec::new() });
     requests.retain(|(other, _)| other.strong_count() > 0);
     if requests.len() == MAX_WAITERS_PER_TRANSACTION {
         return Err(Resolution::SenderOverloaded);
     }
-    requests.push((Arc::downgrade(submission), index));
+    requests.push(waiter.clone());
     Ok(())
 }
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::SubmissionState::{Admitted, Resolved, Undecided};
     use super::*;
 
@@ -317,8 +329,7 @@ mod tests {
         }
 
         fn decide_range(&self, sequences: std::ops::Range<u64>, result: Result<(), Resolution>) {
-            let admissions =
-                sequences.map(|sequence| Admission { sequence, id: ID, result: result.clone() });
+            let admissions = sequences.map(|sequence| Admission { sequence, id: ID, result });
             self.submissions.record_admissions(&Vec::from_iter(admissions), &self.metrics);
         }
     }
@@ -327,8 +338,7 @@ mod tests {
     fn a_transaction_is_pending_from_its_admission_and_while_the_node_is_stale() {
         let fixture = Fixture::default();
         let submission = fixture.submit_copies(1);
-        let get_state =
-            || (submission.get_states()[0].clone(), fixture.submissions.is_pending(&ID));
+        let get_state = || (submission.get_states()[0], fixture.submissions.is_pending(&ID));
         assert_eq!(get_state(), (Undecided, false));
         fixture.decide_range(0..1, Ok(()));
         assert_eq!(get_state(), (Admitted, true));
@@ -355,7 +365,7 @@ mod tests {
         let submissions = [(); 2].map(|()| fixture.submit_copies(1));
         fixture.decide_range(1..2, Ok(()));
         fixture.decide_range(0..1, Err(Resolution::ExpiryTooFar));
-        let states = submissions.map(|submission| submission.get_states()[0].clone());
+        let states = submissions.map(|submission| submission.get_states()[0]);
         assert_eq!(states, [Resolved(Resolution::ExpiryTooFar), Admitted]);
         assert!(fixture.submissions.is_pending(&ID));
     }
@@ -364,81 +374,43 @@ mod tests {
     fn abandoned_submissions_count_until_they_are_decided() {
         let fixture = Fixture::default();
         fixture.submit_copies(MAX_UNDECIDED_COUNT);
-        let submit_copy = || fixture.submit_copies(1).get_states()[0].clone();
+        let submit_copy = || fixture.submit_copies(1).get_states()[0];
         assert_eq!(submit_copy(), Resolved(Resolution::Overloaded));
         fixture.decide_range(0..1, Ok(()));
         assert_eq!(submit_copy(), Undecided);
     }
 
     #[test]
-    fn only_refusals_pause_the_intake_and_for_a_bounded_time() {
+    fn only_the_stale_refusal_of_a_batch_stops_the_verification_of_others() {
         let (fixture, start) = (Fixture::default(), Instant::now());
-        let find_cause = |now| fixture.submissions.find_pause_cause(now);
-        let _submissions = [(); 100].map(|()| fixture.submit_copies(100));
-        fixture.decide_range(0..2500, Err(Resolution::Expired));
+        let has_stale_refusal = || fixture.submissions.intake.has_stale_refusal(start);
+        let _submissions = [100, 100, 1, 2].map(|count| fixture.submit_copies(count));
+        fixture.decide_range(0..100, Err(Resolution::Expired));
         // All but `MAX_WAITERS_PER_TRANSACTION` of these copies are refused.
-        fixture.decide_range(2500..5000, Ok(()));
-        assert_eq!(find_cause(start), None);
-        fixture.decide_range(5000..10_000, Err(Resolution::Overloaded));
-        assert_eq!(find_cause(start + MAX_PAUSE / 2), Some(Resolution::Overloaded));
-        assert_eq!(find_cause(Instant::now() + MAX_PAUSE), None);
+        fixture.decide_range(100..200, Ok(()));
+        fixture.decide_range(200..201, Err(Resolution::Stale));
+        assert!(!has_stale_refusal());
+        fixture.decide_range(201..203, Err(Resolution::Stale));
+        assert!(has_stale_refusal());
     }
 
-    /// The durations are literals, so that a change of the documented limits fails this test.
-    #[test]
-    fn a_pause_lasts_10_ms_for_each_transaction_after_the_first_and_at_most_1_s() {
-        for (batch_length, expected_ms) in [(2, 10), (6, 50), (100, 990), (1000, 1000)] {
-            let (fixture, now) = (Fixture::default(), Instant::now());
-            let (submissions, cause) = (&fixture.submissions, Resolution::Overloaded);
-            let submission = fixture.submit_copies(batch_length);
-            for _ in 0..5000 {
-                submissions.record_refusal(cause.clone(), &submission, 0, now);
-            }
-            let causes = [expected_ms - 1, expected_ms]
-                .map(|age_ms| submissions.find_pause_cause(now + Duration::from_millis(age_ms)));
-            assert_eq!(causes, [Some(cause), None], "batch_length is {batch_length}");
-        }
-    }
-
-    #[test]
-    fn a_refused_small_batch_does_not_shorten_a_pause() {
-        let (fixture, start) = (Fixture::default(), Instant::now());
-        let _submissions = [1000, 2].map(|count| fixture.submit_copies(count));
-        fixture.decide_range(0..1002, Err(Resolution::Overloaded));
-        let cause = fixture.submissions.find_pause_cause(start + MAX_PAUSE / 2);
-        assert_eq!(cause, Some(Resolution::Overloaded));
-    }
-
-    #[test]
-    fn a_refused_single_submission_pauses_no_batch() {
-        for cause in [Resolution::Overloaded, Resolution::Stale] {
-            let fixture = Fixture::default();
-            fixture.submit_copies(1);
-            fixture.decide_range(0..1, Err(cause));
-            assert_eq!(fixture.submissions.find_pause_cause(Instant::now()), None);
-        }
-    }
-
-    #[test]
-    fn a_pause_lasts_until_the_queue_has_room() {
-        for cause in [Resolution::Overloaded, Resolution::Stale] {
-            let (Fixture { submissions, metrics }, start) = (Fixture::default(), Instant::now());
-            let ids = Vec::from_iter((0..=80).map(|byte| TransactionId([byte; 32])));
-            submissions.add_submission(ids.clone(), || {}, &metrics);
-            let admissions = (0..).zip(&ids).map(|(sequence, &id)| Admission {
-                sequence,
-                id,
-                result: if sequence < 80 { Ok(()) } else { Err(cause.clone()) },
-            });
-            submissions.record_admissions(&Vec::from_iter(admissions), &metrics);
-            for id in &ids[..80 / DRAINED_SHARE_DIVISOR] {
-                assert_eq!(
-                    submissions.find_pause_cause(start + MAX_PAUSE / 2),
-                    Some(cause.clone())
-                );
-                submissions.resolve_ids(&[(*id, Resolution::Expired)], &metrics);
-            }
-            assert_eq!(submissions.find_pause_cause(start), None);
-        }
+    #[tokio::test]
+    async fn a_request_is_complete_once_its_last_transaction_reaches_the_stage() {
+        let fixture = Fixture::default();
+        let submissions = [0, 3, 2].map(|count| fixture.submit_copies(count));
+        let list_complete = |stage| {
+            let wait = |submission: &Arc<Submission>| {
+                submission.wait_for_stage(stage, Duration::from_secs(600)).now_or_never()
+            };
+            submissions.each_ref().map(|submission| wait(submission).is_some())
+        };
+        fixture.decide_range(1..5, Ok(()));
+        assert_eq!(list_complete(Stage::Admission), [true, false, true]);
+        fixture.decide_range(0..1, Err(Resolution::Expired));
+        assert_eq!(list_complete(Stage::Admission), [true; 3]);
+        assert_eq!(list_complete(Stage::Resolution), [true, false, false]);
+        assert_eq!(fixture.submissions.count_unresolved(), 1);
+        fixture.submissions.resolve_ids(&[(ID, Resolution::Expired)], &fixture.metrics);
+        assert_eq!(list_complete(Stage::Resolution), [true; 3]);
     }
 }

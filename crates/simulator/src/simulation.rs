@@ -693,6 +693,7 @@ impl Simulation {
             | Notification::VoteRecorded
             | Notification::Committed { .. }
             | Notification::Conflict(..)
+            | Notification::QueueFull(_)
             | Notification::CommitSigners(..) => {}
         }
         Ok(())

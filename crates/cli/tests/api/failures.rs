@@ -246,21 +246,18 @@ async fn retries_of_a_refused_batch_do_not_hide_a_committed_batch() -> Result<()
 
 /// Only a verified transaction can get `invalid_transaction`.
 #[tokio::test(flavor = "multi_thread")]
-async fn the_remainder_of_a_refused_batch_is_not_verified_during_a_pause() -> Result<()> {
+async fn a_batch_that_follows_a_refused_one_is_not_verified() -> Result<()> {
     let cluster = Cluster::start(LONG_EPOCH_MS).await?;
     cluster.commit_transfers(0..1).await?;
     cluster.send_signal(&[2, 3], Signal::KILL)?;
     wait_for_status(cluster.get_node(0), |status| status.chain_stopped_for_ms.is_some()).await?;
     let mut batch = sign_transfers(1..201);
-    // The first part has 1 transaction, and the second has 4, of which this one stays valid.
-    let valid_index = 1;
-    for index in (0..batch.len()).filter(|index| *index != valid_index) {
-        batch[index].signature = batch[valid_index].signature;
+    for index in 1..batch.len() {
+        batch[index].signature = batch[0].signature;
     }
-    let mut expected = [vec!["invalid_transaction"; 5], vec!["stale"; 195]].concat();
-    expected[valid_index] = "stale";
+    let expected = ["stale"];
     let refused = sign_transfers(201..401);
-    // On a loaded host, the pause that `refused` starts can end before `batch` arrives.
+    // On a loaded host, the refusal of `refused` can expire before `batch` arrives.
     wait_until(async || {
         submit_unwaited_batch(&cluster, &refused).await.is_ok()
             && submit_unwaited_batch(&cluster, &batch).await.is_ok_and(|actual| actual == expected)

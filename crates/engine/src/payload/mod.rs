@@ -227,6 +227,14 @@ impl Actor for PayloadActor {
                 .use_mempool(self.get_time(host), |mempool, conditions| {
                     mempool.submit_transactions(transactions, conditions)
                 }),
+            PayloadInput::SubmitBatch(transactions) => {
+                let full_queue = self.use_mempool(self.get_time(host), |mempool, conditions| {
+                    mempool.submit_batch(transactions, conditions)
+                });
+                full_queue
+                    .into_iter()
+                    .for_each(|queue| host.notify(Notification::QueueFull(queue)));
+            }
             PayloadInput::Read { read_id } if planted_bug!("no-read-barrier") => {
                 let snapshot = self.chain.take_snapshot();
                 host.notify(Notification::ReadReady { last_read_id: read_id, snapshot })

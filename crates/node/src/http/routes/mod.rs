@@ -1,6 +1,7 @@
 //! The routes. One declaration gives both the router and the OpenAPI document.
 
 mod accounts;
+mod batches;
 mod diagnostics;
 mod epochs;
 mod governance;
@@ -147,7 +148,7 @@ fn build_application_router(state: &Snapshot) -> OpenApiRouter<Arc<Api>> {
 pub(super) fn build_router(api: &Arc<Api>, state: &Snapshot) -> Router<Arc<Api>> {
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(transactions::submit_transaction))
-        .routes(routes!(transactions::submit_batch))
+        .routes(routes!(batches::submit_batch))
         .routes(routes!(transactions::get_transaction))
         .routes(routes!(log::get_log))
         .routes(routes!(log::get_entry))

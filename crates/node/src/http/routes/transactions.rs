@@ -1,49 +1,27 @@
 //! Submission, and the status of a transaction id.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Json;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, header};
-use axum::response::{IntoResponse, Response};
-use handoff_api::binary::{
-    BINARY_TRANSFER_BYTES, check_batch_size, decode_transaction, encode_results, split_batch,
-};
-use handoff_api::{
-    Batch, BatchItem, BatchResults, COMMIT_TIMEOUT_MS, Commit, ErrorCode, MAX_BATCH_SIZE,
-    MAX_BODY_BYTES, TransactionStatus,
-};
+use axum::http::StatusCode;
+use handoff_api::{COMMIT_TIMEOUT_MS, Commit, ErrorCode, TransactionStatus};
 use handoff_chain::Refusal;
 use handoff_engine::Resolution;
-use handoff_types::{
-    HashedTransaction, Randomness, Transaction, TransactionId, verify_hashed_transactions,
-};
-use tokio::sync::OwnedSemaphorePermit;
+use handoff_types::{Transaction, TransactionId};
 
 use crate::http::reads::{BARRIER_TIMEOUT, SharedBarrier};
-use crate::http::request::{PathParameter, Query, is_binary, parse_json, read_body};
-use crate::http::response::build_binary_response;
+use crate::http::request::{PathParameter, Query, parse_json, read_body};
 use crate::http::shares::RequestClass;
 use crate::http::{Api, ApiState, Error, Result};
 use crate::submissions::{Stage, Submission, SubmissionState};
 
 pub const MAX_TRANSACTION_BYTES: usize = 16 << 10;
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS);
-/// During a pause, each part of a batch has this many times the length of the previous one.
-const PART_GROWTH_FACTOR: usize = 4;
-/// No part follows one whose admission is still undecided this long after the batch's first.
-const PART_ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
-/// During a pause, a large batch is refused rather than queued for longer than this.
-const MAX_PAUSED_QUEUE_DELAY: Duration = Duration::from_millis(50);
-/// Estimates the length of a batch that has not been parsed.
-const TRANSFER_JSON_BYTES: usize = 400;
 
-/// Transactions of a batch, each with its index in the request.
-type IndexedTransactions = Vec<(usize, HashedTransaction)>;
-
-async fn wait_for_submission(submission: &Submission, should_wait: bool) {
+pub(super) async fn wait_for_submission(submission: &Submission, should_wait: bool) {
     // An admission waits for a barrier if the sender is unknown, or while chain time lags.
     let (stage, timeout) = match should_wait {
         true => (Stage::Resolution, COMMIT_TIMEOUT),
@@ -53,18 +31,17 @@ async fn wait_for_submission(submission: &Submission, should_wait: bool) {
 }
 
 impl Api {
-    /// Returns one result for each transaction of `submissions`, of which there is at least one.
-    /// Call it after [`wait_for_submission`] for each.
-    async fn finish_submission(
+    /// Returns one result for each transaction of `submission`, after [`wait_for_submission`].
+    pub(super) async fn finish_submission(
         self: &Arc<Self>,
-        submissions: &[&Submission],
+        submission: &Submission,
         should_wait: bool,
     ) -> Vec<Result<TransactionStatus>> {
-        let submitted_at = submissions[0].submitted_at;
-        let iter_states = || submissions.iter().flat_map(|submission| submission.get_states());
+        let (Submission { submitted_at, ids, .. }, mut states) =
+            (submission, submission.get_states());
 
         // If the node became stale during that wait, the barrier would wait for the same commit.
-        let is_stale = iter_states().any(|state| {
+        let is_stale = states.iter().any(|&state| {
             state == SubmissionState::Resolved(Resolution::Stale)
                 || (state == SubmissionState::Undecided && !should_wait)
         });
@@ -73,16 +50,17 @@ impl Api {
         let read_chain_time_ms =
             async || barrier.read_state(self).await.map(|state| state.get_head().timestamp_ms);
         // A node that is behind admits a committed transaction, and resolves it before the barrier.
-        if !should_wait && iter_states().any(|state| state == SubmissionState::Admitted) {
+        if !should_wait && states.contains(&SubmissionState::Admitted) {
             read_chain_time_ms().await.ok();
+            states = submission.get_states();
         }
         let (latency, local_time_ms) = (
             submitted_at.elapsed(),
             self.node.read_replica_status(|status| status.head.timestamp_ms),
         );
-        let (mut results, mut commit_count, mut required_log_size) = (Vec::new(), 0, 0);
-        let ids = Vec::from_iter(submissions.iter().flat_map(|submission| submission.ids.clone()));
-        for (&id, state) in ids.iter().zip(Vec::from_iter(iter_states())) {
+        let (mut results, mut commit_count, mut required_log_size) =
+            (Vec::with_capacity(ids.len()), 0, 0);
+        for (&id, state) in ids.iter().zip(states) {
             // The result is `None` if only the log has it. The replica forgets expired ids.
             results.push(match state {
                 SubmissionState::Admitted if !should_wait => match read_chain_time_ms().await {
@@ -163,7 +141,7 @@ impl Api {
         self.find_transactions(ids, barrier).await.into_iter().map(require_commit).collect()
     }
 
-    fn describe_stale_submission(&self) -> Error {
+    pub(super) fn describe_stale_submission(&self) -> Error {
         self.describe_stale("the outcome is unknown, so submit it to another node")
     }
 
@@ -182,60 +160,8 @@ impl Api {
         Error::new(ErrorCode::ExpiryTooFar, message)
     }
 
-    /// Submits `remainder` in growing parts, each after the admission of the previous one. So the
-    /// verification of refused transactions is proportional to that of the batch's other ones, and
-    /// no batch depends on another. An error applies to the transactions that are not in `parts`.
-    async fn submit_remainder(
-        self: &Arc<Self>,
-        parts: &mut Vec<BatchPart>,
-        remainder: IndexedTransactions,
-    ) -> Result<()> {
-        let (mut remainder, mut part_length) = (remainder.into_iter(), 1);
-        let started_at = parts[0].submission.submitted_at;
-        while remainder.len() > 0 {
-            let previous = &parts[parts.len() - 1].submission;
-            let timeout = PART_ADMISSION_TIMEOUT.saturating_sub(previous.submitted_at - started_at);
-            previous.wait_for_stage(Stage::Admission, timeout).await;
-            previous.get_states().into_iter().try_for_each(|state| match state {
-                SubmissionState::Resolved(Resolution::Stale) => {
-                    Err(self.describe_stale_submission())
-                }
-                SubmissionState::Undecided
-                | SubmissionState::Resolved(
-                    Resolution::Overloaded | Resolution::SenderOverloaded,
-                ) => Err(describe_full_queue()),
-                SubmissionState::Admitted | SubmissionState::Resolved(_) => Ok(()),
-            })?;
-            part_length *= PART_GROWTH_FACTOR;
-            let transactions = remainder.by_ref().take(part_length).collect();
-            parts.push(self.run_blocking(|api| submit_part(api, transactions)).await?);
-        }
-        Ok(())
-    }
-
-    fn delay_submission(&self, error: Error) -> Error {
+    pub(super) fn delay_submission(&self, error: Error) -> Error {
         self.add_retry_delay(RequestClass::Submission, error)
-    }
-
-    /// Refuses a batch of `body_bytes` unparsed, if it has no room or would get its refusal late.
-    fn check_batch_capacity(&self, body_bytes: usize, is_binary: bool) -> Result<()> {
-        let share = self.shares.get_share(RequestClass::Submission);
-        if !self.is_batch_intake_paused() {
-            let transfer_bytes =
-                if is_binary { BINARY_TRANSFER_BYTES } else { TRANSFER_JSON_BYTES };
-            share.requests.check_capacity((body_bytes / transfer_bytes).min(MAX_BATCH_SIZE))
-        } else if body_bytes > MAX_TRANSACTION_BYTES {
-            share.jobs.check_delay(MAX_PAUSED_QUEUE_DELAY)
-        } else {
-            Ok(())
-        }
-    }
-
-    fn is_batch_intake_paused(&self) -> bool {
-        match self.node.clients.submissions.find_pause_cause(Instant::now()) {
-            Some(Resolution::Stale) => !self.node.get_replica_status().is_current,
-            cause => cause.is_some(),
-        }
     }
 }
 
@@ -261,7 +187,7 @@ fn describe_full_share() -> Error {
     Error::new(ErrorCode::Overloaded, message)
 }
 
-fn describe_full_queue() -> Error {
+pub(super) fn describe_full_queue() -> Error {
     Error::new(ErrorCode::Overloaded, "the queue of pending transactions is full")
 }
 
@@ -296,133 +222,10 @@ pub(super) async fn run_submission(
     let submission = submission.map_err(|error| api.delay_submission(error))?;
     wait_for_submission(&submission, should_wait).await;
     // The box keeps the future of a waiting request small.
-    let mut results = Box::pin(api.finish_submission(&[&submission], should_wait)).await;
+    let mut results = Box::pin(api.finish_submission(&submission, should_wait)).await;
     let status = results.pop().expect("there is one transaction")?;
     let is_committed = status.get_commit().is_some();
     Ok((if is_committed { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(status)))
-}
-
-/// Submits up to 1,000 independent transactions and waits for their commits.
-///
-/// With `content-type: application/vnd.handoff.binary`, both bodies are in the binary format of the
-/// API manual.
-#[utoipa::path(
-    post,
-    path = "/v1/transactions/batch",
-    params(("wait" = Option<bool>, Query, description = "`false` returns before the commits.")),
-    request_body = Batch,
-    responses((status = 200, body = BatchResults, description = "One result for each."))
-)]
-pub async fn submit_batch(
-    State(api): ApiState,
-    query: Query,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Response> {
-    let is_binary = is_binary(&headers, header::CONTENT_TYPE);
-    let results = run_batch(&api, body, is_binary, query.wait != Some(false)).await;
-    let results = results.map_err(|error| api.delay_submission(error))?;
-    Ok(match is_binary {
-        true => build_binary_response(encode_results(&results.results).into()),
-        false => Json(results).into_response(),
-    })
-}
-
-async fn run_batch(
-    api: &Arc<Api>,
-    body: Body,
-    is_binary: bool,
-    should_wait: bool,
-) -> Result<BatchResults> {
-    api.check_batch_capacity(body.size_hint().lower() as usize, is_binary)?;
-    // The server enforces a declared length. Any other body may be of the largest size.
-    let declared_bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_BODY_BYTES as u64);
-    let permit = api.incoming_batch_bytes.acquire_permits(declared_bytes as usize)?;
-    let bytes = read_body(body, MAX_BODY_BYTES).await?;
-    let (first_part, remainder) =
-        api.run_blocking(move |api| start_batch(api, &bytes, is_binary)).await?;
-    let count = first_part.errors.len() + remainder.len();
-    let mut parts = vec![first_part];
-    let refusal = api.submit_remainder(&mut parts, remainder).await.err();
-    let refusal = refusal.map(|error| api.delay_submission(error));
-    drop(permit);
-    let submissions = Vec::from_iter(parts.iter().map(|part| &*part.submission));
-    // If only one transaction was verified, and refused, the whole request gets its error.
-    if let (Some(refusal), [part]) = (&refusal, &parts[..])
-        && part.errors.len() == 1
-        && matches!(part.submission.get_states()[..], [SubmissionState::Resolved(_)])
-    {
-        return Err(refusal.clone());
-    }
-    for submission in &submissions {
-        wait_for_submission(submission, should_wait).await;
-    }
-    let mut statuses = api.finish_submission(&submissions, should_wait).await.into_iter();
-    let mut results = vec![None; count];
-    for (index, error) in parts.iter().flat_map(|part| &part.errors) {
-        results[*index] = error.clone().map(Err).or_else(|| statuses.next());
-    }
-    let results = results.into_iter().map(|result| {
-        let result = result.or_else(|| refusal.clone().map(Err));
-        let result = result.expect("each transaction is invalid, submitted or refused");
-        result.map_or_else(|Error(error, ..)| BatchItem::Error { error }, BatchItem::Status)
-    });
-    Ok(BatchResults { results: results.collect() })
-}
-
-struct BatchPart {
-    /// The valid transactions.
-    submission: Arc<Submission>,
-    /// One for each transaction of the part, with its index in the request.
-    errors: Vec<(usize, Option<Error>)>,
-    /// Each transaction counts as a request in progress.
-    _permit: OwnedSemaphorePermit,
-}
-
-/// Submits the first part of a batch, and returns the remainder with it. That part is the whole
-/// batch, except during a pause. It is then the committed or expired transactions and one other.
-fn start_batch(
-    api: &Api,
-    body: &[u8],
-    is_binary: bool,
-) -> Result<(BatchPart, IndexedTransactions)> {
-    let items: Vec<_> = match is_binary {
-        true => split_batch(body)?.into_iter().map(decode_transaction).collect(),
-        false => parse_json::<Batch>(body)?.transactions.into_iter().map(Ok).collect(),
-    };
-    check_batch_size(items.len())?;
-    let mut errors = Vec::new();
-    let transactions = items.into_iter().enumerate().filter_map(|(index, item)| {
-        let transaction = item.map_err(|error| errors.push((index, Some(error.into())))).ok()?;
-        Some((index, HashedTransaction::new(&api.node.chain_id, transaction)))
-    });
-    let is_paused = api.is_batch_intake_paused();
-    // The replay window is in memory. A look-up in the history would cost more than a verification.
-    let state = api.node.get_replica_status().head_state;
-    let is_settled = |id: TransactionId| {
-        state.find_position(&id).is_some() || id.get_expiry_ms() <= state.get_expiry_floor_ms()
-    };
-    let (mut first_part, mut remainder): (Vec<_>, Vec<_>) =
-        transactions.partition(|(_, transaction)| !is_paused || is_settled(transaction.get_id()));
-    first_part.extend(remainder.drain(..remainder.len().min(1)));
-    let mut first_part = submit_part(api, first_part)?;
-    first_part.errors.extend(errors);
-    Ok((first_part, remainder))
-}
-
-fn submit_part(api: &Api, transactions: IndexedTransactions) -> Result<BatchPart> {
-    let permit = api
-        .shares
-        .get_share(RequestClass::Submission)
-        .requests
-        .acquire_permits(transactions.len())?;
-    let (indices, transactions): (Vec<_>, Vec<_>) = transactions.into_iter().unzip();
-    let domain = api.signing_domain;
-    let verdicts = verify_hashed_transactions(domain, transactions, &mut Randomness::from_os());
-    let errors = verdicts.iter().map(|verdict| verdict.as_ref().err().cloned().map(Error::from));
-    let errors = indices.into_iter().zip(errors).collect();
-    let submission = api.node.submit_transactions(verdicts.into_iter().flatten().collect());
-    Ok(BatchPart { submission, errors, _permit: permit })
 }
 
 /// Returns whether a transaction is committed, rejected, pending or expired.
