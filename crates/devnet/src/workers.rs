@@ -6,8 +6,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::Network;
 
-/// Above this many requests a second, threads that share a client mostly wait for its locks.
-const REQUEST_RATE_PER_WORKER: f64 = 12_000.0;
+/// A request costs its thread 50 to 100 µs. Threads that share a client mostly wait for its locks.
+const REQUEST_RATE_PER_WORKER: f64 = 7000.0;
 const MAX_WORKER_COUNT: usize = 32;
 
 pub(crate) struct Worker {

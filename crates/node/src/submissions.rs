@@ -27,7 +27,7 @@ const MAX_UNDECIDED_COUNT: usize = 32_768;
 const RETRY_DELAY_DIVISOR: u32 = 4;
 
 /// What is known of one transaction of a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SubmissionState {
     Undecided,
     Admitted,
@@ -51,15 +51,14 @@ struct Progress {
 
 impl Progress {
     fn set_state(&mut self, index: usize, state: SubmissionState) {
-        let count_stages = |state| match state {
+        let count_stages = |state: &_| match state {
             SubmissionState::Undecided => 0,
             SubmissionState::Admitted => 1,
             SubmissionState::Resolved(_) => 2,
         };
-        let previous = std::mem::replace(&mut self.states[index], state);
-        for count in &mut self.remaining_counts[count_stages(previous)..count_stages(state)] {
-            *count -= 1;
-        }
+        let reached_stages = count_stages(&self.states[index])..count_stages(&state);
+        self.remaining_counts[reached_stages].iter_mut().for_each(|count| *count -= 1);
+        self.states[index] = state;
     }
 
     fn is_complete(&self) -> bool {
@@ -84,6 +83,10 @@ impl Submission {
             awaited_stage: Stage::Resolution,
         });
         Arc::new(Self { submitted_at: Instant::now(), ids, progress, completion: Notify::new() })
+    }
+
+    pub fn get_state(&self, index: usize) -> SubmissionState {
+        self.progress.lock().states[index].clone()
     }
 
     pub fn get_states(&self) -> Vec<SubmissionState> {
@@ -127,7 +130,7 @@ impl StateChanges {
             let states = &self.states[std::mem::replace(&mut start, end)..end];
             let Some(submission) = submission.upgrade() else { continue };
             let mut progress = submission.progress.lock();
-            states.iter().for_each(|(index, state)| progress.set_state(*index, *state));
+            states.iter().for_each(|(index, state)| progress.set_state(*index, state.clone()));
             let is_complete = progress.is_complete();
             drop(progress);
             if is_complete {
@@ -211,7 +214,8 @@ impl Submissions {
             let state = SubmissionState::Resolved(Resolution::Overloaded);
             for submission in submissions {
                 let mut progress = submission.progress.lock();
-                (0..submission.ids.len()).for_each(|index| progress.set_state(index, state));
+                (0..submission.ids.len())
+                    .for_each(|index| progress.set_state(index, state.clone()));
             }
             return metrics
                 .record_resolutions(std::iter::repeat_n(&Resolution::Overloaded, added_count));
@@ -238,7 +242,7 @@ impl Submissions {
             let run = admissions.split_off(..run.count()).filter(|run| !run.is_empty());
             let run = run.expect("each submission is decided once");
             let mut waiter = (Arc::downgrade(submission), 0);
-            for &Admission { sequence, id, result } in run {
+            for Admission { sequence, id, result } in run.iter().cloned() {
                 waiter.1 = (sequence - start) as usize;
                 assert_eq!(submission.ids[waiter.1], id, "submission {sequence} has two ids");
                 let result = result
@@ -279,7 +283,7 @@ impl Submissions {
                 oldest_commit = Some(oldest_commit.unwrap_or(now).min(*submitted_at));
             }
             for waiter in requests.drain(..) {
-                changes.add_change(&waiter, SubmissionState::Resolved(*resolution));
+                changes.add_change(&waiter, SubmissionState::Resolved(resolution.clone()));
             }
             if *resolution != Resolution::Stale {
                 entry.remove();
@@ -329,7 +333,8 @@ mod tests {
         }
 
         fn decide_range(&self, sequences: std::ops::Range<u64>, result: Result<(), Resolution>) {
-            let admissions = sequences.map(|sequence| Admission { sequence, id: ID, result });
+            let admissions =
+                sequences.map(|sequence| Admission { sequence, id: ID, result: result.clone() });
             self.submissions.record_admissions(&Vec::from_iter(admissions), &self.metrics);
         }
     }
@@ -338,7 +343,7 @@ mod tests {
     fn a_transaction_is_pending_from_its_admission_and_while_the_node_is_stale() {
         let fixture = Fixture::default();
         let submission = fixture.submit_copies(1);
-        let get_state = || (submission.get_states()[0], fixture.submissions.is_pending(&ID));
+        let get_state = || (submission.get_state(0), fixture.submissions.is_pending(&ID));
         assert_eq!(get_state(), (Undecided, false));
         fixture.decide_range(0..1, Ok(()));
         assert_eq!(get_state(), (Admitted, true));
@@ -365,7 +370,7 @@ mod tests {
         let submissions = [(); 2].map(|()| fixture.submit_copies(1));
         fixture.decide_range(1..2, Ok(()));
         fixture.decide_range(0..1, Err(Resolution::ExpiryTooFar));
-        let states = submissions.map(|submission| submission.get_states()[0]);
+        let states = submissions.map(|submission| submission.get_state(0));
         assert_eq!(states, [Resolved(Resolution::ExpiryTooFar), Admitted]);
         assert!(fixture.submissions.is_pending(&ID));
     }
@@ -374,7 +379,7 @@ mod tests {
     fn abandoned_submissions_count_until_they_are_decided() {
         let fixture = Fixture::default();
         fixture.submit_copies(MAX_UNDECIDED_COUNT);
-        let submit_copy = || fixture.submit_copies(1).get_states()[0];
+        let submit_copy = || fixture.submit_copies(1).get_state(0);
         assert_eq!(submit_copy(), Resolved(Resolution::Overloaded));
         fixture.decide_range(0..1, Ok(()));
         assert_eq!(submit_copy(), Undecided);

@@ -1,5 +1,6 @@
 //! What every request passes through, and the parsing of paths, queries and bodies.
 
+use std::cell::RefCell;
 use std::fmt::Display;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tower::Service;
 
+use super::response::HEADER_COUNT;
 use super::routes::route_request;
 use super::shares::{REQUEST_CLASS, RequestClass};
 use super::{Api, Error, Result};
@@ -200,6 +202,17 @@ pub(super) fn encode_hash_header(hash: Hash) -> HeaderValue {
     hash.to_string().try_into().expect("hex is a valid header value")
 }
 
+/// The responses of one block have the same numbers, so they share the allocations.
+fn encode_numbers(numbers: [u64; 5]) -> [HeaderValue; 5] {
+    thread_local! {
+        static PREVIOUS: RefCell<Option<([u64; 5], [HeaderValue; 5])>> = const { RefCell::new(None) };
+    }
+    PREVIOUS.with_borrow_mut(|previous| {
+        previous.take_if(|(previous_numbers, _)| *previous_numbers != numbers);
+        previous.get_or_insert_with(|| (numbers, numbers.map(HeaderValue::from))).1.clone()
+    })
+}
+
 impl Api {
     /// Refuses a request that is meant for another chain.
     fn check_genesis_hash(&self, map: &HeaderMap) -> Result<()> {
@@ -223,23 +236,24 @@ impl Api {
             [generation, epoch.0, status.log_size, status.head.timestamp_ms]
         });
         let oldest_position = self.oldest_position.load(Ordering::Relaxed);
+        let [generation, epoch, log_size, timestamp_ms, oldest_position] =
+            encode_numbers([generation, epoch, log_size, timestamp_ms, oldest_position]);
         let values = [
             (const { HeaderName::from_static(headers::CHAIN_ID) }, self.chain_id_header.clone()),
             (
                 const { HeaderName::from_static(headers::GENESIS_HASH) },
                 self.genesis_hash_header.clone(),
             ),
-            (const { HeaderName::from_static(headers::GENERATION) }, generation.into()),
-            (const { HeaderName::from_static(headers::LOCAL_EPOCH) }, epoch.into()),
-            (const { HeaderName::from_static(headers::LOG_SIZE) }, log_size.into()),
-            (const { HeaderName::from_static(headers::TIMESTAMP_MS) }, timestamp_ms.into()),
-            (const { HeaderName::from_static(headers::OLDEST_POSITION) }, oldest_position.into()),
+            (const { HeaderName::from_static(headers::GENERATION) }, generation),
+            (const { HeaderName::from_static(headers::LOCAL_EPOCH) }, epoch),
+            (const { HeaderName::from_static(headers::LOG_SIZE) }, log_size),
+            (const { HeaderName::from_static(headers::TIMESTAMP_MS) }, timestamp_ms),
+            (const { HeaderName::from_static(headers::OLDEST_POSITION) }, oldest_position),
         ];
-        // With the two headers below, and `content-length` and `date`.
-        map.reserve(values.len() + 4);
+        map.reserve(HEADER_COUNT.saturating_sub(map.len()));
         map.extend(values);
         // A cached answer about the present would bypass the read barrier.
-        map.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
-        map.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+        map.insert(header::CACHE_CONTROL, const { HeaderValue::from_static("no-store") });
+        map.insert(header::X_CONTENT_TYPE_OPTIONS, const { HeaderValue::from_static("nosniff") });
     }
 }

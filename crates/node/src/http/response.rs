@@ -14,6 +14,8 @@ use serde::Serialize;
 
 use super::Api;
 
+/// These are the headers of [`Api::insert_headers`], `content-type`, `content-length` and `date`.
+pub(super) const HEADER_COUNT: usize = 12;
 const MIN_RETRY_DELAY_MS: u64 = 10;
 const MAX_RETRY_DELAY_MS: u64 = 5000;
 
@@ -98,12 +100,19 @@ impl IntoResponse for Error {
     }
 }
 
+fn build_response(content_type: HeaderValue, body: Bytes) -> Response {
+    let mut response = Response::new(body.into());
+    response.headers_mut().reserve(HEADER_COUNT);
+    response.headers_mut().insert(header::CONTENT_TYPE, content_type);
+    response
+}
+
 pub(super) fn build_json_response(body: Bytes) -> Response {
-    ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response()
+    build_response(const { HeaderValue::from_static("application/json") }, body)
 }
 
 pub(super) fn build_binary_response(body: Bytes) -> Response {
-    ([(header::CONTENT_TYPE, HeaderValue::from_static(BINARY_CONTENT_TYPE))], body).into_response()
+    build_response(const { HeaderValue::from_static(BINARY_CONTENT_TYPE) }, body)
 }
 
 pub(super) fn encode_json(value: &impl Serialize) -> Result<Bytes> {

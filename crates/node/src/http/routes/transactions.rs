@@ -7,6 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::Response;
 use handoff_api::{COMMIT_TIMEOUT_MS, Commit, ErrorCode, TransactionStatus};
 use handoff_chain::Refusal;
 use handoff_engine::Resolution;
@@ -14,11 +15,14 @@ use handoff_types::{Transaction, TransactionId};
 
 use crate::http::reads::{BARRIER_TIMEOUT, SharedBarrier};
 use crate::http::request::{PathParameter, Query, parse_json, read_body};
+use crate::http::response::build_json_response;
 use crate::http::shares::RequestClass;
 use crate::http::{Api, ApiState, Error, Result};
 use crate::submissions::{Stage, Submission, SubmissionState};
 
 pub const MAX_TRANSACTION_BYTES: usize = 16 << 10;
+/// This covers the JSON of a transfer's status.
+const STATUS_BYTES: usize = 192;
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(COMMIT_TIMEOUT_MS);
 
 pub(super) async fn wait_for_submission(submission: &Submission, should_wait: bool) {
@@ -31,6 +35,18 @@ pub(super) async fn wait_for_submission(submission: &Submission, should_wait: bo
 }
 
 impl Api {
+    /// Returns the status of a single transaction that has just committed, as almost all do.
+    fn finish_commit(&self, submission: &Submission) -> Option<TransactionStatus> {
+        let SubmissionState::Resolved(Resolution::Committed { position, epoch, outcome }) =
+            submission.get_state(0)
+        else {
+            return None;
+        };
+        let latency = submission.submitted_at.elapsed();
+        self.latencies.record_commits(self.node.get_time().wall_ms, latency, 1);
+        Some(Commit::new(submission.ids[0], position, epoch, outcome).into())
+    }
+
     /// Returns one result for each transaction of `submission`, after [`wait_for_submission`].
     pub(super) async fn finish_submission(
         self: &Arc<Self>,
@@ -41,9 +57,9 @@ impl Api {
             (submission, submission.get_states());
 
         // If the node became stale during that wait, the barrier would wait for the same commit.
-        let is_stale = states.iter().any(|&state| {
-            state == SubmissionState::Resolved(Resolution::Stale)
-                || (state == SubmissionState::Undecided && !should_wait)
+        let is_stale = states.iter().any(|state| {
+            *state == SubmissionState::Resolved(Resolution::Stale)
+                || (*state == SubmissionState::Undecided && !should_wait)
         });
         let elapsed = if is_stale { submitted_at.elapsed() } else { Duration::ZERO };
         let barrier = SharedBarrier::new(elapsed);
@@ -208,7 +224,7 @@ pub async fn submit_transaction(
     State(api): ApiState,
     query: Query,
     body: Body,
-) -> Result<(StatusCode, Json<TransactionStatus>)> {
+) -> Result<Response> {
     run_submission(&api, body, query.wait != Some(false)).await
 }
 
@@ -216,16 +232,26 @@ pub(super) async fn run_submission(
     api: &Arc<Api>,
     body: Body,
     should_wait: bool,
-) -> Result<(StatusCode, Json<TransactionStatus>)> {
+) -> Result<Response> {
     let transaction = parse_json(&read_body(body, MAX_TRANSACTION_BYTES).await?)?;
     let submission = api.signatures.submit_transaction(transaction).await;
     let submission = submission.map_err(|error| api.delay_submission(error))?;
     wait_for_submission(&submission, should_wait).await;
-    // The box keeps the future of a waiting request small.
-    let mut results = Box::pin(api.finish_submission(&submission, should_wait)).await;
-    let status = results.pop().expect("there is one transaction")?;
-    let is_committed = status.get_commit().is_some();
-    Ok((if is_committed { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(status)))
+    let status = match api.finish_commit(&submission) {
+        Some(status) => status,
+        None => {
+            // The box keeps the future of a waiting request small.
+            let mut results = Box::pin(api.finish_submission(&submission, should_wait)).await;
+            results.pop().expect("there is one transaction")?
+        }
+    };
+    let mut bytes = Vec::with_capacity(STATUS_BYTES);
+    serde_json::to_writer(&mut bytes, &status).map_err(Error::report_internal)?;
+    let mut response = build_json_response(bytes.into());
+    if status.get_commit().is_none() {
+        *response.status_mut() = StatusCode::ACCEPTED;
+    }
+    Ok(response)
 }
 
 /// Returns whether a transaction is committed, rejected, pending or expired.
