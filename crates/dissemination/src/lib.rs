@@ -15,7 +15,7 @@ mod localities;
 mod plan;
 
 pub use assembler::{Assembler, Event};
-pub use compression::{compress_payload, decompress_payload};
+pub use compression::{Compressible, compress_payload, decompress_payload};
 pub use erasure_tables::initialize_erasure_tables;
 pub use fetcher::Fetcher;
 pub use localities::Localities;

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_chain::Chain;
 use handoff_consensus::{Certificates, ConsensusMessage, Proposal};
 use handoff_crypto::Signature;
-use handoff_dissemination::{Manifest, Shard};
+use handoff_dissemination::{Compressible, Manifest, Shard};
 use handoff_mempool::Segment;
 use handoff_resume::RecordState;
 use handoff_sync::ProgressEvidence;
@@ -41,7 +41,7 @@ pub enum Message {
     /// A part of the sender's stream, for a gateway, which relays it to the proposers.
     GatewayStream(Segment),
     /// A gateway's verified parts of streams, each with its origin.
-    RelayedStreams(Vec<(PublicKey, Segment)>),
+    RelayedStreams(Compressible<Vec<(PublicKey, Segment)>>),
     /// What the leader has left out. The receiver forwards it too, and complains if it stays out.
     InclusionRequest(Segment),
     /// The number of the sender's generation. A receiver of a newer one answers with its proof.

@@ -35,10 +35,32 @@ pub(crate) struct Lane<T> {
 }
 
 impl<T> Lane<T> {
+    pub fn count_values(&self) -> usize {
+        self.values.len()
+    }
+
     pub fn pop_if(&mut self, predicate: impl FnOnce(&T) -> bool) -> Option<T> {
         let (value, weight) = self.values.pop_front_if(|(value, _)| predicate(value))?;
         self.bytes -= weight;
         Some(value)
+    }
+}
+
+/// The end of a lane, which takes values while the lane holds under `max_bytes`.
+pub(crate) struct LaneEnd<'a, T> {
+    lane: &'a mut Lane<T>,
+    max_bytes: usize,
+}
+
+impl<T> LaneEnd<'_, T> {
+    /// Returns whether the value was within the capacity. `weight` must be positive.
+    pub fn push_value(&mut self, value: T, weight: usize) -> bool {
+        let has_capacity = self.lane.bytes < self.max_bytes;
+        if has_capacity {
+            self.lane.values.push_back((value, weight));
+            self.lane.bytes += weight;
+        }
+        has_capacity
     }
 }
 
@@ -74,30 +96,34 @@ impl<T> FairQueue<T> {
         self.lanes.len()
     }
 
-    /// Returns whether the value was within `capacity`.
-    pub fn push_value(&mut self, id: LaneId, value: T, weight: usize, capacity: Capacity) -> bool {
+    /// Lets `fill` push a batch of values to one lane, which is thus looked up once.
+    pub fn fill_lane(
+        &mut self,
+        id: LaneId,
+        capacity: Capacity,
+        fill: impl FnOnce(&mut LaneEnd<T>),
+    ) {
         let group = &mut self.groups[usize::from(id.0.is_staked)];
-        let lane_bytes = self.lanes.get(&id).map_or(0, |lane| lane.bytes);
+        let lane = self.lanes.entry(id).or_insert(Lane { values: VecDeque::new(), bytes: 0 });
+        let initial_bytes = lane.bytes;
         let Capacity { mut reserved_bytes, mut shared_bytes } = capacity;
         if !id.0.is_staked {
-            if lane_bytes == 0 && group.lane_ids.len() >= self.tuning.max_unstaked_lane_count {
-                return false;
-            }
             // These lanes are many, so each is sure of only one value.
             (reserved_bytes, shared_bytes) = (1, shared_bytes / self.tuning.unstaked_share_divisor);
+            if initial_bytes == 0 && group.lane_ids.len() >= self.tuning.max_unstaked_lane_count {
+                (reserved_bytes, shared_bytes) = (0, 0);
+            }
         }
-        let has_capacity = lane_bytes < reserved_bytes
-            || (lane_bytes < self.tuning.max_lane_bytes && group.bytes < shared_bytes);
-        if has_capacity {
-            let lane = self.lanes.entry(id).or_insert_with(|| {
-                group.lane_ids.push_back(id);
-                Lane { values: VecDeque::new(), bytes: 0 }
-            });
-            lane.values.push_back((value, weight));
-            lane.bytes += weight;
-            group.bytes += weight;
+        let free_bytes = shared_bytes.saturating_sub(group.bytes);
+        let max_bytes =
+            (initial_bytes + free_bytes).min(self.tuning.max_lane_bytes).max(reserved_bytes);
+        fill(&mut LaneEnd { lane, max_bytes });
+        group.bytes += lane.bytes - initial_bytes;
+        if lane.values.is_empty() {
+            self.lanes.remove(&id);
+        } else if initial_bytes == 0 {
+            group.lane_ids.push_back(id);
         }
-        has_capacity
     }
 
     /// Gives the lanes turns until none makes progress, or `take_turn` returns false because its

@@ -63,9 +63,9 @@ pub trait Identified: AsRef<Transaction> {
     fn get_id(&self) -> TransactionId;
 }
 
-impl Identified for HashedTransaction {
+impl Identified for &HashedTransaction {
     fn get_id(&self) -> TransactionId {
-        self.get_id()
+        HashedTransaction::get_id(self)
     }
 }
 

@@ -1,6 +1,8 @@
 //! The items in the uncommitted blocks that this node follows.
+//!
+//! Each block has its own table of ids. Every node builds one for each block, and few nodes look
+//! anything up. A table of all blocks would miss the CPU cache at each insertion and removal.
 
-use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -16,32 +18,43 @@ pub(crate) struct ProposedBlock {
     pub header: Header,
     pub command: Option<ReconfigurationCommand>,
     pub arrived_at: Duration,
-    pub ids: Vec<ItemId>,
-    /// The items that the block took from this node's queue, which return if it is orphaned.
+    /// The value says whether `held_items` has the item. The order of the ids is random.
+    pub ids: HashMap<ItemId, bool>,
+    /// This node's verified copies of the block's items, which return if it is orphaned.
     pub held_items: Vec<Item>,
 }
 
 #[derive(Default)]
 pub(crate) struct ProposedBlocks {
     blocks: Vec<ProposedBlock>,
-    /// How often each id occurs. Nothing iterates over the map, so its random order has no effect.
-    id_counts: HashMap<ItemId, u32>,
-    /// The items that arrived after their blocks. Each joins the `held_items` of its last block.
-    late_items: HashMap<ItemId, Box<Item>>,
 }
 
 impl ProposedBlocks {
+    /// Returns `None` if no block has `id`, and otherwise whether the newest such block holds a copy.
+    fn find_id(&self, id: &ItemId) -> Option<bool> {
+        self.blocks.iter().rev().find_map(|block| block.ids.get(id).copied())
+    }
+
     pub fn contains(&self, id: &ItemId) -> bool {
-        self.id_counts.contains_key(id)
+        self.find_id(id).is_some()
     }
 
-    pub fn has_late_item(&self, id: &ItemId) -> bool {
-        self.late_items.contains_key(id)
+    pub fn has_held_item(&self, id: &ItemId) -> bool {
+        self.find_id(id) == Some(true)
     }
 
-    /// Keeps `item`, which a block contains, in case that block is orphaned.
-    pub fn add_late_item(&mut self, item: Item) {
-        self.late_items.entry(item.get_id()).or_insert_with(|| Box::new(item));
+    /// Keeps `item` with the newest block that contains it, in case that block is orphaned. Returns
+    /// the item if there is no such block.
+    pub fn hold_item(&mut self, id: &ItemId, item: Item) -> Option<Item> {
+        for ProposedBlock { ids, held_items, .. } in self.blocks.iter_mut().rev() {
+            if let Some(is_held) = ids.get_mut(id) {
+                if !std::mem::replace(is_held, true) {
+                    held_items.push(item);
+                }
+                return None;
+            }
+        }
+        Some(item)
     }
 
     pub fn has_block(&self, header: &Header) -> bool {
@@ -57,7 +70,6 @@ impl ProposedBlocks {
     }
 
     pub fn add_block(&mut self, block: ProposedBlock) {
-        block.ids.iter().for_each(|id| *self.id_counts.entry(*id).or_default() += 1);
         self.blocks.push(block);
     }
 
@@ -65,18 +77,6 @@ impl ProposedBlocks {
         &mut self,
         predicate: impl Fn(&ProposedBlock) -> bool,
     ) -> Vec<ProposedBlock> {
-        let mut removed: Vec<_> = self.blocks.extract_if(.., |block| predicate(block)).collect();
-        for ProposedBlock { ids, held_items, .. } in &mut removed {
-            for id in ids {
-                match self.id_counts.entry(*id) {
-                    Entry::Occupied(entry) if *entry.get() == 1 => {
-                        entry.remove();
-                        held_items.extend(self.late_items.remove(id).map(|item| *item));
-                    }
-                    entry => _ = entry.and_modify(|count| *count -= 1),
-                }
-            }
-        }
-        removed
+        self.blocks.extract_if(.., |block| predicate(block)).collect()
     }
 }

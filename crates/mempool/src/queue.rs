@@ -44,14 +44,30 @@ impl ProposalQueue {
         self.items.contains_key(id)
     }
 
-    pub fn add_item(&mut self, lane_id: LaneId, item: Item, capacity: Capacity, now: Duration) {
-        let id = item.get_id();
-        if self.add_id(lane_id, id, item.compute_weight(&self.tuning), capacity, now) {
-            self.items.entry(id).or_insert_with(|| Box::new(QueuedItem { item, queued_at: now }));
-        }
+    /// Queues `items` as far as they are within `capacity`.
+    pub fn add_items(
+        &mut self,
+        lane_id: LaneId,
+        items: impl Iterator<Item = Item>,
+        capacity: Capacity,
+        now: Duration,
+    ) {
+        let queue = match lane_id.1 {
+            Class::StakeChange => &mut self.stake_changes,
+            _ => &mut self.others,
+        };
+        queue.fill_lane(lane_id, capacity, |lane| {
+            for item in items {
+                let (id, weight) = (item.get_id(), item.compute_weight(&self.tuning));
+                let entry = self.items.entry(id).and_modify(|queued| queued.queued_at = now);
+                if lane.push_value(id, weight) {
+                    entry.or_insert_with(|| Box::new(QueuedItem { item, queued_at: now }));
+                }
+            }
+        });
     }
 
-    /// Queues a stored item in another lane, and returns whether that was within `capacity`.
+    /// Queues a stored item in another lane, if that is within `capacity`.
     pub fn add_id(
         &mut self,
         lane_id: LaneId,
@@ -59,14 +75,15 @@ impl ProposalQueue {
         weight: usize,
         capacity: Capacity,
         now: Duration,
-    ) -> bool {
+    ) {
         if let Some(queued) = self.items.get_mut(&id) {
             queued.queued_at = now;
         }
-        match lane_id.1 {
-            Class::StakeChange => self.stake_changes.push_value(lane_id, id, weight, capacity),
-            _ => self.others.push_value(lane_id, id, weight, capacity),
-        }
+        let queue = match lane_id.1 {
+            Class::StakeChange => &mut self.stake_changes,
+            _ => &mut self.others,
+        };
+        queue.fill_lane(lane_id, capacity, |lane| _ = lane.push_value(id, weight));
     }
 
     /// The id stays in its lanes until it reaches their front.

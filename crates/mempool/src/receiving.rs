@@ -85,7 +85,7 @@ impl Mempool {
                 return false;
             }
             let is_redundant = match lane_id.0.purpose {
-                Purpose::Propose => self.proposed.has_late_item(&id),
+                Purpose::Propose => self.proposed.has_held_item(&id),
                 Purpose::Relay | Purpose::Adopt => self.proposed.contains(&id),
             };
             !is_redundant && item.check_validity(conditions.state).is_ok()
@@ -140,12 +140,11 @@ impl Mempool {
         conditions: Conditions,
     ) {
         let capacity = self.get_capacity(conditions);
-        for (class, item) in items {
-            if self.proposed.contains(&item.get_id()) {
-                self.proposed.add_late_item(item);
-            } else {
-                self.queue.add_item((route, class), item, capacity, conditions.now);
-            }
+        let mut items = items.into_iter().peekable();
+        while let Some(&(class, _)) = items.peek() {
+            let batch = std::iter::from_fn(|| items.next_if(|(other, _)| *other == class));
+            let batch = batch.filter_map(|(_, item)| self.proposed.hold_item(&item.get_id(), item));
+            self.queue.add_items((route, class), batch, capacity, conditions.now);
         }
     }
 

@@ -26,16 +26,18 @@ impl Mempool {
         let barrier_ids = payload.barriers.iter().copied().map(ItemId::from);
         let ids = barrier_ids.chain(payload.iter_ids(&self.chain_id).map(ItemId::from));
         let mut held_items = Vec::new();
-        let ids = ids.inspect(|id| held_items.extend(self.queue.remove_item(id))).collect();
-        let block = ProposedBlock {
+        let ids = ids.map(|id| {
+            (id, self.queue.remove_item(&id).map(|item| held_items.push(item)).is_some())
+        });
+        let ids: foldhash::HashMap<_, _> = ids.collect();
+        self.stream.acknowledge_items(|id| ids.contains_key(id), now);
+        self.proposed.add_block(ProposedBlock {
             header: header.clone(),
             command: payload.command.clone(),
             arrived_at: now,
             ids,
             held_items,
-        };
-        self.proposed.add_block(block);
-        self.stream.acknowledge_items(|id| self.proposed.contains(id), now);
+        });
     }
 
     pub fn iter_proposed_commands(&self) -> impl Iterator<Item = &ReconfigurationCommand> {
@@ -54,7 +56,10 @@ impl Mempool {
     /// Resends and requeues those items of `blocks` that are still pending and in no other block.
     fn return_items(&mut self, blocks: Vec<ProposedBlock>, conditions: Conditions) {
         if !blocks.is_empty() {
-            blocks.iter().flat_map(|block| &block.ids).for_each(|id| self.stream.record_orphan(id));
+            blocks
+                .iter()
+                .flat_map(|block| block.ids.keys())
+                .for_each(|id| self.stream.record_orphan(id));
             self.stream.requeue_dropped(|id| !self.proposed.contains(id), conditions.now);
         }
         for ProposedBlock { mut held_items, .. } in blocks {

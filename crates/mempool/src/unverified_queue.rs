@@ -41,9 +41,14 @@ impl UnverifiedQueue {
     }
 
     pub(crate) fn add_segment(&mut self, route: Route, segment: Segment, capacity: Capacity) {
-        for (class, item) in segment.into_items() {
-            let weight = item.compute_weight(&self.tuning);
-            self.queue.push_value((route, class), item, weight, capacity);
+        let mut items = segment.into_items().peekable();
+        while let Some(&(class, _)) = items.peek() {
+            self.queue.fill_lane((route, class), capacity, |lane| {
+                while let Some((_, item)) = items.next_if(|(other, _)| *other == class) {
+                    let weight = item.compute_weight(&self.tuning);
+                    lane.push_value(item, weight);
+                }
+            });
         }
     }
 
@@ -67,7 +72,7 @@ impl UnverifiedQueue {
     pub(crate) fn take_job(
         &mut self,
         chain_id: &ChainId,
-        mut needs_verification: impl FnMut(LaneId, &Item<HashedTransaction>) -> bool,
+        mut needs_verification: impl FnMut(LaneId, &Item<&HashedTransaction>) -> bool,
     ) -> Vec<Batch<HashedTransaction>> {
         let (mut batches, mut free_count) = (Vec::new(), self.tuning.max_job_length);
         let turn_length = free_count.div_ceil(self.queue.count_lanes().max(1));
@@ -78,19 +83,20 @@ impl UnverifiedQueue {
                 false => (self.allowances.entry(route.peer))
                     .or_insert(self.tuning.initial_unstaked_allowance),
             };
-            let (mut barriers, mut transactions) = (Vec::new(), Vec::new());
-            let items = std::iter::from_fn(|| lane.pop_if(|_| true)).map(|item| match item {
-                Item::Barrier(barrier) => Item::Barrier(barrier),
-                Item::Transaction(raw) => Item::Transaction(HashedTransaction::new(chain_id, raw)),
-            });
-            let items = items.filter(|item| needs_verification(lane_id, item));
-            for item in items.take(turn_length.min(free_count).min(*allowance)) {
-                free_count -= 1;
+            let length = turn_length.min(free_count).min(*allowance).min(lane.count_values());
+            let (mut barriers, mut raw_transactions) = (Vec::new(), Vec::with_capacity(length));
+            for item in std::iter::from_fn(|| lane.pop_if(|_| true)).take(length) {
                 match item {
                     Item::Barrier(barrier) => barriers.push(barrier),
-                    Item::Transaction(transaction) => transactions.push(transaction),
+                    Item::Transaction(transaction) => raw_transactions.push(transaction),
                 }
             }
+            barriers.retain(|barrier| needs_verification(lane_id, &Item::Barrier(*barrier)));
+            let mut transactions =
+                Vec::from_iter(HashedTransaction::hash_all(chain_id, raw_transactions));
+            transactions
+                .retain(|transaction| needs_verification(lane_id, &Item::Transaction(transaction)));
+            free_count -= barriers.len() + transactions.len();
             *allowance -= transactions.len();
             if !(barriers.is_empty() && transactions.is_empty()) {
                 batches.push(Batch { lane_id, barriers, transactions });

@@ -65,7 +65,7 @@ fn retain_requests(message: &mut Message, mut predicate: impl FnMut(Hash) -> boo
             vec![segment]
         }
         Message::RelayedStreams(streams) => {
-            streams.iter_mut().map(|(_, segment)| segment).collect()
+            streams.0.iter_mut().map(|(_, segment)| segment).collect()
         }
         _ => return None,
     };

@@ -1,8 +1,8 @@
 //! Verifies each transaction's signature once, although a node may receive it from two gateways
 //! and then in a block. No result leaves the process.
 
-use foldhash::HashSet;
-use handoff_crypto::{Hash, hash_parts};
+use foldhash::HashMap;
+use handoff_crypto::{Hash, Signature};
 
 use crate::transaction::verify_with_digests;
 use crate::{
@@ -10,8 +10,8 @@ use crate::{
     VerifiedTransaction,
 };
 
-/// A generation of the cache takes 2 MiB, and covers half a second at 100,000 transfers/s.
-const GENERATION_LENGTH: usize = 50_000;
+/// A generation of the cache takes 3 MiB, and covers a quarter of a second at 100,000 transfers/s.
+const GENERATION_LENGTH: usize = 28_000;
 /// A smaller part costs much more for each signature, since fewer of them share a sender.
 const MIN_ITEMS_PER_THREAD: usize = 2048;
 
@@ -19,12 +19,8 @@ pub struct TransactionVerifier {
     domain: SigningDomain,
     randomness: Randomness,
     thread_count: usize,
-    /// The hashes of the digests and signatures that were valid, newest generation first.
-    generations: [HashSet<Hash>; 2],
-}
-
-fn compute_cache_key(transaction: &Transaction, digest: &Hash) -> Hash {
-    hash_parts(&[&digest.0, &transaction.signature.0])
+    /// A valid signature of each recent digest, newest generation first.
+    generations: [HashMap<Hash, Signature>; 2],
 }
 
 impl TransactionVerifier {
@@ -33,8 +29,8 @@ impl TransactionVerifier {
         Self { domain, randomness, thread_count, generations: Default::default() }
     }
 
-    fn is_cached(&self, key: &Hash) -> bool {
-        self.generations.iter().any(|keys| keys.contains(key))
+    fn is_cached(&self, transaction: &Transaction, digest: &Hash) -> bool {
+        self.generations.iter().any(|cache| cache.get(digest) == Some(&transaction.signature))
     }
 
     /// Checks the form and the signature of each transaction of `payload`.
@@ -42,10 +38,8 @@ impl TransactionVerifier {
         let (transactions, digests) =
             (&payload.transactions, payload.get_digests(&self.domain.chain_id));
         let mut items: Vec<_> = transactions.iter().zip(digests).collect();
-        if !items.is_empty() && self.generations.iter().any(|keys| !keys.is_empty()) {
-            items.retain(|(transaction, digest)| {
-                !self.is_cached(&compute_cache_key(transaction, digest))
-            });
+        if !items.is_empty() && self.generations.iter().any(|cache| !cache.is_empty()) {
+            items.retain(|(transaction, digest)| !self.is_cached(transaction, digest));
             // A node that no longer receives streams thus frees its cache, and skips the lookups.
             if items.len() == transactions.len() {
                 self.start_generation();
@@ -74,18 +68,20 @@ impl TransactionVerifier {
         &mut self,
         batch: impl Iterator<Item = &'a HashedTransaction>,
     ) -> Result<(), TransactionError> {
-        let (mut new_keys, mut items) = (HashSet::default(), Vec::new());
-        for hashed in batch {
-            let key = compute_cache_key(hashed.get_transaction(), &hashed.digest);
-            if !self.is_cached(&key) && new_keys.insert(key) {
-                items.push((hashed.get_transaction(), &hashed.digest));
-            }
-        }
+        let mut items =
+            Vec::from_iter(batch.map(|hashed| (hashed.get_transaction(), &hashed.digest)));
+        let mut new_signatures = HashMap::with_capacity_and_hasher(items.len(), Default::default());
+        items.retain(|(transaction, digest)| {
+            !self.is_cached(transaction, digest)
+                && new_signatures.insert(*digest, &transaction.signature)
+                    != Some(&transaction.signature)
+        });
         self.verify_in_parallel(&items)?;
-        if self.generations[0].len() >= GENERATION_LENGTH {
+        if self.generations[0].len() + items.len() > GENERATION_LENGTH {
             self.start_generation();
         }
-        self.generations[0].extend(new_keys);
+        let entries = items.iter().map(|(transaction, digest)| (**digest, transaction.signature));
+        self.generations[0].extend(entries);
         Ok(())
     }
 
@@ -109,7 +105,9 @@ impl TransactionVerifier {
     }
 
     fn start_generation(&mut self) {
-        self.generations[1] = std::mem::take(&mut self.generations[0]);
+        let capacity = self.generations[0].len();
+        let cache = HashMap::with_capacity_and_hasher(capacity, Default::default());
+        self.generations[1] = std::mem::replace(&mut self.generations[0], cache);
     }
 }
 

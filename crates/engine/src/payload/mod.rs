@@ -192,7 +192,7 @@ impl PayloadActor {
         let digests = self.mempool.fill_payload(&mut payload, max_bytes);
         let payload =
             SharedPayload::with_digests(payload, self.chain.get_view().session.chain_id, digests);
-        // The replica then finds the hash computed.
+        // The replica then finds the hash computed, and proposes sooner.
         payload.get_hash();
         let is_large = payload.get_size() > self.mempool.tuning.min_block_bytes;
         let compressed = is_large.then(|| compress_payload(&encode(&payload)));

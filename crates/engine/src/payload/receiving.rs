@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use handoff_dissemination::Compressible;
 use handoff_mempool::{Purpose, Route, Segment};
 use handoff_types::{Channel, Peer, PublicKey, Time, decode};
 
@@ -33,7 +34,7 @@ impl PayloadActor {
             Ok(Message::GatewayStream(segment)) if is_gateway => {
                 vec![(build_route(Purpose::Relay), segment)]
             }
-            Ok(Message::RelayedStreams(streams)) if is_staked => {
+            Ok(Message::RelayedStreams(Compressible(streams))) if is_staked => {
                 let add_route =
                     |(origin, segment)| (self.build_relayed_route(peer, origin), segment);
                 streams.into_iter().map(add_route).collect()
@@ -133,7 +134,7 @@ impl PayloadActor {
 
     fn relay_segments(&self, segments: BTreeMap<PublicKey, Segment>, host: &mut dyn Host) {
         if !segments.is_empty() {
-            Message::RelayedStreams(segments.into_iter().collect())
+            Message::RelayedStreams(Compressible(segments.into_iter().collect()))
                 .send(&self.view.targets.proposers, host);
         }
     }
