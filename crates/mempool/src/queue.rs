@@ -36,8 +36,8 @@ impl ProposalQueue {
         Self { tuning, items: HashMap::default(), stake_changes, others }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
+    pub fn count_items(&self) -> usize {
+        self.items.len()
     }
 
     pub fn contains(&self, id: &ItemId) -> bool {

@@ -150,7 +150,12 @@ impl Mempool {
 
     /// Whether a proposal would probably have an item in it.
     pub fn has_payload(&self) -> bool {
-        !self.queue.is_empty()
+        self.count_queued() > 0
+    }
+
+    /// Returns the number of verified items that wait for a block.
+    pub fn count_queued(&self) -> usize {
+        self.queue.count_items()
     }
 
     /// Moves queued items to `payload`, which stays within `max_bytes`. Returns the digests of the

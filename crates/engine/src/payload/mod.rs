@@ -197,6 +197,8 @@ impl PayloadActor {
         let is_large = payload.get_size() > self.mempool.tuning.min_block_bytes;
         let compressed = is_large.then(|| compress_payload(&encode(&payload)));
         self.is_reported_available = self.mempool.has_payload();
+        let (queued_count, job_count) = (self.mempool.count_queued(), self.job_count);
+        tracing::trace!(bytes = payload.get_size(), queued_count, job_count, "built a payload");
         BuiltPayload { payload, compressed, has_more_items: self.is_reported_available }
     }
 

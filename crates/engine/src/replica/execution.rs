@@ -267,6 +267,7 @@ impl Replica {
         self.execution.lacks_commit_record = self.execution.commit_record.is_none();
         self.unposted_records.extend(self.execution.commit_record.take());
         self.chain = chain;
+        tracing::trace!(round = %self.chain.get_head().round, "executed");
         self.progress.record_commit(origin != Origin::Synchronizer, host.get_time().monotonic);
         self.resumption.record_commit(&blocks, host.get_time().monotonic);
         if outcomes.is_empty() {

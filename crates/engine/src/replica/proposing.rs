@@ -107,6 +107,7 @@ impl Replica {
             self.block_sizer.update_limit(commit_delay, self.get_base_timeout(), due_at);
         let content_bytes = limit_bytes.min(share_bytes).max(tuning.min_block_bytes);
         let max_bytes = content_bytes.min(MAX_BLOCK_BYTES);
+        tracing::trace!(max_bytes, ?commit_delay, timeout = ?self.get_base_timeout(), "requesting a payload");
         self.follow_branch();
         self.payloads.events.push(ReplicaEvent::PayloadRequested { max_bytes });
         self.payloads.next_payload = NextPayload::Requested { at: now };
