@@ -21,6 +21,12 @@ fn check_round_trip<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) {
 /// The first byte selects the type.
 pub fn check_encoding(input: &[u8]) {
     match input {
+        // Nothing hashes or signs relayed streams, whose compression has many encodings.
+        [0, bytes @ ..]
+            if matches!(
+                limit_allocation(bytes, || decode(bytes)),
+                Ok(handoff_engine::Message::RelayedStreams(_))
+            ) => {}
         [0, bytes @ ..] => check_round_trip::<handoff_engine::Message>(bytes),
         [1, bytes @ ..] => check_round_trip::<handoff_dkg::Envelope>(bytes),
         [2, _version, bytes @ ..] => check_round_trip::<handoff_sync::Message>(bytes),

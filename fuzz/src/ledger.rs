@@ -6,7 +6,9 @@ use handoff_chain::{Chain, Manifest, SnapshotBuilder};
 use handoff_ledger::Ledger;
 use handoff_ledger::LedgerQueries;
 use handoff_ledger::testing::derive_account;
-use handoff_types::{SharedPayload, Block, Nonce, Payload, Transaction, TransactionBody, decode, encode};
+use handoff_types::{
+    Block, Nonce, Payload, SharedPayload, Transaction, TransactionBody, decode, encode,
+};
 
 use crate::fixtures::{CHAIN, list_actions};
 use crate::limit_allocation;

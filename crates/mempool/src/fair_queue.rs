@@ -46,24 +46,6 @@ impl<T> Lane<T> {
     }
 }
 
-/// The end of a lane, which takes values while the lane holds under `max_bytes`.
-pub(crate) struct LaneEnd<'a, T> {
-    lane: &'a mut Lane<T>,
-    max_bytes: usize,
-}
-
-impl<T> LaneEnd<'_, T> {
-    /// Returns whether the value was within the capacity. `weight` must be positive.
-    pub fn push_value(&mut self, value: T, weight: usize) -> bool {
-        let has_capacity = self.lane.bytes < self.max_bytes;
-        if has_capacity {
-            self.lane.values.push_back((value, weight));
-            self.lane.bytes += weight;
-        }
-        has_capacity
-    }
-}
-
 /// A lane may always hold `reserved_bytes`, and more while its group holds under `shared_bytes`.
 #[derive(Clone, Copy)]
 pub(crate) struct Capacity {
@@ -85,23 +67,40 @@ pub(crate) struct FairQueue<T> {
     /// The groups are indexed by [`Route::is_staked`].
     groups: [Group; 2],
     turn_count: usize,
+    value_count: usize,
 }
 
 impl<T> FairQueue<T> {
     pub fn new(tuning: FlowTuning) -> Self {
-        Self { tuning, lanes: HashMap::default(), groups: Default::default(), turn_count: 0 }
+        Self {
+            tuning,
+            lanes: HashMap::default(),
+            groups: Default::default(),
+            turn_count: 0,
+            value_count: 0,
+        }
+    }
+
+    pub fn count_values(&self) -> usize {
+        self.value_count
+    }
+
+    /// Returns at least 1.
+    pub fn get_mean_weight(&self) -> usize {
+        let bytes: usize = self.groups.iter().map(|group| group.bytes).sum();
+        (bytes / self.value_count.max(1)).max(1)
     }
 
     pub fn count_lanes(&self) -> usize {
         self.lanes.len()
     }
 
-    /// Lets `fill` push a batch of values to one lane, which is thus looked up once.
-    pub fn fill_lane(
+    /// Pushes a batch of values with their positive weights, and drops those beyond `capacity`.
+    pub fn push_values(
         &mut self,
         id: LaneId,
+        values: impl Iterator<Item = (T, usize)>,
         capacity: Capacity,
-        fill: impl FnOnce(&mut LaneEnd<T>),
     ) {
         let group = &mut self.groups[usize::from(id.0.is_staked)];
         let lane = self.lanes.entry(id).or_insert(Lane { values: VecDeque::new(), bytes: 0 });
@@ -117,7 +116,17 @@ impl<T> FairQueue<T> {
         let free_bytes = shared_bytes.saturating_sub(group.bytes);
         let max_bytes =
             (initial_bytes + free_bytes).min(self.tuning.max_lane_bytes).max(reserved_bytes);
-        fill(&mut LaneEnd { lane, max_bytes });
+        let max_count = values.size_hint().1.unwrap_or(0);
+        for (index, (value, weight)) in values.enumerate() {
+            if lane.bytes < max_bytes {
+                if index == 0 {
+                    lane.values.reserve(max_count.min((max_bytes - lane.bytes) / weight));
+                }
+                lane.values.push_back((value, weight));
+                lane.bytes += weight;
+                self.value_count += 1;
+            }
+        }
         group.bytes += lane.bytes - initial_bytes;
         if lane.values.is_empty() {
             self.lanes.remove(&id);
@@ -164,8 +173,9 @@ impl<T> FairQueue<T> {
         let group = &mut self.groups[group_index];
         let id = group.lane_ids.pop_front().expect("the group has a lane");
         let lane = self.lanes.get_mut(&id).expect("each id in a group has a lane");
-        let initial_bytes = lane.bytes;
+        let (initial_bytes, initial_count) = (lane.bytes, lane.values.len());
         let result = visit_lane(id, lane);
+        self.value_count -= initial_count - lane.values.len();
         let removed_bytes = initial_bytes - lane.bytes;
         group.bytes -= removed_bytes;
         if lane.values.is_empty() {

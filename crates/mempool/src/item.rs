@@ -83,6 +83,10 @@ impl<T: Identified> Item<T> {
         }
     }
 
+    pub(crate) fn has_committed(&self, state: &dyn CommittedState) -> bool {
+        matches!(self, Self::Transaction(transaction) if state.find_position(&transaction.get_id()).is_some())
+    }
+
     /// The one rule for what is admitted, pending, proposable and overdue.
     pub(crate) fn check_validity(&self, state: &dyn CommittedState) -> Result<(), Resolution> {
         let Self::Transaction(transaction) = self else { return Ok(()) };
@@ -135,14 +139,6 @@ pub struct Segment {
 impl Segment {
     pub fn count_items(&self) -> usize {
         self.barriers.len() + self.urgent.len() + self.transactions.len()
-    }
-
-    pub(crate) fn into_items(self) -> impl Iterator<Item = (Class, Item<Transaction>)> {
-        let barriers = self.barriers.into_iter().map(Item::Barrier);
-        let urgent = barriers.chain(self.urgent.into_iter().map(Item::Transaction));
-        let others = self.transactions.into_iter().map(Item::Transaction);
-        let others = others.map(|item| (item.get_class(false), item));
-        urgent.map(|item| (item.get_class(true), item)).chain(others)
     }
 }
 

@@ -26,6 +26,7 @@ pub(crate) struct ProposedBlock {
 
 #[derive(Default)]
 pub(crate) struct ProposedBlocks {
+    /// The blocks are in the order of their arrival.
     blocks: Vec<ProposedBlock>,
 }
 
@@ -39,13 +40,20 @@ impl ProposedBlocks {
         self.find_id(id).is_some()
     }
 
+    /// Whether a block that arrived at `since` or later has `id`.
+    pub fn contains_since(&self, id: &ItemId, since: Duration) -> bool {
+        let mut blocks = self.blocks.iter().rev().take_while(|block| block.arrived_at >= since);
+        blocks.any(|block| block.ids.contains_key(id))
+    }
+
     pub fn has_held_item(&self, id: &ItemId) -> bool {
         self.find_id(id) == Some(true)
     }
 
     /// Keeps `item` with the newest block that contains it, in case that block is orphaned. Returns
     /// the item if there is no such block.
-    pub fn hold_item(&mut self, id: &ItemId, item: Item) -> Option<Item> {
+    pub fn hold_item(&mut self, item: Item) -> Option<Item> {
+        let id = &item.get_id();
         for ProposedBlock { ids, held_items, .. } in self.blocks.iter_mut().rev() {
             if let Some(is_held) = ids.get_mut(id) {
                 if !std::mem::replace(is_held, true) {

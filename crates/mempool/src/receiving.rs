@@ -6,7 +6,10 @@ use handoff_types::{Hash, HashedTransaction, Payload, VerifiedTransaction};
 
 use crate::fair_queue::Capacity;
 use crate::item::ItemId;
-use crate::{Batch, Class, Conditions, Item, Mempool, Purpose, Route, Segment};
+use crate::queue::KnownBlocks;
+use crate::{
+    Batch, Class, CommittedState, Conditions, Item, LaneId, Mempool, Purpose, Route, Segment,
+};
 
 /// A peer's recent inclusion requests. They are forgotten once their items have left the stream and
 /// `expires_at` has passed.
@@ -71,19 +74,13 @@ impl Mempool {
         });
     }
 
-    /// Returns the next items to verify. A copy of a verified item goes to its lane at once.
+    /// Returns the next items to verify.
     pub fn take_verification_job(
         &mut self,
         conditions: Conditions,
     ) -> Vec<Batch<HashedTransaction>> {
-        let capacity = self.get_capacity(conditions);
         self.unverified_queue.take_job(&self.chain_id, |lane_id, item| {
             let id = item.get_id();
-            if lane_id.0.purpose == Purpose::Propose && self.queue.contains(&id) {
-                let weight = item.compute_weight(&self.tuning);
-                self.queue.add_id(lane_id, id, weight, capacity, conditions.now);
-                return false;
-            }
             let is_redundant = match lane_id.0.purpose {
                 Purpose::Propose => self.proposed.has_held_item(&id),
                 Purpose::Relay | Purpose::Adopt => self.proposed.contains(&id),
@@ -102,9 +99,7 @@ impl Mempool {
         self.unverified_queue.record_valid(&route.peer, batch.transactions.len());
         match route.purpose {
             Purpose::Relay => return Some(batch),
-            Purpose::Propose => {
-                self.enqueue_items(route, batch.into_items().map(|item| (class, item)), conditions)
-            }
+            Purpose::Propose => self.enqueue_batch((route, class), batch.into_items(), conditions),
             Purpose::Adopt => self.adopt_items(route, batch.into_items(), conditions.now),
         }
         None
@@ -139,13 +134,22 @@ impl Mempool {
         items: impl IntoIterator<Item = (Class, Item)>,
         conditions: Conditions,
     ) {
-        let capacity = self.get_capacity(conditions);
         let mut items = items.into_iter().peekable();
         while let Some(&(class, _)) = items.peek() {
             let batch = std::iter::from_fn(|| items.next_if(|(other, _)| *other == class));
-            let batch = batch.filter_map(|(_, item)| self.proposed.hold_item(&item.get_id(), item));
-            self.queue.add_items((route, class), batch, capacity, conditions.now);
+            self.enqueue_batch((route, class), batch.map(|(_, item)| item), conditions);
         }
+    }
+
+    fn enqueue_batch(
+        &mut self,
+        lane_id: LaneId,
+        items: impl Iterator<Item = Item>,
+        conditions: Conditions,
+    ) {
+        let capacity = self.get_capacity(conditions);
+        let items = items.filter_map(|item| self.proposed.hold_item(item));
+        self.queue.add_items(lane_id, items, capacity, conditions.now);
     }
 
     /// Whether a proposal would probably have an item in it.
@@ -160,7 +164,17 @@ impl Mempool {
 
     /// Moves queued items to `payload`, which stays within `max_bytes`. Returns the digests of the
     /// transactions.
-    pub fn fill_payload(&mut self, payload: &mut Payload, max_bytes: usize) -> Vec<Hash> {
-        self.queue.fill_payload(payload, max_bytes)
+    pub fn fill_payload(
+        &mut self,
+        payload: &mut Payload,
+        max_bytes: usize,
+        state: &dyn CommittedState,
+    ) -> Vec<Hash> {
+        let blocks = KnownBlocks {
+            proposed: &mut self.proposed,
+            state,
+            committed_at: self.arrivals.committed_at,
+        };
+        self.queue.fill_payload(payload, max_bytes, blocks)
     }
 }

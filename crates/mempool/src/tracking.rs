@@ -25,19 +25,16 @@ impl Mempool {
         self.arrivals.record_arrival(payload.is_empty(), now);
         let barrier_ids = payload.barriers.iter().copied().map(ItemId::from);
         let ids = barrier_ids.chain(payload.iter_ids(&self.chain_id).map(ItemId::from));
-        let mut held_items = Vec::new();
-        let ids = ids.map(|id| {
-            (id, self.queue.remove_item(&id).map(|item| held_items.push(item)).is_some())
-        });
-        let ids: foldhash::HashMap<_, _> = ids.collect();
+        let ids: foldhash::HashMap<_, _> = ids.map(|id| (id, false)).collect();
         self.stream.acknowledge_items(|id| ids.contains_key(id), now);
         self.proposed.add_block(ProposedBlock {
             header: header.clone(),
             command: payload.command.clone(),
             arrived_at: now,
             ids,
-            held_items,
+            held_items: Vec::new(),
         });
+        self.queue.remove_proposed(&mut self.proposed);
     }
 
     pub fn iter_proposed_commands(&self) -> impl Iterator<Item = &ReconfigurationCommand> {
@@ -83,7 +80,6 @@ impl Mempool {
             .proposed
             .remove_blocks(|proposed| (proposed.header.epoch, proposed.header.round) <= last);
         let proposal = settled.iter_mut().find(|block| block.header == *header);
-        let was_proposed = proposal.is_some();
         if let Some(proposal) = proposal {
             proposal.ids.clear();
             proposal.held_items.clear();
@@ -98,9 +94,6 @@ impl Mempool {
             let (position, epoch, outcome) = (entry.position, entry.epoch, entry.outcome.clone());
             let id = ItemId::from(*id);
             self.stream.resolve_item(id, Resolution::Committed { position, epoch, outcome }, now);
-            if !was_proposed {
-                self.queue.remove_item(&id);
-            }
         }
         self.settled_blocks.extend(settled);
         self.complete_barriers(&payload.barriers, now)

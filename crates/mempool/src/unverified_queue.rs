@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use handoff_types::{Barrier, ChainId, HashedTransaction, PublicKey, Transaction};
 
 use crate::fair_queue::{Capacity, FairQueue};
-use crate::{FlowTuning, Item, LaneId, Route, Segment};
+use crate::{Class, FlowTuning, Item, LaneId, Route, Segment};
 
 /// Consecutive items of one lane, which are valid or invalid as a whole.
 pub struct Batch<T> {
@@ -41,14 +41,25 @@ impl UnverifiedQueue {
     }
 
     pub(crate) fn add_segment(&mut self, route: Route, segment: Segment, capacity: Capacity) {
-        let mut items = segment.into_items().peekable();
-        while let Some(&(class, _)) = items.peek() {
-            self.queue.fill_lane((route, class), capacity, |lane| {
-                while let Some((_, item)) = items.next_if(|(other, _)| *other == class) {
+        let Segment { barriers, mut urgent, mut transactions } = segment;
+        let is_change = |transaction: &mut Transaction| transaction.body.action.is_stake_change();
+        let changes = urgent
+            .extract_if(.., is_change)
+            .chain(transactions.extract_if(.., is_change))
+            .collect();
+        for (class, barriers, transactions) in [
+            (Class::Urgent, barriers, urgent),
+            (Class::StakeChange, Vec::new(), changes),
+            (Class::Transfer, Vec::new(), transactions),
+        ] {
+            if !(barriers.is_empty() && transactions.is_empty()) {
+                let lane_id = (route, class);
+                let items = Batch { lane_id, barriers, transactions }.into_items().map(|item| {
                     let weight = item.compute_weight(&self.tuning);
-                    lane.push_value(item, weight);
-                }
-            });
+                    (item, weight)
+                });
+                self.queue.push_values(lane_id, items, capacity);
+            }
         }
     }
 

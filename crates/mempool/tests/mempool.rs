@@ -108,7 +108,7 @@ fn take_segment(mempool: &mut Mempool, now: Duration) -> Segment {
 
 fn propose_nonces(mempool: &mut Mempool) -> Vec<u64> {
     let mut payload = Payload::default();
-    mempool.fill_payload(&mut payload, TUNING.min_block_bytes);
+    mempool.fill_payload(&mut payload, TUNING.min_block_bytes, FUNDED.state);
     payload.transactions.iter().map(|transaction| transaction.body.nonce.0).collect()
 }
 
@@ -494,7 +494,7 @@ fn a_commit_drops_the_queued_barriers_that_no_origin_has_sent_recently() {
     mempool.enqueue_items(build_route(2, true), [items[1].clone()], Conditions { now, ..FUNDED });
     commit_block(&mut mempool, &build_block(1, Segment::default()), Conditions { now, ..FUNDED });
     let mut payload = Payload::default();
-    mempool.fill_payload(&mut payload, TUNING.min_block_bytes);
+    mempool.fill_payload(&mut payload, TUNING.min_block_bytes, FUNDED.state);
     assert_eq!(payload.barriers, barriers[1..]);
 }
 
@@ -510,7 +510,8 @@ fn new_unstaked_identities_get_a_limited_number_of_lanes() {
     let (mut barrier_count, mut transfer_count) = (0, 0);
     while mempool.has_payload() {
         let mut payload = Payload::default();
-        transfer_count += mempool.fill_payload(&mut payload, TUNING.min_block_bytes).len();
+        transfer_count +=
+            mempool.fill_payload(&mut payload, TUNING.min_block_bytes, FUNDED.state).len();
         barrier_count += payload.barriers.len();
     }
     assert_eq!((barrier_count, transfer_count), (4096, 1));

@@ -36,7 +36,17 @@ pub(crate) fn read_string<const MAX_BYTES: usize>(reader: &mut impl Read) -> io:
 pub(crate) fn read_list<T: BorshDeserialize, const MAX_LENGTH: usize>(
     reader: &mut impl Read,
 ) -> io::Result<Vec<T>> {
-    (0..read_length(reader, MAX_LENGTH)?).map(|_| T::deserialize_reader(reader)).collect()
+    let length = read_length(reader, MAX_LENGTH)?;
+    let mut items = Vec::new();
+    while items.len() < length {
+        // Few reallocations copy few items, and the last leaves no spare capacity.
+        let count = (7 * items.len()).clamp(1, length - items.len());
+        items.reserve_exact(count);
+        for _ in 0..count {
+            items.push(T::deserialize_reader(reader)?);
+        }
+    }
+    Ok(items)
 }
 
 /// Limits the encoded size of a command, and so every list inside it.

@@ -1,12 +1,15 @@
 //! An immutable payload, with the values that several threads would otherwise each derive from it.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufWriter, Read, Write};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use handoff_crypto::Hash;
+use handoff_crypto::{Hash, Hasher, hash_parts};
 
-use crate::{ChainId, Payload, TransactionId, compute_transaction_digests, get_encoded_size};
+use crate::{
+    ChainId, Domain, Payload, TransactionId, compute_transaction_digests, encode_into,
+    get_encoded_size,
+};
 
 #[derive(Default)]
 struct Content {
@@ -39,7 +42,23 @@ impl SharedPayload {
 
     /// Returns [`Payload::compute_hash`].
     pub fn get_hash(&self) -> Hash {
-        *self.0.hash.get_or_init(|| self.compute_hash())
+        *self.0.hash.get_or_init(|| {
+            // The buffer keeps the encoding in the CPU cache, and the hasher's calls few.
+            let mut writer = BufWriter::new(Hasher::default());
+            let result = writer
+                .write_all(Domain::Payload.get_tag())
+                .and_then(|()| self.serialize(&mut writer));
+            result.and_then(|()| writer.flush()).expect("a hasher accepts any bytes");
+            writer.into_parts().0.finish()
+        })
+    }
+
+    /// Returns the encoding, from which it also computes the hash.
+    pub fn encode_payload(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(self.get_size());
+        encode_into(&self.0.payload, &mut bytes);
+        self.0.hash.get_or_init(|| hash_parts(&[Domain::Payload.get_tag(), &bytes]));
+        bytes
     }
 
     /// Returns the length of the encoding.
@@ -114,7 +133,9 @@ mod tests {
         for expected_count in 0..3 {
             let ids = vec![body.compute_id(&chain_id); expected_count];
             assert_eq!(Vec::from_iter(edited.iter_ids(&chain_id)), ids);
-            assert_eq!(edited.get_hash(), edited.compute_hash());
+            let copy = SharedPayload::from(Payload::clone(&edited));
+            assert_eq!(copy.encode_payload(), encode(&edited));
+            assert_eq!([edited.get_hash(), copy.get_hash()], [edited.compute_hash(); 2]);
             assert_eq!(edited.get_size(), encode(&edited).len());
             edited.edit_payload(|payload| payload.transactions.push(transaction.clone()));
         }

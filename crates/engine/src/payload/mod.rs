@@ -18,8 +18,7 @@ use handoff_consensus::MAX_CLOCK_DRIFT_MS;
 use handoff_dissemination::compress_payload;
 use handoff_mempool::{CommittedState, Conditions, FlowTuning, Mempool};
 use handoff_types::{
-    Payload, Position, Randomness, SharedPayload, Time, Transaction, TransactionId, encode,
-    planted_bug,
+    Payload, Position, Randomness, SharedPayload, Time, Transaction, TransactionId, planted_bug,
 };
 
 use crate::penalties::Penalties;
@@ -189,13 +188,13 @@ impl PayloadActor {
 
     fn build_payload(&mut self, max_bytes: usize) -> BuiltPayload {
         let mut payload = Payload::default();
-        let digests = self.mempool.fill_payload(&mut payload, max_bytes);
+        let digests = self.mempool.fill_payload(&mut payload, max_bytes, &ChainState(&self.chain));
         let payload =
             SharedPayload::with_digests(payload, self.chain.get_view().session.chain_id, digests);
         // The replica then finds the hash computed, and proposes sooner.
-        payload.get_hash();
-        let is_large = payload.get_size() > self.mempool.tuning.min_block_bytes;
-        let compressed = is_large.then(|| compress_payload(&encode(&payload)));
+        let bytes = payload.encode_payload();
+        let is_large = bytes.len() > self.mempool.tuning.min_block_bytes;
+        let compressed = is_large.then(|| compress_payload(&bytes));
         self.is_reported_available = self.mempool.has_payload();
         let (queued_count, job_count) = (self.mempool.count_queued(), self.job_count);
         tracing::trace!(bytes = payload.get_size(), queued_count, job_count, "built a payload");

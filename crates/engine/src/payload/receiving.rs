@@ -111,11 +111,13 @@ impl PayloadActor {
             self.mempool.unverified_queue.remove_peer(&peer);
         }
         let mut item_count = 0;
-        for batch in valid {
-            let relayed = self.use_mempool(now, |mempool, conditions| {
-                mempool.receive_verified(batch, conditions)
-            });
-            let Some(batch) = relayed else { continue };
+        let relayed: Vec<_> = self.use_mempool(now, |mempool, conditions| {
+            valid
+                .into_iter()
+                .filter_map(|batch| mempool.receive_verified(batch, conditions))
+                .collect()
+        });
+        for batch in relayed {
             let (Route { peer: origin, .. }, class) = batch.lane_id;
             let items: Vec<_> = batch.into_items().map(|item| (class, item)).collect();
             if let Some(own_identity) = self.view.targets.own_identity {

@@ -13,14 +13,20 @@ use handoff_mempool::FlowTuning;
 const TUNING: FlowTuning = FlowTuning::DEFAULT;
 const TRANSFER_BYTES: usize = 165;
 const SECOND: Duration = Duration::from_secs(1);
+/// The limit grows with the rate in this time, which is about a wide-area commit's delay. A shorter
+/// time would let the limit outgrow the feedback, and a longer one leaves a burst waiting.
+const BURST_WINDOW: Duration = Duration::from_millis(333);
 
 #[derive(Default)]
 pub(super) struct BlockSizer {
     /// The arrival time and the transaction count of each block of the last second.
     recent_counts: VecDeque<(Duration, usize)>,
-    /// The peak decays from `last_block_at` on.
+    /// The peaks decay from `last_block_at` on. The second is of the rates in [`BURST_WINDOW`].
     peak_bytes_per_second: f64,
+    burst_bytes_per_second: f64,
     last_block_at: Duration,
+    /// The limits of this node's payloads have covered the time until then.
+    granted_until: Option<Duration>,
     /// The mean commit delay while blocks were small. Slow disks or a distant quorum raise it.
     small_block_delay: Duration,
 }
@@ -30,24 +36,28 @@ impl BlockSizer {
     pub fn record_block(&mut self, transaction_count: usize, now: Duration) {
         while self.recent_counts.pop_front_if(|(at, _)| now >= *at + SECOND).is_some() {}
         self.recent_counts.push_back((now, transaction_count));
-        let recent_count: usize = self.recent_counts.iter().map(|(_, count)| count).sum();
-        self.record_rate(recent_count * TRANSFER_BYTES, now);
+        let compute_rate = |window: Duration| {
+            let counts = self.recent_counts.iter().filter(|(at, _)| now < *at + window);
+            let count: usize = counts.map(|(_, count)| count).sum();
+            (count * TRANSFER_BYTES) as f64 / window.as_secs_f64()
+        };
+        self.record_rates([SECOND, BURST_WINDOW].map(compute_rate), now);
     }
 
-    fn record_rate(&mut self, bytes_per_second: usize, now: Duration) {
-        self.peak_bytes_per_second = self.get_peak_rate(now).max(bytes_per_second as f64);
+    fn record_rates(&mut self, [rate, burst_rate]: [f64; 2], now: Duration) {
+        let decay = self.compute_decay(now);
+        self.peak_bytes_per_second = (self.peak_bytes_per_second * decay).max(rate);
+        self.burst_bytes_per_second = (self.burst_bytes_per_second * decay).max(burst_rate);
         self.last_block_at = now;
     }
 
-    /// Returns the highest recent rate, in bytes a second.
-    fn get_peak_rate(&self, now: Duration) -> f64 {
-        let half_lives =
-            now.saturating_sub(self.last_block_at).div_duration_f64(TUNING.peak_half_life);
-        self.peak_bytes_per_second / half_lives.exp2()
+    /// Returns the fraction of the peaks that remains at `now`.
+    fn compute_decay(&self, now: Duration) -> f64 {
+        (-now.saturating_sub(self.last_block_at).div_duration_f64(TUNING.peak_half_life)).exp2()
     }
 
     pub fn is_loaded(&self, now: Duration) -> bool {
-        self.get_peak_rate(now) > TUNING.max_redundant_bytes_per_second
+        self.peak_bytes_per_second * self.compute_decay(now) > TUNING.max_redundant_bytes_per_second
     }
 
     /// Whether the previous block is too recent for the next to carry much.
@@ -80,10 +90,12 @@ impl BlockSizer {
         let target_delay = commit_timeout.max(self.small_block_delay + TUNING.max_link_delay);
         let growth =
             target_delay.div_duration_f64(commit_delay).powi(2).min(TUNING.max_rate_growth);
-        let span = now.saturating_sub(self.last_block_at).min(TUNING.max_link_delay);
+        // The time in which the previous payload was built counts toward this one.
+        let since = self.granted_until.replace(now).unwrap_or(self.last_block_at);
+        let span = now.saturating_sub(since).min(TUNING.max_link_delay);
         let min_rate =
             if growth < TUNING.max_rate_growth { 0.0 } else { TUNING.initial_bytes_per_second };
-        let rate = self.get_peak_rate(now).max(min_rate);
+        let rate = (self.burst_bytes_per_second * self.compute_decay(now)).max(min_rate);
         let limit_bytes = (rate * span.as_secs_f64() * growth) as usize;
         if limit_bytes <= 2 * TUNING.min_block_bytes {
             self.small_block_delay = (7 * self.small_block_delay + commit_delay) / 8;
@@ -104,7 +116,7 @@ mod tests {
 
     fn create_loaded_sizer() -> BlockSizer {
         let mut sizer = BlockSizer::default();
-        sizer.record_rate(10 * BLOCK_BYTES, Duration::ZERO);
+        sizer.record_rates([10.0 * BLOCK_BYTES as f64; 2], Duration::ZERO);
         sizer
     }
 
@@ -155,9 +167,20 @@ mod tests {
     }
 
     #[test]
+    fn a_burst_reaches_100_000_transfers_a_second_within_a_second_although_builds_take_time() {
+        let (mut sizer, build_time) = (BlockSizer::default(), INTERVAL * 2 / 3);
+        let counts = Vec::from_iter((1..=10).map(|index| {
+            let count = sizer.update_limit(TIMEOUT / 2, TIMEOUT, index * INTERVAL) / TRANSFER_BYTES;
+            sizer.record_block(count, index * INTERVAL + build_time);
+            count
+        }));
+        assert!(counts[9] >= 10_000, "{counts:?}");
+    }
+
+    #[test]
     fn the_rate_resumes_after_a_second_without_blocks() {
         let (mut sizer, now) = (create_loaded_sizer(), Duration::from_secs(1));
-        sizer.record_rate(0, now);
+        sizer.record_rates([0.0; 2], now);
         assert!(sizer.update_limit(Duration::ZERO, TIMEOUT, now + INTERVAL) > BLOCK_BYTES);
     }
 
@@ -166,7 +189,7 @@ mod tests {
         let (mut sizer, mut block_bytes) = (create_loaded_sizer(), 0);
         for now in (1..200).map(|index| index * INTERVAL) {
             block_bytes = sizer.update_limit(2 * TIMEOUT, TIMEOUT, now);
-            sizer.record_rate(10 * block_bytes, now);
+            sizer.record_rates([10.0 * block_bytes as f64; 2], now);
         }
         assert!(block_bytes > BLOCK_BYTES, "{block_bytes} bytes");
     }

@@ -10,7 +10,7 @@ use handoff_mempool::FlowTuning;
 use handoff_types::limits::MAX_PAYLOAD_BYTES;
 use handoff_types::{
     Block, Epoch, Payload, PublicKey, ReconfigurationCommand, Round, SharedPayload, ValidatorIndex,
-    compute_transfer_time, encode, get_encoded_size,
+    compute_transfer_time, get_encoded_size,
 };
 
 use super::Replica;
@@ -209,7 +209,7 @@ fn select_whole_delivery(
     if payload_bytes <= max_plain_bytes && payload_bytes * copy_count <= tuning.max_inline_bytes {
         return Ok(Delivery::Inline(payload.clone()));
     }
-    let compressed = compressed.unwrap_or_else(|| compress_payload(&encode(payload)));
+    let compressed = compressed.unwrap_or_else(|| compress_payload(&payload.encode_payload()));
     let is_small = compressed.len() <= MAX_RELAYED_INLINE_BYTES
         && compressed.len() * copy_count <= tuning.max_compressed_bytes;
     if is_relayed && is_small { Ok(Delivery::Compressed(compressed)) } else { Err(compressed) }
