@@ -15,3 +15,5 @@ the term that it could have wasted as the leader. A leader policy that lets the 
 
 **Seed 4271** of `79cf726` probably shows that remainder. A generative adversary is a candidate, and two voters complain with `OutOfTurn` about an honest handover. The view change took 0.25 s.
 I read the complaints and the proposals, and not the pongs. It was the only such failure in that day's searches, and 2,000 fresh seeds from 88,100,000 had none.
+
+The next change of the block sizes moved that seed off the fault. So the expected failure is now scripted: the candidate sends nothing to one of four validators.

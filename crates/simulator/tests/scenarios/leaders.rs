@@ -304,6 +304,27 @@ fn submissions_are_accepted_while_the_timeouts_adapt_to_a_slow_disk() {
     }
 }
 
+/// The candidate answers the voters, and is silent toward one leader, which thus passes over it.
+#[test]
+#[should_panic(expected = "expected no timeout under honest leaders")]
+fn a_byzantine_candidate_causes_no_timeout_under_an_honest_leader() {
+    let mut config = Config::with_default_parameters(1, vec![1; 4]);
+    config.chain.epoch_duration_ms = HOUR_MS as u64;
+    let mut simulation = start_configured_network(config).unwrap();
+    let count_timeouts = |simulation: &Simulation| simulation.get_status(2).unwrap().timeout_count;
+    let initial_count = count_timeouts(&simulation);
+    simulation
+        .set_filter(|packet| drop_if((packet.sender, packet.recipient) == (BYZANTINE_NODE, 1)));
+    for _ in 0..40 {
+        simulation.run_for(10 * SECOND).unwrap();
+        assert_eq!(
+            count_timeouts(&simulation),
+            initial_count,
+            "expected no timeout under honest leaders"
+        );
+    }
+}
+
 #[test]
 fn the_backoff_covers_a_slow_disk_that_no_ping_reveals() -> Outcome {
     let hung_disk = Fault::SlowActor { actor_id: ActorId::Journal, max_delay: INDEFINITELY };

@@ -37,13 +37,6 @@ fn a_leader_skips_no_candidate_whose_fault_its_voters_cannot_see() -> Outcome {
     run_seed(569, None).map(drop)
 }
 
-/// In this seed, a candidate is Byzantine, and two voters dispute an honest leader's handover.
-#[test]
-#[should_panic(expected = "expected no timeout under honest leaders")]
-fn a_byzantine_candidate_causes_no_timeout_under_an_honest_leader() {
-    run_seed(4271, None).unwrap();
-}
-
 #[test]
 fn a_seed_determines_every_message() {
     for seeds in [[20, 20, 22], [21, 21, 23]] {
