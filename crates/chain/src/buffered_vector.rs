@@ -118,12 +118,15 @@ impl<V: PersistentVector> Buffered<V> {
 
     /// Passes each existing item of `indices` to `visit`, in any order, with overlapping cache misses.
     pub fn visit_items(&self, mut indices: Vec<usize>, mut visit: impl FnMut(usize, &V::Item)) {
-        let changes = self.log.changes.read();
+        let (changes, mut changed) = (self.log.changes.read(), Vec::with_capacity(indices.len()));
         indices.retain(|index| {
             let item = changes.find_item(*index, self.batch_count);
-            item.inspect(|item| visit(*index, item)).is_none()
+            item.inspect(|item| changed.push((*index, *item))).is_none()
         });
+        // This loop has no branch that depends on an item.
+        let changed = Vec::from_iter(changed.iter().map(|(index, item)| (*index, (*item).clone())));
         drop(changes);
+        changed.iter().for_each(|(index, item)| visit(*index, item));
         indices.retain(|index| *index < self.log.base.get_length());
         self.log.base.visit_items(&indices, visit);
     }
@@ -160,8 +163,10 @@ impl<V: PersistentVector> Buffered<V> {
 
     fn adopt_applied_prefix(&mut self) {
         let Some((vector, batches)) = self.find_applied_prefix() else { return };
+        let expected_count = self.log.changes.read().newest.len();
         (self.log, self.batch_count) = (Self::from(vector).log, batches.len());
         let mut changes = self.log.changes.write();
+        changes.newest.reserve(expected_count);
         batches.into_iter().for_each(|batch| changes.append_batch(batch));
     }
 

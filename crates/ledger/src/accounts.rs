@@ -9,16 +9,18 @@ use std::sync::Arc;
 
 use handoff_chain::{BalanceTable, BufferedTable, HashIndex};
 use handoff_types::{AccountId, Amount, Rejection};
-use hashbrown::HashMap;
 use parking_lot::RwLock;
+
+use crate::balance_cache::BalanceCache;
 
 #[derive(Clone)]
 pub struct Accounts {
     balances: BufferedTable,
     index: Arc<RwLock<HashIndex>>,
-    /// The item index and the current balance of existing accounts. It is empty between blocks, and
-    /// each block has a new hash seed.
-    cache: HashMap<AccountId, (usize, Amount)>,
+    /// It has only existing accounts, and is empty between blocks.
+    cache: BalanceCache,
+    /// The number of accounts that the last block with any has used.
+    previous_cached_count: usize,
     /// It includes the accounts that are only in the cache.
     account_count: usize,
 }
@@ -33,7 +35,13 @@ impl Accounts {
         };
         let iter_keys = |start| balances.iter_accounts_from(start).map(|account| &account.0);
         index.write().insert_items(indexed_count..account_count, iter_keys);
-        Self { balances: balances.into(), index, cache: HashMap::new(), account_count }
+        Self {
+            balances: balances.into(),
+            index,
+            cache: BalanceCache::default(),
+            previous_cached_count: 0,
+            account_count,
+        }
     }
 
     /// Fails with the first account that `balances` list twice.
@@ -55,7 +63,7 @@ impl Accounts {
     }
 
     pub fn find_account(&self, account: &AccountId) -> Option<(usize, Amount)> {
-        self.cache.get(account).copied().or_else(|| self.find_stored_account(account))
+        self.cache.find_account(account).or_else(|| self.find_stored_account(account))
     }
 
     fn find_stored_account(&self, account: &AccountId) -> Option<(usize, Amount)> {
@@ -67,18 +75,21 @@ impl Accounts {
 
     /// Loads `accounts` into the cache, with overlapping memory accesses.
     pub fn prefetch_accounts<'a>(&mut self, accounts: impl Iterator<Item = &'a AccountId>) {
-        let missing = accounts.filter(|account| !self.cache.contains_key(*account));
+        if self.cache.is_empty() {
+            self.cache = BalanceCache::with_capacity(self.previous_cached_count * 9 / 8);
+        }
+        let missing = accounts.filter(|account| self.cache.find_account(account).is_none());
         let indices = self.index.read().list_candidates(missing.map(|account| &account.0));
-        self.cache.reserve(indices.len());
-        self.balances.visit_items(indices, |item_index, (account, balance)| {
-            self.cache.entry(*account).or_insert((item_index, *balance));
-        });
+        self.balances
+            .visit_items(indices, |item_index, row| _ = self.cache.insert_row((item_index, *row)));
     }
 
     pub fn flush_cache(&mut self) {
-        let cached = std::mem::take(&mut self.cache).into_iter();
-        let items = cached.map(|(account, (item_index, balance))| (item_index, (account, balance)));
-        self.balances.write_batch(items.collect());
+        let rows = std::mem::take(&mut self.cache).into_rows();
+        if !rows.is_empty() {
+            self.previous_cached_count = rows.len();
+        }
+        self.balances.write_batch(rows.into());
     }
 
     /// Applies `update` to the cached balance. Returns `None` if `account` does not exist.
@@ -87,11 +98,11 @@ impl Accounts {
         account: &AccountId,
         update: impl FnOnce(&mut u128) -> R,
     ) -> Option<R> {
-        if let Some((_, balance)) = self.cache.get_mut(account) {
+        if let Some(balance) = self.cache.find_balance_mut(account) {
             return Some(update(&mut balance.0));
         }
-        let stored = self.find_stored_account(account)?;
-        Some(update(&mut self.cache.entry(*account).or_insert(stored).1.0))
+        let (item_index, balance) = self.find_stored_account(account)?;
+        Some(update(&mut self.cache.insert_row((item_index, (*account, balance))).0))
     }
 
     pub fn has_account(&self, account: &AccountId) -> bool {
@@ -111,7 +122,7 @@ impl Accounts {
     pub fn credit_account(&mut self, account: &AccountId, amount: Amount) {
         if self.update_balance(account, |balance| *balance += amount.0).is_none() {
             self.index.write().insert_item(&account.0, self.account_count);
-            self.cache.insert(*account, (self.account_count, amount));
+            self.cache.insert_row((self.account_count, (*account, amount)));
             self.account_count += 1;
         }
     }

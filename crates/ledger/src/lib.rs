@@ -1,6 +1,7 @@
 //! The application of the `handoff` node: the staking module with accounts and fees. `docs/ledger.md` describes its rules.
 
 mod accounts;
+mod balance_cache;
 mod fees;
 mod growth;
 mod history;
