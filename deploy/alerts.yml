@@ -1,4 +1,4 @@
-# Prometheus alerting rules for nodes that are scraped as the job "handoff".
+# Prometheus alerting rules for nodes that are scraped as the job "handoff", and for their remote signers.
 # An alert about the chain or one of its validators omits `instance`, so it fires once for all nodes.
 groups:
   - name: handoff
@@ -134,6 +134,19 @@ groups:
         annotations:
           summary: The remote signer keeps refusing requests, as it does for a second or a compromised node
           runbook: docs/runbook.md#a-remote-signer-fails
+      - alert: HandoffFailover
+        expr: increase(handoff_signer_lease_changes_total[10m]) > 0 and max_over_time(handoff_signer_standby_nodes[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The signer has given its lease to another node
+          runbook: docs/runbook.md#replace-a-validators-machine
+      - alert: HandoffStandbyMissing
+        expr: handoff_signer_standby_nodes == 0 and max_over_time(handoff_signer_standby_nodes[1d]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The signer had a standby within the last day, and none follows the chain now
+          runbook: docs/keys.md#standby-nodes
       - alert: HandoffConflictingVotes
         expr: increase(handoff_conflicting_votes_total[2h]) > 0
         labels: { severity: critical }

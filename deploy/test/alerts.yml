@@ -220,3 +220,26 @@ tests:
             exp_annotations:
               summary: The validator's registered address does not lead to it
               runbook: docs/runbook.md#an-unreachable-address
+
+  - name: A standby takes over, and the replaced node stays down
+    interval: 1m
+    input_series:
+      - { series: handoff_signer_lease_changes_total, values: 1x10 2x20 }
+      - { series: handoff_signer_standby_nodes, values: 1x10 0x20 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: HandoffFailover }
+      - eval_time: 12m
+        alertname: HandoffFailover
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The signer has given its lease to another node
+              runbook: docs/runbook.md#replace-a-validators-machine
+      - { eval_time: 15m, alertname: HandoffStandbyMissing }
+      - eval_time: 25m
+        alertname: HandoffStandbyMissing
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The signer had a standby within the last day, and none follows the chain now
+              runbook: docs/keys.md#standby-nodes

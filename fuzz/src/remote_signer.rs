@@ -70,6 +70,7 @@ fn check_request(request: Request) {
                 check_signed_vote(&request);
             }
         }
+        Request::Failover(_) => {}
         Request::Dkg(request) => {
             for key in [&fixture.genesis_key, next_key] {
                 service.answer_dkg_request(key.build_load_request()).unwrap();

@@ -114,6 +114,9 @@ pub struct Status {
 
     /// This node's validator in `local_epoch`. `null` on a non-voting node.
     pub validator: Option<AccountId>,
+    /// Whether another node holds the lease of this node's remote signer, and so runs its validator.
+    #[serde(default)]
+    pub is_standby: bool,
     /// Whether the frozen next set names this node.
     pub is_next_validator: bool,
     /// Whether this node is ready, no current, frozen or pending set names it or a validator whose

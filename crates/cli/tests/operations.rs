@@ -167,10 +167,14 @@ fn documented_commands_run_a_network_from_ceremony_to_receipt() {
     let words = alerts.split(|character: char| !character.is_alphanumeric() && character != '_');
     // These have series only during an incident, where `api/diagnosis.rs` reads them.
     let incident_metrics = ["handoff_missing_validator_stake", "handoff_late_validator_stake"];
-    // These need a remote signer, and `api/remote_signer.rs` reads them.
-    let words = words.filter(|it| {
-        !["handoff_signer_is_connected", "handoff_signer_refusals_total"].contains(it)
-    });
+    // These need a remote signer, and `api/remote_signer.rs` and `api/standby.rs` read them.
+    let signer_metrics = [
+        "handoff_signer_is_connected",
+        "handoff_signer_refusals_total",
+        "handoff_signer_lease_changes_total",
+        "handoff_signer_standby_nodes",
+    ];
+    let words = words.filter(|name| !signer_metrics.contains(name));
     // These need an object store, and `api/stores.rs` reads them.
     let words = words.filter(|name| {
         !["handoff_store_has_error", "handoff_store_damaged_entries"].contains(name)

@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use handoff_node::files::{Config, WitnessFiles};
+use handoff_node::files::{Config, RemoteSignerConfig, WitnessFiles, WriteMode};
 use handoff_types::{Epoch, Hash, Position};
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -42,6 +42,7 @@ pub struct LocalNode {
     /// See [`LocalCluster::add_signer`].
     pub signer: OnceLock<LocalSigner>,
     addresses: (SocketAddr, SocketAddr),
+    executable: Mutex<Option<PathBuf>>,
     /// `None` while the cluster has stopped the node.
     process: Mutex<Option<Arc<Process>>>,
     /// Of the node's earlier processes.
@@ -57,8 +58,23 @@ impl LocalNode {
         self.process.lock().clone()
     }
 
+    /// Makes later starts run `executable` instead of the cluster's program. `None` undoes that.
+    pub fn set_executable(&self, executable: Option<PathBuf>) {
+        *self.executable.lock() = executable;
+    }
+
+    pub fn get_executable(&self) -> Option<PathBuf> {
+        self.executable.lock().clone()
+    }
+
     pub async fn start_process(&self) -> Result<Arc<Process>> {
-        let process = Arc::new(Process::spawn(&self.command, &self.get_log_path()).await?);
+        let mut command = self.command.clone();
+        if let (Some(executable), [.., program, _, _, _]) =
+            (self.get_executable(), &mut command[..])
+        {
+            *program = executable.to_str().context("the executable's path is not UTF-8")?.into();
+        }
+        let process = Arc::new(Process::spawn(&command, &self.get_log_path()).await?);
         *self.process.lock() = Some(process.clone());
         Ok(process)
     }
@@ -102,6 +118,7 @@ struct State {
     vacant_seeds: Vec<SocketAddr>,
     next_index: usize,
     retired_usage: Usage,
+    joiner_executable: Option<PathBuf>,
 }
 
 /// Dropping it kills every node that nothing else refers to.
@@ -199,11 +216,17 @@ impl LocalCluster {
             retirement_lock: Arc::default(),
             signer: OnceLock::new(),
             addresses,
+            executable: Mutex::new(self.state.lock().joiner_executable.clone()),
             process: Mutex::default(),
             past_usage: Mutex::default(),
         });
         self.state.lock().nodes.insert(index, local.clone());
         Ok(local)
+    }
+
+    /// Applies [`LocalNode::set_executable`] to each node that is created from now on.
+    pub fn set_joiner_executable(&self, executable: PathBuf) {
+        self.state.lock().joiner_executable = Some(executable);
     }
 
     /// Moves the keys of a node that has not started to a remote signer, which starts with the nodes.
@@ -213,6 +236,25 @@ impl LocalCluster {
         let signer = LocalSigner::create(&local.directory, address, &self.program)?;
         local.node.membership.lock().is_pinned = true;
         Ok(local.signer.get_or_init(|| signer))
+    }
+
+    /// Writes the files of another node for the signer of `primary`. It has an empty data directory
+    /// and no key, and is not started.
+    pub fn add_standby(&self, primary: &LocalNode) -> Result<Arc<LocalNode>> {
+        let signer = primary.signer.get().context("the primary has no signer")?;
+        let (index, addresses) = self.allocate_joiner()?;
+        let standby = self.create_node(index, addresses)?;
+        let path = standby.directory.join(CONFIG_FILE);
+        let mut config = Config::read(&path)?;
+        std::fs::remove_file(&config.key_file)?;
+        std::fs::remove_dir_all(&config.data_directory)?;
+        let connection_key_file = Config::read(&signer.directory.join(CONFIG_FILE))?
+            .get_signer_config()
+            .connection_key_file;
+        config.remote_signer =
+            Some(RemoteSignerConfig { address: signer.address.to_string(), connection_key_file });
+        config.write(&path, WriteMode::Replace)?;
+        Ok(standby)
     }
 
     /// Deletes the witness of a stopped node's first key, as a power loss of its machine would.

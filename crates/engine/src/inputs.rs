@@ -21,7 +21,7 @@ use crate::{
     VerifiedBatches, WitnessUpdate,
 };
 
-/// The inputs of the replica. A runner creates the first six variants.
+/// The inputs of the replica. A runner creates the first seven variants.
 pub enum ReplicaInput {
     Message {
         peer: Peer,
@@ -33,6 +33,8 @@ pub enum ReplicaInput {
     },
     /// The key file changed.
     Keyring(Keyring),
+    /// This node has obtained a remote signer's lease, which another host may have held.
+    Failover(Box<crate::Failover>),
     /// These keys in the key file were generated for this data directory.
     GeneratedKeys(Vec<PublicKey>),
     /// The operator has stated that the safety record is current.

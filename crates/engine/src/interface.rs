@@ -269,6 +269,8 @@ pub struct Options {
     pub max_unwitnessed_downtime_ms: u64,
     /// The node never votes, so it discards what the data directory records about a validator.
     pub is_observer: bool,
+    /// Another host runs the validator, so the keyring may lack the keys that the record covers.
+    pub is_standby: bool,
     /// Transactions of this node's clients that await their commit.
     pub max_pending_transactions: usize,
     /// Keep at least this many log entries and delete older ones. `None` keeps everything.
@@ -305,6 +307,7 @@ impl Default for Options {
             signer_progress: None,
             max_unwitnessed_downtime_ms: 0,
             is_observer: false,
+            is_standby: false,
             max_pending_transactions: 20_000,
             retained_log_entries: None,
             archives: Archives::SeedsOrValidators(Vec::new()),

@@ -84,7 +84,9 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
         suspend_voting(&storage, &mut record)?;
         storage.write_validator_record(None)?;
     }
-    refuse_missing_key(&record, &setup.keyring, ledger.get_view(), setup.genesis)?;
+    if !setup.options.is_standby {
+        refuse_missing_key(&record, &setup.keyring, ledger.get_view(), setup.genesis)?;
+    }
     let lineage = read_lineage(&storage, &ledger)?;
     let verdict = (!is_record_lost && !setup.options.is_observer)
         .then(|| check_record(&record, &lineage, &setup.keyring, &setup.options));

@@ -1,12 +1,13 @@
 //! Exhaustive checks of small models of the protocol. `docs/safety.md` has the rules and their
 //! proofs, and `journal/measurements/model-check.md` has the bounds.
 //!
-//! `resume` and `freshness` drive the product's `ResumeMachine`, and the other models share no code
-//! with the product. They have four validators of equal stake, and over-approximate
+//! `resume` and `freshness` drive the product's `ResumeMachine`, and `failover` its merging of records.
+//! The other models share no code with the product. They have four validators of equal stake, and over-approximate
 //! the adversary: every leader is Byzantine, and so is the network. Each model has weakened variants,
 //! which the checker must refute.
 
 pub mod consensus;
+pub mod failover;
 pub mod floor_proofs;
 pub mod freshness;
 pub mod generations;

@@ -72,8 +72,8 @@ pub(crate) async fn dial_socket(
 }
 
 /// Tries each address of a name, each with its own timeout, and returns the successful one too.
-/// Returns `None` if all of them lead to a process with this node's keys. Among errors, a refusal
-/// takes precedence.
+/// Returns `None` if all of them lead to a process with this node's keys, or if any does and has
+/// `expected_identity`: the others may be standbys. Among errors, a refusal takes precedence.
 pub(crate) async fn dial_addresses(
     mesh: &Arc<Mesh>,
     address: &str,
@@ -81,10 +81,11 @@ pub(crate) async fn dial_addresses(
 ) -> io::Result<Option<(Session, SocketAddr)>> {
     let addresses = resolve_address(mesh, address).await?;
     let mut failure = addresses.is_empty().then(|| io::Error::other("the name has no address"));
+    let mut has_own_identity = false;
     for address in addresses.into_iter().take(MAX_ADDRESSES) {
         match dial_socket(mesh, address, expected_identity).await {
             Ok(Some(session)) => return Ok(Some((session, address))),
-            Ok(None) => {}
+            Ok(None) => has_own_identity = expected_identity.is_some(),
             Err(error) => {
                 let refusal =
                     failure.filter(|failure| failure.kind() == ErrorKind::PermissionDenied);
@@ -92,7 +93,7 @@ pub(crate) async fn dial_addresses(
             }
         }
     }
-    failure.map_or(Ok(None), Err)
+    failure.filter(|_| !has_own_identity).map_or(Ok(None), Err)
 }
 
 /// The cause of the last refusal by a target. It is published until the dialer ends.
@@ -233,7 +234,10 @@ pub(crate) async fn maintain_connection(mesh: Arc<Mesh>, target: Target) {
         // A connection that the peer dials meanwhile ends a long backoff, and its cause.
         let retry_at = Instant::now() + backoff * jitter_percent / 100;
         while Instant::now() < retry_at && find_connection(identity, seed).is_none() {
-            sleep(MAX_BACKOFF.min(retry_at - Instant::now())).await;
+            let delay = MAX_BACKOFF.min(retry_at - Instant::now());
+            if timeout(delay, mesh.keyring_change.notified()).await.is_ok() {
+                break;
+            }
         }
         backoff = MAX_BACKOFF.min(backoff * 2);
     }

@@ -24,7 +24,7 @@ use crate::handshake::{read_message, write_message};
 use crate::mesh::Mesh;
 use crate::reachability::ProbeRecord;
 
-const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The process that keeps running reports the other until it has missed this many probes.
 const MAX_MISSED_PROBES: u32 = 3;
 
@@ -69,6 +69,13 @@ impl DuplicateState {
 }
 
 impl Network {
+    /// Lets this node use the keys that another process has taken, since a remote signer has decided
+    /// between the two.
+    pub fn forget_duplicates(&self) {
+        let state = &mut *self.mesh.duplicates.lock();
+        (state.lost_identities, state.last_duplicate) = Default::default();
+    }
+
     /// Like [`Network::find_duplicate_process`], but it also returns one that has taken a key of
     /// `validators` from this node, which runs on with another key.
     pub fn find_duplicate_validator(&self, validators: &ValidatorSet) -> Option<DuplicateProcess> {
@@ -97,8 +104,9 @@ impl Mesh {
     }
 
     /// Dials the address at which a validator set lists one of this node's identities.
-    pub(crate) async fn probe_own_address(self: Arc<Self>, target: Target) {
+    pub(crate) async fn probe_own_address(self: Arc<Self>, target: Target, first_delay: Duration) {
         let record = ProbeRecord(&self, &target);
+        sleep(first_delay).await;
         loop {
             let started_at = Instant::now();
             let result = Box::pin(dial_addresses(&self, &target.address, target.identity)).await;

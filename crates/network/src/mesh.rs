@@ -10,6 +10,7 @@ use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -27,7 +28,7 @@ use crate::buffers::limit_buffers;
 use crate::connection::Connection;
 use crate::descriptors::ConnectionLimits;
 use crate::dialer::{MAX_CONCURRENT_DIALS, Target, maintain_connection};
-use crate::duplicates::DuplicateState;
+use crate::duplicates::{DuplicateState, PROBE_INTERVAL};
 use crate::framing::Stream;
 use crate::handshake::Session;
 use crate::handshake_thread::HandshakeThread;
@@ -136,6 +137,8 @@ pub(crate) struct Mesh {
     pub(crate) reachability: Mutex<ReachabilityState>,
     /// Notified when another process takes one of this node's keys.
     pub(crate) key_loss: Notify,
+    /// Notified when the keyring changes, which may lift the refusal of this node as an observer.
+    pub(crate) keyring_change: Notify,
     /// Cancelled once this node has probed its own address, or knows that it has none.
     pub(crate) has_probed: CancellationToken,
     table: Mutex<Table>,
@@ -178,6 +181,7 @@ impl Mesh {
             duplicates: Mutex::new(DuplicateState::new(instance_id)),
             reachability: Mutex::default(),
             key_loss: Notify::new(),
+            keyring_change: Notify::new(),
             has_probed: CancellationToken::new(),
             table: Mutex::default(),
         })
@@ -451,7 +455,7 @@ impl Mesh {
         for address in self.settings.seeds.iter().cloned() {
             tokio::spawn(maintain_connection(self.clone(), Target { address, identity: None }));
         }
-        let mut dialers = HashMap::new();
+        let (mut dialers, mut listed_peers) = (HashMap::new(), None);
         while let Some(command) = commands.recv().await {
             match command {
                 Command::Send { recipients, channel, message, _permit } => {
@@ -463,14 +467,24 @@ impl Mesh {
                         }
                     }
                 }
-                Command::SetPeers(peers) => self.set_peers(peers, &mut dialers),
+                Command::SetPeers(peers) => {
+                    listed_peers = Some(peers.clone());
+                    self.set_peers(peers, &mut dialers, Duration::ZERO)
+                }
                 Command::SetKeyring { keyring, lease_number } => {
                     for Slot { connection, .. } in &self.table.lock().slots {
                         connection.send_identities(&keyring, lease_number);
                     }
-                    self.lease_number.store(lease_number, Release);
+                    let previous_number = self.lease_number.swap(lease_number, Release);
                     self.relay.post_input(RelayInput::Keyring(keyring.clone()));
                     self.keyring.store(Arc::new(keyring));
+                    if let Some(peers) =
+                        listed_peers.clone().filter(|_| previous_number != lease_number)
+                    {
+                        // The previous holder of the lease gets time to give up the keys.
+                        self.set_peers(peers, &mut dialers, PROBE_INTERVAL);
+                        self.keyring_change.notify_waiters();
+                    }
                 }
             }
         }
@@ -481,6 +495,7 @@ impl Mesh {
         self: &Arc<Self>,
         mut peers: Vec<(PublicKey, String)>,
         dialers: &mut HashMap<(Target, bool), JoinHandle<()>>,
+        first_probe_delay: Duration,
     ) {
         let mut listed_addresses = HashMap::<_, Vec<_>>::new();
         for (identity, address) in &peers {
@@ -505,7 +520,9 @@ impl Mesh {
                 (Target { address, identity: Some(identity) }, keyring.has_identity(&identity));
             dialers.entry(key).or_insert_with_key(|key @ (target, is_own)| {
                 let start = || match is_own {
-                    true => tokio::spawn(self.clone().probe_own_address(target.clone())),
+                    true => tokio::spawn(
+                        self.clone().probe_own_address(target.clone(), first_probe_delay),
+                    ),
                     false => tokio::spawn(maintain_connection(self.clone(), target.clone())),
                 };
                 obsolete_dialers.remove(key).unwrap_or_else(start)
@@ -517,8 +534,6 @@ impl Mesh {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use handoff_types::ChainId;
 
     use super::*;

@@ -117,6 +117,11 @@ fn find_unique_address(members: &[&Validator], account: AccountId) -> Option<Str
 }
 
 impl Node {
+    /// Whether another node holds the lease of this node's remote signer.
+    pub(crate) fn is_standby(&self) -> bool {
+        self.signer.as_ref().is_some_and(|signer| signer.is_standby())
+    }
+
     fn has_identity(&self, member: &MemberIdentity) -> bool {
         self.latest.identities.borrow().contains(&member.identity_key)
     }
@@ -127,7 +132,7 @@ impl Node {
 
     /// Whether a current, frozen or pending set names this node, or the validator that it ran.
     pub(crate) fn is_in_any_set(&self, replica: &ReplicaStatus) -> bool {
-        if replica.own_index.is_some() {
+        if replica.own_index.is_some() || self.is_standby() {
             return true;
         }
         let record = self.latest.findings.borrow().validator.clone();
@@ -186,7 +191,7 @@ impl Node {
             .or(has_failed.then_some(HealthFault::Failed))
             .or(key_file_error.map(HealthFault::KeyFile))
             .or_else(|| self.signer.as_ref()?.get_status().fault.map(HealthFault::Signer))
-            .or_else(|| self.find_missing_key(replica, &validator?))
+            .or_else(|| self.find_missing_key(replica, &validator.filter(|_| !self.is_standby())?))
             .or(has_invalid_shares.then_some(HealthFault::InvalidShares))
             .or(stalled_component.map(HealthFault::Stalled))
             .or_else(|| self.find_second_validator(replica).map(HealthFault::SecondValidator))

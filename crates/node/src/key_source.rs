@@ -1,16 +1,15 @@
 //! Where a node's keys come from: its key file, or a remote signer.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use handoff_chain::Snapshot;
 use handoff_engine::ReplicaInput;
-use handoff_network::bind_listener;
-use handoff_remote_signer::{Credentials, NodeLink, RemoteSigner, fetch_status, seal_signer};
+use handoff_network::{Presence, bind_listener};
+use handoff_remote_signer::protocol::NodeProgress;
+use handoff_remote_signer::{Credentials, LeaseState, NodeLink, RemoteSigner, seal_signer};
 use handoff_signer::{Keyring, Seal};
 use handoff_types::{Epoch, EpochSummary, Genesis, Hash, PublicKey};
-use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::watch;
 
 use crate::NodeError;
@@ -20,8 +19,10 @@ use crate::files::{
 };
 use crate::handle::{Node, NodeHandle};
 use crate::http::serve_without_keys;
+use crate::key_updates::NodeKeys;
 use crate::mailbox::Mailbox;
 use crate::runtime::describe_listen;
+use crate::signer_commands::{call_signer, fetch_signer_status, get_node_name};
 
 const SIGNER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -30,7 +31,7 @@ pub(crate) enum KeySource {
     Remote(watch::Receiver<Option<Keyring>>),
 }
 
-fn read_credentials(
+pub(crate) fn read_credentials(
     config: &Config,
     signer: &RemoteSignerConfig,
     genesis_hash: Hash,
@@ -57,12 +58,9 @@ pub(crate) fn read_keyring(config: &Config) -> Result<Keyring, NodeError> {
 
 /// Returns the identities of the node's keys, oldest first. A remote signer must be running.
 pub fn list_identities(config: &Config, genesis_hash: Hash) -> Result<Vec<PublicKey>, NodeError> {
-    let Some(signer) = &config.remote_signer else {
+    let Some(status) = fetch_signer_status(config, genesis_hash)? else {
         return Ok(read_keyring(config)?.iter_identities().collect());
     };
-    let status = fetch_status(&signer.address, &read_credentials(config, signer, genesis_hash)?);
-    let status =
-        status.map_err(|cause| NodeError::Signer { address: signer.address.clone(), cause })?;
     Ok(status.keys.iter().map(|keys| keys.identity_key).collect())
 }
 
@@ -75,14 +73,17 @@ pub fn seal_keys(
 ) -> Result<Vec<Seal>, NodeError> {
     VoteCounterFile::read_for_recovery(&config.get_vote_counter_file(), genesis_hash)?
         .write_seal()?;
-    let Some(signer) = &config.remote_signer else {
+    if config.remote_signer.is_none() {
         return Ok(read_keyring(config)?.sign_seals(&report_hash));
-    };
-    seal_signer(&signer.address, &read_credentials(config, signer, genesis_hash)?, report_hash)
-        .map_err(|cause| NodeError::Signer { address: signer.address.clone(), cause })
+    }
+    call_signer(config, genesis_hash, |address, credentials| {
+        seal_signer(address, credentials, report_hash)
+    })
 }
 
-async fn wait_for_keyring(receiver: &mut watch::Receiver<Option<Keyring>>) -> io::Result<Keyring> {
+pub(crate) async fn wait_for_keyring(
+    receiver: &mut watch::Receiver<Option<Keyring>>,
+) -> io::Result<Keyring> {
     receiver
         .changed()
         .await
@@ -95,15 +96,17 @@ impl KeySource {
     pub(crate) async fn open(
         config: &Config,
         genesis: &Genesis,
-    ) -> Result<(Self, Keyring, Option<RemoteSigner>), NodeError> {
+    ) -> Result<(Self, NodeKeys, Option<RemoteSigner>), NodeError> {
         let Some(signer) = &config.remote_signer else {
             refuse_signer_config(config)?;
             let (file, watcher) = KeyFileWatcher::open(config)?;
-            return Ok((Self::File(watcher), file.derive_keyring(), None));
+            let keys = NodeKeys::new(file.derive_keyring(), LeaseState::Undecided);
+            return Ok((Self::File(watcher), keys, None));
         };
         let credentials = read_credentials(config, signer, genesis.compute_hash())?;
         tracing::info!(address = signer.address, "waiting for the signer");
-        let signer = RemoteSigner::start(signer.address.clone(), credentials)?;
+        let signer =
+            RemoteSigner::start(signer.address.clone(), credentials, get_node_name(config))?;
         let mut receiver = signer.subscribe_keyring();
         let serve_api = async {
             // The port closes again while the state loads, so it opens only if the signer is down.
@@ -115,38 +118,31 @@ impl KeySource {
                 bind_listener(address).map_err(describe_listen("api_address", address))?;
             serve_without_keys(listener, genesis, &signer).await.map_err(NodeError::from)
         };
-        let keyring = tokio::select! {
-            result = wait_for_keyring(&mut receiver) => result?,
+        let wait_for_keys = async {
+            let (keyring, mut leases) =
+                (wait_for_keyring(&mut receiver).await?, signer.subscribe_lease());
+            let lease = leases.wait_for(|lease| !matches!(lease, LeaseState::Undecided)).await;
+            io::Result::Ok(NodeKeys::new(keyring, lease.map_err(io::Error::other)?.clone()))
+        };
+        let keys = tokio::select! {
+            result = wait_for_keys => result?,
             result = serve_api => match result? {},
         };
-        Ok((Self::Remote(receiver), keyring, Some(signer)))
+        Ok((Self::Remote(receiver), keys, Some(signer)))
     }
 
-    /// Returns only with an error. It applies the keys that no duplicate process has taken, unless
-    /// none is left.
-    pub(crate) async fn follow_keys(
+    /// Returns the later contents of the key file.
+    pub(crate) fn subscribe_keyrings(
         self,
         node: &NodeHandle,
-        mut keyring: Keyring,
-        mut apply_keyring: impl FnMut(Keyring),
-    ) -> io::Result<()> {
-        let mut receiver = match self {
-            Self::Remote(receiver) => receiver,
+    ) -> io::Result<watch::Receiver<Option<Keyring>>> {
+        match self {
+            Self::Remote(receiver) => Ok(receiver),
             Self::File(watcher) => {
                 let ((sender, receiver), node) = (watch::channel(None), node.clone());
                 let thread = std::thread::Builder::new().name("key-file".into());
                 thread.spawn(move || reload_keys(watcher, &node, &sender))?;
-                receiver
-            }
-        };
-        loop {
-            tokio::select! {
-                result = wait_for_keyring(&mut receiver) => keyring = result?,
-                () = node.network.wait_for_key_loss() => {}
-            }
-            let usable_keyring = node.network.exclude_lost_keys(&keyring);
-            if !usable_keyring.0.is_empty() {
-                apply_keyring(usable_keyring);
+                Ok(receiver)
             }
         }
     }
@@ -169,8 +165,8 @@ fn reload_keys(mut watcher: KeyFileWatcher, node: &Node, keyring: &watch::Sender
 /// What the client of a remote signer sees of its node.
 pub(crate) struct SignerHost {
     pub replica: Arc<Mailbox<ReplicaInput>>,
-    pub snapshot: watch::Receiver<Option<Snapshot>>,
-    pub vote_latency: Histogram,
+    /// The node owns the client.
+    pub node: Weak<Node>,
 }
 
 impl NodeLink for SignerHost {
@@ -179,10 +175,26 @@ impl NodeLink for SignerHost {
     }
 
     fn find_epoch_summary(&self, epoch: Epoch) -> Option<EpochSummary> {
-        self.snapshot.borrow().as_ref()?.get_epoch_summary(epoch).cloned()
+        self.node.upgrade()?.latest.snapshot.borrow().as_ref()?.get_epoch_summary(epoch).cloned()
     }
 
     fn record_vote_latency(&self, latency: Duration) {
-        self.vote_latency.observe(latency.as_secs_f64());
+        if let Some(node) = self.node.upgrade() {
+            node.metrics.signer_vote_latency.observe(latency.as_secs_f64());
+        }
+    }
+
+    fn get_progress(&self) -> Option<NodeProgress> {
+        let node = self.node.upgrade()?;
+        let status = node.latest.replica_status_copy.load_full()?;
+        let validators = status.view.get_validators();
+        let is_heard =
+            |identity| matches!(node.network.get_presence(&identity), Presence::Connected(_));
+        Some(NodeProgress {
+            has_peers: validators.get_members().len() == 1
+                || validators.iter_identities().any(is_heard),
+            generation_number: status.lineage.get_number(),
+            height: status.head.height,
+        })
     }
 }

@@ -197,6 +197,7 @@ impl Metrics {
             ("is_recovered", "1 if the recovery after the last start has ended", (status.recovery == RecoveryState::Recovered).into()),
             ("needs_confirmation", "1 if the stopped chain needs confirmations, and this validator awaits `handoff confirm-intact`", (status.recovery == RecoveryState::AwaitingNonceOrConfirmation && node.latest.diagnosis.borrow().lacks_confirmations()).into()),
             ("has_witness_error", "1 if this node cannot write its witness", node.witnesses.get_write_error().is_some().into()),
+            ("is_standby", "1 if another node holds the lease of this node's remote signer", node.is_standby().into()),
             ("is_validator", "1 if this node is in the set of its epoch", status.own_index.is_some().into()),
             ("validators", "Members of the set of this node's epoch", status.view.get_validators().get_members().len() as f64),
             ("peers", "Other validators of this node's epoch that it reaches", connected_validators.count() as f64),

@@ -131,7 +131,10 @@ pub fn check_start<A: Application>(
         && has_journal_file(&config.data_directory);
     let counter_file = check_local_files::<A>(config, &genesis, requires_balances)?;
     crate::stores::open_stores(config, &genesis)?;
-    let has_voted = counter_file.get_counter() != Default::default();
+    // A standby has no vote counter, but its signer has the validator's votes.
+    let signer = crate::fetch_signer_status(config, genesis.compute_hash())?;
+    let has_voted = counter_file.get_counter() != Default::default()
+        || signer.is_some_and(|status| status.progress != Default::default());
     if !is_restored && !has_voted {
         check_safety_record(&config.data_directory, &genesis, &identities)?;
     }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use handoff_chain::Application;
 use handoff_engine::{
     ActorId, ActorInput, Actors, BoxedActor, Engine, EngineError, MIN_CPU_BOUND_VALIDATOR_COUNT,
-    Options, ReplicaInput, Setup, open_engine, suspend_voting,
+    Options, Setup, open_engine, suspend_voting,
 };
 use handoff_ledger::Ledger;
 use handoff_network::{Network, Settings, bind_listener};
@@ -38,8 +38,8 @@ use crate::handle::{Clients, Latest, Node};
 use crate::health::{DirectoryMonitor, HealthMonitor};
 use crate::host::{Mailboxes, NodeHost};
 use crate::indexer::run_indexer;
-use crate::key_retention::retain_named_keys;
 use crate::key_source::{KeySource, SignerHost};
+use crate::key_updates::{KeyUpdater, NodeKeys};
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::participation::ParticipationStore;
@@ -143,7 +143,7 @@ pub fn run_application_node<A: Application>(
         let load = move || build_runtime()?.block_on(KeySource::open(&config, &genesis));
         signal_runtime.block_on(run_loader(&mut stop_signal, load))?
     };
-    let Some((key_source, keyring, signer)) = keys else { return Ok(()) };
+    let Some((key_source, node_keys, signer)) = keys else { return Ok(()) };
     let (counter_path, genesis_hash) = (config.get_vote_counter_file(), genesis.compute_hash());
     let load = move || Ok(VoteCounterFile::read(&counter_path, genesis_hash)?);
     let counter_file = signal_runtime.block_on(run_loader(&mut stop_signal, load))?;
@@ -156,7 +156,7 @@ pub fn run_application_node<A: Application>(
     }
     let (failures, mut first_failure) = mpsc::unbounded_channel();
     let engine = {
-        let (config, genesis, keyring) = (config.clone(), genesis.clone(), keyring.clone());
+        let (config, genesis, node_keys) = (config.clone(), genesis.clone(), node_keys.clone());
         let stores = stores.clone();
         let load = move || {
             // It yields to the nodes that share its cores.
@@ -166,7 +166,7 @@ pub fn run_application_node<A: Application>(
                 options,
                 (vote_counter, signer_progress),
                 &genesis,
-                &keyring,
+                &node_keys,
                 stores,
             )
         };
@@ -180,7 +180,7 @@ pub fn run_application_node<A: Application>(
     let api_listener = api_listener.map_err(describe_listen("api_address", config.api_address))?;
     let mailboxes = Mailboxes::default();
     let node = Arc::new(Node {
-        network: start_network(config, &genesis, &keyring, mailboxes.clone())?,
+        network: start_network(config, &genesis, &node_keys, mailboxes.clone())?,
         chain_id: genesis.spec.get_chain_id(),
         genesis_hash: genesis.compute_hash(),
         stored_log: stores
@@ -206,8 +206,7 @@ pub fn run_application_node<A: Application>(
     if let Some(signer) = &node.signer {
         signer.attach_node(SignerHost {
             replica: mailboxes.replica.clone(),
-            snapshot: node.latest.snapshot.subscribe(),
-            vote_latency: node.metrics.signer_vote_latency.clone(),
+            node: Arc::downgrade(&node),
         });
     }
     let (listen_address, api_address) =
@@ -215,7 +214,7 @@ pub fn run_application_node<A: Application>(
     tracing::info!(%listen_address, %api_address, version = env!("CARGO_PKG_VERSION"), "started");
 
     let Actors { replica, journal, archive, snapshots, keys, sync, verifier, executor, payload } =
-        (hooks.wrap_actors)(actors, &keyring);
+        (hooks.wrap_actors)(actors, &node_keys.active);
     let launcher =
         Launcher { node: &node, mailboxes: &mailboxes, failures: &failures, is_cpu_bound };
     keys_thread.start_task(launcher.build_task(keys, &mailboxes.keys));
@@ -227,9 +226,10 @@ pub fn run_application_node<A: Application>(
     launcher.spawn_actor(payload, &mailboxes.payload)?;
     launcher.spawn_actor(verifier, &mailboxes.verifier)?;
     let sync_thread = launcher.spawn_actor(sync, &mailboxes.sync)?;
-    publish_identities(&node, &keyring);
-    report_generated_keys(config, &keyring, &mailboxes);
-    let mut active_keyring = keyring;
+    let data_directory = &config.data_directory;
+    let key_updater =
+        KeyUpdater { node: &node, mailboxes: &mailboxes, data_directory, keys: node_keys };
+    key_updater.publish_first_keys();
     let ((counter_stop, stop_receiver), counter_node) = (std::sync::mpsc::channel(), node.clone());
     let (end_sender, counter_end) = std::sync::mpsc::channel::<Infallible>();
     spawn_thread("vote-counter".into(), &failures, move || {
@@ -274,22 +274,7 @@ pub fn run_application_node<A: Application>(
     })?;
 
     signal_runtime.block_on(async {
-        let reload = key_source.follow_keys(&node, active_keyring.clone(), |loaded| {
-            publish_identities(&node, &loaded);
-            let state = node
-                .latest
-                .replica_status
-                .borrow()
-                .as_ref()
-                .map(|it| it.head_state.take_snapshot());
-            let previous = node.network.exclude_lost_keys(&active_keyring);
-            let keyring = retain_named_keys(&previous, loaded, state.as_ref());
-            active_keyring = keyring.clone();
-            // The replica drops a lost key before any peer can reach it again.
-            mailboxes.replica.push(ReplicaInput::Keyring(keyring.clone()));
-            report_generated_keys(config, &keyring, &mailboxes);
-            node.network.set_keyring(keyring);
-        });
+        let reload = key_updater.follow_keys(key_source.subscribe_keyrings(&node)?);
         tokio::select! {
             Some(failure) = first_failure.recv() => {
                 node.latest.findings.send_modify(|findings| findings.has_failed = true);
@@ -345,19 +330,6 @@ fn write_vote_counters(
     Ok(())
 }
 
-fn report_generated_keys(config: &Config, keyring: &Keyring, mailboxes: &Mailboxes) {
-    match crate::files::retain_generated_keys(&config.data_directory, keyring) {
-        Ok(identities) => mailboxes.replica.push(ReplicaInput::GeneratedKeys(identities)),
-        Err(error) => {
-            tracing::error!(%error, "cannot use generated_keys/, so an added key waits for a nonce")
-        }
-    }
-}
-
-fn publish_identities(node: &Node, keyring: &Keyring) {
-    node.latest.identities.send_replace(keyring.iter_identities().collect());
-}
-
 pub(crate) fn describe_listen(
     name: &'static str,
     address: SocketAddr,
@@ -381,7 +353,7 @@ fn load_engine<A: Application>(
     StartOptions { is_restored, trusted_hash }: StartOptions,
     (vote_counter, signer_progress): ((Epoch, Round), Option<(Epoch, Round)>),
     genesis: &Genesis,
-    keyring: &Keyring,
+    keys: &NodeKeys,
     stores: Option<Arc<handoff_store::Stores>>,
 ) -> Result<(Engine, Arc<WitnessFiles>), NodeError> {
     tracing::info!(data_directory = %config.data_directory.display(), "loading the state");
@@ -396,7 +368,7 @@ fn load_engine<A: Application>(
     let own_cores = std::thread::available_parallelism().ok().filter(|_| !config.shared_cores);
     let own_core_count = own_cores.map_or(1, usize::from);
     let disk: Arc<dyn Disk> = Arc::new(OsDisk::open(&config.data_directory)?);
-    if let Some(warning) = crate::prune_full_disk::<A>(&disk, config, genesis, keyring)? {
+    if let Some(warning) = crate::prune_full_disk::<A>(&disk, config, genesis, &keys.active)? {
         tracing::warn!("{warning}");
     }
     let witnesses = Arc::new(WitnessFiles::open(config, genesis.compute_hash())?);
@@ -404,7 +376,7 @@ fn load_engine<A: Application>(
         disk,
         genesis,
         load_balances: &load_balances,
-        keyring: keyring.clone(),
+        keyring: keys.active.clone(),
         options: Options {
             versions: handoff_types::VersionRange::SUPPORTED,
             is_restored,
@@ -413,6 +385,7 @@ fn load_engine<A: Application>(
             signer_progress,
             max_unwitnessed_downtime_ms: config.max_unwitnessed_downtime_ms,
             is_observer: config.role == Role::Observer,
+            is_standby: keys.is_standby(),
             trusted_hash,
             has_shared_cores: config.shared_cores,
             // The other actors need about half of the cores at the highest load.
@@ -467,10 +440,11 @@ pub(crate) fn build_network_settings(
 fn start_network(
     config: &Config,
     genesis: &Genesis,
-    keyring: &Keyring,
+    keys: &NodeKeys,
     mailboxes: Mailboxes,
 ) -> Result<Network, NodeError> {
-    let settings = build_network_settings(config, genesis, keyring);
+    let settings = build_network_settings(config, genesis, &keys.active);
+    let settings = Settings { lease_number: keys.get_lease_number(), ..settings };
     let network = Network::start(settings, move |event| mailboxes.deliver_event(event));
     network.map_err(describe_listen("listen_address", config.listen_address))
 }

@@ -17,6 +17,8 @@ use crate::files::{
     Config, ConnectionKeyFile, FileError, KEY_FILE_POLL_INTERVAL, KeyFileWatcher, Seed,
     create_signer_record, get_signer_marker_directory, read_genesis, retain_markers,
 };
+use crate::http::serve_signer_metrics;
+use crate::runtime::describe_listen;
 
 /// Creates the signer's record, and its connection key unless that exists. Fails if the record exists.
 ///
@@ -87,6 +89,16 @@ pub fn run_signer(config: &Config) -> Result<(), NodeError> {
     let reloaded_service = service.clone();
     let reloader = std::thread::Builder::new().name("key-file".into());
     reloader.spawn(move || reload_keys(watcher, &reloaded_service, &marker_directory))?;
+
+    if let Some(address) = signer.metrics_address {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let listener = runtime.block_on(async { bind_listener(address) });
+        let listener = listener.map_err(describe_listen("signer.metrics_address", address))?;
+        let serve = serve_signer_metrics(listener, service.clone());
+        std::thread::Builder::new()
+            .name("metrics".into())
+            .spawn(move || runtime.block_on(serve))?;
+    }
 
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {

@@ -17,7 +17,7 @@ use handoff_node::files::{
     is_generated_key, propagate_owner, read_application_genesis, read_balances, read_json,
     reset_witnesses, write_json,
 };
-use handoff_node::{list_identities, seal_keys};
+use handoff_node::{fetch_signer_status, list_identities, seal_keys};
 use handoff_resume::{RecordVersion, WitnessVerdict, compare_witnesses};
 use handoff_storage::{JournalRecord, OsDisk, Recovered, Storage, StorageError};
 use handoff_types::{
@@ -234,7 +234,7 @@ impl StoppedNode {
         Ok(report)
     }
 
-    /// Fails if the vote counter or a witness shows that the data directory lacks a write.
+    /// Fails if the vote counter, a witness or the signer shows that the data directory lacks a write.
     fn check_intact(&self, report: &Report) -> Result<(), RecoveryError> {
         let files = WitnessFiles::open(&self.config, report.genesis_hash)?;
         let witnesses: Vec<_> =
@@ -242,7 +242,11 @@ impl StoppedNode {
         let record = self.recovered.safety.clone().unwrap_or_default();
         let version = RecordVersion::new(&record, report.state.lineage.get_number());
         let is_rolled_back = compare_witnesses(version, &witnesses) == WitnessVerdict::RolledBack;
+        let is_replaced = fetch_signer_status(&self.config, report.genesis_hash)?
+            .is_some_and(|signer| signer.has_standby && signer.progress > record.get_progress());
         let reason = (report.state.find_rollback_reason())
+            .or(is_replaced
+                .then_some("the signer has later votes, which another node may have sent"))
             .or(is_rolled_back.then_some("the key's witness shows a rollback"));
         reason.map_or(Ok(()), |reason| Err(RecoveryError::NotIntact { reason }))
     }

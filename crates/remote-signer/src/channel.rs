@@ -1,8 +1,8 @@
 //! The connection between a node and its signer: TLS 1.3, mutual authentication and framing.
 //!
 //! Both ends hold the same connection key, and sign the TLS channel binding and their role with it.
-//! The node sends a `u16` protocol version and a [`Hello`]. The signer answers with its version and
-//! its own `Hello`, or with the reason for a refusal.
+//! The node sends its [`Program`] and a [`Hello`]. The signer answers with its `Program`, and with its
+//! own `Hello` or the reason for a refusal. No version may change the hello.
 
 use std::io;
 use std::net::SocketAddr;
@@ -10,14 +10,13 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{Signature, SigningKey};
+use handoff_network::Program;
 use handoff_network::tls::{create_endpoints, export_channel_binding};
-use handoff_types::{Domain, Hash, decode, encode_into, get_encoded_size};
+use handoff_types::{Domain, Hash, VersionRange, decode, encode_into, get_encoded_size};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use zeroize::Zeroizing;
-
-use crate::protocol::PROTOCOL_VERSION;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_HELLO_BYTES: usize = 512;
@@ -34,6 +33,7 @@ struct Hello {
 pub struct Credentials {
     connection_key: SigningKey,
     genesis_hash: Hash,
+    program: Program,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -66,32 +66,32 @@ fn check_length(length: usize, max_bytes: usize) -> io::Result<usize> {
     (length <= max_bytes).then_some(length).ok_or_else(|| io::Error::other(describe()))
 }
 
-/// Returns the body and its size in bytes.
-pub(crate) async fn read_frame<T: BorshDeserialize>(
+async fn read_frame(
     reader: &mut (impl AsyncRead + Unpin),
     max_bytes: usize,
-) -> io::Result<(T, usize)> {
+) -> io::Result<Zeroizing<Vec<u8>>> {
     let length = reader.read_u32_le().await.map_err(|error| match error.kind() {
         io::ErrorKind::UnexpectedEof => io::Error::other("the other end closed the connection"),
         _ => error,
     })?;
     let mut bytes = Zeroizing::new(vec![0; check_length(length as usize, max_bytes)?]);
     reader.read_exact(&mut bytes).await?;
-    Ok((decode(&bytes).map_err(io::Error::other)?, bytes.len()))
+    Ok(bytes)
 }
 
-async fn write_hello(stream: &mut Stream, hello: &impl BorshSerialize) -> io::Result<()> {
-    stream.write_u16_le(PROTOCOL_VERSION).await?;
-    write_frame(stream, hello, MAX_HELLO_BYTES).await
-}
-
-async fn read_hello<T: BorshDeserialize>(stream: &mut Stream) -> io::Result<T> {
-    let version = stream.read_u16_le().await?;
-    if version != PROTOCOL_VERSION {
-        let message = format!("expected signer protocol version {PROTOCOL_VERSION}, got {version}");
-        return Err(io::Error::other(message));
+/// Returns the request id, the body and the frame's size in bytes. The body is `None` if only a later
+/// protocol version defines it.
+pub(crate) async fn read_message<T: BorshDeserialize>(
+    reader: &mut (impl AsyncRead + Unpin),
+    max_bytes: usize,
+) -> io::Result<(u64, Option<T>, usize)> {
+    let frame = read_frame(reader, max_bytes).await?;
+    let mut body = &frame[..];
+    let request_id = u64::deserialize(&mut body)?;
+    match decode(body) {
+        Err(error) if !error.is_unknown_tag() => Err(io::Error::other(error)),
+        result => Ok((request_id, result.ok(), frame.len())),
     }
-    Ok(read_frame(stream, MAX_HELLO_BYTES).await?.0)
 }
 
 /// The role stops one end from reflecting the other's proof.
@@ -102,7 +102,33 @@ fn encode_proof_message(stream: &Stream, is_signer: bool) -> io::Result<Vec<u8>>
 impl Credentials {
     pub fn new(connection_key: SigningKey, genesis_hash: Hash) -> io::Result<Self> {
         let (connector, acceptor) = create_endpoints()?;
-        Ok(Self { connection_key, genesis_hash, connector, acceptor })
+        let program = Program::new(VersionRange::SUPPORTED);
+        Ok(Self { connection_key, genesis_hash, program, connector, acceptor })
+    }
+
+    /// Makes this end state `versions` instead of this program's.
+    pub fn with_versions(self, versions: VersionRange) -> Self {
+        Self { program: Program::new(versions), ..self }
+    }
+
+    async fn write_hello(
+        &self,
+        stream: &mut Stream,
+        hello: &impl BorshSerialize,
+    ) -> io::Result<()> {
+        stream.write_all(&self.program.encode_header()).await?;
+        write_frame(stream, hello, MAX_HELLO_BYTES).await
+    }
+
+    async fn read_hello<T: BorshDeserialize>(
+        &self,
+        stream: &mut Stream,
+    ) -> io::Result<(Program, T)> {
+        let program = Program::read_header(stream).await?;
+        // Unread bytes would turn the close after a refusal into a reset, which can discard that refusal.
+        let frame = read_frame(stream, MAX_HELLO_BYTES).await?;
+        self.program.negotiate_version(program)?;
+        Ok((program, decode(&frame).map_err(io::Error::other)?))
     }
 
     fn create_hello(&self, stream: &Stream, is_signer: bool) -> io::Result<Hello> {
@@ -124,8 +150,8 @@ impl Credentials {
         Ok(())
     }
 
-    /// Connects to the signer at `address`, which is `host:port`.
-    pub(crate) async fn connect(&self, address: &str) -> io::Result<Stream> {
+    /// Connects to the signer at `address`, which is `host:port`. Returns the signer's program too.
+    pub(crate) async fn connect(&self, address: &str) -> io::Result<(Stream, Program)> {
         self.connect_after_lookup(lookup_host(address)).await
     }
 
@@ -134,7 +160,7 @@ impl Credentials {
     async fn connect_after_lookup(
         &self,
         lookup: impl Future<Output = io::Result<impl Iterator<Item = SocketAddr>>>,
-    ) -> io::Result<Stream> {
+    ) -> io::Result<(Stream, Program)> {
         let (addresses, mut failures) = (Vec::from_iter(lookup.await?), Vec::new());
         for address in addresses {
             let mut is_reachable = false;
@@ -144,7 +170,7 @@ impl Credentials {
                 self.authenticate_signer(socket).await
             };
             match limit_time(HANDSHAKE_TIMEOUT, "handshake", connect).await {
-                Ok(stream) => return Ok(stream),
+                Ok(connection) => return Ok(connection),
                 Err(error) => failures.push((is_reachable, error)),
             }
         }
@@ -153,29 +179,29 @@ impl Credentials {
         Err(failure.map_or_else(|| io::Error::other("the name has no address"), |(_, error)| error))
     }
 
-    async fn authenticate_signer(&self, socket: TcpStream) -> io::Result<Stream> {
+    async fn authenticate_signer(&self, socket: TcpStream) -> io::Result<(Stream, Program)> {
         socket.set_nodelay(true)?;
         let server_name = socket.peer_addr()?.ip().into();
         let mut stream = self.connector.connect(server_name, socket).await?.into();
         let hello = self.create_hello(&stream, false)?;
-        write_hello(&mut stream, &hello).await?;
-        let reply: Result<Hello, String> = read_hello(&mut stream).await?;
+        self.write_hello(&mut stream, &hello).await?;
+        let (program, reply) = self.read_hello::<Result<Hello, String>>(&mut stream).await?;
         let describe = |cause| io::Error::other(format!("the signer refused: {cause:?}"));
         self.verify_hello(&stream, &reply.map_err(describe)?, true)?;
-        Ok(stream)
+        Ok((stream, program))
     }
 
     pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
         limit_time(HANDSHAKE_TIMEOUT, "handshake", async {
             socket.set_nodelay(true)?;
             let mut stream = self.acceptor.accept(socket).await?.into();
-            let hello = read_hello(&mut stream).await;
-            let result = hello.and_then(|hello| self.verify_hello(&stream, &hello, false));
+            let hello = self.read_hello(&mut stream).await;
+            let result = hello.and_then(|(_, hello)| self.verify_hello(&stream, &hello, false));
             let reply = match &result {
                 Ok(()) => Ok(self.create_hello(&stream, true)?),
                 Err(error) => Err(error.to_string()),
             };
-            write_hello(&mut stream, &reply).await?;
+            self.write_hello(&mut stream, &reply).await?;
             result.map(|()| stream)
         })
         .await

@@ -5,26 +5,27 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use handoff_signer::{Keyring, PendingVote, Seal, VoteOutcome};
-use handoff_types::{Epoch, EpochState, EpochSummary, Hash, Lineage};
+use handoff_network::NegotiationError;
+use handoff_signer::{Keyring, PendingVote, VoteOutcome};
+use handoff_types::{Epoch, EpochState, EpochSummary, Lineage, VersionRange};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::Credentials;
-use crate::channel::{limit_time, read_frame, write_frame};
-use crate::protocol::{
-    ConsensusRequest, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Request, Response, SignerStatus,
-};
-use crate::session::{ANSWER_TIMEOUT, Session};
+use crate::protocol::{Lease, NodeProgress, NodeRole, Request, Response};
+use crate::session::Session;
 
 /// Limits the requests that wait to be sent, and separately those that wait for a response. Only one
 /// at a time holds a transcript. A vote takes 170 bytes for each uncommitted block.
 pub(crate) const MAX_PENDING_REQUESTS: usize = 256;
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+/// Follows a [`NegotiationError`]. It is short, because an upgraded signer cannot dial its node.
+const VERSION_ERROR_BACKOFF: Duration = Duration::from_secs(5);
 
 /// What the client needs from the node. No method may block.
 pub trait NodeLink: Send + Sync {
@@ -35,6 +36,31 @@ pub trait NodeLink: Send + Sync {
     fn find_epoch_summary(&self, epoch: Epoch) -> Option<EpochSummary>;
 
     fn record_vote_latency(&self, latency: Duration);
+
+    /// Returns `None` until the node has loaded its state.
+    fn get_progress(&self) -> Option<NodeProgress> {
+        None
+    }
+}
+
+/// The signer's last decision on this node. A lost connection does not change it.
+#[derive(Clone, Debug, Default)]
+pub enum LeaseState {
+    #[default]
+    Undecided,
+    /// The lease is as the signer first described it.
+    Active(Arc<Lease>),
+    Standby,
+}
+
+impl LeaseState {
+    pub fn get_role(&self) -> NodeRole {
+        match self {
+            Self::Undecided => NodeRole::Starting,
+            Self::Active(lease) => NodeRole::Active { lease_number: lease.number },
+            Self::Standby => NodeRole::Standby,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -46,6 +72,8 @@ pub struct LinkStatus {
     /// Why the signer is unusable or needs attention.
     pub fault: Option<String>,
     pub refusal_count: u64,
+    /// The protocol versions of the signer's last handshake.
+    pub versions: Option<VersionRange>,
     /// The progress of the signer's record. It is `None` for a signer on this machine, whose record
     /// one restore would roll back together with the node's.
     pub witnessed_progress: Option<(Epoch, handoff_types::Round)>,
@@ -73,12 +101,18 @@ pub(crate) enum Waiter {
     Vote(VoteReply),
     Dkg(std::sync::mpsc::Sender<Response>),
     Heartbeat,
+    Lease,
+    Offer,
     Follow,
     IdentityKeys,
 }
 
 /// What the node's threads share with the client's.
 pub(crate) struct Link {
+    pub node_name: String,
+    pub lease: watch::Sender<LeaseState>,
+    /// Whether the signer's record does not cover the keys yet, and this node should offer its own.
+    pub needs_offer: AtomicBool,
     pub calls: mpsc::Sender<(Request, Waiter)>,
     pub node: Arc<OnceLock<Box<dyn NodeLink>>>,
     pub status: Mutex<LinkStatus>,
@@ -97,43 +131,8 @@ pub fn read_boot_id() -> Option<String> {
     std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
 }
 
-fn build_runtime() -> io::Result<Runtime> {
+pub(crate) fn build_runtime() -> io::Result<Runtime> {
     Builder::new_current_thread().enable_all().build()
-}
-
-/// Sends one request on a connection of its own. It blocks for a few seconds at most.
-fn send_request(
-    address: &str,
-    credentials: &Credentials,
-    request: ConsensusRequest,
-) -> io::Result<Response> {
-    build_runtime()?.block_on(async {
-        let mut stream = credentials.connect(address).await?;
-        write_frame(&mut stream, &(0_u64, Request::Consensus(request)), MAX_REQUEST_BYTES).await?;
-        let frame = read_frame::<(u64, Response)>(&mut stream, MAX_RESPONSE_BYTES);
-        let ((_, response), _) = limit_time(ANSWER_TIMEOUT, "answer", frame).await?;
-        Ok(response)
-    })
-}
-
-/// Asks the signer at `address` once. It blocks for a few seconds at most.
-pub fn fetch_status(address: &str, credentials: &Credentials) -> io::Result<SignerStatus> {
-    match send_request(address, credentials, ConsensusRequest::Status)? {
-        Response::Status(status) => Ok(status),
-        _ => Err(io::Error::other("expected a status as the response")),
-    }
-}
-
-/// Permanently disables the signer at `address`, and returns its signatures on `report_hash`.
-pub fn seal_signer(
-    address: &str,
-    credentials: &Credentials,
-    report_hash: Hash,
-) -> io::Result<Vec<Seal>> {
-    match send_request(address, credentials, ConsensusRequest::Seal { report_hash })? {
-        Response::Seals(seals) => Ok(seals),
-        _ => Err(io::Error::other("expected seals as the response")),
-    }
 }
 
 async fn maintain_connection(
@@ -154,12 +153,16 @@ async fn maintain_connection(
             () = fail_calls => unreachable!("the link has a sender"),
         };
         let Err(error) = match result {
-            Ok(stream) => {
-                tracing::info!(address, "connected to the signer");
+            Ok((stream, program)) => {
+                tracing::info!(address, %program, "connected to the signer");
+                link.status.lock().versions = Some(program.versions);
                 Session::new(link, keyring).exchange_messages(stream, calls).await
             }
             Err(error) => Err(error),
         };
+        if NegotiationError::is_cause_of(&error) {
+            delay = VERSION_ERROR_BACKOFF;
+        }
         let fault = Some(format!("no connection to {address}: {error}"));
         let status = &mut *link.status.lock();
         if status.fault != fault {
@@ -170,10 +173,13 @@ async fn maintain_connection(
 }
 
 impl RemoteSigner {
-    /// Starts to connect to `address`, which is `host:port`.
-    pub fn start(address: String, credentials: Credentials) -> io::Result<Self> {
+    /// Starts to connect to `address`, which is `host:port`. The operator's commands call this node `node_name`.
+    pub fn start(address: String, credentials: Credentials, node_name: String) -> io::Result<Self> {
         let (sender, mut calls) = mpsc::channel(MAX_PENDING_REQUESTS);
         let link = Arc::new(Link {
+            node_name,
+            lease: watch::Sender::default(),
+            needs_offer: AtomicBool::new(false),
             calls: sender,
             node: Arc::default(),
             status: Mutex::default(),
@@ -202,6 +208,14 @@ impl RemoteSigner {
     /// Holds the signer's keys from the first connection on, and follows its key file.
     pub fn subscribe_keyring(&self) -> watch::Receiver<Option<Keyring>> {
         self.keyring.clone()
+    }
+
+    pub fn subscribe_lease(&self) -> watch::Receiver<LeaseState> {
+        self.link.lease.subscribe()
+    }
+
+    pub fn is_standby(&self) -> bool {
+        matches!(*self.link.lease.borrow(), LeaseState::Standby)
     }
 
     /// Reports the node's committed state and its lineage. It must precede the first vote of each

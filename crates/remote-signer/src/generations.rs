@@ -38,6 +38,7 @@ impl State {
         };
         if lineage.get_number() > trusted {
             tracing::warn!(generation = lineage.get_number(), is_replaced, "adopted a generation");
+            (self.record.covered_keys, self.is_record_current) = (Vec::new(), false);
         }
         self.record.generation_number = lineage.get_number();
         (self.record.generation_id, self.lineage) = (lineage.compute_id(), lineage);

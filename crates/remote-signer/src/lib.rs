@@ -8,8 +8,12 @@
 
 mod channel;
 mod client;
+mod commands;
 mod dkg_rules;
+mod failover;
 mod generations;
+pub mod lease;
+mod metrics;
 pub mod protocol;
 mod record;
 mod remote_keys;
@@ -17,9 +21,11 @@ mod retired_epochs;
 mod server;
 mod service;
 mod session;
+mod workers;
 
 pub use channel::Credentials;
-pub use client::{LinkStatus, NodeLink, RemoteSigner, fetch_status, read_boot_id, seal_signer};
+pub use client::{LeaseState, LinkStatus, NodeLink, RemoteSigner, read_boot_id};
+pub use commands::{fetch_status, list_nodes, promote_node, seal_signer};
 pub use record::{RecordFile, encode_first_record};
 pub use server::serve_nodes;
 pub use service::SigningService;

@@ -1,7 +1,8 @@
 //! The messages between a node and its signer.
 //!
 //! After the handshake, each frame is a `u32` length, a `u64` request id and a Borsh body. Each
-//! request gets one response with its id. [`ConsensusRequest`]s are answered in order.
+//! request gets one response with its id. [`ConsensusRequest`]s are answered in order. A request that the
+//! signer's versions lack is refused. `docs/network.md` has the rules for changing a message.
 
 use std::sync::Arc;
 
@@ -9,25 +10,85 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{ConsensusSignature, PartialSignature, Transcript, hash_parts};
 use handoff_signer::{Seal, VoteRequest};
 use handoff_types::{
-    Certificate, Checkpoint, Epoch, HandoffStatement, Hash, KeySession, Lineage, MultiSignature,
-    ProtocolVersion, RecoveryProof, Round, SignedHandoff, ValidatorKeys, ValidatorSet, encode,
+    Certificate, Checkpoint, Epoch, HandoffStatement, Hash, Height, KeySession, Lineage,
+    MultiSignature, ProtocolVersion, RecoveryProof, Round, SafetyRecord, SignedHandoff,
+    ValidatorKeys, ValidatorSet, encode,
 };
 use zeroize::ZeroizeOnDrop;
 
-/// Covers the handshake, the framing and every message.
-pub const PROTOCOL_VERSION: u16 = 4;
 /// The largest request holds a transcript and two validator sets.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// The largest response is a partial signature with all shares of the largest set.
 pub const MAX_RESPONSE_BYTES: usize = 2 << 20;
 /// Each handoff costs a signature verification, so a request has at most this many.
 pub const MAX_HANDOFFS_PER_REQUEST: usize = 64;
+/// A host name and a port.
+pub const MAX_NODE_NAME_BYTES: usize = 300;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     Consensus(ConsensusRequest),
     /// These may verify a transcript, so another thread answers them.
     Dkg(Box<DkgRequest>),
+    Failover(FailoverRequest),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum FailoverRequest {
+    /// A node's heartbeat.
+    Lease(LeaseRequest),
+    ListNodes,
+    /// Makes that node the next holder of the lease.
+    Promote {
+        node_name: String,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LeaseRequest {
+    /// Only the operator's commands and the log use it.
+    pub node_name: String,
+    pub role: NodeRole,
+    /// It is `None` while the node loads its state.
+    pub progress: Option<NodeProgress>,
+}
+
+/// The last answer that a node's process has had to a [`LeaseRequest`], on any connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum NodeRole {
+    Starting,
+    Active { lease_number: u64 },
+    Standby,
+}
+
+/// The fields are compared in order, and the node with the higher value is more useful.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct NodeProgress {
+    /// Whether the node hears from any validator. Heights show nothing while the chain is stopped.
+    pub has_peers: bool,
+    pub generation_number: u64,
+    pub height: Height,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lease {
+    /// It rises with each change of the holder's process.
+    pub number: u64,
+    pub generation_number: u64,
+    /// The signer's record, if it has had a standby. Its `covered_keys` are those of the last offer.
+    pub record: Option<SafetyRecord>,
+    /// Whether a recovered node has offered its record since the signer started.
+    pub is_record_current: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub is_active: bool,
+    pub is_lagging: bool,
+    pub height: Option<Height>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -51,6 +112,17 @@ pub enum ConsensusRequest {
     Seal {
         report_hash: Hash,
     },
+    /// The record of a node whose keys have all recovered.
+    OfferRecord {
+        generation_number: u64,
+        record: Box<SafetyRecord>,
+    },
+}
+
+impl ConsensusRequest {
+    pub fn requires_lease(&self) -> bool {
+        matches!(self, Self::Vote { .. } | Self::OfferRecord { .. })
+    }
 }
 
 /// What a signer needs to vote in an epoch, beyond the handoff that began it.
@@ -112,6 +184,8 @@ pub struct SignerStatus {
     pub progress: (Epoch, Round),
     /// See [`crate::read_boot_id`].
     pub boot_id: Option<String>,
+    /// Whether two nodes have used the signer, so that a node's own record may lack signatures.
+    pub has_standby: bool,
 }
 
 /// The one secret that a signer gives to its node. It has no `Debug`.
@@ -137,4 +211,10 @@ pub enum Response {
     Locked(Box<Certificate>),
     Refused(String),
     Seals(Vec<Seal>),
+    Lease(Box<Lease>),
+    /// Another node holds the lease.
+    Standby,
+    /// The signer does not know yet whether the holder of the lease still runs.
+    LeasePostponed,
+    Nodes(Vec<NodeStatus>),
 }

@@ -13,12 +13,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::{GroupKey, hash_parts};
 use handoff_storage::check_file_identity;
 use handoff_types::{
-    Checkpoint, Epoch, Genesis, GenesisError, HandoffStatement, Hash, SafetyRecord, encode,
+    Checkpoint, Epoch, Genesis, GenesisError, HandoffStatement, Hash, PublicKey, SafetyRecord,
+    encode,
 };
 
-/// Version 2 appends fields, for which the zero padding of version 1 holds the default values.
 use crate::retired_epochs::RetiredEpochs;
 
+/// Version 2 appends fields, for which the zero padding of version 1 holds the default values.
 const RECORD_FORMAT_VERSION: u32 = 2;
 /// A record with two certificates of the largest set takes under 2 KiB.
 const COPY_BYTES: usize = 4096;
@@ -67,6 +68,12 @@ pub(crate) struct SignerRecord {
     /// The signer signs for no other generation. The padding of an earlier format reads as generation 0.
     pub generation_number: u64,
     pub generation_id: Hash,
+    /// The number of the last lease.
+    pub lease_number: u64,
+    /// See [`crate::protocol::SignerStatus::has_standby`].
+    pub has_standby: bool,
+    /// The identities of the keys whose every signature `safety` covers.
+    pub covered_keys: Vec<PublicKey>,
 }
 
 impl SignerRecord {
@@ -124,6 +131,9 @@ pub fn encode_first_record(genesis: &Genesis) -> Result<Vec<u8>, GenesisError> {
         generation_number: 0,
         generation_id: Hash::default(),
         is_sealed: false,
+        lease_number: 0,
+        has_standby: false,
+        covered_keys: Vec::new(),
     };
     Ok([encode_slot(0, &record), encode_slot(1, &record)].concat())
 }

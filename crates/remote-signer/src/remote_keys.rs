@@ -1,6 +1,7 @@
 //! The [`Signer`] of a node whose consensus key and shares are in a remote signer.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use handoff_crypto::{
     ConsensusSignature, CryptoError, PartialSignature, Transcript, VerifiedTranscript,
@@ -89,6 +90,14 @@ impl RemoteVoter for RemoteKeys {
         self.is_generated
     }
 
+    fn offer_record(&self, generation_number: u64, record: &handoff_types::SafetyRecord) {
+        if self.link.needs_offer.swap(false, Ordering::Relaxed) {
+            let record = Box::new(record.clone());
+            let request = ConsensusRequest::OfferRecord { generation_number, record };
+            self.link.calls.try_send((Request::Consensus(request), Waiter::Offer)).ok();
+        }
+    }
+
     fn request_vote(&self, epoch: Epoch, request: VoteRequest) -> PendingVote {
         let vote = PendingVote::default();
         let reply = VoteReply { vote: vote.clone(), node: self.link.node.clone() };
@@ -102,6 +111,10 @@ impl RemoteVoter for RemoteKeys {
 impl Signer for RemoteKeys {
     fn get_public_keys(&self) -> &ValidatorKeys {
         &self.public
+    }
+
+    fn supports_version(&self, version: ProtocolVersion) -> bool {
+        self.link.status.lock().versions.is_some_and(|versions| versions.contains(version))
     }
 
     fn get_identity_key(&self) -> &IdentityKey {

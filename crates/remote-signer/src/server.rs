@@ -1,7 +1,4 @@
-//! The signer's listener, its connections and its two worker threads.
-//!
-//! One thread answers votes, with one sync for all that are queued. The other answers DKG requests,
-//! so that the verification of a transcript delays no vote.
+//! The signer's listener and its connections.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -11,46 +8,42 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::net::TcpListener;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 
-use crate::channel::{Stream, limit_time, read_frame, write_frame};
-use crate::protocol::{
-    ConsensusRequest, DkgRequest, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Request, Response,
-};
+use crate::channel::{Stream, limit_time, read_message, write_frame};
+use crate::lease::ConnectionId;
+use crate::protocol::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Response};
+use crate::workers::{Reply, Workers};
 use crate::{Credentials, SigningService};
 
 /// Past either limit, the oldest one is closed.
 const MAX_HANDSHAKES: usize = 256;
-const MAX_CONNECTIONS: usize = 4;
+const MAX_CONNECTIONS: usize = 8;
 /// The signer reads no further request while this many bytes await their response. A request counts
 /// as at least [`MIN_REQUEST_COST_BYTES`], so there are at most 128.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 const MIN_REQUEST_COST_BYTES: usize = MAX_QUEUED_BYTES / 128;
-/// A node asks for the status twice a second.
+/// A node sends five heartbeats a second.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Where the response to one request goes. Its permit bounds every queue in this module.
-struct Reply {
-    request_id: u64,
-    sender: mpsc::UnboundedSender<(u64, Response, OwnedSemaphorePermit)>,
-    permit: OwnedSemaphorePermit,
-}
-
-impl Reply {
-    fn send_response(self, response: Response) {
-        // This fails only if the connection has closed.
-        self.sender.send((self.request_id, response, self.permit)).ok();
-    }
-}
-
+/// What the tasks of all connections share.
 #[derive(Clone)]
-struct Workers {
-    consensus: mpsc::UnboundedSender<(ConsensusRequest, Reply)>,
-    dkg: mpsc::UnboundedSender<(DkgRequest, Reply)>,
+struct Context {
+    service: Arc<SigningService>,
+    workers: Workers,
     budget: Arc<Semaphore>,
+}
+
+/// Frees the connection's lease when its task ends or is aborted.
+struct DisconnectionGuard<'a>(&'a Workers, ConnectionId);
+
+impl Drop for DisconnectionGuard<'_> {
+    fn drop(&mut self) {
+        self.0.post_disconnection(self.1);
+    }
 }
 
 /// Lets one line through in each [`MIN_LOG_INTERVAL`].
@@ -66,45 +59,32 @@ impl LogLimiter {
     }
 }
 
-fn start_workers(service: Arc<SigningService>, tasks: &mut JoinSet<io::Result<()>>) -> Workers {
-    let (consensus, mut consensus_jobs) = mpsc::unbounded_channel::<(_, Reply)>();
-    let (dkg, mut dkg_jobs) = mpsc::unbounded_channel::<(_, Reply)>();
-    let dkg_service = service.clone();
-    tasks.spawn_blocking(move || {
-        let mut jobs = Vec::new();
-        while consensus_jobs.blocking_recv_many(&mut jobs, usize::MAX) > 0 {
-            let (requests, replies): (Vec<_>, Vec<_>) = jobs.drain(..).unzip();
-            let responses = service.answer_consensus_requests(requests)?;
-            replies.into_iter().zip(responses).for_each(|(reply, it)| reply.send_response(it));
-        }
-        Ok(())
-    });
-    tasks.spawn_blocking(move || {
-        while let Some((request, reply)) = dkg_jobs.blocking_recv() {
-            reply.send_response(dkg_service.answer_dkg_request(request)?);
-        }
-        Ok(())
-    });
-    Workers { consensus, dkg, budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) }
-}
-
-async fn serve_connection(stream: Stream, address: SocketAddr, workers: Workers) {
+async fn serve_connection(
+    stream: Stream,
+    (connection, address): (ConnectionId, SocketAddr),
+    Context { service, workers, budget }: Context,
+) {
     tracing::info!(%address, "a node connected");
+    let _guard = DisconnectionGuard(&workers, connection);
     let (mut reader, mut writer) = tokio::io::split(stream);
     let (sender, mut responses) = mpsc::unbounded_channel();
     let read_requests = async {
         loop {
-            let frame = read_frame(&mut reader, MAX_REQUEST_BYTES);
-            let ((request_id, request), size) = limit_time(IDLE_TIMEOUT, "request", frame).await?;
-            let cost = size.max(MIN_REQUEST_COST_BYTES) as u32;
-            let permit = workers.budget.clone().acquire_many_owned(cost).await;
+            let frame = read_message(&mut reader, MAX_REQUEST_BYTES);
+            let (request_id, request, size) = limit_time(IDLE_TIMEOUT, "request", frame).await?;
+            let (received_at, cost) = (Instant::now(), size.max(MIN_REQUEST_COST_BYTES) as u32);
+            let permit = budget.clone().acquire_many_owned(cost).await;
             let permit = permit.expect("the semaphore is never closed");
-            let reply = Reply { request_id, sender: sender.clone(), permit };
-            // A worker stops only with an error that ends the server.
+            let reply =
+                Reply { connection, request_id, received_at, sender: sender.clone(), permit };
             match request {
-                Request::Consensus(request) => workers.consensus.send((request, reply)).ok(),
-                Request::Dkg(request) => workers.dkg.send((*request, reply)).ok(),
-            };
+                Some(request) => workers.post_request(request, reply),
+                None => {
+                    service.metrics.unknown_requests.inc();
+                    let cause = "the request is of a later protocol version: upgrade the signer";
+                    reply.send_response(Response::Refused(cause.into()));
+                }
+            }
         }
     };
     let write_responses = async {
@@ -143,8 +123,13 @@ pub async fn serve_nodes(
     let (mut threads, mut handshakes, mut connections) =
         (JoinSet::new(), JoinSet::new(), JoinSet::new());
     let (mut handshake_order, mut connection_order) = Default::default();
-    let (workers, credentials) = (start_workers(service, &mut threads), Arc::new(credentials));
-    let mut log_limiter = LogLimiter::default();
+    let context = Context {
+        workers: Workers::start(service.clone(), &mut threads),
+        service,
+        budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+    };
+    let credentials = Arc::new(credentials);
+    let (mut log_limiter, mut connection_count) = (LogLimiter::default(), 0);
     loop {
         tokio::select! {
             Some(result) = threads.join_next() => {
@@ -165,13 +150,18 @@ pub async fn serve_nodes(
             },
             Some(handshake) = handshakes.join_next() => match handshake {
                 Ok((Ok(stream), address)) => {
-                    let task = connections.spawn(serve_connection(stream, address, workers.clone()));
+                    connection_count += 1;
+                    let peer = (connection_count, address);
+                    let task = connections.spawn(serve_connection(stream, peer, context.clone()));
                     add_limited_task(&mut connection_order, task, MAX_CONNECTIONS);
                 }
-                Ok((Err(error), address)) if log_limiter.try_start_line() => {
-                    tracing::warn!(%address, %error, "refused a connection");
+                Ok((Err(error), address)) => {
+                    context.service.metrics.refused_connections.inc();
+                    if log_limiter.try_start_line() {
+                        tracing::warn!(%address, %error, "refused a connection");
+                    }
                 }
-                _ => {}
+                Err(_) => {}
             },
             Some(_) = connections.join_next() => {}
         }

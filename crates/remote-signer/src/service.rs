@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use handoff_crypto::CryptoError;
 use handoff_signer::{
@@ -22,6 +23,8 @@ use parking_lot::Mutex;
 
 use crate::RecordFile;
 use crate::dkg_rules::LoadedTranscript;
+use crate::lease::LeaseTable;
+use crate::metrics::Metrics;
 use crate::protocol::{
     ConsensusRequest, EpochStart, ExportedIdentity, MAX_HANDOFFS_PER_REQUEST, Response,
     SignerStatus,
@@ -50,6 +53,8 @@ pub(crate) enum Refusal {
         "`handoff recover report --seal` has sealed the signer, so it signs nothing on this chain"
     )]
     Sealed,
+    #[error("another node holds the lease")]
+    Standby,
     #[error("the validator set names no key of the signer")]
     NotMember,
     #[error("a request has {count} {name}, expected at most {max_count}")]
@@ -104,7 +109,9 @@ pub(crate) struct State {
     /// The keys of `keyring` that have left the key file, each with the epochs started since.
     removed_keys: BTreeMap<PublicKey, u64>,
     identities: Vec<ExportedIdentity>,
-    key_file_error: Option<String>,
+    pub key_file_error: Option<String>,
+    /// See [`crate::protocol::Lease::is_record_current`].
+    pub is_record_current: bool,
     boot_id: Option<String>,
     /// After a restart, a node sends the lineage and the trusted epochs' starts again.
     pub lineage: Lineage,
@@ -117,6 +124,9 @@ pub struct SigningService {
     pub(crate) state: Mutex<State>,
     /// The most recently used one is last.
     pub(crate) transcripts: Mutex<VecDeque<Arc<LoadedTranscript>>>,
+    pub(crate) leases: Mutex<LeaseTable>,
+    pub(crate) started_at: Instant,
+    pub(crate) metrics: Metrics,
 }
 
 enum Decision {
@@ -134,6 +144,7 @@ impl SigningService {
             removed_keys: BTreeMap::new(),
             identities: Vec::new(),
             key_file_error: None,
+            is_record_current: false,
             boot_id: crate::read_boot_id(),
             lineage: Lineage::default(),
             started_epochs: BTreeMap::new(),
@@ -142,6 +153,9 @@ impl SigningService {
             chain_id: spec.get_chain_id(),
             state: Mutex::new(state),
             transcripts: Mutex::default(),
+            leases: Mutex::default(),
+            started_at: Instant::now(),
+            metrics: Metrics::default(),
         };
         service.set_seeds(seeds);
         service
@@ -163,6 +177,8 @@ impl SigningService {
         let identities = identities.collect();
         let state = &mut *self.state.lock();
         state.merge_keyring(&keyring);
+        // A key that has left the key file may sign elsewhere.
+        state.record.covered_keys.retain(|identity| keyring.has_identity(identity));
         (state.identities, state.key_file_error) = (identities, None);
     }
 
@@ -251,7 +267,11 @@ impl State {
         }
     }
 
-    fn refuse_epoch(&self, actual: Epoch) -> Refusal {
+    pub fn list_exported_identities(&self) -> impl Iterator<Item = PublicKey> {
+        self.identities.iter().map(|identity| identity.keys.identity_key)
+    }
+
+    pub fn refuse_epoch(&self, actual: Epoch) -> Refusal {
         Refusal::Epoch { trusted: self.record.newest_epoch.epoch, actual }
     }
 
@@ -301,6 +321,12 @@ impl State {
                 let seals = self.keyring.sign_seals(&report_hash);
                 return Ok(Decision::Respond(Response::Seals(seals)));
             }
+            ConsensusRequest::OfferRecord { generation_number, record } => {
+                self.record.safety =
+                    SafetyRecord { covered_keys: None, ..rules.get_record().clone() };
+                self.merge_offered_record(chain_id, generation_number, *record)?;
+                rules.merge_record(&self.record.safety);
+            }
             ConsensusRequest::Status => {}
         }
         Ok(Decision::Respond(Response::Status(SignerStatus {
@@ -310,6 +336,7 @@ impl State {
             generation_number: self.record.generation_number,
             progress: rules.get_record().get_progress(),
             boot_id: self.boot_id.clone(),
+            has_standby: self.record.has_standby,
             started_epochs: self.started_epochs.keys().copied().collect(),
         })))
     }

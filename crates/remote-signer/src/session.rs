@@ -1,6 +1,6 @@
 //! One connection of a node to its signer.
 //!
-//! Besides the node's requests, it sends heartbeats, fetches the identity keys when the signer's
+//! Besides the node's requests, it sends heartbeats, asks for the lease, fetches the identity keys when the signer's
 //! key file changes, and sends the handoffs and the epochs that the signer lacks. A request that
 //! gets no answer in time ends the connection.
 
@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use handoff_signer::{Keyring, VoteOutcome};
@@ -18,16 +19,16 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
-use crate::channel::{Stream, read_frame, write_frame};
-use crate::client::{Link, MAX_PENDING_REQUESTS, Waiter};
+use crate::channel::{Stream, read_message, write_frame};
+use crate::client::{LeaseState, Link, MAX_PENDING_REQUESTS, Waiter};
 use crate::protocol::{
-    ConsensusRequest, EpochStart, MAX_HANDOFFS_PER_REQUEST, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES,
-    Request, Response, SignerStatus,
+    ConsensusRequest, EpochStart, FailoverRequest, LeaseRequest, MAX_HANDOFFS_PER_REQUEST,
+    MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Request, Response, SignerStatus,
 };
 use crate::remote_keys::RemoteKeys;
 use crate::server::LogLimiter;
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// It allows for the verification of the largest transcript on a slow machine.
 const DKG_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -43,6 +44,7 @@ struct State {
     waiters: BTreeMap<u64, (Waiter, Instant)>,
     /// The last one that the signer sent on this connection.
     status: Option<SignerStatus>,
+    needs_lease: bool,
     needs_identity_keys: bool,
     needs_follow: bool,
     follow_refusal: Option<String>,
@@ -122,6 +124,7 @@ impl<'a> Session<'a> {
                 }
                 () = self.has_work.notified() => None,
                 _ = heartbeats.tick() => {
+                    self.state.borrow_mut().needs_lease = true;
                     Some((Request::Consensus(ConsensusRequest::Status), Waiter::Heartbeat))
                 }
                 call = calls.recv(), if has_status => call,
@@ -156,6 +159,17 @@ impl<'a> Session<'a> {
     ) -> Vec<(Request, Waiter)> {
         let state = &mut *self.state.borrow_mut();
         let mut requests = Vec::new();
+        // The role in a request must follow from the response to the previous one.
+        if !state.waiters.values().any(|(waiter, _)| matches!(waiter, Waiter::Lease))
+            && std::mem::take(&mut state.needs_lease)
+        {
+            let request = LeaseRequest {
+                node_name: self.link.node_name.clone(),
+                role: self.link.lease.borrow().get_role(),
+                progress: self.link.node.get().and_then(|node| node.get_progress()),
+            };
+            requests.push((Request::Failover(FailoverRequest::Lease(request)), Waiter::Lease));
+        }
         if std::mem::take(&mut state.needs_identity_keys) {
             requests
                 .push((Request::Consensus(ConsensusRequest::IdentityKeys), Waiter::IdentityKeys));
@@ -208,7 +222,10 @@ impl<'a> Session<'a> {
 
     async fn read_responses(&self, mut reader: ReadHalf<Stream>) -> io::Result<Infallible> {
         loop {
-            let ((request_id, response), _) = read_frame(&mut reader, MAX_RESPONSE_BYTES).await?;
+            let (request_id, response, _) = read_message(&mut reader, MAX_RESPONSE_BYTES).await?;
+            let response = response.unwrap_or_else(|| {
+                Response::Refused("the response is of a later protocol version".into())
+            });
             let state = &mut *self.state.borrow_mut();
             let (waiter, sent_at) = state.waiters.remove(&request_id).ok_or_else(|| {
                 io::Error::other(format!("the signer answered the unknown request {request_id}"))
@@ -234,6 +251,16 @@ impl<'a> Session<'a> {
         }
     }
 
+    fn set_lease(&self, lease: LeaseState) {
+        self.link.lease.send_if_modified(|known| {
+            let is_new = known.get_role() != lease.get_role();
+            if is_new {
+                *known = lease;
+            }
+            is_new
+        });
+    }
+
     fn handle_response(
         &self,
         state: &mut State,
@@ -256,6 +283,26 @@ impl<'a> Session<'a> {
                 state.vote_refusal =
                     (state.refused_vote_count >= MAX_REFUSED_VOTES).then_some(cause);
             }
+            (Waiter::Lease, Response::Lease(lease)) => {
+                let is_covered = |keyring: &Keyring| {
+                    lease.record.as_ref().is_none_or(|record| {
+                        let covered_keys = record.covered_keys.as_deref().unwrap_or_default();
+                        lease.is_record_current
+                            && keyring.iter_identities().all(|key| covered_keys.contains(&key))
+                    })
+                };
+                let needs_offer = !self.keyring.borrow().as_ref().is_none_or(is_covered);
+                self.link.needs_offer.store(needs_offer, Ordering::Relaxed);
+                self.set_lease(LeaseState::Active(lease.into()));
+            }
+            (Waiter::Lease, Response::Standby) => {
+                (state.refused_vote_count, state.vote_refusal) = (0, None);
+                self.set_lease(LeaseState::Standby);
+            }
+            (Waiter::Lease, Response::LeasePostponed) => {}
+            (Waiter::Lease, Response::Refused(cause)) => return Err(io::Error::other(cause)),
+            // The next heartbeat shows whether the signer still needs an offer.
+            (Waiter::Offer, _) => {}
             (Waiter::Dkg(sender), response) => _ = sender.send(response),
             (Waiter::Follow, Response::Refused(cause)) => state.follow_refusal = Some(cause),
             (waiter @ (Waiter::Heartbeat | Waiter::Follow), Response::Status(status)) => {

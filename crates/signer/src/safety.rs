@@ -126,6 +126,17 @@ impl SafetyRules {
             self.record.cover_generated_keys(&held_keys, |key| identities.contains(key));
     }
 
+    /// Adds the promises of `other`, and covers the keys in the key file that `other` covers.
+    pub fn merge_record(&mut self, other: &SafetyRecord) {
+        self.record.merge_promises(other);
+        self.is_record_changed = true;
+        for identity in other.covered_keys.iter().flatten() {
+            if self.keys.contains_key(identity) && !self.is_covered(identity) {
+                self.get_covered_keys_mut().push(*identity);
+            }
+        }
+    }
+
     pub fn get_record(&self) -> &SafetyRecord {
         &self.record
     }

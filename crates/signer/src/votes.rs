@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_crypto::ConsensusSignature;
-use handoff_types::{Certificate, Epoch, Header, Term, TimeoutCertificate};
+use handoff_types::{Certificate, Epoch, Header, SafetyRecord, Term, TimeoutCertificate};
 
 /// A block to vote for, with every anchor that the caller knows.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -49,6 +49,10 @@ pub type PendingVote = Arc<OnceLock<VoteOutcome>>;
 pub trait RemoteVoter {
     /// Never blocks. The replica must be polled once the result is set.
     fn request_vote(&self, epoch: Epoch, request: VoteRequest) -> PendingVote;
+
+    /// Never blocks. `record` covers every signature of its `covered_keys`. The signer gets it if a
+    /// standby needs that.
+    fn offer_record(&self, _generation_number: u64, _record: &SafetyRecord) {}
 
     /// Whether the key was generated for the signer's present record, and has signed with no other.
     fn is_generated(&self) -> bool {

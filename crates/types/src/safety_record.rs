@@ -85,6 +85,23 @@ impl SafetyRecord {
         }
     }
 
+    /// Makes this record keep the promises of `other` too. Both are of one generation.
+    pub fn merge_promises(&mut self, other: &Self) {
+        self.forget_epochs_before(other.first_epoch);
+        for (own, epoch) in self.epochs.iter_mut().zip([self.first_epoch, self.first_epoch.next()])
+        {
+            let other = other.get_voting_record(epoch).expect("no earlier epoch is left");
+            if other.last_voted_round > own.last_voted_round {
+                (own.last_voted_round, own.last_voted_hash) =
+                    (other.last_voted_round, other.last_voted_hash);
+            }
+            own.abandoned_term = own.abandoned_term.max(other.abandoned_term);
+            if other.get_lock_round() > own.get_lock_round() {
+                own.lock.clone_from(&other.lock);
+            }
+        }
+    }
+
     /// Returns a value that never decreases while the record is in use.
     pub fn get_progress(&self) -> (Epoch, Round) {
         let get_round = |record: &VotingRecord| {

@@ -151,7 +151,8 @@ async fn a_second_node_gets_no_conflicting_signature_from_a_restarted_signer() -
     let source = &mut PassphraseSource::default();
     let key = ConnectionKeyFile::unlock(&signer.directory.join("connection.key"), source)?;
     let credentials = Credentials::new(key.derive_signing_key(), genesis_hash)?;
-    let second_node = RemoteSigner::start(signer.address.to_string(), credentials)?;
+    let second_node =
+        RemoteSigner::start(signer.address.to_string(), credentials, "second".into())?;
     let keyring = second_node.subscribe_keyring().wait_for(Option::is_some).await?.clone();
     let keyring = keyring.context("no keys")?;
     let ConsensusKeyHolder::Remote(voter) = keyring.0[0].get_consensus_key() else {
@@ -171,8 +172,8 @@ async fn a_second_node_gets_no_conflicting_signature_from_a_restarted_signer() -
     );
     wait_until(async || vote.get().is_some() && timeout.get().is_some()).await?;
     assert!(matches!(vote.get(), Some(VoteOutcome::NotSigned)));
-    assert!(matches!(timeout.get(), Some(VoteOutcome::Locked(_))));
-    assert_eq!(second_node.get_status().refusal_count, 1);
+    assert!(matches!(timeout.get(), Some(VoteOutcome::NotSigned)));
+    assert_eq!(second_node.get_status().refusal_count, 2);
     cluster.commit_transfers(2..3).await.map(drop)
 }
 

@@ -100,10 +100,23 @@ async fn a_second_process_with_the_key_file_of_a_validator_is_disabled() -> Resu
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_second_process_with_the_signer_of_a_validator_is_disabled() -> Result<()> {
+async fn a_second_process_with_the_signer_of_a_validator_is_a_standby() -> Result<()> {
     let cluster = Cluster::create(LONG_EPOCH_MS, |_| {})?;
     cluster.local.add_signer(&cluster.nodes[0])?;
-    assert_second_process_is_disabled(cluster).await
+    cluster.local.start_nodes(TIMEOUT).await?;
+    let (directory, mut ports) = (tempfile::tempdir()?, PortAllocator::default());
+    let config = Config::read(&cluster.nodes[0].directory.join(CONFIG_FILE))?;
+    let (_process, second) = start_second_process(config, directory.path(), &mut ports)?;
+    wait_for_status(&second, |status| status.is_ready).await?;
+
+    // Without validator 3, every commit needs the votes of the first process.
+    cluster.send_signal(&[3], Signal::KILL)?;
+    cluster.commit_transfers(0..10).await?;
+    let status = wait_for_status(&second, |status| status.log_size == 10).await?;
+    assert_eq!((status.is_standby, status.validator), (true, None));
+    let status = cluster.get_node(0).get_status().await?;
+    assert!(!status.is_standby && !has_warning(&status, CAUSE), "{status:?}");
+    Ok(())
 }
 
 fn is_not_voting(status: &Status, account: AccountId) -> bool {

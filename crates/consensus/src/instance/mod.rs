@@ -74,6 +74,8 @@ pub struct Consensus {
     last_proposal: Option<Tip>,
     /// This node resumed from its record in this term, which nothing but a timeout can end.
     resumed_term: Option<Term>,
+    /// Another host may have proposed with this node's key up to this term.
+    inherited_term: Option<Term>,
 
     /// While it is set, this node neither proposes nor votes, and so appends nothing.
     pub is_storage_backlogged: bool,
@@ -114,6 +116,7 @@ impl Consensus {
             pacer: Pacer::default(),
             last_proposal: None,
             resumed_term: None,
+            inherited_term: None,
             is_storage_backlogged: false,
             outbox: Outbox::default(),
             context,
@@ -270,6 +273,17 @@ impl Consensus {
             start_block_hash,
             membership,
         });
+    }
+
+    /// Continues from a record that another host has voted with. Its lock becomes known, so that a
+    /// timeout can report it.
+    pub fn inherit_record(&mut self, record: &handoff_types::VotingRecord, now: Duration) {
+        if let Some(lock) = &record.lock
+            && let Err(error) = self.handle_certificate(lock, now)
+        {
+            tracing::warn!(%error, "the lock in the signer's record is invalid");
+        }
+        self.inherited_term = Some(self.core.get_term().max(record.last_voted_round.get_term()));
     }
 
     pub fn get_domains(&self) -> &VoteDomains {

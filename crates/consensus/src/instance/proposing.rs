@@ -58,6 +58,7 @@ impl Consensus {
             (&self.leadership, self.leadership.get_next_round());
         // A timeout certificate or another standby can overrule a branch of this node.
         if self.find_voting_record(safety)?.abandoned_term >= *term
+            || self.inherited_term >= Some(*term)
             || self.last_proposal.is_some_and(|last| last.round >= round)
             || round <= self.core.store.get_highest().get_round()
             || *term > self.core.get_term().next()

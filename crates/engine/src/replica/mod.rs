@@ -13,6 +13,7 @@ mod conflict_guard;
 mod epochs;
 mod evidence;
 mod execution;
+mod failover;
 mod fork_detector;
 mod generations;
 mod ingress;
@@ -49,6 +50,7 @@ use crate::{
 pub(crate) use conflict_guard::ConflictGuard;
 use epochs::{Environment, LiveEpochs};
 use execution::Origin;
+pub use failover::Failover;
 pub(crate) use generations::lacks_generation;
 
 /// How often the replica checks its coarse timers: resends, probes and subscriptions.
@@ -251,6 +253,7 @@ impl Replica {
         self.update_network_time(now, host);
         self.update_sync_status(host);
         self.probe_disk(now);
+        self.offer_record();
         self.resumption.detect_stall(&self.epochs.current, now);
         self.generations.inform_peers(host);
         if !self.status.is_current() || now >= self.next_measurement_at {
@@ -282,10 +285,14 @@ impl Replica {
         self.network_time.update_time(validators, own_index, chain_time, host);
     }
 
-    fn set_keyring(&mut self, keyring: Keyring, host: &mut dyn Host) {
+    fn set_safety_keys(&mut self, keyring: &Keyring) {
         if self.safety.set_keys(&keyring.iter_identities().collect::<Vec<_>>()) {
             self.resumption.discard_nonce();
         }
+    }
+
+    fn set_keyring(&mut self, keyring: Keyring, host: &mut dyn Host) {
+        self.set_safety_keys(&keyring);
         for live in self.epochs.iter_mut() {
             live.consensus.set_membership(epochs::find_membership(
                 &keyring,
@@ -331,6 +338,7 @@ impl Actor for Replica {
             ReplicaInput::Evidence(evidence) => self.receive_evidence(&evidence),
             ReplicaInput::Checkpoint(signed) => self.receive_checkpoint(signed, host),
             ReplicaInput::Keyring(keyring) => self.set_keyring(keyring, host),
+            ReplicaInput::Failover(failover) => self.apply_failover(*failover, host),
             ReplicaInput::GeneratedKeys(identities) => {
                 self.safety.cover_generated_keys(&identities)
             }

@@ -113,6 +113,9 @@ pub struct SignerConfig {
     pub listen_address: SocketAddr,
     pub connection_key_file: PathBuf,
     pub record_file: PathBuf,
+    /// Where the signer serves `/metrics`, without authentication.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub metrics_address: Option<SocketAddr>,
 }
 
 fn get_default_connection_key_file() -> PathBuf {
@@ -125,6 +128,7 @@ impl Default for SignerConfig {
             listen_address: ([127, 0, 0, 1], 7410).into(),
             connection_key_file: get_default_connection_key_file(),
             record_file: "signer.record".into(),
+            metrics_address: None,
         }
     }
 }
@@ -257,11 +261,11 @@ impl Config {
     /// Without a `[signer]` table, the signer's files are beside the key file.
     pub fn get_signer_config(&self) -> SignerConfig {
         self.signer.clone().unwrap_or_else(|| {
-            let SignerConfig { listen_address, connection_key_file, record_file } =
-                SignerConfig::default();
+            let defaults = SignerConfig::default();
             let [connection_key_file, record_file] =
-                [connection_key_file, record_file].map(|name| self.key_file.with_file_name(name));
-            SignerConfig { listen_address, connection_key_file, record_file }
+                [&defaults.connection_key_file, &defaults.record_file]
+                    .map(|name| self.key_file.with_file_name(name));
+            SignerConfig { connection_key_file, record_file, ..defaults }
         })
     }
 

@@ -50,7 +50,7 @@ use self::response::{Error, Result};
 use self::scheduler::Scheduler;
 use self::shares::{Limit, Shares, ThreadPermit};
 use self::signatures::SignatureQueue;
-pub(crate) use self::startup::serve_without_keys;
+pub(crate) use self::startup::{serve_signer_metrics, serve_without_keys};
 use crate::NodeHandle;
 
 const MAX_LONG_POLLS: usize = 1024;

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use handoff_crypto::SigningKey;
-use handoff_remote_signer::protocol::{MAX_REQUEST_BYTES, PROTOCOL_VERSION};
+use handoff_network::Program;
+use handoff_remote_signer::protocol::MAX_REQUEST_BYTES;
 use handoff_remote_signer::{Credentials, NodeLink, RemoteSigner, fetch_status, serve_nodes};
 use handoff_signer::{ConsensusKeyHolder, Seed, VoteOutcome, VoteRequest};
 use handoff_types::{
     Domain, Epoch, EpochState, EpochSummary, Hash, LeaderPreference, Phase, Position,
-    SignedHandoff, encode,
+    ProtocolVersion, SignedHandoff, VersionRange, encode,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -89,7 +90,8 @@ fn build_state(
 }
 
 fn connect_client(fixture: &Fixture, address: &str) -> RemoteSigner {
-    let client = RemoteSigner::start(address.into(), build_credentials(fixture, 1)).unwrap();
+    let client =
+        RemoteSigner::start(address.into(), build_credentials(fixture, 1), "node".into()).unwrap();
     wait_until(|| client.subscribe_keyring().borrow().is_some());
     client
 }
@@ -178,11 +180,11 @@ fn another_connection_key_or_genesis_is_refused() {
 }
 
 #[test]
-fn another_version_a_reflected_role_and_an_oversized_frame_end_only_their_connection() {
+fn a_disjoint_range_a_reflected_role_and_an_oversized_frame_end_only_their_connection() {
     let fixture = Fixture::new();
     let (server, address) = start_server(&fixture);
     // Returns everything that the signer sends before it closes the connection.
-    let send_bytes = async |version: u16, is_signer: bool, suffix: &[u8]| {
+    let send_bytes = async |newest: u8, is_signer: bool, suffix: &[u8]| {
         let socket = TcpStream::connect(&address).await.unwrap();
         let (connector, _) = handoff_network::tls::create_endpoints().unwrap();
         let server_name = socket.peer_addr().unwrap().ip().into();
@@ -190,21 +192,28 @@ fn another_version_a_reflected_role_and_an_oversized_frame_end_only_their_connec
         let binding = handoff_network::tls::export_channel_binding(&stream).unwrap();
         let message = Domain::SignerConnection.encode(&(binding, is_signer));
         let proof = SigningKey::from_seed(&[1; 32]).sign(&message);
-        let hello = encode(&(version, encode(&(fixture.genesis.compute_hash(), proof))));
-        stream.write_all(&[&hello, suffix].concat()).await.unwrap();
+        let header = Program::new(VersionRange::ending_at(ProtocolVersion(newest))).encode_header();
+        let hello = encode(&encode(&(fixture.genesis.compute_hash(), proof)));
+        stream.write_all(&[&header, &hello, suffix].concat()).await.unwrap();
         let mut reply = Vec::new();
         stream.read_to_end(&mut reply).await.ok();
         reply
     };
     server.block_on(async {
-        let reply = send_bytes(PROTOCOL_VERSION + 1, false, &[]).await;
-        assert!(String::from_utf8_lossy(&reply).contains("protocol version 4, got 5"));
-        let reply = send_bytes(PROTOCOL_VERSION, true, &[]).await;
+        let newest = ProtocolVersion::NEWEST.0;
+        let reply = send_bytes(newest + 2, false, &[]).await;
+        assert!(String::from_utf8_lossy(&reply).contains("this program is too old"));
+        let reply = send_bytes(newest, true, &[]).await;
         assert!(String::from_utf8_lossy(&reply).contains("different connection keys"));
-        let hello_bytes = 2 + 4 + 1 + 32 + 64;
-        for frame in [encode(&(MAX_REQUEST_BYTES as u32 + 1)), encode(&vec![0xff_u8; 20])] {
-            assert_eq!(send_bytes(PROTOCOL_VERSION, false, &frame).await.len(), hello_bytes);
+        let hello_bytes = 10 + 4 + 1 + 32 + 64;
+        let (oversized, malformed) =
+            (encode(&(MAX_REQUEST_BYTES as u32 + 1)), encode(&vec![0_u8; 20]));
+        for frame in [&oversized, &malformed] {
+            assert_eq!(send_bytes(newest, false, frame).await.len(), hello_bytes);
         }
+        // The signer answers an unknown request, and closes the connection once it is idle.
+        let reply = send_bytes(newest, false, &encode(&vec![0xff_u8; 20])).await;
+        assert!(String::from_utf8_lossy(&reply).contains("of a later protocol version"));
     });
     fetch_status(&address, &build_credentials(&fixture, 1)).unwrap();
 }
@@ -223,12 +232,14 @@ fn only_a_signature_ends_the_fault_of_a_vote_that_timed_out() {
     let listener = server.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let (address, service) = (listener.local_addr().unwrap(), Arc::new(fixture.start_service()));
     server.spawn(serve_nodes(listener, build_credentials(&fixture, 1), service.clone()));
-    let client = RemoteSigner::start(address.to_string(), build_credentials(&fixture, 1)).unwrap();
+    let client =
+        RemoteSigner::start(address.to_string(), build_credentials(&fixture, 1), "node".into())
+            .unwrap();
     let get_keyring = || client.subscribe_keyring().borrow().clone();
     serve_until(&|| get_keyring().is_some());
     let header = fixture.build_header(None, build_round(1, 0), 1);
-    let build_request = || fixture.build_prepare(&[&header], None);
-    assert!(matches!(request_vote(&client, build_request()), VoteOutcome::NotSigned));
+    let request = fixture.build_prepare(&[&header], None);
+    assert!(matches!(request_vote(&client, request), VoteOutcome::NotSigned));
 
     // A new key shows that the client has reconnected and received responses.
     service.set_seeds(&[0, 9].map(|byte| Seed::from_bytes([byte; 32])));
@@ -237,8 +248,44 @@ fn only_a_signature_ends_the_fault_of_a_vote_that_timed_out() {
     assert!(!status.is_connected && status.fault.is_some(), "{status:?}");
 
     std::thread::scope(|scope| {
-        let request = build_request();
+        // The signer may have signed the first request after the client gave up.
+        let child = fixture.build_header(Some(&header), build_round(1, 1), 1);
+        let request = fixture.build_prepare(&[&header, &child], None);
         let voter = scope.spawn(|| request_vote(&client, request));
         serve_until(&|| voter.is_finished() && client.get_status().fault.is_none());
     });
+}
+
+#[test]
+fn a_node_and_a_signer_connect_if_either_is_one_version_ahead() {
+    let fixture = Fixture::new();
+    let newest = ProtocolVersion::NEWEST.0;
+    for (node_newest, signer_newest, expected_fault) in [
+        (newest + 1, newest, None),
+        (newest, newest + 1, None),
+        (newest + 2, newest, Some("the other end is too old")),
+        (newest, newest + 2, Some("this program is too old")),
+    ] {
+        let [node_versions, signer_versions] = [node_newest, signer_newest]
+            .map(|newest| VersionRange::ending_at(ProtocolVersion(newest)));
+        let server = Runtime::new().unwrap();
+        let listener = server.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let credentials = build_credentials(&fixture, 1).with_versions(signer_versions);
+        server.spawn(serve_nodes(listener, credentials, fixture.start_service().into()));
+        let credentials = build_credentials(&fixture, 1).with_versions(node_versions);
+        let client = RemoteSigner::start(address, credentials, "node".into()).unwrap();
+        if let Some(expected) = expected_fault {
+            wait_until(|| client.get_status().fault.is_some_and(|fault| fault.contains(expected)));
+            continue;
+        }
+        wait_until(|| client.subscribe_keyring().borrow().is_some());
+        assert_eq!(client.get_status().versions, Some(signer_versions));
+        let keyring = client.subscribe_keyring().borrow().clone().unwrap();
+        let is_next_supported = keyring.0[0].supports_version(ProtocolVersion(newest + 1));
+        assert_eq!(is_next_supported, signer_newest > newest);
+        let outcome =
+            request_vote(&client, VoteRequest::Complaint { term: handoff_types::Term(1) });
+        assert!(matches!(outcome, VoteOutcome::Signed(_)));
+    }
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failure fails the test")]
 
 mod connections;
+mod failover;
 mod fixture;
 mod generations;
 mod keys;

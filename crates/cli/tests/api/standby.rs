@@ -1,0 +1,187 @@
+//! A validator with two nodes and one remote signer. Validator 3 is stopped, so nothing commits
+//! unless one of the two votes.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use handoff_devnet::{CONFIG_FILE, LocalNode, LocalSigner, PortAllocator, Signal};
+use handoff_node::files::{Config, WriteMode};
+use handoff_types::Epoch;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::cluster::{Cluster, SHORT_EPOCH_MS, TIMEOUT, wait_until};
+use crate::command::{assert_failure, run_command};
+use crate::health::wait_for_status;
+
+struct Setup {
+    cluster: Cluster,
+    primary: Arc<LocalNode>,
+    standby: Arc<LocalNode>,
+    metrics_address: String,
+    next_nonce: u64,
+    _ports: PortAllocator,
+}
+
+async fn fetch_metric(address: &str, name: &str) -> Result<f64> {
+    let mut stream = TcpStream::connect(address.trim_start_matches("http://")).await?;
+    stream.write_all(b"GET /metrics HTTP/1.1\r\nhost: test\r\nconnection: close\r\n\r\n").await?;
+    let mut text = String::new();
+    stream.read_to_string(&mut text).await?;
+    let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    Ok(value.with_context(|| format!("no metric {name}"))?.parse()?)
+}
+
+async fn kill_node(local: &LocalNode) -> Result<()> {
+    let process = local.take_process().context("the node is stopped")?;
+    process.send_signal(Signal::KILL)?;
+    process.wait_for_exit().await.map(drop)
+}
+
+fn edit_config(directory: &std::path::Path, edit: impl FnOnce(&mut Config)) -> Result<()> {
+    let mut config = Config::read(&directory.join(CONFIG_FILE))?;
+    edit(&mut config);
+    Ok(config.write(&directory.join(CONFIG_FILE), WriteMode::Replace)?)
+}
+
+impl Setup {
+    /// `configure_primary` runs before any process starts.
+    async fn start(
+        configure_primary: impl FnOnce(&LocalNode, &LocalSigner) -> Result<()>,
+    ) -> Result<Self> {
+        let cluster = Cluster::create(SHORT_EPOCH_MS, |_| {})?;
+        let (primary, mut ports) = (cluster.nodes[0].clone(), PortAllocator::default());
+        let (signer, metrics_address) =
+            (cluster.local.add_signer(&primary)?, ports.allocate_address()?);
+        edit_config(&signer.directory, |config| {
+            config
+                .signer
+                .iter_mut()
+                .for_each(|signer| signer.metrics_address = Some(metrics_address))
+        })?;
+        configure_primary(&primary, signer)?;
+        cluster.local.start_nodes(TIMEOUT).await?;
+        let standby = cluster.local.add_standby(&primary)?;
+        let metrics_address = metrics_address.to_string();
+        let setup =
+            Self { cluster, primary, standby, metrics_address, next_nonce: 0, _ports: ports };
+        run_command(&setup.standby.directory, "config check", 0).await?;
+        setup.standby.start_process().await?;
+        setup.wait_for_standby(&setup.standby).await?;
+        kill_node(&setup.cluster.nodes[3]).await?;
+        Ok(setup)
+    }
+
+    async fn wait_for_standby(&self, local: &LocalNode) -> Result<()> {
+        let status =
+            wait_for_status(&local.node.client, |status| status.is_standby && status.is_ready);
+        let status = status.await?;
+        assert_eq!((status.validator, status.has_retired), (None, false));
+        for name in ["handoff_signer_standby_nodes", "handoff_signer_is_failover_prompt"] {
+            wait_until(async || fetch_metric(&self.metrics_address, name).await.ok() == Some(1.0))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until `local` runs the validator, and the chain has committed and handed off with it.
+    async fn wait_for_active(&mut self, local: &Arc<LocalNode>) -> Result<()> {
+        let (client, account) = (&local.node.client, Some(self.primary.node.account));
+        let status =
+            wait_for_status(client, |status| status.validator == account && status.is_ready);
+        let epoch = Some(Epoch(status.await?.local_epoch.0 + 2));
+        self.next_nonce += 10;
+        self.cluster.commit_transfers(self.next_nonce - 10..self.next_nonce).await?;
+        wait_for_status(client, |status| status.checkpoint_epoch >= epoch).await?;
+        for index in [1, 2] {
+            let url = self.cluster.get_node(index).get_url();
+            assert_eq!(fetch_metric(url, "handoff_conflicting_votes_total").await?, 0.0);
+        }
+        self.cluster.local.check_processes()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_takes_over_on_command_and_when_the_active_node_is_killed_or_paused() -> Result<()>
+{
+    let mut setup = Setup::start(|_, _| Ok(())).await?;
+    let (primary, standby) = (setup.primary.clone(), setup.standby.clone());
+    assert_failure(&standby.directory, "signer promote --name other:1", 4, "0 running nodes")
+        .await?;
+    let nodes = run_command(&standby.directory, "signer promote", 0).await?;
+    assert_eq!(nodes["nodes"].as_array().map(Vec::len), Some(2));
+    setup.wait_for_active(&standby).await?;
+    setup.wait_for_standby(&primary).await?;
+
+    kill_node(&standby).await?;
+    setup.wait_for_active(&primary).await?;
+    let report = "recover report --intact --output report.json";
+    assert_failure(&standby.directory, report, 3, "another node may have sent").await?;
+    standby.start_process().await?;
+    setup.wait_for_standby(&standby).await?;
+
+    setup.cluster.send_signal(&[0], Signal::STOP)?;
+    setup.wait_for_active(&standby).await?;
+    setup.cluster.send_signal(&[0], Signal::CONT)?;
+    setup.wait_for_standby(&primary).await?;
+    setup.wait_for_active(&standby).await?;
+    assert!(
+        fetch_metric(&setup.metrics_address, "handoff_signer_lease_changes_total").await? >= 4.0
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_loses_only_its_signer_cannot_keep_the_identity() -> Result<()> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let (proxy_address, mut proxy) = (listener.local_addr()?, None);
+    let mut setup = Setup::start(|primary, signer| {
+        let signer_address = signer.address;
+        proxy = Some(tokio::spawn(async move {
+            while let Ok((mut node, _)) = listener.accept().await {
+                if let Ok(mut signer) = TcpStream::connect(signer_address).await {
+                    tokio::io::copy_bidirectional(&mut node, &mut signer).await.ok();
+                }
+            }
+        }));
+        edit_config(&primary.directory, |config| {
+            config
+                .remote_signer
+                .iter_mut()
+                .for_each(|signer| signer.address = proxy_address.to_string())
+        })
+    })
+    .await?;
+    proxy.inspect(|proxy| proxy.abort());
+    let standby = setup.standby.clone();
+    setup.wait_for_active(&standby).await?;
+    // The standby's probe of the listed address then finds the other process.
+    let has_lost = |status: &handoff_client::api::Status| {
+        status.warnings.iter().any(|warning| warning.contains("this one signs nothing"))
+    };
+    wait_for_status(&setup.primary.node.client, has_lost).await?;
+    setup.wait_for_active(&standby).await
+}
+
+/// The standby has never run the validator, so only the signer's record covers its key.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_resumes_a_stopped_chain_after_every_process_is_killed() -> Result<()> {
+    let mut setup = Setup::start(|_, _| Ok(())).await?;
+    let (primary, standby) = (setup.primary.clone(), setup.standby.clone());
+    let signer = primary.signer.get().context("node 0 has no signer")?;
+    let process = signer.take_process().context("the signer is stopped")?;
+    process.send_signal(Signal::KILL)?;
+    process.wait_for_exit().await?;
+    for local in setup.cluster.nodes[..3].iter().chain([&standby]) {
+        kill_node(local).await?;
+    }
+    signer.start_process().await?;
+    for local in setup.cluster.nodes[1..3].iter().chain([&standby]) {
+        local.start_process().await?;
+    }
+    // A signer on the node's machine is no witness.
+    let awaiting = handoff_client::api::Recovery::AwaitingNonceOrConfirmation;
+    wait_for_status(&standby.node.client, |status| status.recovery == awaiting).await?;
+    run_command(&standby.directory, "confirm-intact", 0).await?;
+    setup.wait_for_active(&standby).await
+}
