@@ -4,9 +4,11 @@
 //! copies its whole path in each block. Here a block's writes are one batch in a log that all clones
 //! share, and a clone is a prefix of that log. The thread that hashes a checkpoint applies its
 //! prefix, which copies each path once. The writer then begins a new log on top of that result.
+//! An applied clone releases its log, so a retained checkpoint holds only its vector.
 
 use std::sync::{Arc, OnceLock};
 
+use arc_swap::ArcSwapOption;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 
@@ -84,22 +86,46 @@ struct ChangeLog<V: PersistentVector> {
     changes: RwLock<Changes<V>>,
 }
 
+impl<V: PersistentVector> ChangeLog<V> {
+    /// `expected_count` estimates the number of items that will change.
+    fn new(base: V, initial_batches: Vec<Batch<V::Item>>, expected_count: usize) -> Self {
+        let (batches, newest, replaced) = Default::default();
+        let mut changes = Changes { batches, newest, replaced, applied: None };
+        changes.newest.reserve(expected_count);
+        initial_batches.into_iter().for_each(|batch| changes.append_batch(batch));
+        Self { base, changes: RwLock::new(changes) }
+    }
+
+    /// Returns the newest result of at most `batch_count` batches, and the rest of those batches.
+    fn find_applied_prefix(&self, batch_count: usize) -> Option<(V, Vec<Batch<V::Item>>)> {
+        let changes = self.changes.read();
+        let (applied_count, vector) = changes.applied.as_ref()?;
+        Some((vector.clone(), changes.batches.get(*applied_count..batch_count)?.to_vec()))
+    }
+}
+
+/// What equal clones share: the first `batch_count` batches of `log`, or their result.
+struct Revision<V: PersistentVector> {
+    /// It is cleared only after `applied` is set.
+    log: ArcSwapOption<ChangeLog<V>>,
+    batch_count: usize,
+    applied: OnceLock<V>,
+}
+
 /// Cloning is O(1), and a write to one clone changes no other.
 #[derive(Clone)]
 pub struct Buffered<V: PersistentVector> {
-    log: Arc<ChangeLog<V>>,
-    batch_count: usize,
+    revision: Arc<Revision<V>>,
     length: usize,
-    /// The result of this clone's batches. Equal clones share it, and so the hashes of its pages.
-    applied: Arc<OnceLock<V>>,
 }
 
 impl<V: PersistentVector> From<V> for Buffered<V> {
-    fn from(base: V) -> Self {
-        let (length, applied) = (base.get_length(), Arc::new(OnceLock::from(base.clone())));
-        let (batches, newest, replaced) = Default::default();
-        let changes = RwLock::new(Changes { batches, newest, replaced, applied: None });
-        Self { log: Arc::new(ChangeLog { base, changes }), batch_count: 0, length, applied }
+    fn from(vector: V) -> Self {
+        let (length, log) = (vector.get_length(), ArcSwapOption::empty());
+        Self {
+            revision: Arc::new(Revision { log, batch_count: 0, applied: vector.into() }),
+            length,
+        }
     }
 }
 
@@ -108,66 +134,78 @@ impl<V: PersistentVector> Buffered<V> {
         self.length
     }
 
+    fn get_applied(&self) -> &V {
+        self.revision.applied.get().expect("a revision without a log is applied")
+    }
+
+    fn set_log(&mut self, log: Arc<ChangeLog<V>>, batch_count: usize) {
+        let (log, applied) = (Some(log).into(), OnceLock::new());
+        self.revision = Arc::new(Revision { log, batch_count, applied });
+    }
+
     pub fn get_item(&self, index: usize) -> Option<V::Item> {
-        if let Some(vector) = self.applied.get() {
-            return vector.read_item(index);
-        }
-        let changed = self.log.changes.read().find_item(index, self.batch_count).cloned();
-        changed.or_else(|| self.log.base.read_item(index))
+        let Some(log) = &*self.revision.log.load() else {
+            return self.get_applied().read_item(index);
+        };
+        let changed = log.changes.read().find_item(index, self.revision.batch_count).cloned();
+        changed.or_else(|| log.base.read_item(index))
     }
 
     /// Passes each existing item of `indices` to `visit`, in any order, with overlapping cache misses.
     pub fn visit_items(&self, mut indices: Vec<usize>, mut visit: impl FnMut(usize, &V::Item)) {
-        let (changes, mut changed) = (self.log.changes.read(), Vec::with_capacity(indices.len()));
-        indices.retain(|index| {
-            let item = changes.find_item(*index, self.batch_count);
-            item.inspect(|item| changed.push((*index, *item))).is_none()
-        });
-        // This loop has no branch that depends on an item.
-        let changed = Vec::from_iter(changed.iter().map(|(index, item)| (*index, (*item).clone())));
-        drop(changes);
-        changed.iter().for_each(|(index, item)| visit(*index, item));
-        indices.retain(|index| *index < self.log.base.get_length());
-        self.log.base.visit_items(&indices, visit);
+        let log = self.revision.log.load();
+        if let Some(log) = &*log {
+            let (changes, mut changed) = (log.changes.read(), Vec::with_capacity(indices.len()));
+            indices.retain(|index| {
+                let item = changes.find_item(*index, self.revision.batch_count);
+                item.inspect(|item| changed.push((*index, *item))).is_none()
+            });
+            // This loop has no branch that depends on an item.
+            let changed =
+                Vec::from_iter(changed.iter().map(|(index, item)| (*index, (*item).clone())));
+            drop(changes);
+            changed.iter().for_each(|(index, item)| visit(*index, item));
+        }
+        let vector = log.as_ref().map_or_else(|| self.get_applied(), |log| &log.base);
+        indices.retain(|index| *index < vector.get_length());
+        vector.visit_items(&indices, visit);
     }
 
     /// Replaces or appends the items of `batch`. Its indices are distinct, and leave no gap.
     pub fn write_batch(&mut self, batch: Batch<V::Item>) {
-        if batch.is_empty() && self.batch_count == 0 {
-            return;
-        }
         self.adopt_applied_prefix();
         if batch.is_empty() {
             return;
         }
-        let mut changes = self.log.changes.write();
-        // Another clone may have extended the log.
-        if changes.batches.len() != self.batch_count
-            || changes.newest.len() + changes.replaced.len() >= MAX_CHANGE_COUNT
-        {
-            drop(changes);
-            *self = self.build_vector(false).clone().into();
-            changes = self.log.changes.write();
+        let added_count = batch.iter().filter(|(index, _)| *index >= self.length).count();
+        let batch_count = self.revision.batch_count;
+        let extended_log = self.revision.log.load_full().filter(|log| {
+            let mut changes = log.changes.write();
+            // Another clone may have extended the log.
+            let is_extensible = changes.batches.len() == batch_count
+                && changes.newest.len() + changes.replaced.len() < MAX_CHANGE_COUNT;
+            if is_extensible {
+                changes.append_batch(batch.clone());
+            }
+            is_extensible
+        });
+        match extended_log {
+            Some(log) => self.set_log(log, batch_count + 1),
+            None => {
+                let log = ChangeLog::new(self.build_vector(false).clone(), vec![batch], 0);
+                self.set_log(Arc::new(log), 1);
+            }
         }
-        self.length += batch.iter().filter(|(index, _)| *index >= self.length).count();
-        changes.append_batch(batch);
-        (self.batch_count, self.applied) = (self.batch_count + 1, Arc::default());
-    }
-
-    /// Returns the newest result that a prefix of this clone's batches has, and the batches after it.
-    fn find_applied_prefix(&self) -> Option<(V, Vec<Batch<V::Item>>)> {
-        let changes = self.log.changes.read();
-        let (applied_count, vector) = changes.applied.as_ref()?;
-        Some((vector.clone(), changes.batches.get(*applied_count..self.batch_count)?.to_vec()))
+        self.length += added_count;
     }
 
     fn adopt_applied_prefix(&mut self) {
-        let Some((vector, batches)) = self.find_applied_prefix() else { return };
-        let expected_count = self.log.changes.read().newest.len();
-        (self.log, self.batch_count) = (Self::from(vector).log, batches.len());
-        let mut changes = self.log.changes.write();
-        changes.newest.reserve(expected_count);
-        batches.into_iter().for_each(|batch| changes.append_batch(batch));
+        let Some(log) = self.revision.log.load_full() else { return };
+        let Some((vector, batches)) = log.find_applied_prefix(self.revision.batch_count) else {
+            return;
+        };
+        let (batch_count, expected_count) = (batches.len(), log.changes.read().newest.len());
+        self.set_log(Arc::new(ChangeLog::new(vector, batches, expected_count)), batch_count);
     }
 
     /// Returns the vector with all items. The first call for a state copies each path that has
@@ -177,21 +215,21 @@ impl<V: PersistentVector> Buffered<V> {
     }
 
     fn build_vector(&self, is_hashed: bool) -> &V {
-        if let Some(vector) = self.applied.get() {
-            return vector;
-        }
-        let (mut vector, batches) = self.find_applied_prefix().unwrap_or_else(|| {
-            (self.log.base.clone(), self.log.changes.read().batches[..self.batch_count].to_vec())
+        let Some(log) = self.revision.log.load_full() else { return self.get_applied() };
+        let batch_count = self.revision.batch_count;
+        let (mut vector, batches) = log.find_applied_prefix(batch_count).unwrap_or_else(|| {
+            (log.base.clone(), log.changes.read().batches[..batch_count].to_vec())
         });
         let mut changes: Vec<_> = batches.iter().rev().flat_map(|batch| batch.iter()).collect();
         changes.sort_by_cached_key(|(index, _)| *index);
         changes.dedup_by_key(|(index, _)| *index);
         vector.write_items(&changes, is_hashed);
         // As with a hash, no thread waits for the work of one that may have a lower priority.
-        let vector = self.applied.get_or_init(|| vector);
-        let mut changes = self.log.changes.write();
-        if changes.applied.as_ref().is_none_or(|(count, _)| *count < self.batch_count) {
-            let previous = changes.applied.replace((self.batch_count, vector.clone()));
+        let vector = self.revision.applied.get_or_init(|| vector);
+        self.revision.log.store(None);
+        let mut changes = log.changes.write();
+        if changes.applied.as_ref().is_none_or(|(count, _)| *count < batch_count) {
+            let previous = changes.applied.replace((batch_count, vector.clone()));
             drop(changes);
             drop(previous);
         }
@@ -248,16 +286,29 @@ mod tests {
     }
 
     #[test]
+    fn a_retained_checkpoint_does_not_keep_its_log() {
+        let mut vector = Vector::from(MerkleVector::default());
+        vector.write_batch([(0, 1)].into());
+        let (checkpoint, log) =
+            (vector.clone(), Arc::downgrade(&vector.revision.log.load_full().unwrap()));
+        vector.write_batch([(0, 2)].into());
+        checkpoint.apply_changes();
+        vector.write_batch([].into());
+        assert_eq!(log.strong_count(), 0);
+        assert_eq!([checkpoint, vector].map(|clone| clone.get_item(0)), [Some(1), Some(2)]);
+    }
+
+    #[test]
     fn the_log_is_bounded_whether_or_not_another_clone_is_applied() {
         let mut vector = Vector::from(MerkleVector::default());
         let build_batch = |value| (0..MAX_CHANGE_COUNT / 2).map(|index| (index, value)).collect();
         (0..3).for_each(|value| vector.write_batch(build_batch(value)));
-        assert_eq!(vector.batch_count, 1);
+        assert_eq!(vector.revision.batch_count, 1);
         let checkpoint = vector.clone();
         vector.write_batch([(0, 7)].into());
         checkpoint.apply_changes();
         vector.write_batch([].into());
-        assert_eq!(vector.log.changes.read().newest.len(), 1);
+        assert_eq!(vector.revision.log.load_full().unwrap().changes.read().newest.len(), 1);
         assert_eq!([0, 1].map(|index| vector.get_item(index)), [Some(7), Some(2)]);
     }
 }

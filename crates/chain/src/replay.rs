@@ -19,7 +19,7 @@ use crate::segment::SpillFile;
 const MIN_BUCKET_WIDTH_MS: u64 = 1000;
 /// Bounds the manifest on chains with a long `max_expiry_ms`.
 const MAX_BUCKET_COUNT: u64 = 300;
-/// 16 MiB. A smaller window never leaves the memory, and a larger one needs few files.
+/// 16 MiB. A smaller window never leaves the memory.
 const MIN_SPILLED_SEGMENT_COUNT: usize = 200;
 
 /// Keyed by expiry time divided by the bucket width.
@@ -103,8 +103,9 @@ impl Snapshot {
         create_file: impl FnOnce() -> io::Result<File>,
     ) -> io::Result<()> {
         let segments = self.replay_buckets.values().flat_map(|bucket| bucket.get_segments());
-        let resident: Vec<_> = segments.filter(|it| it.is_resident()).cloned().collect();
-        if resident.len() < MIN_SPILLED_SEGMENT_COUNT {
+        let resident =
+            Vec::from_iter(segments.clone().filter(|segment| segment.is_resident()).cloned());
+        if segments.count() < MIN_SPILLED_SEGMENT_COUNT {
             spill_file.take_if(|file| file.is_unused());
             return Ok(());
         }

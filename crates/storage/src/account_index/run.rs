@@ -24,7 +24,7 @@ pub const EXTENSION: &str = "accounts";
 const FIRST_PACKED_VERSION: u32 = 6;
 const FRAME_BYTES: u64 = (FRAME_OVERHEAD + BLOCK_BYTES) as u64;
 /// A merge reads and writes this many blocks with one system call.
-const BLOCKS_PER_TRANSFER: u64 = 64;
+const BLOCKS_PER_TRANSFER: u64 = 16;
 /// A search alternates with bisection after this many reads, since one key may fill many frames.
 const INTERPOLATED_READ_COUNT: u32 = 6;
 
