@@ -31,16 +31,17 @@ async fn a_chain_of_the_store_is_checked_exported_and_recovered() -> Result<()> 
     assert_eq!(upgrade["stored_format_version"], upgrade["format_version"]);
 
     // Half of the stake loses its data, so only a recovery restarts the chain.
+    let mut heights = Vec::new();
     for (node_index, node) in nodes.iter().enumerate() {
         let flag = if node_index < 2 { " --intact" } else { "" };
         if flag.is_empty() {
             std::fs::remove_dir_all(&node.data_directory)?;
         }
-        run_command(
-            &node.directory,
-            &format!("recover report --output ../{node_index}.json{flag}"),
-        )?;
+        let arguments = format!("recover report --output ../{node_index}.json{flag}");
+        heights.push(run_command(&node.directory, &arguments)?["height"].as_u64());
     }
+    // An export needs the node with the highest block.
+    let directory = &nodes[usize::from(heights[1] > heights[0])].directory;
     let reports = "../0.json ../1.json ../2.json ../3.json";
     let export =
         run_command(directory, &format!("export --accept-loss --output-directory . {reports}"))?;
