@@ -6,6 +6,10 @@ use utoipa::ToSchema;
 /// The time between two heartbeats of a stream, unless the node announces another.
 pub const HEARTBEAT_INTERVAL_MS: u64 = 20;
 
+/// A client avoids a node whose `forwarding_ms` exceeds that of most others by this much. The nodes of
+/// one region differ by a block interval and a gateway's turn.
+pub const FORWARDING_MARGIN_MS: u64 = 100;
+
 /// One line of a heartbeat stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Heartbeat {
@@ -17,6 +21,9 @@ pub struct Heartbeat {
     #[serde(default = "get_default_interval_ms")]
     #[schema(required = true)]
     pub interval_ms: u64,
+    /// How long the node's last transactions took, or have taken so far, to return to it in a proposal.
+    /// It is null on a node that receives no proposals.
+    pub forwarding_ms: Option<u64>,
 }
 
 fn get_default_interval_ms() -> u64 {

@@ -27,7 +27,7 @@ pub use diagnosis::{AbsenceReason, DiskUsage, HandoffGate, LateHandoff, MissingV
 pub use epoch::*;
 pub use error::*;
 pub use governance::*;
-pub use heartbeat::{HEARTBEAT_INTERVAL_MS, Heartbeat};
+pub use heartbeat::{FORWARDING_MARGIN_MS, HEARTBEAT_INTERVAL_MS, Heartbeat};
 pub use participation::{ChainStop, ConflictProof, Participation, ValidatorParticipation};
 pub use proof::*;
 pub use receipt_page::{MAX_RECEIPT_PAGE_SIZE, ReceiptPage};

@@ -42,6 +42,32 @@ async fn submissions_spread_over_all_nodes() {
 }
 
 #[tokio::test]
+async fn a_node_is_avoided_only_while_it_forwards_much_more_slowly_than_most() {
+    let (nodes, client) = start_nodes([COMMIT; 4]).await;
+    let list_used_nodes = async || {
+        let initial_counts = Vec::from_iter(nodes.iter().map(MockNode::get_submission_count));
+        submit_sequentially(&client, 12).await;
+        let counts = nodes.iter().map(MockNode::get_submission_count).zip(initial_counts);
+        Vec::from_iter(counts.map(|(count, initial_count)| count > initial_count))
+    };
+    for (times_ms, expected) in [
+        ([450, 150, 170, 130], [false, true, true, true]),
+        ([450, 400, 420, 0], [true; 4]),
+        ([30, 30, 330, 30], [true, true, false, true]),
+        ([30, 30, 120, 30], [true; 4]),
+    ] {
+        for (node, time_ms) in nodes.iter().zip(times_ms) {
+            node.forwarding_ms.send_replace(time_ms);
+        }
+        let wait_for_selection = async {
+            while list_used_nodes().await != expected || list_used_nodes().await != expected {}
+        };
+        let result = tokio::time::timeout(Duration::from_secs(60), wait_for_selection).await;
+        assert!(result.is_ok(), "expected the nodes {expected:?} at {times_ms:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_failing_node_is_tried_once_and_used_again_when_it_is_ready() {
     for failure in [Behavior::Refuse(ErrorCode::Stale), Behavior::Hang] {
         let (nodes, client) = start_nodes([failure, COMMIT]).await;

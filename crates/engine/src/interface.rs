@@ -5,7 +5,6 @@
 //! An error from either call is fatal: the runner stops the whole node.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use handoff_chain::{BalanceTable, ChainReader, ExecutedBlock, Snapshot};
@@ -68,8 +67,7 @@ pub struct ReplicaStatus {
     pub last_commit_at: Option<Duration>,
     /// The highest height that any peer has claimed lately. Unverified.
     pub peer_height: Height,
-    /// The payload actor updates it, because a current replica reports no status between commits.
-    pub(crate) pending_transaction_count: Arc<AtomicUsize>,
+    pub stream_gauges: Arc<crate::StreamGauges>,
     /// The terms that a timeout certificate has ended since the start.
     pub timeout_count: u64,
     /// The takeovers by a standby that have committed since the start.
@@ -78,7 +76,7 @@ pub struct ReplicaStatus {
 
 impl ReplicaStatus {
     pub fn get_pending_transaction_count(&self) -> usize {
-        self.pending_transaction_count.load(Ordering::Relaxed)
+        self.stream_gauges.get_pending_count()
     }
 
     /// Yields the members of the current set, and then those of the frozen set.

@@ -40,6 +40,7 @@ pub use interface::{
 pub use message::{Delivery, MAX_REPLICA_MESSAGE_BYTES, Message, hash_proposal};
 pub use open::{open_engine, read_chain, read_lineage, read_states, suspend_voting};
 pub use overflow::{MAX_BACKLOG_BYTES, OverflowPolicy, QueuedInput};
+pub use payload::StreamGauges;
 pub use relay_plan::RelayPlan;
 pub use replica::Failover;
 pub use snapshot_loader::{LoadedSnapshot, load_snapshot};

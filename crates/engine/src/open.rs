@@ -141,7 +141,7 @@ pub fn open_engine<A: Application>(mut setup: Setup) -> Result<Engine, EngineErr
     let head_commit =
         recovered.last_commit.filter(|(height, _)| *height == ledger.get_head().height);
     replica.journaled_commit = head_commit.map(|(_, proof)| proof.get_commit().0);
-    replica.status.pending_count = payload.pending_count.clone();
+    replica.status.stream_gauges = payload.gauges.clone();
     let actors = Actors {
         replica: Box::new(ConflictGuard { replica, storage: storage.clone() }),
         journal: Box::new(journal),

@@ -98,6 +98,11 @@ impl Mempool {
         newest.last_read_id
     }
 
+    /// Adds a barrier that nothing waits for, to see how long it takes.
+    pub fn add_probe(&mut self) {
+        self.barriers.request_barrier();
+    }
+
     /// Adds a barrier whose commit the caller detects itself.
     pub fn add_nonce(&mut self, nonce: Barrier, now: Duration) {
         self.stream.add_item(Item::Barrier(nonce), false, now);

@@ -310,6 +310,14 @@ impl Mempool {
         (items, None)
     }
 
+    /// Returns when this node sent the oldest transfer or barrier that no block has acknowledged.
+    pub fn get_oldest_send_time(&self) -> Option<Duration> {
+        [Class::Urgent, Class::Transfer]
+            .into_iter()
+            .filter_map(|class| self.stream.get_oldest_send_time(class))
+            .min()
+    }
+
     /// Lists the items that a new proposer lacks.
     pub fn list_in_flight(&self) -> Vec<(Class, Item)> {
         self.stream.list_in_flight()

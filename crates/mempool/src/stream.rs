@@ -212,6 +212,10 @@ impl Stream {
         self.entries.contains_key(id)
     }
 
+    pub fn get_oldest_send_time(&self, class: Class) -> Option<Duration> {
+        Some(self.queues[class as usize].window.in_flight.values().next()?.first_sent_at)
+    }
+
     pub fn count_in_flight(&self) -> usize {
         self.queues.iter().map(|queue| queue.window.in_flight.len()).sum()
     }

@@ -10,7 +10,7 @@ pub(crate) struct InFlight {
     pub id: ItemId,
     pub timer: InclusionTimer,
     weight: usize,
-    first_sent_at: Duration,
+    pub first_sent_at: Duration,
 }
 
 #[derive(Default)]

@@ -185,7 +185,7 @@ mod tests {
     const INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
 
     fn build_heartbeat(uptime_ms: u64) -> Heartbeat {
-        Heartbeat { uptime_ms, height: 0, interval_ms: HEARTBEAT_INTERVAL_MS }
+        Heartbeat { uptime_ms, height: 0, interval_ms: HEARTBEAT_INTERVAL_MS, forwarding_ms: None }
     }
 
     fn run_detector(
@@ -214,7 +214,7 @@ mod tests {
                 deliveries.next_if(|(_, (arrival_ms, _))| *arrival_ms <= time_ms)
             {
                 detector.record_heartbeat(
-                    Heartbeat { uptime_ms, height, interval_ms },
+                    Heartbeat { uptime_ms, height, interval_ms, forwarding_ms: None },
                     time_ms,
                     now,
                 );

@@ -24,6 +24,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node with an overtaken request is suspect only after this long without an acknowledgement.
 /// Suspicion moves all of its requests, and healthy nodes on a busy machine are late now and then.
 const MIN_UNRESPONSIVE_DURATION: Duration = Duration::from_millis(200);
+const UNKNOWN_MS: u64 = u64::MAX;
 
 #[derive(Default)]
 struct Health {
@@ -53,6 +54,10 @@ pub(super) struct Node {
     /// The flag is derived from `health`, so that a scan of the pool takes no locks.
     is_available: AtomicBool,
     failure: Notify,
+    /// The figure of the newest heartbeat, or [`UNKNOWN_MS`] without a stream.
+    forwarding_ms: AtomicU64,
+    /// Whether a selection has passed over the node for that figure, since the last stream ended.
+    was_avoided: AtomicBool,
     /// The height in the newest heartbeat of any available node of the pool.
     chain_height: Arc<AtomicU64>,
 }
@@ -74,8 +79,18 @@ impl Drop for RequestGuard {
 
 impl Node {
     pub fn new(client: NodeClient, chain_height: Arc<AtomicU64>) -> Arc<Self> {
-        let (health, window, failure) = Default::default();
-        Arc::new(Self { client, health, window, is_available: true.into(), failure, chain_height })
+        let (health, window, failure, was_avoided) = Default::default();
+        let (is_available, forwarding_ms) = (true.into(), UNKNOWN_MS.into());
+        Arc::new(Self {
+            client,
+            health,
+            window,
+            is_available,
+            failure,
+            forwarding_ms,
+            was_avoided,
+            chain_height,
+        })
     }
 
     fn update_health<T>(&self, update: impl FnOnce(&mut Health) -> T) -> T {
@@ -137,15 +152,31 @@ impl Node {
     /// Returns whether the monitor must end.
     pub fn stop_monitor_if_idle(&self) -> bool {
         let mut health = self.health.lock();
-        let is_idle = health.monitored_request_count == 0 && health.is_live();
+        let was_avoided = self.was_avoided.swap(false, Ordering::Relaxed);
+        let is_idle = health.monitored_request_count == 0 && health.is_live() && !was_avoided;
         if is_idle {
+            self.forget_forwarding_time();
             health.has_monitor = false;
             health.detector.stop_monitoring();
         }
         is_idle
     }
 
+    pub fn get_forwarding_ms(&self) -> Option<u64> {
+        Some(self.forwarding_ms.load(Ordering::Relaxed)).filter(|time_ms| *time_ms != UNKNOWN_MS)
+    }
+
+    pub fn forget_forwarding_time(&self) {
+        self.forwarding_ms.store(UNKNOWN_MS, Ordering::Relaxed);
+    }
+
+    /// Keeps the heartbeat stream open, which shows when the node forwards quickly again.
+    pub fn record_avoidance(&self) {
+        self.was_avoided.store(true, Ordering::Relaxed);
+    }
+
     pub fn record_heartbeat(&self, heartbeat: Heartbeat) {
+        self.forwarding_ms.store(heartbeat.forwarding_ms.unwrap_or(UNKNOWN_MS), Ordering::Relaxed);
         let (chain_height, now) = (self.chain_height.load(Ordering::Relaxed), Instant::now());
         self.update_detector(|detector| detector.record_heartbeat(heartbeat, chain_height, now));
         if self.is_available() {

@@ -6,6 +6,7 @@
 //! | Answers 429 | Retries after a backoff, within the node's retry budget (see [`window`]) |
 //! | Fails, and is the last one left | Retries after an exponential backoff with jitter |
 //! | Stops its heartbeats | Sends all of its open attempts to a live node too (see [`detector`]) |
+//! | Reports that it forwards much more slowly than most | Starts no attempt there while another node has capacity |
 //! | Does not answer | Keeps the attempt open and hedges on another node (see [`hedging`]) |
 //! | Answers `expired` | Returns [`SubmitError::Refused`] |
 //! | Answers another 4xx | Asks every other node (see [`refusals`]) |

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use handoff_api::FORWARDING_MARGIN_MS;
 use handoff_types::Randomness;
 
 use super::health::{Node, RequestGuard};
@@ -86,8 +87,41 @@ impl Pool {
         })
     }
 
-    /// Selects a node that is not `excluded`. It prefers available ones, and then those with capacity.
+    /// Returns whether at least half of the nodes with heartbeats forward much faster than `node`. A
+    /// minority of false figures can thus make no honest node slow.
+    fn is_slow(&self, node: &Node) -> bool {
+        let Some(limit_ms) =
+            node.get_forwarding_ms().and_then(|time_ms| time_ms.checked_sub(FORWARDING_MARGIN_MS))
+        else {
+            return false;
+        };
+        let times_ms = self.nodes.iter().filter_map(|other| other.get_forwarding_ms());
+        let balance: isize = times_ms.map(|time_ms| if time_ms < limit_ms { 1 } else { -1 }).sum();
+        balance >= 0
+    }
+
+    /// Returns the next node that satisfies `predicate`, is available, has capacity and is not slow.
+    fn select_fast(&mut self, predicate: impl Fn(&Arc<Node>) -> bool) -> Option<Arc<Node>> {
+        (0..self.nodes.len()).find_map(|_| {
+            self.next_index = (self.next_index + 1) % self.nodes.len();
+            let node = &self.nodes[self.next_index];
+            if !(node.is_available() && predicate(node) && node.has_capacity()) {
+                return None;
+            }
+            if self.is_slow(node) {
+                node.record_avoidance();
+                return None;
+            }
+            Some(node.clone())
+        })
+    }
+
+    /// Selects a node that is not `excluded`. It prefers available ones, then those with capacity, and
+    /// then those that forward quickly.
     pub fn select_any(&mut self, excluded: &[Arc<Node>]) -> Option<Arc<Node>> {
+        if let Some(node) = self.select_fast(|node| !contains_node(excluded, node)) {
+            return Some(node);
+        }
         let preferences: [fn(&Node) -> bool; 4] = [
             |node| node.is_available() && node.has_capacity(),
             Node::is_available,
@@ -105,10 +139,14 @@ impl Pool {
         excluded: &[Arc<Node>],
         failed_nodes: &[Arc<Node>],
     ) -> Option<Arc<Node>> {
-        self.select_next(|node| {
-            node.is_available() && !contains_node(failed_nodes, node) && node.has_capacity()
-        })
-        .or_else(|| self.select_any(excluded))
+        let is_untried = |node: &Arc<Node>| !contains_node(failed_nodes, node);
+        self.select_fast(is_untried)
+            .or_else(|| {
+                self.select_next(|node| {
+                    node.is_available() && is_untried(node) && node.has_capacity()
+                })
+            })
+            .or_else(|| self.select_any(excluded))
     }
 
     /// Selects an available node that is not `excluded`, for a retry or a hedge. Nodes fail

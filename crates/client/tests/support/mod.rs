@@ -55,6 +55,7 @@ pub struct MockNode {
     pub behavior: watch::Sender<Behavior>,
     /// The delay of everything that the node sends.
     pub send_delay: watch::Sender<Duration>,
+    pub forwarding_ms: watch::Sender<u64>,
     pub heartbeat_count: watch::Sender<usize>,
     submission_count: Arc<AtomicUsize>,
     started_at: Instant,
@@ -102,6 +103,7 @@ async fn stream_heartbeats(State(node): State<MockNode>) -> Response {
             uptime_ms: (sent_at - node.started_at).as_millis() as u64,
             height: 0,
             interval_ms: 20,
+            forwarding_ms: Some(*node.forwarding_ms.borrow()),
         };
         let line = serde_json::to_string(&heartbeat).map(|json| json + "\n");
         Some((line, (node, sent_at + Duration::from_millis(HEARTBEAT_INTERVAL_MS))))
@@ -121,6 +123,7 @@ impl MockNode {
             url,
             behavior: watch::Sender::new(behavior),
             send_delay: Default::default(),
+            forwarding_ms: Default::default(),
             heartbeat_count: Default::default(),
             submission_count: Arc::default(),
             started_at: Instant::now(),

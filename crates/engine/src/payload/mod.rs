@@ -5,12 +5,12 @@
 //! replica tells it about blocks and roles, in order. It never blocks and never touches the disk.
 
 mod command;
+mod gauges;
 mod receiving;
 mod sending;
 mod update;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use handoff_chain::{ChainReader, Refusal, Spending};
@@ -26,6 +26,7 @@ use crate::{
     Actor, BlockOutcome, EngineError, Host, Notification, Options, PayloadInput, ReplicaInput,
 };
 use command::PendingCommand;
+pub use gauges::StreamGauges;
 pub use update::{
     BuiltPayload, ConsensusView, PayloadEvent, ReplicaEvent, ReplicaUpdate, StreamTargets,
 };
@@ -37,8 +38,7 @@ pub(crate) struct PayloadActor {
     command: Option<PendingCommand>,
     penalties: Penalties,
     randomness: Randomness,
-    /// The replica reads this gauge for its status.
-    pub pending_count: Arc<AtomicUsize>,
+    pub gauges: Arc<StreamGauges>,
     /// What the replica was last told by [`PayloadEvent::Available`] and [`PayloadEvent::Overdue`].
     is_reported_available: bool,
     reported_overdue_term: Option<Duration>,
@@ -88,7 +88,7 @@ impl PayloadActor {
             command: None,
             penalties: Penalties::default(),
             randomness,
-            pending_count: Arc::default(),
+            gauges: Arc::default(),
             is_reported_available: false,
             reported_overdue_term: None,
             next_job_at: Duration::ZERO,
@@ -131,11 +131,17 @@ impl PayloadActor {
         let previous = std::mem::replace(&mut self.view, view);
         let previous_block_at = self.mempool.arrivals.newest_at;
         self.inform_new_targets(&previous.targets, host);
+        let oldest_sent_at = self.mempool.get_oldest_send_time();
         events.into_iter().for_each(|event| self.apply_event(event, host));
         if previous.admits_transactions && !self.view.admits_transactions {
             self.mempool.report_stale();
         }
         if self.mempool.arrivals.newest_at != previous_block_at {
+            let arrived_at = self.mempool.arrivals.newest_at;
+            let age = oldest_sent_at.map(|sent_at| arrived_at.saturating_sub(sent_at));
+            if self.gauges.record_forwarding(age, self.view.can_complain) {
+                self.mempool.add_probe();
+            }
             self.check_inclusion(host);
         }
         self.notify_resolutions(host);
@@ -202,7 +208,7 @@ impl PayloadActor {
     }
 
     fn notify_resolutions(&mut self, host: &mut dyn Host) {
-        self.pending_count.store(self.mempool.count_pending(), Ordering::Relaxed);
+        self.gauges.set_pending_count(self.mempool.count_pending());
         let admissions = self.mempool.take_admissions();
         if !admissions.is_empty() {
             host.notify(Notification::Admissions(admissions));

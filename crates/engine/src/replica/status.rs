@@ -1,7 +1,6 @@
 //! What the replica tells the other actors and the operator about itself.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use handoff_types::{ProtocolVersion, VersionError};
@@ -35,7 +34,7 @@ pub(crate) struct StatusTracker {
     /// The error that was last logged.
     version_error: Option<VersionError>,
     /// The payload actor's gauge of the transactions that clients wait for.
-    pub pending_count: Arc<AtomicUsize>,
+    pub stream_gauges: Arc<crate::StreamGauges>,
     pub timeout_count: u64,
     pub takeover_count: u64,
 }
@@ -193,7 +192,7 @@ impl Replica {
             clock: self.network_time.get_status(),
             last_commit_at: self.progress.last_commit_at,
             peer_height: peer_height.unwrap_or_default().max(head.height),
-            pending_transaction_count: self.status.pending_count.clone(),
+            stream_gauges: self.status.stream_gauges.clone(),
             timeout_count: self.status.timeout_count,
             takeover_count: self.status.takeover_count,
         }));

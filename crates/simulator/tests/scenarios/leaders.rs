@@ -304,6 +304,24 @@ fn submissions_are_accepted_while_the_timeouts_adapt_to_a_slow_disk() {
     }
 }
 
+#[test]
+fn an_idle_node_measures_its_forwarding_time_on_request() -> Outcome {
+    let mut simulation = start_default_network(1, vec![1, 33, 33, 33])?;
+    for (delay_ms, expected_ms) in [(0, 0..100), (300, 300..400), (0, 0..100)] {
+        simulation.set_filter(move |packet| match packet.sender {
+            0 => Verdict::Delay(Duration::from_millis(delay_ms)),
+            _ => Verdict::Deliver,
+        });
+        simulation.run_for(SECOND)?;
+        let gauges = simulation.get_status(0).unwrap().stream_gauges.clone();
+        gauges.request_measurement();
+        simulation.run_for(SECOND)?;
+        let time_ms = gauges.get_forwarding_ms().unwrap();
+        assert!(time_ms > 0 && expected_ms.contains(&time_ms), "{time_ms} ms, delay {delay_ms} ms");
+    }
+    Ok(())
+}
+
 /// The candidate answers the voters, and is silent toward one leader, which thus passes over it.
 #[test]
 #[should_panic(expected = "expected no timeout under honest leaders")]

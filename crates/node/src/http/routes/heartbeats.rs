@@ -7,7 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use handoff_api::{HEARTBEAT_INTERVAL_MS, Heartbeat};
+use handoff_api::{FORWARDING_MARGIN_MS, HEARTBEAT_INTERVAL_MS, Heartbeat};
 use tokio::time::{Instant, sleep_until};
 
 use crate::http::request::Query;
@@ -20,8 +20,15 @@ const STREAM_HEADERS: [(&str, &str); 2] =
 impl Api {
     fn build_heartbeat(&self) -> Heartbeat {
         let uptime_ms = self.started_at.elapsed().as_millis() as u64;
-        let height = self.node.read_replica_status(|status| status.head.height.0);
-        Heartbeat { uptime_ms, height, interval_ms: self.heartbeat_interval_ms }
+        let (height, forwarding_ms) = self.node.read_replica_status(|status| {
+            let forwarding_ms = status.stream_gauges.get_forwarding_ms();
+            // Clients may avoid this node, and then no transaction of theirs renews the figure.
+            if forwarding_ms > Some(FORWARDING_MARGIN_MS) {
+                status.stream_gauges.request_measurement();
+            }
+            (status.head.height.0, forwarding_ms)
+        });
+        Heartbeat { uptime_ms, height, interval_ms: self.heartbeat_interval_ms, forwarding_ms }
     }
 }
 

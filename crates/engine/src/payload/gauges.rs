@@ -1,0 +1,42 @@
+//! What the payload actor publishes between commits, when a current replica reports no status.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+#[derive(Debug, Default)]
+pub struct StreamGauges {
+    pending_count: AtomicUsize,
+    forwarding_ms: AtomicU64,
+    receives_proposals: AtomicBool,
+    needs_measurement: AtomicBool,
+}
+
+impl StreamGauges {
+    /// Returns the number of this node's clients' transactions that await their commit.
+    pub fn get_pending_count(&self) -> usize {
+        self.pending_count.load(Relaxed)
+    }
+
+    /// Returns the age of this node's oldest unacknowledged item when the last block arrived that
+    /// found one. A node that receives only commits has no comparable figure.
+    pub fn get_forwarding_ms(&self) -> Option<u64> {
+        self.receives_proposals.load(Relaxed).then(|| self.forwarding_ms.load(Relaxed))
+    }
+
+    /// Makes an idle node send a barrier, which renews [`StreamGauges::get_forwarding_ms`].
+    pub fn request_measurement(&self) {
+        self.needs_measurement.store(true, Relaxed);
+    }
+
+    pub(super) fn set_pending_count(&self, count: usize) {
+        self.pending_count.store(count, Relaxed);
+    }
+
+    /// `age` is `None` if nothing is in flight. Returns whether a barrier must then be sent.
+    pub(super) fn record_forwarding(&self, age: Option<Duration>, is_proposal: bool) -> bool {
+        age.filter(|_| is_proposal)
+            .inspect(|age| self.forwarding_ms.store(age.as_millis() as u64, Relaxed));
+        self.receives_proposals.store(is_proposal, Relaxed);
+        self.needs_measurement.swap(false, Relaxed) && age.is_none()
+    }
+}
