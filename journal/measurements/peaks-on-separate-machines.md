@@ -9,3 +9,5 @@ One machine has a fifth of a core for each of 150 validators, and no wide-area T
 3. Why do ten validators that send 300 ms late raise the p99 to 761 ms?
 
 The first needs 220 hosts, and the others 170 of them.
+
+After the remedies, 170 hosts show whether the leader now has idle time at 100,000/s, what a leader's failure and an overload cost there, and whether clients avoid the slow nodes soon enough.
