@@ -16,6 +16,7 @@ struct Content {
     payload: Payload,
     hash: OnceLock<Hash>,
     size: OnceLock<usize>,
+    compressed: OnceLock<Vec<u8>>,
     digests: OnceLock<(ChainId, Vec<Hash>)>,
 }
 
@@ -59,6 +60,18 @@ impl SharedPayload {
         encode_into(&self.0.payload, &mut bytes);
         self.0.hash.get_or_init(|| hash_parts(&[Domain::Payload.get_tag(), &bytes]));
         bytes
+    }
+
+    /// Keeps the zstd frames in which the payload traveled, so that the journal can store those.
+    /// They must decompress to this payload. They are ignored unless they are shorter.
+    pub fn attach_compressed(&self, compressed: &[u8]) {
+        if compressed.len() < self.get_size() {
+            self.0.compressed.get_or_init(|| compressed.to_vec());
+        }
+    }
+
+    pub fn get_compressed(&self) -> Option<&[u8]> {
+        self.0.compressed.get().map(Vec::as_slice)
     }
 
     /// Returns the length of the encoding.

@@ -209,7 +209,9 @@ impl Replica {
         now: Duration,
     ) -> Result<(), ConsensusError> {
         let payload = decompress_payload(compressed).ok().and_then(|bytes| decode(&bytes).ok());
-        self.add_payload(block_hash, payload.ok_or(ConsensusError::PayloadHash)?, now)
+        let payload: SharedPayload = payload.ok_or(ConsensusError::PayloadHash)?;
+        payload.attach_compressed(compressed);
+        self.add_payload(block_hash, payload, now)
     }
 
     fn add_payload(

@@ -210,6 +210,7 @@ fn select_whole_delivery(
         return Ok(Delivery::Inline(payload.clone()));
     }
     let compressed = compressed.unwrap_or_else(|| compress_payload(&payload.encode_payload()));
+    payload.attach_compressed(&compressed);
     let is_small = compressed.len() <= MAX_RELAYED_INLINE_BYTES
         && compressed.len() * copy_count <= tuning.max_compressed_bytes;
     if is_relayed && is_small { Ok(Delivery::Compressed(compressed)) } else { Err(compressed) }

@@ -6,6 +6,7 @@
 //! unpruned height.
 
 pub(crate) mod bounds;
+mod record;
 pub(crate) mod segment;
 mod state;
 
@@ -133,8 +134,8 @@ impl Journal {
     pub fn append(&self, record: &JournalRecord) -> Result<(), StorageError> {
         self.0.volume.check_failure()?;
         let writer = &mut *self.0.writer.lock();
-        let extent = writer.segment.append(record);
-        writer.state.apply_record(record.clone(), extent);
+        let address = writer.segment.append(record);
+        writer.state.apply_record(record.clone(), address);
         Ok(())
     }
 
@@ -185,12 +186,12 @@ impl Journal {
         self.0.committed.write().extend(writer.state.take_committed());
         if writer.segment.is_full() {
             let records = writer.state.list_live_records();
-            let (segment, extents) =
+            let (segment, addresses) =
                 SegmentWriter::create(&self.0.volume, Some(&mut writer.segment), &records)?;
             writer.segment = segment;
             writer.state.begin_segment();
-            for (record, extent) in records.into_iter().zip(extents) {
-                writer.state.apply_record(record, extent);
+            for (record, address) in records.into_iter().zip(addresses) {
+                writer.state.apply_record(record, address);
             }
         }
         Ok(())
@@ -226,7 +227,7 @@ impl Journal {
         let committed = self.0.committed.read();
         let (mut locations, mut byte_count, mut complete_count) = (Vec::<Location>::new(), 0, 0);
         for ((height, location), expected) in committed.range(from..).zip(from.0..=u64::MAX) {
-            byte_count += location.block.length as usize;
+            byte_count += location.encoded_length as usize;
             let is_new_epoch = locations.first().is_some_and(|first| first.epoch != location.epoch);
             if height.0 != expected
                 || is_new_epoch
@@ -254,7 +255,7 @@ impl Journal {
         while let Some(locations) = segments.next() {
             let reader = SegmentReader::open(&self.0.volume, locations[0].block.segment)?;
             for location in locations {
-                byte_count += location.block.length as usize;
+                byte_count += location.encoded_length as usize;
                 if byte_count <= max_bytes || blocks.is_empty() {
                     blocks.push(reader.read_block(location.block.offset)?);
                 } else {

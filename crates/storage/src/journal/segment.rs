@@ -10,20 +10,18 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use handoff_types::{
-    Block, CommitProof, Header as BlockHeader, decode, encode_into, exceeds_decoding_limit,
-    planted_bug,
+    Block, CommitProof, Header as BlockHeader, exceeds_decoding_limit, planted_bug,
 };
 
 use super::JournalRecord;
-use super::state::{Extent, State};
+use super::record::{decode_block_header, decode_record, encode_record};
+use super::state::{RecordAddress, State};
 use crate::StorageError;
 use crate::frame::{FRAME_OVERHEAD, Format, append_frame, parse_frame};
 use crate::volume::{File, Volume, WRITEBACK_BYTES, format_path};
 
 pub(crate) const DIRECTORY: &str = "journal";
 pub(crate) const EXTENSION: &str = "segment";
-/// The first byte of an encoded [`JournalRecord::Block`].
-const BLOCK_TAG: u8 = 0;
 /// The one-byte bodies of markers. A record begins with a smaller byte.
 const SYNCED_MARKER: u8 = 0xfe;
 /// Also proves that the next segment was durable.
@@ -65,14 +63,18 @@ impl Buffer {
         u32::try_from(self.offset as usize + self.bytes.len()).expect("no segment reaches 4 GiB")
     }
 
-    fn append_value(&mut self, value: &impl BorshSerialize) -> Extent {
-        self.append_body(|body| encode_into(value, body))
+    fn append_record(&mut self, record: &JournalRecord) -> RecordAddress {
+        self.append_body(|body| encode_record(record, body))
     }
 
-    fn append_body(&mut self, write_body: impl FnOnce(&mut Vec<u8>)) -> Extent {
+    fn append_marker(&mut self, marker: u8) {
+        self.append_body(|body| body.push(marker));
+    }
+
+    fn append_body(&mut self, write_body: impl FnOnce(&mut Vec<u8>)) -> RecordAddress {
         let offset = self.get_end();
         append_frame(&mut self.bytes, self.header.get_seed(offset), write_body);
-        Extent { segment: self.header.number, offset, length: self.get_end() - offset }
+        RecordAddress { segment: self.header.number, offset }
     }
 
     fn advance(&mut self) {
@@ -97,7 +99,7 @@ impl SegmentWriter {
         volume: &Volume,
         mut previous: Option<&mut Self>,
         records: &[JournalRecord],
-    ) -> Result<(Self, Vec<Extent>), StorageError> {
+    ) -> Result<(Self, Vec<RecordAddress>), StorageError> {
         let mut header = Header { number: 0, salt: volume.sample_salt(), previous_length: 0 };
         if let Some(previous) = &mut previous {
             previous.flush()?;
@@ -107,8 +109,8 @@ impl SegmentWriter {
         }
         let mut buffer =
             Buffer { header, offset: 0, bytes: Format::Journal.encode_header(&header) };
-        let extents = records.iter().map(|record| buffer.append_value(record)).collect();
-        buffer.append_value(&SYNCED_MARKER);
+        let addresses = records.iter().map(|record| buffer.append_record(record)).collect();
+        buffer.append_marker(SYNCED_MARKER);
         let file = volume.create_file(&get_path(header.number), [&buffer.bytes])?;
         buffer.advance();
         if let Some(previous) = previous {
@@ -123,7 +125,7 @@ impl SegmentWriter {
             buffer,
             full_length,
         };
-        Ok((writer, extents))
+        Ok((writer, addresses))
     }
 
     /// Returns the number of this segment and its durable length.
@@ -135,9 +137,9 @@ impl SegmentWriter {
         u64::from(self.buffer.offset) >= self.full_length
     }
 
-    pub fn append(&mut self, record: &JournalRecord) -> Extent {
+    pub fn append(&mut self, record: &JournalRecord) -> RecordAddress {
         self.has_unsynced_records = true;
-        self.buffer.append_value(record)
+        self.buffer.append_record(record)
     }
 
     pub fn flush(&mut self) -> Result<(), StorageError> {
@@ -189,7 +191,7 @@ impl SegmentWriter {
     }
 
     fn write_marker(&mut self, marker: u8) -> Result<(), StorageError> {
-        self.buffer.append_value(&marker);
+        self.buffer.append_marker(marker);
         self.flush()
     }
 }
@@ -213,7 +215,7 @@ impl SegmentReader {
     }
 
     fn decode_record(&self, offset: u32, body: &[u8]) -> Result<JournalRecord, StorageError> {
-        decode(body).map_err(|_| self.file.report_corruption(offset.into()))
+        decode_record(body).ok_or_else(|| self.file.report_corruption(offset.into()))
     }
 
     fn read_body(&self, offset: u32) -> Result<Vec<u8>, StorageError> {
@@ -229,10 +231,8 @@ impl SegmentReader {
 
     /// Verifies the checksum of the whole block at `offset`, but does not decode its payload.
     pub fn read_block_header(&self, offset: u32) -> Result<BlockHeader, StorageError> {
-        match <(u8, BlockHeader)>::deserialize(&mut &self.read_body(offset)?[..]) {
-            Ok((BLOCK_TAG, header)) => Ok(header),
-            _ => Err(self.file.report_corruption(offset.into())),
-        }
+        decode_block_header(&self.read_body(offset)?)
+            .ok_or_else(|| self.file.report_corruption(offset.into()))
     }
 
     pub fn read_proof(&self, offset: u32) -> Result<CommitProof, StorageError> {
@@ -262,12 +262,12 @@ impl SegmentReader {
                 (scan.last_marker, scan.tail_offset) = (Some(marker), offset);
                 scan.tail_bodies.clear();
             } else {
-                let extent = Extent { segment: self.header.number, offset, length };
+                let address = RecordAddress { segment: self.header.number, offset };
                 match self.decode_record(offset, &body) {
                     // Release 0.3.0 stored a block before it checked the limits. No honest
                     // validator voted for such a block, so it cannot commit.
                     Err(_) if exceeds_decoding_limit::<JournalRecord>(&body) => {}
-                    record => state.apply_record(record?, extent),
+                    record => state.apply_record(record?, address),
                 }
             }
             scan.length += length;

@@ -5,23 +5,25 @@ use std::num::NonZero;
 
 use handoff_types::{
     Block, CommitProof, Epoch, Hash, Height, ResumeFloor, SafetyRecord, SignedCheckpoint,
+    get_encoded_size,
 };
 
 use super::{JournalRecord, Recovered};
 
 /// Where a record is.
 #[derive(Clone, Copy)]
-pub struct Extent {
+pub struct RecordAddress {
     pub segment: u32,
     pub offset: u32,
-    pub length: u32,
 }
 
 /// Where a committed block is.
 #[derive(Clone, Copy)]
 pub struct Location {
     pub epoch: Epoch,
-    pub block: Extent,
+    pub block: RecordAddress,
+    /// The length of the block's canonical encoding, which may exceed that of its record.
+    pub encoded_length: u32,
     /// The commit record that names this block, in the same segment.
     pub commit_offset: Option<NonZero<u32>>,
 }
@@ -33,7 +35,7 @@ pub struct State {
     resume_floor: Option<ResumeFloor>,
     highest_commit: Option<(Height, Hash, CommitProof)>,
     /// All in the current segment.
-    uncommitted: BTreeMap<Hash, (Block, Extent)>,
+    uncommitted: BTreeMap<Hash, (Block, RecordAddress)>,
     newly_committed: Vec<(Height, Location)>,
 }
 
@@ -43,10 +45,10 @@ impl State {
         self.uncommitted.clear();
     }
 
-    pub fn apply_record(&mut self, record: JournalRecord, extent: Extent) {
+    pub fn apply_record(&mut self, record: JournalRecord, address: RecordAddress) {
         match record {
             JournalRecord::Block(block) => {
-                self.uncommitted.insert(block.header.compute_hash(), (block, extent));
+                self.uncommitted.insert(block.header.compute_hash(), (block, address));
             }
             JournalRecord::LegacySafety(legacy) => self.safety = Some(legacy.into()),
             JournalRecord::Safety(safety) => self.safety = Some(safety),
@@ -54,7 +56,7 @@ impl State {
             JournalRecord::ResumeFloor(floor) => self.resume_floor = Some(floor),
             JournalRecord::Commit { height, block_hash, proof } => {
                 let epoch = proof.certificate.target.epoch;
-                self.commit_chain(block_hash, extent);
+                self.commit_chain(block_hash, address);
                 // Blocks past an epoch's boundary share their heights with blocks of the next epoch.
                 // They stay until that epoch's first commit.
                 self.uncommitted.retain(|_, (block, _)| {
@@ -67,14 +69,15 @@ impl State {
         }
     }
 
-    fn commit_chain(&mut self, mut block_hash: Hash, commit: Extent) {
+    fn commit_chain(&mut self, mut block_hash: Hash, commit: RecordAddress) {
         let (mut commit_offset, mut epoch) = (NonZero::new(commit.offset), None);
-        while let Some((Block { header, .. }, block)) = self.uncommitted.remove(&block_hash) {
+        while let Some((Block { header, payload }, block)) = self.uncommitted.remove(&block_hash) {
             // The parent of an epoch's first block is the switch block, which another record commits.
             if *epoch.get_or_insert(header.epoch) != header.epoch {
                 break;
             }
-            let location = Location { epoch: header.epoch, block, commit_offset };
+            let encoded_length = (get_encoded_size(&header) + payload.get_size()) as u32;
+            let location = Location { epoch: header.epoch, block, encoded_length, commit_offset };
             self.newly_committed.push((header.height, location));
             // An ancestor that was appended again keeps the location that has its commit record.
             let parent = header.get_parent_hash();

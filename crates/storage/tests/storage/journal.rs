@@ -412,3 +412,54 @@ fn opening_the_journal_does_not_grow_it() {
     file.truncate(expected_length - 1).unwrap();
     assert!(get_corrupt_path(&disk).is_some());
 }
+
+/// Builds a chain in which every other payload has its compressed bytes.
+fn build_compressed_chain(count: u64) -> Vec<Block> {
+    let mut chain = build_chain(count, 100);
+    for Block { payload, .. } in chain.iter_mut().step_by(2) {
+        let transactions = (0..40).map(|index| build_entry(index).transaction).collect();
+        payload.edit_payload(|payload| payload.transactions = transactions);
+        payload.attach_compressed(&zstd::bulk::compress(&encode(payload), 1).unwrap());
+    }
+    chain
+}
+
+#[test]
+fn a_compressed_block_is_stored_unchanged_and_counts_with_its_full_size_in_a_page() {
+    let (disk, chain) = (MemoryDisk::new(), build_compressed_chain(12));
+    let journal = open_storage(&disk).journal;
+    (0..chain.len()).for_each(|index| record_vote(&journal, &chain, index).unwrap());
+    let compressed = chain[0].payload.get_compressed().unwrap();
+    disk.edit_file(&list_paths(&disk, ".segment")[0], |bytes| {
+        assert_eq!(bytes.windows(compressed.len()).filter(|part| *part == compressed).count(), 6);
+    });
+    let max_bytes = chain[..3].iter().map(get_encoded_size).sum();
+    for journal in [journal, open_storage(&disk.deep_copy()).journal] {
+        assert_eq!(read_heights(&journal, 1, max_bytes), [1, 2, 3]);
+        assert_eq!(read_heights(&journal, 1, max_bytes - 1), [1, 2]);
+    }
+}
+
+#[test]
+fn compressed_blocks_survive_a_crash_at_every_operation() {
+    let chain = build_compressed_chain(12);
+    for operation_count in 0.. {
+        let disk = MemoryDisk::with_segment_bytes(4000);
+        let journal = open_storage(&disk).journal;
+        disk.fail_after(operation_count);
+        let is_synced = |index: &usize| record_vote(&journal, &chain, *index).is_ok();
+        let synced_count = (0..chain.len()).take_while(is_synced).count();
+        disk.crash(operation_count);
+        let (storage, recovered) = try_open(&disk).unwrap();
+        let page = storage.journal.read_committed(Height(1), usize::MAX).unwrap();
+        let blocks = [page.map_or(Vec::new(), |page| page.blocks), recovered.blocks].concat();
+        assert!(blocks.len() >= synced_count, "operation {operation_count}");
+        assert!(
+            encode(&blocks) == encode(&chain[..blocks.len()].to_vec()),
+            "operation {operation_count}"
+        );
+        if synced_count == chain.len() {
+            return assert!(list_paths(&disk, ".segment").len() > 1);
+        }
+    }
+}
