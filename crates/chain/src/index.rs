@@ -14,6 +14,8 @@ use crate::parallel::process_in_parallel;
 
 /// The mean entry count of a shard: just under the capacity of a table with 8,192 slots.
 const SHARD_LENGTH: usize = 6800;
+/// A bulk insertion sorts this many entries at a time, which fit the CPU cache.
+const BLOCK_LENGTH: usize = 1 << 18;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Entry {
@@ -43,6 +45,25 @@ fn expand_fingerprint(fingerprint: u32) -> u64 {
 fn insert_entry(shard: &mut HashTable<Entry>, entry: Entry) {
     let hash_entry = |entry: &Entry| expand_fingerprint(entry.fingerprint);
     shard.entry(hash_entry(&entry), |other| *other == entry, hash_entry).or_insert(entry);
+}
+
+/// Writes each of `fingerprints` to `sorted` with its item index, by a counting sort.
+fn sort_by_shard(
+    fingerprints: &[u32],
+    first_item_index: usize,
+    shard_count: usize,
+    sorted: &mut [(u32, u32)],
+) {
+    let mut offsets = vec![0u32; shard_count];
+    fingerprints
+        .iter()
+        .for_each(|fingerprint| offsets[select_shard(*fingerprint, shard_count)] += 1);
+    offsets.iter_mut().fold(0, |start, offset| start + std::mem::replace(offset, start));
+    for (&fingerprint, item_index) in fingerprints.iter().zip(first_item_index..) {
+        let offset = &mut offsets[select_shard(fingerprint, shard_count)];
+        sorted[*offset as usize] = (fingerprint, Entry::new(fingerprint, item_index).item_index);
+        *offset += 1;
+    }
 }
 
 pub struct HashIndex {
@@ -100,18 +121,33 @@ impl HashIndex {
         iter_keys: impl Fn(usize) -> I + Sync,
     ) {
         self.reserve_entries(indices.len());
-        let mut fingerprints = vec![0; indices.len()];
-        process_in_parallel(&mut fingerprints, indices.len(), |start, part| {
-            for (fingerprint, key) in part.iter_mut().zip(iter_keys(indices.start + start)) {
-                *fingerprint = self.compute_fingerprint(key);
+        let shard_count = self.shards.len();
+        // Sorting each block by shard lets a thread fill one shard at a time, in the CPU cache.
+        let mut entries = vec![(0, 0); indices.len()];
+        let mut blocks: Vec<_> = entries.chunks_mut(BLOCK_LENGTH).collect();
+        process_in_parallel(&mut blocks, indices.len(), |first_block_index, part| {
+            for (block, block_index) in part.iter_mut().zip(first_block_index..) {
+                let start = indices.start + block_index * BLOCK_LENGTH;
+                let keys = iter_keys(start).take(block.len());
+                let fingerprints = Vec::from_iter(keys.map(|key| self.compute_fingerprint(key)));
+                sort_by_shard(&fingerprints, start, shard_count, block);
             }
         });
-        let shard_count = self.shards.len();
+        let get_shard_index =
+            |(fingerprint, _): &(u32, u32)| select_shard(*fingerprint, shard_count);
         process_in_parallel(&mut self.shards, indices.len(), |start, part| {
-            for (&fingerprint, item_index) in fingerprints.iter().zip(indices.clone()) {
-                let part_index = select_shard(fingerprint, shard_count).wrapping_sub(start);
-                if let Some(shard) = part.get_mut(part_index) {
-                    insert_entry(shard, Entry::new(fingerprint, item_index));
+            let is_earlier = |entry: &_| get_shard_index(entry) < start;
+            let blocks = entries.chunks(BLOCK_LENGTH);
+            let blocks =
+                blocks.map(|block| block[block.partition_point(is_earlier)..].iter().peekable());
+            let mut blocks = Vec::from_iter(blocks);
+            for (shard, shard_index) in part.iter_mut().zip(start..) {
+                for block in &mut blocks {
+                    while let Some(&(fingerprint, item_index)) =
+                        block.next_if(|entry| get_shard_index(entry) == shard_index)
+                    {
+                        insert_entry(shard, Entry { fingerprint, item_index });
+                    }
                 }
             }
         });
@@ -163,5 +199,30 @@ impl HashIndex {
         let entries = std::mem::replace(&mut self.shards[source_index], half.clone());
         self.shards.push(half);
         entries.into_iter().for_each(|entry| self.route_entry(entry));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bulk_insertions_index_every_key_and_reveal_the_first_duplicate() {
+        let build_key = |index: usize| std::array::from_fn(|byte| index.to_le_bytes()[byte % 8]);
+        let mut keys: Vec<[u8; 32]> = (0..2 * BLOCK_LENGTH + 77).map(build_key).collect();
+        let (mut index, unique_count) = (HashIndex::default(), keys.len());
+        keys.extend([build_key(BLOCK_LENGTH), build_key(0)]);
+        for indices in [0..0, 0..9000, 8000..unique_count] {
+            index.insert_items(indices, |start| keys[start..].iter());
+        }
+        for (expected, key) in keys[..unique_count].iter().enumerate() {
+            assert_eq!(
+                index.find_item(key, |item| (keys[item] == *key).then_some(item)),
+                Some(expected)
+            );
+        }
+        assert_eq!(index.find_duplicate(|item| &keys[item]), None);
+        index.insert_items(unique_count..keys.len(), |start| keys[start..].iter());
+        assert_eq!(index.find_duplicate(|item| &keys[item]), Some(unique_count));
     }
 }
