@@ -10,9 +10,8 @@ use crate::application::Restorer;
 use crate::bucket::Bucket;
 use crate::snapshot::EndedEpochs;
 use crate::{
-    Application, ApplicationChunks, Chain, Chunk, ChunkId, ChunkVerifier, Manifest,
-    PageFingerprints, SNAPSHOT_FORMAT_VERSION, Snapshot, StoredChunk, VerifiedChunk,
-    map_in_parallel,
+    Application, ApplicationChunks, Chain, Chunk, ChunkId, ChunkVerifier, ChunkVersion, Manifest,
+    PageFingerprints, SNAPSHOT_FORMAT_VERSION, Snapshot, StoredChunk, map_in_parallel,
 };
 
 /// An estimate, from which the number of threads follows.
@@ -140,7 +139,7 @@ impl SnapshotBuilder {
     }
 
     /// The manifest may have been replaced since the creation of the chunk's verifier.
-    pub fn insert_chunk(&mut self, VerifiedChunk { id, height, chunk }: VerifiedChunk) {
+    pub fn insert_chunk(&mut self, ChunkVersion { id, height, chunk }: ChunkVersion) {
         self.insert_version(id, height, chunk);
     }
 

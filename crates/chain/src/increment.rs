@@ -51,6 +51,12 @@ impl ChunkChange {
 }
 
 impl Snapshot {
+    /// Returns how chunk `id` differs from the untrusted encoding `earlier`, unless that is invalid.
+    pub fn compare_chunk(&self, id: ChunkId, earlier: &[u8]) -> Option<ChunkChange> {
+        let earlier = self.restorer.decode_any_chunk(id, earlier).ok()?;
+        Some(ChunkChange::new(&self.get_chunk(id)?, Some(&earlier)))
+    }
+
     /// Lazily encodes what has changed since `earlier`. [`Chain::from_increments`] reads the parts.
     pub fn encode_increment<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = Vec<u8>> + 'a {
         let manifest = self.compute_manifest();

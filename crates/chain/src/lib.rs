@@ -52,4 +52,4 @@ pub use state_map::{
 };
 pub use table::{BalanceRow, BalanceTable};
 pub use vector::{Hashed, MerkleVector};
-pub use verification::{ChunkVerifier, VerifiedChunk};
+pub use verification::{ChunkVerifier, ChunkVersion};

@@ -48,6 +48,10 @@ impl Manifest {
             .then(|| EpochState::peek_protocol_version(bytes))
     }
 
+    pub fn get_chunk_hashes(&self) -> &[(ChunkId, Hash)] {
+        &self.chunks
+    }
+
     pub fn get_chunk_count(&self) -> usize {
         self.chunks.len()
     }

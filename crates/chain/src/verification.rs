@@ -20,8 +20,8 @@ pub struct ChunkVerifier {
     pub(crate) earlier: Option<Chunk>,
 }
 
-/// A chunk of the state at `height`.
-pub struct VerifiedChunk {
+/// A hashed chunk of the state at `height`. A builder compares that hash with its manifest.
+pub struct ChunkVersion {
     pub(crate) id: ChunkId,
     pub(crate) height: Height,
     pub(crate) chunk: Chunk,
@@ -40,16 +40,16 @@ impl Restorer {
 
 impl ChunkVerifier {
     /// Verifies the whole encoding of the chunk.
-    pub fn verify_content(self, bytes: &[u8]) -> Result<VerifiedChunk, SnapshotError> {
-        self.verify_version(bytes, &[])
+    pub fn verify_content(self, bytes: &[u8]) -> Result<ChunkVersion, SnapshotError> {
+        self.check_hash(self.decode_version(bytes, &[])?)
     }
 
-    pub fn verify_stored(self, stored: &StoredChunk) -> Result<VerifiedChunk, SnapshotError> {
-        self.verify_version(&stored.content, &stored.differences)
+    pub fn verify_stored(self, stored: &StoredChunk) -> Result<ChunkVersion, SnapshotError> {
+        self.check_hash(self.decode_version(&stored.content, &stored.differences)?)
     }
 
     /// Verifies a change of the earlier version that the builder has.
-    pub fn verify_change(mut self, change: &ChunkChange) -> Result<VerifiedChunk, SnapshotError> {
+    pub fn verify_change(mut self, change: &ChunkChange) -> Result<ChunkVersion, SnapshotError> {
         match change {
             ChunkChange::Content(bytes) => self.verify_content(bytes),
             ChunkChange::Difference(bytes) if self.earlier.is_some() => {
@@ -60,25 +60,25 @@ impl ChunkVerifier {
         }
     }
 
-    fn verify_version(
-        self,
-        content: &[u8],
-        differences: &[u8],
-    ) -> Result<VerifiedChunk, SnapshotError> {
+    /// Decodes any version of the chunk. It counts as the oldest one.
+    pub fn decode_unverified(self, stored: &StoredChunk) -> Result<ChunkVersion, SnapshotError> {
+        let chunk = self.decode_version(&stored.content, &stored.differences)?;
+        chunk.0.compute_hash(&mut Vec::new());
+        Ok(ChunkVersion { id: self.id, height: Height(0), chunk })
+    }
+
+    fn decode_version(&self, content: &[u8], differences: &[u8]) -> Result<Chunk, DecodeError> {
         let mut chunk = self.restorer.decode_any_chunk(self.id, content)?;
         if !differences.is_empty() {
             chunk = chunk.apply_difference(differences)?;
         }
-        if let Some(earlier) = &self.earlier {
-            chunk = chunk.share_data(earlier);
-        }
-        self.check_hash(chunk)
+        Ok(self.earlier.iter().fold(chunk, Chunk::share_data))
     }
 
-    fn check_hash(&self, chunk: Chunk) -> Result<VerifiedChunk, SnapshotError> {
+    fn check_hash(&self, chunk: Chunk) -> Result<ChunkVersion, SnapshotError> {
         let (id, expected) = (self.id, self.expected);
         match chunk.0.compute_hash(&mut Vec::new()) {
-            hash if hash == expected => Ok(VerifiedChunk { id, height: self.height, chunk }),
+            hash if hash == expected => Ok(ChunkVersion { id, height: self.height, chunk }),
             actual => Err(SnapshotError::ChunkHash { id, expected, actual }),
         }
     }

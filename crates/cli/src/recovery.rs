@@ -105,6 +105,9 @@ impl Command {
                     None => node.create_report(intact, verification)?,
                 };
                 write_json(&path, &report, WriteMode::CreateNew)?;
+                for error in &report.store_errors {
+                    print_progress(format_args!("the report may omit entries in a store: {error}"));
+                }
                 let (is_intact, height) =
                     (report.iter_intact_keys().next().is_some(), report.get_height());
                 if intact && !is_intact {

@@ -44,4 +44,5 @@ pub use payload::StreamGauges;
 pub use relay_plan::RelayPlan;
 pub use replica::Failover;
 pub use snapshot_loader::{LoadedSnapshot, load_snapshot};
+pub use snapshots::accepts_increment;
 pub use verifier::{PayloadError, VerificationJob, VerificationResult, VerifiedBatches};

@@ -180,21 +180,31 @@ pub fn read_chain<A: Application>(
     load_balances: LoadBalances,
     randomness: &mut Randomness,
 ) -> Result<Chain, EngineError> {
-    let mut chain = load_stored_state::<A>(storage, genesis, load_balances, randomness)?;
+    let mut chain = match load_snapshot::<A>(storage, genesis)? {
+        Some(loaded) => loaded.chain,
+        None => load_genesis::<A>(genesis, load_balances, randomness)?,
+    };
     replay_journal(storage, &mut chain, VersionRange::SUPPORTED, |_| Ok(()))?;
     Ok(chain)
 }
 
 /// Like [`read_chain`], but also returns the state in which the last epoch began, unless the node
 /// would offer a signed checkpoint of that epoch. `journaled` is the journal's checkpoint record.
+/// With `allows_placeholder`, it loads the opening balances only to replay the first block.
 pub fn read_states<A: Application>(
     storage: &Storage,
     genesis: &Genesis,
-    load_balances: LoadBalances,
+    (load_balances, allows_placeholder): (LoadBalances, bool),
     journaled: Option<(SignedCheckpoint, Hash)>,
     randomness: &mut Randomness,
 ) -> Result<(Chain, Option<Snapshot>), EngineError> {
-    let mut chain = load_stored_state::<A>(storage, genesis, load_balances, randomness)?;
+    let mut chain = match load_snapshot::<A>(storage, genesis)? {
+        Some(loaded) => loaded.chain,
+        None if allows_placeholder && !has_first_block(storage)? => {
+            create_placeholder::<A>(genesis, randomness)?
+        }
+        None => load_genesis::<A>(genesis, load_balances, randomness)?,
+    };
     let mut checkpoints = ReplayedCheckpoints::new(None, journaled);
     replay_journal(storage, &mut chain, VersionRange::SUPPORTED, |executed| {
         checkpoints.record_block(executed);
@@ -203,16 +213,8 @@ pub fn read_states<A: Application>(
     Ok((chain, checkpoints.initial_state))
 }
 
-fn load_stored_state<A: Application>(
-    storage: &Storage,
-    genesis: &Genesis,
-    load_balances: LoadBalances,
-    randomness: &mut Randomness,
-) -> Result<Chain, EngineError> {
-    match load_snapshot::<A>(storage, genesis)? {
-        Some(loaded) => Ok(loaded.chain),
-        None => load_genesis::<A>(genesis, load_balances, randomness),
-    }
+fn has_first_block(storage: &Storage) -> Result<bool, StorageError> {
+    Ok(storage.journal.read_committed(Height(1), 0)?.is_some())
 }
 
 fn require_nonce(storage: &Storage, record: &mut SafetyRecord) -> Result<(), StorageError> {
@@ -256,8 +258,7 @@ fn needs_opening_balances(
         keyring.has_identity(key)
             && record.covered_keys.as_ref().is_none_or(|covered| covered.contains(key))
     });
-    Ok((can_vote && record.get_progress().0 == Epoch(0))
-        || storage.journal.read_committed(Height(1), 0)?.is_some())
+    Ok((can_vote && record.get_progress().0 == Epoch(0)) || has_first_block(storage)?)
 }
 
 fn describe_genesis_error(error: impl std::fmt::Display) -> EngineError {

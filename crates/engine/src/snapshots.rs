@@ -30,15 +30,14 @@ struct WrittenSnapshot {
     files: Vec<SnapshotFile>,
 }
 
-impl WrittenSnapshot {
-    fn accepts_increment(&self, next: &Snapshot) -> bool {
-        let (base, increments) = self.files.split_first().expect("a snapshot has a base");
+/// Whether a further increment may follow `files`, which begin with a base, if the replay window has
+/// `window_bytes`.
+pub fn accepts_increment(files: &[SnapshotFile], window_bytes: u64) -> bool {
+    files.split_first().is_some_and(|(base, increments)| {
         let increment_bytes: u64 = increments.iter().map(|file| file.byte_count).sum();
-        let window_bytes = next.get_replay_window_bytes() as u64;
-        self.snapshot.get_head().height < next.get_head().height
-            && increments.len() < MAX_INCREMENT_COUNT
+        increments.len() < MAX_INCREMENT_COUNT
             && increment_bytes < base.byte_count / 2 + WINDOW_SIZE_FACTOR * window_bytes
-    }
+    })
 }
 
 pub(crate) struct SnapshotWriter {
@@ -76,7 +75,8 @@ impl SnapshotWriter {
         let (snapshots, snapshot) = (&self.storage.snapshots, &signed.snapshot);
         let (height, checkpoint) = (snapshot.get_head().height, [encode(&signed.checkpoint)]);
         self.written = self.written.take().filter(|written| {
-            written.accepts_increment(snapshot)
+            written.snapshot.get_head().height < height
+                && accepts_increment(&written.files, snapshot.get_replay_window_bytes() as u64)
                 && snapshots.list_files().is_ok_and(|files| files == written.files)
         });
         let file = match &self.written {

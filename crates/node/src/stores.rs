@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use handoff_chain::Snapshot;
 use handoff_storage::Storage;
 use handoff_store::{EpochRecord, LogSettings, StateSource, StoreError, StoredLog, Stores};
 use handoff_sync::StoreStatus;
@@ -48,6 +49,16 @@ pub(crate) fn create_stored_log(
     StoredLog::new(stores, storage, settings)
 }
 
+/// Returns the log in the stores of a node that is not running, if it has any.
+pub fn open_stored_log(
+    config: &Config,
+    genesis: &Genesis,
+    storage: &Storage,
+) -> Result<Option<StoredLog>, StoreError> {
+    Ok(open_stores(config, genesis)?
+        .map(|stores| create_stored_log(stores, storage, config, genesis)))
+}
+
 #[rustfmt::skip]
 pub(crate) fn register_metrics(registry: &mut Registry, node: &Node) {
     let statuses = node.latest.sync_status.borrow().stores.clone();
@@ -87,11 +98,11 @@ impl StateSource for Node {
         })
     }
 
-    /// A checkpoint from before the last recovery may be of either history.
-    fn find_generation(&self, signed: &SignedCheckpoint) -> Option<u64> {
-        let view = self.latest.snapshot.borrow().as_ref()?.get_view().clone();
-        (view.lineage.get_first_trusted_epoch()..=view.get_epoch())
-            .contains(&signed.checkpoint.epoch)
-            .then(|| view.lineage.get_number())
+    fn find_newest_state(&self) -> Option<Snapshot> {
+        self.latest.snapshot.borrow().clone()
+    }
+
+    fn find_newest_checkpoint(&self) -> Option<SignedCheckpoint> {
+        self.latest.checkpoint.borrow().clone()
     }
 }

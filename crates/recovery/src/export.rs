@@ -100,7 +100,7 @@ pub fn export_state<A: Application>(
         return Err(describe_empty().into());
     }
     let (genesis, has_reports) = (read_genesis(&config.genesis_file)?, !reports.is_empty());
-    let (node, mut possible_loss) = (StoppedNode::open::<A>(config)?, Vec::new());
+    let (node, mut possible_loss) = (StoppedNode::open_state::<A>(config, false)?, Vec::new());
     let own_report = node.build_anonymous_report()?;
     let name = path.display().to_string();
     if !has_reports {

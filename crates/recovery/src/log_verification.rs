@@ -20,13 +20,21 @@ pub enum LogVerification {
 }
 
 impl LogVerification {
-    /// Returns the position from which the present entries below `log_size` are verified. The history
-    /// omits the damaged ones from then on.
-    pub(crate) fn verify_log(self, history: &History, log_size: u64) -> Result<u64, StorageError> {
+    /// Returns a function that tells whether a further batch is to be read.
+    pub(crate) fn start_timer(self) -> impl Fn() -> bool + Sync {
         let deadline = Instant::now() + TIME_LIMIT;
-        let has_time = || matches!(self, Self::All) || Instant::now() < deadline;
-        verify_batches(history, log_size, BATCH_LENGTH, has_time)
+        move || matches!(self, Self::All) || Instant::now() < deadline
     }
+}
+
+/// Returns the position from which the present entries below `log_size` are verified. The history
+/// omits the damaged ones from then on.
+pub(crate) fn verify_log(
+    history: &History,
+    log_size: u64,
+    has_time: impl Fn() -> bool + Sync,
+) -> Result<u64, StorageError> {
+    verify_batches(history, log_size, BATCH_LENGTH, has_time)
 }
 
 /// Each thread verifies one batch, and further ones while `has_time` returns true.

@@ -37,6 +37,12 @@ pub struct Report {
     pub(crate) log_ranges: Vec<Range<u64>>,
     /// The other positions that it stores, with no known damage.
     pub(crate) unverified_log_ranges: Vec<Range<u64>>,
+    /// The positions that the node lacks, and has verified in one of its object stores.
+    pub(crate) store_ranges: Vec<Range<u64>>,
+    /// The other such positions that a store lists, with no known damage.
+    pub(crate) unverified_store_ranges: Vec<Range<u64>>,
+    /// Why a store may hold more than that.
+    pub store_errors: Vec<String>,
     /// Whether the next epoch's transcript has committed, after which the switch is certain.
     pub(crate) has_committed_key: bool,
     /// Unix times by the node's clock.
@@ -377,6 +383,9 @@ mod tests {
             is_intact: true,
             log_ranges: Vec::new(),
             unverified_log_ranges: Vec::new(),
+            store_ranges: Vec::new(),
+            unverified_store_ranges: Vec::new(),
+            store_errors: Vec::new(),
             has_committed_key: false,
             written_at_ms: None,
             last_vote_at_ms: None,

@@ -14,18 +14,20 @@ use handoff_chain::{Application, Chain};
 use handoff_engine::{WitnessStore, read_lineage, read_states, suspend_voting};
 use handoff_node::files::{
     Config, FileError, VoteCounterFile, WitnessFiles, WriteMode, create_directories,
-    is_generated_key, propagate_owner, read_application_genesis, read_balances, read_json,
-    reset_witnesses, write_json,
+    is_absent_or_large, is_generated_key, propagate_owner, read_application_genesis, read_balances,
+    read_json, reset_witnesses, write_json,
 };
-use handoff_node::{fetch_signer_status, list_identities, seal_keys};
+use handoff_node::{fetch_signer_status, list_identities, open_stored_log, seal_keys};
 use handoff_resume::{RecordVersion, WitnessVerdict, compare_witnesses};
 use handoff_storage::{JournalRecord, OsDisk, Recovered, Storage, StorageError};
+use handoff_store::Inventory;
 use handoff_types::{
-    Certificate, ChainHead, Checkpoint, Hash, Height, Lineage, Phase, PublicKey, Randomness,
-    SafetyRecord, SignedCheckpoint, decode, hex_encoded,
+    Certificate, ChainHead, Checkpoint, Genesis, Hash, Height, Lineage, Phase, PublicKey,
+    Randomness, SafetyRecord, hex_encoded,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::log_verification::verify_log;
 use crate::report::{
     DiskState, Fingerprint, REPORT_FORMAT_VERSION, compute_epoch_term_count, get_fingerprint,
     list_uncovered_ranges,
@@ -48,6 +50,7 @@ struct ReplacedLocks(#[serde(with = "hex_encoded")] Vec<Certificate>);
 /// It holds the lock of the data directory, so the node cannot start meanwhile.
 pub struct StoppedNode {
     config: Config,
+    genesis: Genesis,
     storage: Storage,
     recovered: Recovered,
     pub(crate) chain: Chain,
@@ -57,6 +60,15 @@ pub struct StoppedNode {
 impl StoppedNode {
     /// Creates the data directory if it is missing, and repairs it as a start of the node would.
     pub fn open<A: Application>(config: Config) -> Result<Self, RecoveryError> {
+        let allows_placeholder = is_absent_or_large(&config.balances_file);
+        Self::open_state::<A>(config, allows_placeholder)
+    }
+
+    /// A report needs no opening balances, so with `allows_placeholder` the state may lack them.
+    pub(crate) fn open_state<A: Application>(
+        config: Config,
+        allows_placeholder: bool,
+    ) -> Result<Self, RecoveryError> {
         let genesis = read_application_genesis::<A>(&config.genesis_file)?;
         let path = &config.data_directory;
         create_directories(path).map_err(|error| FileError::from_write_error(path, error))?;
@@ -67,10 +79,15 @@ impl StoppedNode {
         let load_balances = || read_balances(&config.balances_file).map_err(|it| it.to_string());
         let randomness = &mut Randomness::from_os();
         let journaled = recovered.checkpoint.clone();
-        let (chain, initial_state) =
-            read_states::<A>(&storage, &genesis, &load_balances, journaled, randomness)?;
+        let (chain, initial_state) = read_states::<A>(
+            &storage,
+            &genesis,
+            (&load_balances, allows_placeholder),
+            journaled,
+            randomness,
+        )?;
         let initial_checkpoint = initial_state.map(|state| state.compute_checkpoint());
-        Ok(Self { config, storage, recovered, chain, initial_checkpoint })
+        Ok(Self { config, genesis, storage, recovered, chain, initial_checkpoint })
     }
 
     fn get_nonce_path(&self) -> PathBuf {
@@ -214,11 +231,19 @@ impl StoppedNode {
             }
         };
         let log_size = self.chain.get_log_size();
-        let first_verified = verification.verify_log(&self.storage.history, log_size)?;
+        let has_time = verification.start_timer();
+        let first_verified = verify_log(&self.storage.history, log_size, &has_time)?;
         restore_owner(&self.config)?;
         let (identity_keys, held) = (self.list_identities()?, self.list_log_ranges()?);
         let absent = list_uncovered_ranges(0..log_size, &held);
+        let inventory = match open_stored_log(&self.config, &self.genesis, &self.storage) {
+            Ok(Some(log)) => log.take_inventory((&absent, log_size), verification.start_timer()),
+            result => Inventory { errors: Vec::from_iter(result.err()), ..Inventory::default() },
+        };
         let mut report = Report {
+            store_ranges: inventory.verified_ranges,
+            unverified_store_ranges: inventory.listed_ranges,
+            store_errors: inventory.errors.iter().map(ToString::to_string).collect(),
             nonce,
             identity_keys,
             is_intact,
@@ -266,9 +291,7 @@ impl StoppedNode {
     /// Lists the executed positions that the history holds, or that a start replays from the journal.
     fn list_log_ranges(&self) -> Result<Vec<Range<u64>>, RecoveryError> {
         let (history, log_size) = (&self.storage.history, self.chain.get_log_size());
-        let checkpoint: Option<SignedCheckpoint> = (self.storage.snapshots.read_newest()?)
-            .and_then(|(_, mut chunks)| decode(&chunks.next()?.ok()?).ok());
-        let snapshot_size = checkpoint.map_or(0, |signed| signed.checkpoint.log_size);
+        let snapshot_size = self.storage.snapshots.read_log_size()?;
         let mut ranges = history.list_present();
         ranges.push(snapshot_size.max(history.get_size())..log_size);
         Ok(self.limit_to_executed(ranges))
@@ -321,6 +344,9 @@ impl StoppedNode {
             is_intact: false,
             log_ranges: Vec::new(),
             unverified_log_ranges: Vec::new(),
+            store_ranges: Vec::new(),
+            unverified_store_ranges: Vec::new(),
+            store_errors: Vec::new(),
             has_committed_key: matches!(state.phase, Phase::KeyCommitted { .. }),
             written_at_ms,
             // A time in the future is from a wrong clock, and would outdate every report.

@@ -34,7 +34,11 @@ impl StateSource for NoState {
         None
     }
 
-    fn find_generation(&self, _: &SignedCheckpoint) -> Option<u64> {
+    fn find_newest_state(&self) -> Option<handoff_chain::Snapshot> {
+        None
+    }
+
+    fn find_newest_checkpoint(&self) -> Option<SignedCheckpoint> {
         None
     }
 }

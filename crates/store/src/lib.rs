@@ -17,9 +17,11 @@ mod catalog;
 mod config;
 mod error;
 mod id_search;
+mod inventory;
 mod log;
 mod names;
 mod reader;
+mod snapshot;
 mod stores;
 mod subtree;
 mod table;
@@ -28,9 +30,11 @@ mod threads;
 
 pub use config::{StoreConfig, StoreLocation};
 pub use error::StoreError;
+pub use inventory::Inventory;
 pub use log::{LogSettings, StoredLog};
+pub use snapshot::{ChunkObjects, SnapshotCatalog};
 pub use stores::{StoreTraffic, Stores};
-pub use tasks::{EpochRecord, SnapshotManifest, StateSource};
+pub use tasks::{EpochRecord, StateSource};
 pub use threads::StopSignal;
 
 /// The parsers of a store's bytes, for fuzzing.

@@ -1,16 +1,26 @@
 //! The names of the objects. All but [`IDENTITY`] are below a directory named by the genesis hash.
 
-use handoff_types::{Epoch, Hash, Height};
+use handoff_types::{Epoch, Hash};
 
 /// Random bytes, by which a node recognizes one store under two addresses, or an emptied one.
 pub const IDENTITY: &str = "identity";
 /// A node that finds damage which it cannot repair creates an empty object here.
 pub const REPAIR_DIRECTORY: &str = "repairs";
+pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
 /// A directory of the log has at most this many subtrees.
-const DIRECTORY_LENGTH: u64 = 4096;
+pub const DIRECTORY_LENGTH: u64 = 4096;
+
+/// Returns the directory of the subtree `index`.
+pub fn format_log_directory(index: u64) -> String {
+    format!("log/{:06}", index / DIRECTORY_LENGTH)
+}
+
+pub fn format_subtree_file(index: u64, root: Hash) -> String {
+    format!("{index:010}-{root}")
+}
 
 pub fn format_subtree(index: u64, root: Hash) -> String {
-    format!("log/{:06}/{index:010}-{root}", index / DIRECTORY_LENGTH)
+    format!("{}/{}", format_log_directory(index), format_subtree_file(index, root))
 }
 
 fn format_content(directory: &str, hash: Hash) -> String {
@@ -33,16 +43,18 @@ pub fn format_epoch(epoch: Epoch, statement_hash: Hash) -> String {
     format!("epochs/{:010}-{statement_hash}", epoch.0)
 }
 
-pub fn format_snapshot_directory(generation: u64, day: u64) -> String {
-    format!("snapshots/{generation}/{day:06}")
+pub fn format_snapshot(day: u64, hash: Hash) -> String {
+    format!("{SNAPSHOT_DIRECTORY}/{day:06}-{hash}")
 }
 
-pub fn format_snapshot(directory: &str, height: Height, hash: Hash) -> String {
-    format!("{directory}/{:020}-{hash}", height.0)
+/// Returns the arguments of [`format_snapshot`], given the last segment of its result.
+pub fn parse_snapshot(name: &str) -> Option<(u64, Hash)> {
+    let (day, hash) = name.split_once('-')?;
+    Some((day.parse().ok()?, hash.parse().ok()?))
 }
 
-pub fn format_snapshot_claim(generation: u64, hour: u64) -> String {
-    format!("claims/{generation}/{hour:08}")
+pub fn format_snapshot_claim(hour: u64) -> String {
+    format!("claims/{hour:08}")
 }
 
 pub fn format_repair_request(index: u64) -> String {

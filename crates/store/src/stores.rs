@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
+use handoff_chain::{ChunkId, StoredChunk};
 use handoff_storage::SUBTREE_LENGTH;
 use handoff_sync::{ObjectStores, StoreReport, StoreStatus};
 use handoff_types::Hash;
@@ -164,7 +167,7 @@ impl Drop for Stores {
 }
 
 /// Joins the adjacent ones of the increasing subtree `indices` into ranges of positions.
-fn join_subtrees(indices: impl Iterator<Item = u64>) -> Vec<Range<u64>> {
+pub(crate) fn join_subtrees(indices: impl Iterator<Item = u64>) -> Vec<Range<u64>> {
     let mut ranges = Vec::<Range<u64>>::new();
     for positions in indices.map(get_subtree_positions) {
         match ranges.last_mut() {
@@ -309,6 +312,10 @@ impl ObjectStores for Stores {
 
     fn is_restoring(&self) -> bool {
         self.is_restoring.load(Ordering::Relaxed)
+    }
+
+    fn read_chunks(self: Arc<Self>, ids: Vec<ChunkId>) -> Receiver<(ChunkId, StoredChunk)> {
+        self.spawn_chunk_reader(ids)
     }
 }
 

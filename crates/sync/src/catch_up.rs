@@ -13,7 +13,7 @@ use handoff_chain::{Manifest, SnapshotBuilder, SnapshotError};
 use handoff_storage::History;
 use handoff_types::*;
 
-use crate::download::Download;
+use crate::download::{Download, DownloadResources};
 use crate::fork_check::ForkCheck;
 use crate::log_check::LogCheck;
 use crate::requests::{Context, Requests, SentRequest};
@@ -61,7 +61,7 @@ enum State {
 }
 
 pub struct CatchUp {
-    history: History,
+    pub resources: DownloadResources,
     state: State,
     is_request_due: bool,
     /// The last peer that claimed to be ahead. Usually the leader, so others are asked first.
@@ -76,8 +76,6 @@ pub struct CatchUp {
     offering_peer: Option<PublicKey>,
     /// Why this node needs the operator.
     trust_error: Option<String>,
-    /// The further threads on which a download may verify its chunks.
-    pub max_thread_count: usize,
     /// The generation in which a verified state has had a protocol version that this program lacks.
     outdated_generation: Option<u64>,
     pub fork_check: ForkCheck,
@@ -87,7 +85,7 @@ pub struct CatchUp {
 impl CatchUp {
     pub fn new(history: History) -> Self {
         Self {
-            history,
+            resources: DownloadResources { history, stores: None, max_thread_count: 0 },
             state: State::Idle,
             is_request_due: false,
             claimant: None,
@@ -96,7 +94,6 @@ impl CatchUp {
             spare_builder: None,
             offering_peer: None,
             trust_error: None,
-            max_thread_count: 0,
             outdated_generation: None,
             fork_check: ForkCheck::default(),
             events: Vec::new(),
@@ -410,9 +407,8 @@ impl CatchUp {
         self.offering_peer = Some(peer);
         let Checkpoint { epoch, height, .. } = checkpoint.0;
         tracing::info!(%epoch, %height, chunk_count = builder.get_missing_count(), "fetching a snapshot");
-        let builder = (builder, self.max_thread_count);
         let download =
-            Box::new(Download::new(checkpoint, builder, self.history.clone(), peer, now));
+            Box::new(Download::new(checkpoint, builder, self.resources.clone(), peer, now));
         (self.state, self.trust_error) = (State::Downloading { download, trust }, None);
     }
 
@@ -454,7 +450,9 @@ impl CatchUp {
         if is_downloaded && is_log_checked {
             let deadline = context.now.monotonic + 8 * APPLY_TIMEOUT;
             let epoch = download.checkpoint.epoch;
-            tracing::info!(%height, byte_count = download.received_bytes, "fetched a snapshot");
+            let (byte_count, stored_chunk_count) =
+                (download.received_bytes, download.store_source.read_ids.len());
+            tracing::info!(%height, byte_count, stored_chunk_count, "fetched a snapshot");
             match self.finish_download(*download, local) {
                 Ok(()) => {
                     self.state =

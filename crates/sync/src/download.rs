@@ -5,16 +5,18 @@
 //! version, it sends the fingerprints of the pages and receives those that differ.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use handoff_chain::{ChunkId, SnapshotBuilder, SnapshotError, VerifiedChunk};
+use handoff_chain::{ChunkId, ChunkVersion, SnapshotBuilder, SnapshotError};
 use handoff_storage::History;
 use handoff_types::*;
 
 use crate::log_check::LogCheck;
 use crate::requests::{Context, Requests, SentRequest};
+use crate::store_source::StoreSource;
 use crate::worker_pool::WorkerPool;
-use crate::{Request, Response, StateProof};
+use crate::{ObjectStores, Request, Response, StateProof};
 
 const MAX_SOURCE_COUNT: usize = 24;
 /// After this many peers have refused, the snapshot is too old to be worth more round trips.
@@ -43,11 +45,20 @@ enum Priority {
     ReplayWindow,
 }
 
+/// What a node has for its downloads besides its peers.
+#[derive(Clone)]
+pub struct DownloadResources {
+    pub history: History,
+    pub stores: Option<Arc<dyn ObjectStores>>,
+    /// The further threads on which a download may verify its chunks.
+    pub max_thread_count: usize,
+}
+
 struct Verification {
     sent: SentRequest,
     height: Height,
     id: ChunkId,
-    result: Result<VerifiedChunk, SnapshotError>,
+    result: Result<ChunkVersion, SnapshotError>,
 }
 
 pub struct Download {
@@ -55,6 +66,7 @@ pub struct Download {
     pub proof: StateProof,
     pub builder: SnapshotBuilder,
     pub log_check: LogCheck,
+    pub store_source: StoreSource,
     /// The verified version of the state, once its first chunk has arrived.
     pub protocol_version: Option<ProtocolVersion>,
     /// It includes each missing chunk.
@@ -75,11 +87,10 @@ pub struct Download {
 }
 
 impl Download {
-    /// Verifies the chunks on at most `max_thread_count` further threads.
     pub fn new(
         (checkpoint, proof): (Checkpoint, StateProof),
-        (builder, max_thread_count): (SnapshotBuilder, usize),
-        history: History,
+        builder: SnapshotBuilder,
+        DownloadResources { history, stores, max_thread_count }: DownloadResources,
         source: PublicKey,
         now: Duration,
     ) -> Self {
@@ -93,6 +104,7 @@ impl Download {
             max_thread_count.min(builder.get_missing_count() / MIN_CHUNKS_PER_THREAD);
         Self {
             log_check: LogCheck::new(history, &checkpoint),
+            store_source: StoreSource::new(stores, &builder, thread_count),
             checkpoint,
             proof,
             builder,
@@ -115,7 +127,7 @@ impl Download {
     }
 
     pub fn is_verifying(&self) -> bool {
-        self.pool.count_pending() > 0
+        self.pool.count_pending() > 0 || self.store_source.is_active()
     }
 
     /// Returns the usable sources, each with a load of 0.
@@ -230,6 +242,7 @@ impl Download {
 
     /// Takes the results of the finished verifications.
     pub fn collect_chunks(&mut self, requests: &mut Requests, now: Duration) {
+        self.store_source.collect_chunks(&mut self.builder);
         while let Some(Verification { sent, height, id, result }) = self.pool.take_result() {
             self.unverified_chunks.remove(&id);
             self.received_bytes += sent.response_bytes;
@@ -244,10 +257,12 @@ impl Download {
                     requests.record_success(&sent.peer);
                 }
                 Err(_) if height != self.get_height() => {}
-                // An honest peer's difference fails too if two fingerprints collide.
+                // An honest peer's difference fails too if two fingerprints collide, or a store has lied.
                 Err(error) if sent.has_fingerprints => {
                     tracing::debug!(peer = %sent.peer, %error, "discarding a difference");
-                    requests.record_invalid_response(&sent, now);
+                    if !self.store_source.read_ids.contains(&id) {
+                        requests.record_invalid_response(&sent, now);
+                    }
                     self.whole_chunks.insert(id);
                 }
                 Err(error) => {

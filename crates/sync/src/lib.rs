@@ -22,6 +22,7 @@ mod retention;
 mod retirement;
 mod server;
 mod status;
+mod store_source;
 mod stores;
 mod subtree_backfill;
 mod synchronizer;

@@ -1,11 +1,14 @@
-//! What pruning asks of this node's object stores, and what they report.
+//! What pruning and catch-up ask of this node's object stores, and what they report.
 //!
 //! A store counts only for the node that has it in its configuration and has read the entries from
 //! it. No node reports a store's content to a peer, so one bucket is never counted twice.
 
 use std::fmt::Debug;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 
+use handoff_chain::{ChunkId, StoredChunk};
 use handoff_types::Hash;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +28,10 @@ pub trait ObjectStores: Debug + Send + Sync {
 
     /// Whether the gaps of the log are being filled from a store.
     fn is_restoring(&self) -> bool;
+
+    /// Reads those of `ids` that the newest snapshot in the stores has, about in order, until the
+    /// result is dropped. They are unverified.
+    fn read_chunks(self: Arc<Self>, ids: Vec<ChunkId>) -> Receiver<(ChunkId, StoredChunk)>;
 }
 
 #[derive(Clone, Debug, Default)]

@@ -161,8 +161,10 @@ impl Synchronizer {
         self.local.versions = versions;
     }
 
-    /// Lets `stores` count toward pruning. Call it before [`Synchronizer::enable_pruning`].
+    /// Lets `stores` count toward pruning, and supply snapshots.
+    /// Call it before [`Synchronizer::enable_pruning`].
     pub fn set_stores(&mut self, stores: Option<Arc<dyn ObjectStores>>) {
+        self.catch_up.resources.stores.clone_from(&stores);
         self.stores = stores;
     }
 
@@ -182,7 +184,7 @@ impl Synchronizer {
 
     /// Lets a large download verify on up to `thread_count` threads, which is not deterministic.
     pub fn enable_download_threads(&mut self, thread_count: usize) {
-        self.catch_up.max_thread_count = thread_count;
+        self.catch_up.resources.max_thread_count = thread_count;
     }
 
     /// Reports that a snapshot of `log_size` entries is durable. Only those entries are pruned.

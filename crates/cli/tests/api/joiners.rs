@@ -7,7 +7,7 @@ use handoff_node::files::{Config, WriteMode};
 use handoff_types::{Epoch, Position};
 
 use crate::cluster::{Cluster, LONG_EPOCH_MS, get_error_code, retry_request, wait_until};
-use crate::command::run_command;
+use crate::command::{assert_failure, run_command};
 use crate::retention::stop_node;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -28,6 +28,8 @@ async fn a_validator_with_an_empty_disk_and_no_balances_file_votes_again() -> Re
     wait_until(async || node.get_status().await.is_ok()).await?;
     assert_eq!(get_error_code(node.get_epoch(Epoch(0)).await), Some(ErrorCode::Stale));
     stop_node(local).await?;
+    run_command(&local.directory, "recover report --output report.json", 0).await?;
+    assert_failure(&local.directory, "export --output-directory export", 1, "absent.csv").await?;
     local.start_process().await?;
     cluster.send_signal(&[1, 2, 3], rustix::process::Signal::CONT)?;
 

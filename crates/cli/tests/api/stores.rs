@@ -17,6 +17,7 @@ use handoff_types::{AccountId, Action, Amount, Epoch, Position, Randomness};
 use crate::cluster::{Cluster, KEYS, SHORT_EPOCH_MS, TIMEOUT, retry_request, wait_until};
 use crate::command::{assert_failure, run_command};
 use crate::health::{has_warning, wait_for_status};
+use crate::recovery::{format_apply_command, plan_recovery, resume_chain};
 use crate::retention::{enable_pruning, prune_as_on_full_disk, stop_node};
 
 fn edit_config(local: &LocalNode, edit: impl FnOnce(&mut Config)) -> Result<()> {
@@ -174,6 +175,36 @@ async fn a_directory_on_the_own_disk_serves_pruned_entries_but_is_no_further_cop
         60_000
     );
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_loses_nothing_that_only_a_store_holds() -> Result<()> {
+    let cluster = Cluster::create(SHORT_EPOCH_MS, |_| {})?;
+    let (store, moved_store) =
+        ["store", "moved"].map(|name| cluster.directory.path().join(name)).into();
+    std::fs::create_dir(&store)?;
+    let store_config = StoreConfig::new(store.to_str().context("the path is not UTF-8")?);
+    for local in &cluster.nodes {
+        enable_pruning(local, Some(Vec::new()))?;
+        edit_config(local, |config| config.stores = vec![store_config.clone()])?;
+    }
+    cluster.local.start_nodes(TIMEOUT).await?;
+    let deposit = commit_subtree(&cluster).await?;
+    for index in 0..cluster.nodes.len() {
+        wait_for_pruning(cluster.get_node(index)).await?;
+    }
+    let snapshots = store.join(format!("{}/snapshots", cluster.get_genesis_hash()));
+    wait_until(async || snapshots.read_dir().is_ok_and(|entries| entries.count() > 0)).await?;
+
+    cluster.local.stop_nodes().await?;
+    std::fs::rename(&store, &moved_store)?;
+    let plan = plan_recovery(&cluster, &[0, 1, 2, 3]).await?;
+    assert!(plan["possible_loss"].to_string().contains("log positions 0 to 65535."), "{plan}");
+    std::fs::rename(&moved_store, &store)?;
+    let plan = plan_recovery(&cluster, &[0, 1, 2, 3]).await?;
+    assert_eq!(plan["is_lossless"], true, "{plan}");
+    resume_chain(&cluster, &format_apply_command(&plan)).await?;
+    assert_deposit_is_served(&cluster, &deposit).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

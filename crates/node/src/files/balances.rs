@@ -159,7 +159,7 @@ pub fn visit_proposed_balances(
 
 /// Whether a node should fetch a snapshot instead of reading the balances at `path`. A small file, of
 /// up to about 200,000 accounts, takes less time than the round trips for a snapshot.
-pub(crate) fn is_absent_or_large(path: &Path) -> bool {
+pub fn is_absent_or_large(path: &Path) -> bool {
     const MAX_SMALL_FILE_BYTES: u64 = 16 << 20;
     !path.metadata().is_ok_and(|metadata| metadata.len() <= MAX_SMALL_FILE_BYTES)
 }

@@ -26,8 +26,7 @@ use handoff_types::{Genesis, PublicKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use balances::is_absent_or_large;
-pub use balances::{read_balances, visit_proposed_balances, write_balances};
+pub use balances::{is_absent_or_large, read_balances, visit_proposed_balances, write_balances};
 pub use config::{Config, Limits, RemoteSignerConfig, Role, SignerConfig};
 pub(crate) use confirmation::is_run_confirmed;
 pub use confirmation::write_confirmation;

@@ -142,8 +142,13 @@ impl Plan {
     /// Clears `is_lossless` unless some report has verified each committed entry.
     pub(super) fn assess_log(&mut self) {
         let positions = 0..self.summary.log_size;
-        let verified = self.reports.iter().flat_map(|report| &report.log_ranges);
-        let unverified = self.reports.iter().flat_map(|report| &report.unverified_log_ranges);
+        let verified = self
+            .reports
+            .iter()
+            .flat_map(|report| report.log_ranges.iter().chain(&report.store_ranges));
+        let unverified = self.reports.iter().flat_map(|report| {
+            report.unverified_log_ranges.iter().chain(&report.unverified_store_ranges)
+        });
         let gaps = list_uncovered_ranges(positions.clone(), verified.clone().chain(unverified));
         self.summary.unverified_positions = list_uncovered_ranges(positions, verified.chain(&gaps));
         self.summary.is_lossless &= gaps.is_empty() && self.summary.unverified_positions.is_empty();
@@ -151,7 +156,7 @@ impl Plan {
             let mut text = format!(
                 "No report holds log positions {} to {}. The balances include those transactions, \
                  but their entries and receipts are lost unless an archive, a backup or an object \
-                 store has them. Add the report of such a node. A plan neither reads nor changes a store.",
+                 store has them. Add the report of such a node, or of one that can read that store.",
                 gap.start,
                 gap.end - 1
             );

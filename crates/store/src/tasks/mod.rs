@@ -4,6 +4,7 @@ mod merger;
 mod publisher;
 mod restorer;
 mod scrubber;
+mod snapshots;
 mod state;
 mod verifier;
 
@@ -11,7 +12,7 @@ use std::io;
 use std::thread::Scope;
 use std::time::Duration;
 
-pub use state::{EpochRecord, SnapshotManifest, StateSource};
+pub use state::{EpochRecord, StateSource};
 
 use crate::error::Result;
 use crate::stores::{Store, Task};

@@ -1,26 +1,18 @@
-//! Publishing each epoch's handoff, validator set and transcript, and one snapshot a day.
-//!
-//! A snapshot's chunks are named by their hashes, so snapshots share the chunks that are equal. Its
-//! manifest is written last. The nodes' snapshots differ in height, so only the node that claims the
-//! hour publishes one. If it fails, another claims the next hour.
+//! Publishing each epoch's handoff, validator set and transcript.
 
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use handoff_chain::Snapshot;
 use handoff_crypto::hash_parts;
-use handoff_types::{Epoch, Hash, Randomness, SignedCheckpoint, SignedHandoff, decode, encode};
+use handoff_types::{Epoch, Hash, Randomness, SignedCheckpoint, SignedHandoff, encode};
 
-use super::{IDLE_INTERVAL, MIN_RETRY_DELAY};
+use super::IDLE_INTERVAL;
+use super::snapshots::SnapshotPublisher;
 use crate::error::Result;
 use crate::stores::Store;
-use crate::threads::map_concurrently;
 use crate::{StoredLog, names};
 
-const HOUR_MS: u64 = 3_600_000;
-const DAY_MS: u64 = 24 * HOUR_MS;
-const CLAIM_RETRY_DELAY: Duration = Duration::from_secs(60);
-const CONCURRENT_CHUNK_COUNT: usize = 8;
 const EPOCHS_PER_STEP: u64 = 64;
 
 /// The content of an object in `epochs/`. The handoff's signature authenticates it.
@@ -32,21 +24,16 @@ pub struct EpochRecord {
     pub transcript_hash: Hash,
 }
 
-/// The content of an object in `snapshots/`. The checkpoint's state root authenticates the chunks.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SnapshotManifest {
-    pub checkpoint: SignedCheckpoint,
-    /// The SHA-256 hash of each chunk, in the order of the snapshot file.
-    pub chunk_hashes: Vec<Hash>,
-}
-
 /// The node's committed state.
 pub trait StateSource: Sync {
     /// Returns `None` unless `epoch` has started.
     fn find_epoch(&self, epoch: Epoch) -> Option<EpochRecord>;
 
-    /// Returns the generation of the history, if that includes `checkpoint`.
-    fn find_generation(&self, checkpoint: &SignedCheckpoint) -> Option<u64>;
+    /// Returns the state at the last checkpoint height.
+    fn find_newest_state(&self) -> Option<Snapshot>;
+
+    /// Returns the newest signed checkpoint of an executed block.
+    fn find_newest_checkpoint(&self) -> Option<SignedCheckpoint>;
 }
 
 pub struct StatePublisher<'a> {
@@ -56,11 +43,7 @@ pub struct StatePublisher<'a> {
     store_key: Option<Hash>,
     /// The epochs up to this one are published, and this was its record.
     last_epoch: Option<(Epoch, EpochRecord)>,
-    /// The last directory that was found to have a snapshot.
-    snapshot_directory: String,
-    /// The last claim that this node created.
-    claim: String,
-    next_snapshot_at: Instant,
+    snapshots: SnapshotPublisher<'a>,
     /// It is used modulo the number of published epochs.
     scrub_cursor: u64,
     next_scrub_at: Instant,
@@ -74,9 +57,7 @@ impl<'a> StatePublisher<'a> {
             source,
             store_key: None,
             last_epoch: None,
-            snapshot_directory: String::new(),
-            claim: String::new(),
-            next_snapshot_at: Instant::now(),
+            snapshots: SnapshotPublisher::new(&store.bucket, source),
             scrub_cursor: Randomness::from_os().sample_u64(),
             next_scrub_at: Instant::now(),
         }
@@ -136,55 +117,6 @@ impl<'a> StatePublisher<'a> {
         Ok(())
     }
 
-    /// Publishes the node's snapshot, unless the store has one of the same day of chain time.
-    fn publish_snapshot(&mut self) -> Result<()> {
-        let bucket = &self.store.bucket;
-        let Some((height, mut chunks)) = self.log.storage.snapshots.read_newest()? else {
-            return Ok(());
-        };
-        if chunks.previous_height.is_some() {
-            return Ok(());
-        }
-        let Some(Ok(checkpoint)) =
-            chunks.next().transpose()?.map(|chunk| decode::<SignedCheckpoint>(&chunk))
-        else {
-            return Ok(());
-        };
-        let Some(generation) = self.source.find_generation(&checkpoint) else { return Ok(()) };
-        let timestamp_ms = checkpoint.checkpoint.timestamp_ms;
-        let directory = names::format_snapshot_directory(generation, timestamp_ms / DAY_MS);
-        if directory == self.snapshot_directory {
-            return Ok(());
-        }
-        if bucket.list_names(&directory, 1)?.is_empty() {
-            let claim = names::format_snapshot_claim(generation, timestamp_ms / HOUR_MS);
-            if claim != self.claim && !bucket.create_object(&claim, Bytes::new())? {
-                self.next_snapshot_at = Instant::now() + CLAIM_RETRY_DELAY;
-                return Ok(());
-            }
-            self.claim = claim;
-            let mut chunk_hashes = Vec::new();
-            loop {
-                let batch = chunks.by_ref().take(64).map(|chunk| Ok(Bytes::from(chunk?)));
-                let batch = batch.collect::<Result<Vec<_>>>()?;
-                if batch.is_empty() {
-                    break;
-                }
-                for hash in map_concurrently(&batch, CONCURRENT_CHUNK_COUNT, |chunk| {
-                    let hash = hash_parts(&[chunk]);
-                    bucket.repair_object(&names::format_chunk(hash), chunk.clone()).map(|_| hash)
-                }) {
-                    chunk_hashes.push(hash?);
-                }
-            }
-            let bytes = encode(&SnapshotManifest { checkpoint, chunk_hashes });
-            let name = names::format_snapshot(&directory, height, hash_parts(&[&bytes]));
-            bucket.write_object(&name, bytes.into())?;
-        }
-        self.snapshot_directory = directory;
-        Ok(())
-    }
-
     pub fn run_step(&mut self) -> Result<Duration> {
         let Some(identity) = self.store.state.lock().identity.clone() else {
             return Ok(IDLE_INTERVAL);
@@ -192,15 +124,13 @@ impl<'a> StatePublisher<'a> {
         let store_key = hash_parts(&[&identity.hash.0, b"epochs"]);
         if self.store_key != Some(store_key) {
             self.last_epoch = self.log.catalog.read_progress(store_key)?.flatten();
-            (self.store_key, self.snapshot_directory) = (Some(store_key), String::new());
+            self.store_key = Some(store_key);
+            self.snapshots = SnapshotPublisher::new(&self.store.bucket, self.source);
         }
         if self.publish_new_epochs(store_key)? {
             return Ok(Duration::ZERO);
         }
         self.scrub_epochs()?;
-        if Instant::now() >= self.next_snapshot_at {
-            self.publish_snapshot()?;
-        }
-        Ok(2 * MIN_RETRY_DELAY)
+        self.snapshots.run_step()
     }
 }

@@ -3,7 +3,9 @@
 mod copies;
 mod damage;
 mod fixtures;
+mod inventory;
 mod power_loss;
 mod publication;
 mod queries;
 mod settings;
+mod snapshots;

@@ -3,7 +3,6 @@
 use std::num::NonZeroU64;
 
 use handoff_storage::SUBTREE_LENGTH;
-use handoff_store::{EpochRecord, SnapshotManifest, StateSource, StoreConfig};
 use handoff_sync::ObjectStores;
 use handoff_types::*;
 
@@ -102,90 +101,4 @@ fn nodes_share_the_objects_of_one_history_and_none_of_another() {
     nodes.iter().for_each(|node| node.prune_subtrees(2));
     assert_eq!(nodes[0].log.read_entry(Position(100_000)).unwrap(), build_entry(100_000));
     assert_eq!(nodes[2].log.read_entry(Position(100_000)).unwrap(), build_replaced_entry(100_000));
-}
-
-struct OneEpoch(EpochRecord);
-
-impl StateSource for OneEpoch {
-    fn find_epoch(&self, epoch: Epoch) -> Option<EpochRecord> {
-        (epoch == Epoch(0)).then(|| self.0.clone())
-    }
-
-    fn find_generation(&self, _: &SignedCheckpoint) -> Option<u64> {
-        Some(0)
-    }
-}
-
-fn write_snapshot(node: &Node, height: u64, hour: u64) {
-    let checkpoint = Checkpoint {
-        chain_id: CHAIN_ID,
-        epoch: Epoch(0),
-        height: Height(height),
-        block_hash: Hash::default(),
-        log_size: 0,
-        log_root: Hash::default(),
-        state_root: Hash::default(),
-        timestamp_ms: hour * 3_600_000,
-    };
-    let signed = SignedCheckpoint { checkpoint, signature: Default::default() };
-    node.storage
-        .snapshots
-        .write(Height(height), [encode(&signed), b"shared".to_vec(), encode(&height)])
-        .unwrap();
-}
-
-#[test]
-fn snapshots_of_two_days_share_their_equal_chunks() {
-    let store = create_directory();
-    let node = Node::open(&create_disk(0, build_entry).0, &[build_config(&store)]);
-    let [validator_set_hash, transcript_hash] = [Hash([6; 32]), Hash([7; 32])];
-    node.storage.blobs.put(validator_set_hash, b"set").unwrap();
-    node.storage.blobs.put(transcript_hash, b"transcript").unwrap();
-    let record = EpochRecord { handoff: None, validator_set_hash, transcript_hash };
-    node.run_with_state(&OneEpoch(record.clone()), || {
-        for day in 0..2 {
-            write_snapshot(&node, day, day * 24);
-            wait_until(|| list_objects(&store, "snapshots").len() as u64 > day);
-        }
-    });
-    let read_objects =
-        |kind| list_objects(&store, kind).into_iter().map(|path| std::fs::read(path).unwrap());
-    assert_eq!(Vec::from_iter(read_objects("epochs")), [encode(&record)]);
-    assert_eq!(Vec::from_iter(read_objects("blobs")), [&b"set"[..], b"transcript"]);
-    assert_eq!(read_objects("chunks").count(), 3);
-    let manifest: SnapshotManifest =
-        decode(&read_objects("snapshots").next_back().unwrap()).unwrap();
-    let expected =
-        [&b"shared"[..], &encode(&1u64)].map(|chunk| handoff_crypto::hash_parts(&[chunk]));
-    assert_eq!(manifest.chunk_hashes, expected);
-}
-
-#[test]
-fn one_of_several_nodes_publishes_the_snapshot_and_altered_epochs_are_written_again() {
-    let store = create_directory();
-    let configs = [StoreConfig { scrub_interval_ms: Some(1), ..build_config(&store) }];
-    let hash = Hash([6; 32]);
-    let source =
-        OneEpoch(EpochRecord { handoff: None, validator_set_hash: hash, transcript_hash: hash });
-    let nodes = [1, 2, 3].map(|height| {
-        let node = Node::open(&create_disk(0, build_entry).0, &configs);
-        node.storage.blobs.put(hash, b"blob").unwrap();
-        write_snapshot(&node, height, 0);
-        node
-    });
-    std::thread::scope(|scope| {
-        for node in &nodes {
-            scope.spawn(|| {
-                node.run_with_state(&source, || {
-                    wait_until(|| !list_objects(&store, "snapshots").is_empty())
-                })
-            });
-        }
-    });
-    assert_eq!(["snapshots", "chunks"].map(|kind| list_objects(&store, kind).len()), [1, 2]);
-    let paths = ["epochs", "blobs"].map(|kind| list_objects(&store, kind).remove(0));
-    let read_objects = || paths.each_ref().map(|path| std::fs::read(path).unwrap());
-    let originals = read_objects();
-    paths.iter().for_each(|path| edit_file(path, |bytes| bytes[1] ^= 1));
-    nodes[0].run_with_state(&source, || wait_until(|| read_objects() == originals));
 }

@@ -1,11 +1,20 @@
 //! A catch-up that fetches only what has changed.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
 
-use handoff_chain::{ChunkChange, ChunkId, PageFingerprints, SnapshotBuilder};
+use handoff_chain::{
+    Chain, ChunkChange, ChunkId, PageFingerprints, Snapshot, SnapshotBuilder, StoredChunk,
+};
+use handoff_ledger::Ledger;
 use handoff_ledger::testing::*;
-use handoff_sync::{CatchUpRequest, Message, Request, Response};
+use handoff_signer::Keyring;
+use handoff_sync::{
+    CatchUpRequest, Message, ObjectStores, Request, Response, StoreReport, Synchronizer,
+};
 use handoff_types::*;
 
 use crate::cluster::*;
@@ -82,6 +91,67 @@ fn a_node_with_a_large_state_fetches_the_blocks_of_three_short_epochs() {
     cluster.run_epochs(3);
     cluster.run_until(1000, Cluster::is_client_current);
     assert_eq!(cluster.installed_count, 0);
+}
+
+/// It has the table of one state. If `is_forged`, each chunk is that of the next index.
+#[derive(Debug)]
+struct SnapshotStore {
+    state: Snapshot,
+    is_forged: bool,
+}
+
+impl ObjectStores for SnapshotStore {
+    fn set_verification_demand(&self, _: [Range<u64>; 3]) {}
+
+    fn set_retained_start(&self, _: u64) {}
+
+    fn list_reports(&self) -> Vec<StoreReport> {
+        Vec::new()
+    }
+
+    fn is_restoring(&self) -> bool {
+        false
+    }
+
+    fn read_chunks(self: Arc<Self>, ids: Vec<ChunkId>) -> Receiver<(ChunkId, StoredChunk)> {
+        let (sender, receiver) = channel();
+        for id in ids {
+            let ChunkId::ApplicationTable(index) = id else { continue };
+            let source = ChunkId::ApplicationTable(index + u32::from(self.is_forged));
+            let mut chunk = StoredChunk::default();
+            chunk.add_change(ChunkChange::Content(
+                self.state.encode_chunk(source).unwrap_or(vec![1]),
+            ));
+            sender.send((id, chunk)).unwrap();
+        }
+        receiver
+    }
+}
+
+#[test]
+fn a_joiner_fetches_only_the_differences_from_an_honest_store_and_everything_after_a_forged_one() {
+    let account_count = 70 * 4096;
+    for is_forged in [false, true] {
+        let mut cluster =
+            Cluster::with_chain(TestChain::new(account_count, build_parameters()), 1, 20);
+        let store = SnapshotStore { state: cluster.chain.ledger.take_snapshot(), is_forged };
+        cluster.run_epochs(1);
+        let (genesis, client) = (&cluster.chain.genesis, &mut cluster.nodes[CLIENT]);
+        client.ledger = Chain::create_placeholder::<Ledger>(genesis).unwrap();
+        client.synchronizer = Synchronizer::new(
+            genesis,
+            client.storage.clone(),
+            client.ledger.take_snapshot(),
+            Keyring(Vec::new()),
+            None,
+            Randomness::from_seed(1),
+        );
+        client.synchronizer.set_stores(Some(Arc::new(store)));
+        let remaining = limit_chunk_bytes(&mut cluster, usize::MAX);
+        cluster.run_until(1000, Cluster::is_client_current);
+        let percent = (usize::MAX - remaining.get()) * 100 / (48 * account_count as usize);
+        assert!(if is_forged { percent >= 95 } else { percent < 12 }, "{percent}%");
+    }
 }
 
 fn send_message(cluster: &mut Cluster, message: &[u8]) -> Option<Response> {

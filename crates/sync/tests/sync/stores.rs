@@ -1,8 +1,10 @@
 //! How object stores count toward pruning. `handoff-store` tests what real stores report.
 
 use std::ops::Range;
+use std::sync::mpsc::{Receiver, channel};
 use std::sync::{Arc, Mutex};
 
+use handoff_chain::{ChunkId, StoredChunk};
 use handoff_storage::SUBTREE_LENGTH;
 use handoff_sync::{Archives, ObjectStores, StoreReport};
 use handoff_types::Hash;
@@ -23,6 +25,10 @@ impl ObjectStores for ScriptedStores {
 
     fn is_restoring(&self) -> bool {
         false
+    }
+
+    fn read_chunks(self: Arc<Self>, _: Vec<ChunkId>) -> Receiver<(ChunkId, StoredChunk)> {
+        channel().1
     }
 }
 
