@@ -5,6 +5,7 @@ pub mod edits;
 mod fixtures;
 pub mod formats;
 pub mod http;
+pub mod increments;
 pub mod ledger;
 pub mod messages;
 pub mod peers;

@@ -55,7 +55,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         (account_count.parse()?, rate.parse()?, expiry_ms.parse()?);
     let mut chain = TestChain::with_current_rules(account_count, build_parameters());
     chain.balances = Vec::new();
-    let disk: Arc<dyn Disk> = Arc::new(OsDisk::open(directory.as_ref())?);
+    let disk: Arc<dyn Disk> = Arc::new(OsDisk::open(directory)?);
     let options = Options { avoids_opening_balances: true, ..Options::default() };
     let interval = options.snapshot_interval * 3 / 4;
     let Engine { mut actors, storage } = open_engine::<Ledger>(Setup {
